@@ -1,0 +1,10 @@
+# The runtime takes its libraries as headers or archives, so a compute node needs nothing installed.
+find_package(Threads REQUIRED)
+find_package(fmt REQUIRED)
+find_package(CLI11 REQUIRED)
+find_package(nlohmann_json REQUIRED)
+find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
+
+if(TOCSIN_TESTS)
+  find_package(GTest REQUIRED)
+endif()

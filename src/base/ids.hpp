@@ -1,0 +1,72 @@
+// The names of things in a job. None is ever given out twice, so whatever arrives late can only
+// refer to what it was meant for.
+#pragma once
+
+#include <compare>
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <tuple>
+
+namespace tocsin {
+
+// Drawn at random when a job forms, so that two jobs with one key file ignore each other.
+enum class JobId : std::uint64_t {};
+
+// A position in the job's host list. A node that leaves never returns, so this is its identity.
+enum class NodeId : std::uint16_t {};
+
+[[nodiscard]] constexpr std::size_t index_of(NodeId node) { return static_cast<std::size_t>(node); }
+[[nodiscard]] constexpr NodeId node_at(std::size_t index) { return static_cast<NodeId>(index); }
+
+// One life of one process. A replacement takes the rank number of the dead, but never its id.
+struct ProcessId {
+  NodeId node{};
+  std::uint16_t attempt = 0;  // How often the whole job had been restarted.
+  std::uint32_t serial = 0;   // How many processes the node had started before, in this attempt.
+
+  friend auto operator<=>(const ProcessId&, const ProcessId&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.attempt, self.serial); }
+};
+
+// One life of one group. Each id belongs to one node, which lends it again, with the next epoch,
+// only after every member has let go. So one number per id says all there is to say of revokes.
+struct GroupKey {
+  std::uint32_t id = 0;
+  std::uint32_t epoch = 0;  // Counts from 1.
+
+  friend auto operator<=>(const GroupKey&, const GroupKey&) = default;
+  static auto fields(auto& self) { return std::tie(self.id, self.epoch); }
+};
+
+// Ids below this have fixed uses. Id `first_lent_group_id + k` belongs to node `k % node_count`.
+inline constexpr std::uint32_t first_lent_group_id = 8;
+
+[[nodiscard]] constexpr std::uint32_t group_id_limit(std::size_t node_count) {
+  return static_cast<std::uint32_t>((1U << 20) + node_count * (1U << 14));
+}
+
+// The ranks that an attempt starts with.
+[[nodiscard]] constexpr GroupKey world_group(std::uint16_t attempt) { return {0, attempt + 1U}; }
+// The agents themselves, which agree on how an attempt ended.
+[[nodiscard]] constexpr GroupKey agents_group(std::uint16_t attempt) { return {1, attempt + 1U}; }
+// Each process alone. The key never leaves the process, so all can use the same.
+inline constexpr GroupKey self_group{2, 1};
+// A new process and the one that asked for it, until they share a real group.
+inline constexpr GroupKey welcome_group{3, 1};
+
+}  // namespace tocsin
+
+template <>
+struct std::hash<tocsin::ProcessId> {
+  std::size_t operator()(tocsin::ProcessId process) const noexcept {
+    return index_of(process.node) << 48 | std::size_t{process.attempt} << 32 | process.serial;
+  }
+};
+
+template <>
+struct std::hash<tocsin::GroupKey> {
+  std::size_t operator()(tocsin::GroupKey group) const noexcept {
+    return std::size_t{group.id} << 32 | group.epoch;
+  }
+};

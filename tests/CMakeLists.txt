@@ -1,0 +1,3 @@
+include(GoogleTest)
+
+tocsin_unit_tests(base tocsin_base)
