@@ -1,0 +1,88 @@
+// The agent: one process per node, which starts the node's ranks, watches over them, and speaks
+// for them to the other nodes.
+#pragma once
+
+#include <sys/socket.h>
+#include <sys/types.h>
+
+#include <cstdint>
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+
+namespace tocsin::agent {
+
+// The status of a node that was evicted, or that lost the majority and gave up waiting.
+inline constexpr int fenced_status = 75;
+
+struct Address {
+  sockaddr_storage storage{};
+  socklen_t length = 0;
+
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+};
+
+struct NodeAddress {
+  std::string name;  // For messages, and for MPI_Get_processor_name.
+  Address address;   // Of both its UDP and its TCP socket.
+};
+
+struct Settings {
+  // The same on every node.
+  JobId job{};
+  Bytes key;  // The contents of the key file.
+  std::vector<NodeAddress> nodes;
+  std::uint32_t rank_count = 1;
+  std::uint32_t spare_nodes = 0;
+  std::uint16_t max_restarts = 0;
+  Duration pause_tolerance = 3s;
+  std::optional<Duration> stall_timeout = 30s;  // Empty means never.
+  std::vector<std::string> command;             // The program, sought in PATH, and its arguments.
+
+  NodeId self{};
+  std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
+  std::string events_path;               // Appended to, so nodes can share it. Empty means none.
+  std::uint32_t nodes_on_machine = 1;    // With it, ranks tell whether each has a core to itself.
+  bool sigterm_leaves = false;           // SIGTERM takes this node out, and the job goes on.
+  // One node says why a job failed. So does any with this set, whose output is gathered nowhere.
+  bool always_explains = false;
+};
+
+struct Resources {
+  Descriptor datagram_socket;  // Bound.
+  Descriptor stream_socket;    // Bound. The agent makes it listen.
+  Descriptor input;  // Rank 0's standard input, if that runs here; else /dev/null is used.
+
+  // Takes the reading ends of a new process's standard output and error. `rank` is empty for a
+  // process that was spawned later. Must not block. If not set, children share the agent's streams.
+  std::function<void(std::optional<std::uint32_t> rank, Descriptor output, Descriptor errors)>
+      forward_output;
+  // Prints whole lines to standard error. Must not block. If not set, the agent writes them itself.
+  std::function<void(std::string lines)> print;
+  // Is offered each datagram first, and returns true if that belongs to the rendezvous.
+  std::function<bool(int socket, const Address& sender, ByteView datagram)> answer_rendezvous;
+
+  // A program that was run without a launcher, and started this agent: it is rank 0.
+  struct Singleton {
+    pid_t pid = 0;
+    Descriptor channel;
+  };
+  std::optional<Singleton> singleton;
+};
+
+// Call before starting any thread: the agent reads SIGINT, SIGTERM, SIGHUP and SIGCHLD from a
+// descriptor, which needs them blocked in every thread.
+void block_signals();
+
+// Runs this node until its part in the job is over, and returns the exit status. By then every
+// process that it started has gone, and so have their descendants. Call it on the main thread, in
+// a process that has no other children. Throws Error if the node cannot be set up.
+[[nodiscard]] int run(const Settings& settings, Resources resources);
+
+}  // namespace tocsin::agent

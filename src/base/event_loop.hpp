@@ -1,0 +1,102 @@
+// Descriptors and timers for one thread. A handler may destroy any watch or timer, its own too.
+#pragma once
+
+#include <sys/epoll.h>
+
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/time.hpp"
+
+namespace tocsin {
+
+class EventLoop;
+
+// Owns a descriptor, and calls a handler for as long as that is ready (EPOLLIN, EPOLLOUT, ...).
+class Watch {
+ public:
+  using Handler = std::function<void(std::uint32_t events)>;
+
+  Watch() = default;
+  Watch(EventLoop& loop, Descriptor descriptor, std::uint32_t events, Handler handler);
+  Watch(Watch&&) noexcept = default;
+  Watch& operator=(Watch&& other) noexcept;
+  ~Watch() { reset(); }
+
+  [[nodiscard]] int get() const { return descriptor_.get(); }
+  explicit operator bool() const { return static_cast<bool>(descriptor_); }
+
+  void set_events(std::uint32_t events);
+  // Stops watching, and leaves the descriptor open.
+  [[nodiscard]] Descriptor release();
+  void reset() { release().reset(); }
+
+ private:
+  EventLoop* loop_ = nullptr;
+  Descriptor descriptor_;
+  std::uint64_t token_ = 0;
+  std::uint32_t events_ = 0;
+};
+
+// Calls a handler once for each `start`, unless it is stopped or started again first.
+class Timer {
+ public:
+  Timer(EventLoop& loop, std::function<void()> handler);
+  Timer(const Timer&) = delete;
+  Timer& operator=(const Timer&) = delete;
+  ~Timer() { stop(); }
+
+  void start(Instant when);
+  void start(Duration delay) { start(Clock::now() + delay); }
+  void stop();
+  [[nodiscard]] bool running() const { return entry_.has_value(); }
+
+ private:
+  friend class EventLoop;
+  using Schedule = std::multimap<Instant, Timer*>;
+
+  EventLoop& loop_;
+  std::function<void()> handler_;
+  std::optional<Schedule::iterator> entry_;
+};
+
+// Must outlive its watches and timers.
+class EventLoop {
+ public:
+  EventLoop();
+  EventLoop(const EventLoop&) = delete;
+  EventLoop& operator=(const EventLoop&) = delete;
+
+  // Sleeps until there is something to do, and does it: descriptors first, so that a thread which
+  // wakes late reads its news before it acts on a timeout.
+  void run_once();
+
+  // Has the loop's thread run `task`, in order of posting. The only call open to other threads.
+  void post(std::function<void()> task);
+
+ private:
+  friend class Watch;
+  friend class Timer;
+
+  void run_posted();
+  void run_timers();
+
+  Descriptor epoll_;
+  // By token, not by descriptor: a number can be closed and reused within one batch of events.
+  std::unordered_map<std::uint64_t, std::shared_ptr<Watch::Handler>> handlers_;
+  std::uint64_t last_token_ = 0;
+  Timer::Schedule timers_;
+
+  Watch posted_signal_;
+  std::mutex posted_mutex_;
+  std::vector<std::function<void()>> posted_;
+};
+
+}  // namespace tocsin

@@ -1,0 +1,36 @@
+// The keeper lives in the agent's process, on a thread of its own. This is all that they ask of
+// each other; every call returns at once.
+#pragma once
+
+#include "base/descriptor.hpp"
+#include "base/event.hpp"
+#include "base/ids.hpp"
+
+namespace tocsin::store {
+
+// The agent, as the keeper sees it. May be called from any thread.
+class Host {
+ public:
+  // Asks for a connection to another node's keeper. The agent keeps trying until both keepers
+  // have been given `adopt_connection`, or that node is evicted.
+  virtual void dial_keeper(NodeId node) = 0;
+  virtual void log(Event event) = 0;
+
+ protected:
+  ~Host() = default;
+};
+
+// The keeper, as the agent sees it. Called on the agent's thread.
+class Guest {
+ public:
+  virtual ~Guest() = default;
+
+  // A SOCK_SEQPACKET socket whose other end is with a local process that asked for the store.
+  virtual void adopt_process(ProcessId process, Descriptor socket) = 0;
+  // An authenticated, nonblocking TCP connection. `dialled` says whether this end asked for it.
+  virtual void adopt_connection(NodeId peer, Descriptor socket, bool dialled) = 0;
+  // From now on, nothing that this node sends may be accepted.
+  virtual void on_eviction(NodeId node) = 0;
+};
+
+}  // namespace tocsin::store
