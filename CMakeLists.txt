@@ -10,6 +10,7 @@ include(cmake/targets.cmake)
 
 # Each layer uses only those before it.
 add_subdirectory(src/base)
+add_subdirectory(src/protocol)
 
 if(TOCSIN_TESTS)
   enable_testing()

@@ -1,0 +1,1 @@
+tocsin_layer(protocol tocsin_base ${SODIUM_LIBRARY})

@@ -1,0 +1,111 @@
+// What the protocols ask of whoever drives them: an agent, or the simulator.
+#pragma once
+
+#include <cstdint>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/agreement_terms.hpp"
+#include "base/death.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/announcement.hpp"
+
+namespace tocsin::protocol {
+
+// May be lost, repeated or reordered on the way.
+struct Datagram {
+  NodeId to{};
+  Bytes bytes;
+};
+
+// Reported once per key, at the origin too. It may name a group that is not known here yet.
+struct Revoked {
+  GroupKey group;
+};
+
+// Reported at the process's own node too, and a second time if its last words are withdrawn.
+struct Died {
+  Death death;
+};
+
+// Reported at the origin too, and again whenever a lesser payload displaces the one before.
+struct Announced {
+  Announcement announcement;
+};
+
+// What another agent passed to `Node::send`.
+struct Received {
+  NodeId from{};
+  Bytes payload;
+};
+
+enum class EvictionCause : std::uint8_t {
+  left,         // It said so itself.
+  refused,      // Its kernel refuses connections: the agent is gone.
+  silent,       // Nothing answers.
+  frozen,       // Its kernel answers, but the agent has not for the stall timeout.
+  unreachable,  // A data link to it could not be mended.
+};
+
+struct Eviction {
+  NodeId node{};
+  EvictionCause cause = EvictionCause::silent;
+
+  friend bool operator==(const Eviction&, const Eviction&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.cause); }
+};
+
+// Every node reports the same views in the same order. The processes of the evicted are dead.
+struct ViewChanged {
+  std::uint32_t view = 0;  // A job starts in view 0, which is not reported.
+  std::vector<Eviction> evictions;
+  std::uint16_t attempt = 0;  // If it has grown, the job restarts on the nodes of this view.
+};
+
+// For the event log only: suspicion has no effect on the program.
+struct SuspicionChanged {
+  NodeId node{};
+  bool suspected = false;
+};
+
+// Ranks may run until then without further word.
+struct LeaseExtended {
+  Instant until;
+};
+
+// Try a TCP connection to that node's port, and answer with `Node::on_probe_result`.
+struct ProbeWanted {
+  NodeId node{};
+};
+
+enum class ProbeResult : std::uint8_t { accepted, refused, silent };
+
+// Pass on whatever the local processes have already sent, then call `Node::on_channels_drained`.
+struct DrainWanted {};
+
+// The answer to one call of `Node::agree`.
+struct Decided {
+  ProcessId process;
+  AgreementKey key;
+  Decision decision;
+};
+
+enum class ExitReason : std::uint8_t { evicted, no_majority };
+
+// Kill the local processes and exit. The node does nothing further.
+struct MustExit {
+  ExitReason reason = ExitReason::evicted;
+};
+
+using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged,
+                           LeaseExtended, ProbeWanted, DrainWanted, Decided, MustExit>;
+
+struct Effects {
+  std::vector<Datagram> datagrams;  // Send these first: other nodes are waiting for them.
+  std::vector<Event> events;        // Act on these in order.
+};
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,94 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/agreement_terms.hpp"
+#include "base/death.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/announcement.hpp"
+#include "protocol/counters.hpp"
+#include "protocol/effects.hpp"
+#include "protocol/settings.hpp"
+
+namespace tocsin::protocol {
+
+inline constexpr std::size_t datagram_size_max = 1400;
+inline constexpr std::size_t message_size_max = 1 << 20;
+
+// All of one node's protocols behind one door. It has no socket, clock or thread, so an agent and
+// the simulator drive the same code, in the same loop:
+//
+//   wait for input, or until next_deadline()
+//   pass in everything that has arrived
+//   flush(now, effects); send the datagrams; act on the events
+//
+// Inputs only change state. Whatever they cause comes out of the next flush, batched. Acting on an
+// event may give further input, after which `next_deadline` is already due.
+class Node {
+ public:
+  // `secret` is the content of the job's key file.
+  Node(const Settings& settings, ByteView secret, Instant now);
+
+  // Runs the timers that are due, and appends all pending effects to `out`.
+  void flush(Instant now, Effects& out);
+  // When `flush` must next be called if nothing arrives. It may be in the past.
+  [[nodiscard]] Instant next_deadline() const;
+
+  // From the network. Any bytes are safe; the sender is named inside, under the MAC.
+  void on_datagram(Instant now, ByteView bytes);
+  void on_port_unreachable(Instant now, NodeId node);
+  void on_probe_result(Instant now, NodeId node, ProbeResult result);
+
+  // News for the whole job. Repeating any of it costs nothing.
+  void revoke(GroupKey group);
+  // Of a local process, once its channel is drained. Implies `on_process_gone`.
+  void report_death(Instant now, const Death& death);
+  // Of any process that is known to be dead.
+  void withdraw_last_words(ProcessId process);
+  void announce(const Announcement& announcement);
+
+  // Delivers `payload` exactly once, unless either node is evicted first. Payloads to one node
+  // arrive in order. `to` may be this node.
+  void send(NodeId to, Bytes payload);
+
+  // Group keys. A process brackets each creation, under a ticket of its own choosing, and from its
+  // end holds the key of the group that it joined, if any.
+  void on_creation_began(ProcessId process, std::uint64_t ticket);
+  void on_creation_ended(ProcessId process, std::uint64_t ticket, std::optional<GroupKey> joined);
+  // Every member must already be inside the creation. Empty if all this node's ids are in use.
+  [[nodiscard]] std::optional<GroupKey> lend_key(std::span<const ProcessId> members);
+  void release_key(ProcessId process, GroupKey group);
+  // A local process has ended, in whatever way, and holds nothing any more.
+  void on_process_gone(ProcessId process);
+  void on_channels_drained();
+
+  // Casts a local process's vote. `members` is the whole group, the same at every member.
+  void agree(Instant now, ProcessId process, const AgreementKey& key,
+             const std::vector<ProcessId>& members, const Vote& vote);
+
+  // Asks to be evicted at once. Keep driving the node until `MustExit`, or for a short while.
+  void leave(Instant now);
+  // Data links to `node` keep failing although it seems healthy: one of the two ends has to go.
+  void report_unreachable(Instant now, NodeId node);
+  // Asks for a view that starts `attempt`, unless one already has.
+  void request_restart(Instant now, std::uint16_t attempt);
+
+  [[nodiscard]] const Settings& settings() const;
+  [[nodiscard]] std::uint32_t view() const;
+  [[nodiscard]] bool is_evicted(NodeId node) const;
+  [[nodiscard]] bool is_dead(ProcessId process) const;
+  [[nodiscard]] bool is_revoked(GroupKey group) const;
+  [[nodiscard]] std::span<const NodeId> neighbors() const;
+  [[nodiscard]] std::vector<NodeId> suspects() const;
+  // Whether everything that this node has sent has been acknowledged.
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] const Counters& counters() const;
+};
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace tocsin::protocol {
+
+// Apart from `self`, every node of a job must be given the same.
+struct Settings {
+  JobId job{};
+  NodeId self{};
+  std::size_t node_count = 1;
+
+  Duration pause_tolerance = 3s;
+  std::optional<Duration> stall_timeout = 30s;  // Empty for never.
+
+  // A small job's overlay is a complete graph, in which nothing needs forwarding. Tests set this,
+  // to 2 or more, to make notices take several hops.
+  std::optional<std::size_t> degree_limit;
+};
+
+}  // namespace tocsin::protocol
