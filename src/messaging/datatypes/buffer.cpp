@@ -1,0 +1,110 @@
+#include "messaging/datatypes/buffer.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+namespace tocsin::messaging {
+namespace {
+
+enum class Direction { pack, unpack };
+
+// Moves data between typed memory and the packed form, until the latter is used up.
+template <Direction direction>
+class Mover {
+ public:
+  Mover(const std::byte* packed, std::size_t size)
+      : packed_(const_cast<std::byte*>(packed)), left_(size) {}
+
+  void move_items(const void* base, std::size_t count, const Datatype& type) {
+    if (type.contiguous(1)) {
+      const void* first = displaced(base, type.true_bounds().lower);
+      if (type.contiguous(count)) return move_blocks(first, 1, count * type.size(), 0);
+      return move_blocks(first, count, type.size(), type.extent());
+    }
+    for (; count > 0 && left_ > 0; --count, base = displaced(base, type.extent())) {
+      for (const Run& run : type.runs()) move_run(displaced(base, run.offset), run);
+    }
+  }
+
+ private:
+  void move_run(const void* base, const Run& run) {
+    const Datatype& item = *run.item;
+    if (item.contiguous(run.length)) {
+      return move_blocks(displaced(base, item.true_bounds().lower), run.blocks,
+                         run.length * item.size(), run.stride);
+    }
+    for (std::size_t block = 0; block < run.blocks && left_ > 0; ++block) {
+      move_items(displaced(base, static_cast<std::ptrdiff_t>(block) * run.stride), run.length,
+                 item);
+    }
+  }
+
+  void move_blocks(const void* first, std::size_t blocks, std::size_t size, std::ptrdiff_t stride) {
+    if (size == 0 || left_ == 0) return;
+    if (blocks * size > left_) {
+      const std::size_t whole = left_ / size;
+      move_blocks(first, whole, size, stride);
+      return move_blocks(displaced(first, static_cast<std::ptrdiff_t>(whole) * stride), 1, left_,
+                         0);
+    }
+    // A column of a grid is many tiny blocks. A size known to the compiler saves a call for each.
+    switch (size) {
+      case 4:
+        return move_whole(first, blocks, std::integral_constant<std::size_t, 4>(), stride);
+      case 8:
+        return move_whole(first, blocks, std::integral_constant<std::size_t, 8>(), stride);
+      case 16:
+        return move_whole(first, blocks, std::integral_constant<std::size_t, 16>(), stride);
+      default:
+        return move_whole(first, blocks, size, stride);
+    }
+  }
+
+  void move_whole(const void* typed, std::size_t blocks, auto size, std::ptrdiff_t stride) {
+    std::byte* packed = packed_;
+    packed_ += blocks * size;
+    left_ -= blocks * size;
+    for (; blocks > 0; --blocks, packed += size, typed = displaced(typed, stride)) {
+      if constexpr (direction == Direction::pack) {
+        std::memcpy(packed, typed, size);
+      } else {
+        std::memcpy(const_cast<void*>(typed), packed, size);
+      }
+    }
+  }
+
+  std::byte* packed_;
+  std::size_t left_;
+};
+
+}  // namespace
+
+void pack(ConstBuffer from, std::span<std::byte> to) {
+  Mover<Direction::pack>(to.data(), to.size()).move_items(from.base, from.count, *from.type);
+}
+
+void unpack(ByteView from, Buffer to) {
+  Mover<Direction::unpack>(from.data(), from.size()).move_items(to.base, to.count, *to.type);
+}
+
+void copy(ConstBuffer from, Buffer to) {
+  if (from.base == to.base && from.type == to.type) return;
+  if (!to.contiguous()) return unpack(SendBytes(from).bytes(), to);
+  if (!from.contiguous()) return pack(from, ReceiveBytes(to).bytes());
+  const std::size_t size = std::min(from.size(), to.size());
+  if (size > 0) std::memmove(to.first_byte(), from.first_byte(), size);
+}
+
+void SendBytes::stage(ConstBuffer buffer) {
+  staged_ = std::make_unique_for_overwrite<std::byte[]>(buffer.size());
+  pack(buffer, {staged_.get(), buffer.size()});
+  bytes_ = {staged_.get(), buffer.size()};
+}
+
+void ReceiveBytes::stage(Buffer buffer) {
+  staged_ = std::make_unique<Staged>(Staged{
+      buffer, buffer.type->share(), std::make_unique_for_overwrite<std::byte[]>(buffer.size())});
+  bytes_ = {staged_->memory.get(), buffer.size()};
+}
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,107 @@
+// Memory described by a datatype, and its passage to and from the plain bytes that travel.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <span>
+
+#include "base/wire.hpp"
+#include "messaging/datatypes/datatype.hpp"
+
+namespace tocsin::messaging {
+
+// Pointer arithmetic that is defined for MPI_BOTTOM, the null base of absolute addresses.
+template <typename Memory>
+[[nodiscard]] Memory* displaced(Memory* base, std::ptrdiff_t bytes) {
+  return reinterpret_cast<Memory*>(reinterpret_cast<std::uintptr_t>(base) + bytes);
+}
+
+// Owns neither the memory nor the type.
+template <typename Memory>
+struct TypedMemory {
+  Memory* base = nullptr;
+  std::size_t count = 0;
+  const Datatype* type = nullptr;
+
+  [[nodiscard]] std::size_t size() const { return count * type->size(); }
+  [[nodiscard]] bool contiguous() const { return type->contiguous(count); }
+  // Where the packed form lies, if this is contiguous.
+  [[nodiscard]] Memory* first_byte() const { return displaced(base, type->true_bounds().lower); }
+  [[nodiscard]] TypedMemory slice(std::ptrdiff_t first, std::size_t length) const {
+    return {displaced(base, first * type->extent()), length, type};
+  }
+  operator TypedMemory<const void>() const { return {base, count, type}; }
+};
+
+using Buffer = TypedMemory<void>;
+using ConstBuffer = TypedMemory<const void>;
+
+[[nodiscard]] inline ConstBuffer buffer_of(ByteView bytes) {
+  return {bytes.data(), bytes.size(), &predefined(Predefined::byte)};
+}
+[[nodiscard]] inline Buffer writable_buffer_of(std::span<std::byte> bytes) {
+  return {bytes.data(), bytes.size(), &predefined(Predefined::byte)};
+}
+
+// Each of these stops when either side runs out, even in the middle of an item.
+void pack(ConstBuffer from, std::span<std::byte> to);
+void unpack(ByteView from, Buffer to);
+void copy(ConstBuffer from, Buffer to);
+
+// What to send for a buffer: its own memory if that is contiguous, or else a packed copy.
+// Moving this does not move the bytes.
+class SendBytes {
+ public:
+  SendBytes() = default;
+  explicit SendBytes(ConstBuffer buffer)
+      : bytes_(static_cast<const std::byte*>(buffer.first_byte()), buffer.size()) {
+    if (!buffer.contiguous()) [[unlikely]] {
+      stage(buffer);
+    }
+  }
+
+  [[nodiscard]] ByteView bytes() const { return bytes_; }
+
+ private:
+  void stage(ConstBuffer buffer);
+
+  ByteView bytes_;
+  std::unique_ptr<std::byte[]> staged_;
+};
+
+// Where to receive for a buffer: its own memory if that is contiguous, or else a staging area.
+// Keeps the type alive. Moving this does not move the bytes.
+class ReceiveBytes {
+ public:
+  ReceiveBytes() = default;
+  explicit ReceiveBytes(Buffer buffer)
+      : bytes_(static_cast<std::byte*>(buffer.first_byte()), buffer.size()) {
+    if (!buffer.contiguous()) [[unlikely]] {
+      stage(buffer);
+    }
+  }
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
+
+  // Call when `received` bytes have been written to `bytes()`, and not if the receive failed.
+  void deliver(std::size_t received) const {
+    if (staged_) [[unlikely]] {
+      unpack(bytes_.first(received), staged_->target);
+    }
+  }
+
+ private:
+  struct Staged {
+    Buffer target;
+    DatatypeRef type;
+    std::unique_ptr<std::byte[]> memory;
+  };
+
+  void stage(Buffer buffer);
+
+  std::span<std::byte> bytes_;
+  std::unique_ptr<Staged> staged_;
+};
+
+}  // namespace tocsin::messaging
