@@ -11,6 +11,7 @@ include(cmake/targets.cmake)
 # Each layer uses only those before it.
 add_subdirectory(src/base)
 add_subdirectory(src/protocol)
+add_subdirectory(src/board)
 add_subdirectory(src/messaging)
 
 if(TOCSIN_TESTS)

@@ -1,3 +1,4 @@
 include(GoogleTest)
 
 tocsin_unit_tests(base tocsin_base)
+tocsin_unit_tests(board tocsin_board)

@@ -3,7 +3,7 @@
 
 #include <cstdint>
 #include <string>
-#include <utility>
+#include <tuple>
 #include <variant>
 #include <vector>
 
@@ -11,10 +11,17 @@ namespace tocsin {
 
 struct Event {
   using Value = std::variant<std::int64_t, std::string, std::vector<std::int64_t>>;
+  struct Detail {
+    std::string name;
+    Value value;
+    static auto fields(auto& self) { return std::tie(self.name, self.value); }
+  };
 
   std::string kind;
   std::string cause;  // In plain words.
-  std::vector<std::pair<std::string, Value>> details;
+  std::vector<Detail> details;
+
+  static auto fields(auto& self) { return std::tie(self.kind, self.cause, self.details); }
 };
 
 }  // namespace tocsin

@@ -1,0 +1,1 @@
+tocsin_layer(board tocsin_base ${CMAKE_DL_LIBS})

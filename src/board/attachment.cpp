@@ -1,0 +1,100 @@
+#include "board/attachment.hpp"
+
+#include <fcntl.h>
+#include <poll.h>
+
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "board/fatal_signals.hpp"
+#include "board/own_agent.hpp"
+
+namespace tocsin::board {
+namespace {
+
+std::optional<Parcel<Reply>> receive_reply(Channel& channel) {
+  std::optional<Parcel<Bytes>> parcel = channel.receive();
+  if (channel.closed()) throw Error("this node's agent is gone, so the process has left the job");
+  if (!parcel) return std::nullopt;
+  std::optional<Reply> reply = wire::decode<Reply>(parcel->message);
+  if (!reply) throw Error("the program's libmpi and this mpiexec are from different versions");
+  return Parcel<Reply>{std::move(*reply), std::move(parcel->descriptors)};
+}
+
+// The limit matters only when the kernel refused descriptors in flight, which wakes no poll.
+void await(const Channel& channel, short events) {
+  pollfd wanted{.fd = channel.descriptor(), .events = events};
+  poll(&wanted, 1, 10);
+}
+
+Descriptor find_channel() {
+  const char* number = std::getenv(channel_variable);
+  if (number == nullptr) return start_own_agent();
+  Descriptor inherited(std::atoi(number));
+  // A program that this one runs is not a member of the job.
+  unsetenv(channel_variable);
+  if (fcntl(inherited.get(), F_SETFD, FD_CLOEXEC) < 0) {
+    throw Error(
+        "the descriptor that mpiexec gave this process was closed before MPI_Init\n"
+        "  A wrapper between mpiexec and the program must pass on open descriptors.");
+  }
+  return inherited;
+}
+
+}  // namespace
+
+Attachment& Attachment::attach() {
+  static Attachment* const attachment = [] {
+    Channel channel(find_channel());
+    std::optional<Parcel<Reply>> first;
+    while (!(first = receive_reply(channel))) await(channel, POLLIN);
+    TOCSIN_ASSERT(std::holds_alternative<Welcome>(first->message));
+    TOCSIN_ASSERT(first->descriptors.size() == 3);
+    return new Attachment(std::move(channel), std::move(*first));
+  }();
+  return *attachment;
+}
+
+Attachment::Attachment(Channel channel, Parcel<Reply> first)
+    : channel_(std::move(channel)),
+      welcome_(std::get<Welcome>(std::move(first.message))),
+      board_(std::move(first.descriptors[0]), std::move(first.descriptors[2])),
+      doorbell_(std::move(first.descriptors[1])),
+      seat_(board_.seat(welcome_.seat)) {
+  seat_.life.hold_for_life();
+  send(Attached{getpid()});
+  announce_fatal_signals(channel_.descriptor());
+}
+
+std::vector<ProcessId> Attachment::first_processes() const {
+  std::vector<ProcessId> processes;
+  for (const RankBlock& block : welcome_.world) {
+    for (std::uint32_t serial = 0; serial < block.count; ++serial) {
+      processes.push_back({block.node, welcome_.self.attempt, serial});
+    }
+  }
+  return processes;
+}
+
+void Attachment::send(const Request& request, std::span<const int> descriptors) {
+  channel_.send(wire::encode(request), descriptors);
+  while (channel_.has_backlog()) {
+    await(channel_, POLLOUT);
+    channel_.flush();
+  }
+}
+
+std::optional<Parcel<Reply>> Attachment::receive() {
+  const std::uint64_t mail = seat_.mail.load(std::memory_order_acquire);
+  std::optional<Parcel<Reply>> parcel = receive_reply(channel_);
+  if (!parcel) mail_seen_ = mail;
+  return parcel;
+}
+
+void Attachment::revoke(GroupKey group) {
+  if (board_.is_revoked(group)) return;
+  send(Revoke{group});
+  board_.post_revoke(group);
+}
+
+}  // namespace tocsin::board

@@ -1,0 +1,54 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "board/board.hpp"
+#include "board/channel.hpp"
+#include "board/messages.hpp"
+
+namespace tocsin::board {
+
+// A process's whole tie to the job: its channel, the board and its seat.
+class Attachment {
+ public:
+  // Joins the agent that started this process, or else starts one for a job of one. From then on
+  // the agent learns of the process's death at once. Call it once; the result is never destroyed,
+  // since the kernel must still find the life lock when the process ends.
+  [[nodiscard]] static Attachment& attach();
+
+  [[nodiscard]] const Welcome& welcome() const { return welcome_; }
+  // The processes that this attempt started with, by world rank.
+  [[nodiscard]] std::vector<ProcessId> first_processes() const;
+
+  [[nodiscard]] Board& board() { return board_; }
+  [[nodiscard]] Seat& seat() { return seat_; }
+  [[nodiscard]] int doorbell_descriptor() const { return doorbell_.get(); }
+
+  // Once this returns, the agent will get the request even if the process is killed.
+  void send(const Request& request, std::span<const int> descriptors = {});
+
+  [[nodiscard]] bool has_mail() const {
+    return seat_.mail.load(std::memory_order_acquire) != mail_seen_;
+  }
+  // Call it until it is empty. Throws if the agent is gone.
+  [[nodiscard]] std::optional<Parcel<Reply>> receive();
+
+  // Tells the job, and then the ranks of this node. In the other order, a kill in between would
+  // leave the group revoked on this node alone.
+  void revoke(GroupKey group);
+
+ private:
+  Attachment(Channel channel, Parcel<Reply> first);
+
+  Channel channel_;
+  Welcome welcome_;
+  Board board_;
+  Descriptor doorbell_;
+  Seat& seat_;
+  std::uint64_t mail_seen_ = 0;
+};
+
+}  // namespace tocsin::board

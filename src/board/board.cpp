@@ -1,0 +1,103 @@
+#include "board/board.hpp"
+
+#include <sys/mman.h>
+
+#include "base/error.hpp"
+
+namespace tocsin::board {
+namespace {
+
+// Raise it with any change to the board's layout or the channel's messages.
+constexpr std::uint64_t board_version = 1;
+
+// The memory is sparse: only the pages that are used exist.
+constexpr std::size_t losses_max = 1 << 20;
+constexpr std::size_t seats_offset = 4096;
+constexpr std::size_t losses_offset = seats_offset + Board::seat_count * sizeof(Seat);
+constexpr std::size_t epochs_offset = losses_offset + losses_max * sizeof(Loss);
+
+}  // namespace
+
+Board Board::create(std::size_t node_count) {
+  Descriptor memory(checked(memfd_create("tocsin-board", MFD_CLOEXEC), "make the node's board"));
+  const std::size_t size = epochs_offset + group_id_limit(node_count) * sizeof(std::uint32_t);
+  checked(ftruncate(memory.get(), static_cast<off_t>(size)), "size the node's board");
+  checked(pwrite(memory.get(), &board_version, sizeof board_version, 0), "write the node's board");
+  return {std::move(memory), Descriptor(make_bell())};
+}
+
+Board::Board(Descriptor memory, Descriptor bell)
+    : memory_(std::move(memory)), bell_(std::move(bell)) {
+  std::uint64_t version = 0;
+  checked(pread(memory_.get(), &version, sizeof version, 0), "read the node's board");
+  if (version != board_version) {
+    throw Error(
+        "the program's libmpi and this mpiexec are from different versions of Tocsin\n"
+        "  Run it with the mpiexec that came with the library, or link it again.");
+  }
+  size_ = checked(lseek(memory_.get(), 0, SEEK_END), "measure the node's board");
+  void* mapping = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, memory_.get(), 0);
+  if (mapping == MAP_FAILED) throw_system_error("map the node's board");
+  // A core dump would bring every page of it into being.
+  madvise(mapping, size_, MADV_DONTDUMP);
+
+  auto* base = static_cast<std::byte*>(mapping);
+  header_ = reinterpret_cast<Header*>(base);
+  seats_ = reinterpret_cast<Seat*>(base + seats_offset);
+  losses_ = reinterpret_cast<Loss*>(base + losses_offset);
+  revoked_epochs_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(base + epochs_offset),
+                     (size_ - epochs_offset) / sizeof(std::uint32_t)};
+}
+
+Board::Board(Board&& other) noexcept
+    : memory_(std::move(other.memory_)),
+      bell_(std::move(other.bell_)),
+      size_(other.size_),
+      header_(std::exchange(other.header_, nullptr)),
+      seats_(other.seats_),
+      losses_(other.losses_),
+      revoked_epochs_(other.revoked_epochs_) {}
+
+Board::~Board() {
+  if (header_ != nullptr) munmap(header_, size_);
+}
+
+bool Board::is_revoked(GroupKey group) const {
+  return revoked_epochs_[group.id].load(std::memory_order_acquire) == group.epoch;
+}
+
+std::span<const Loss> Board::losses() const {
+  return {losses_, header_->loss_count.load(std::memory_order_acquire)};
+}
+
+void Board::post_revoke(GroupKey group) {
+  TOCSIN_ASSERT(group.id < revoked_epochs_.size() && group != self_group);
+  std::atomic<std::uint32_t>& epoch = revoked_epochs_[group.id];
+  std::uint32_t seen = epoch.load();
+  while (seen < group.epoch && !epoch.compare_exchange_weak(seen, group.epoch)) {
+  }
+  // Even if it was marked already: whoever did that may have been killed before this line.
+  ++header_->news;
+}
+
+void Board::post_loss(const Loss& loss) {
+  const std::uint32_t count = header_->loss_count;
+  if (count == losses_max) throw Error("more than a million processes of this job have died");
+  losses_[count] = loss;
+  header_->loss_count = count + 1;
+  ++header_->news;
+}
+
+void Board::wake_all() {
+  strike_bell(bell_.get());
+  for (Seat& seat : std::span(seats_, header_->seats_opened)) seat.doorbell.wake_if_on_futex();
+}
+
+Seat& Board::open_seat(std::uint32_t index) {
+  TOCSIN_ASSERT(index < seat_count);
+  seats_[index].reset();
+  if (index >= header_->seats_opened) header_->seats_opened = index + 1;
+  return seats_[index];
+}
+
+}  // namespace tocsin::board

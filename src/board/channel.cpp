@@ -1,0 +1,126 @@
+#include "board/channel.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace tocsin::board {
+namespace {
+
+// A packet is a piece of a message, followed by a byte that says whether it is the last piece.
+constexpr std::size_t piece_size_max = 32 << 10;
+constexpr std::byte more_follows{0};
+constexpr std::byte last_piece{1};
+
+struct alignas(cmsghdr) DescriptorSpace {
+  std::array<char, CMSG_SPACE(sizeof(int) * Channel::descriptors_max)> bytes{};
+};
+
+Bytes make_packet(ByteView piece, std::byte mark) {
+  Bytes packet;
+  packet.reserve(piece.size() + 1);
+  packet.assign(piece.begin(), piece.end());
+  packet.push_back(mark);
+  return packet;
+}
+
+void take_descriptors(msghdr& header, std::vector<Descriptor>& out) {
+  if (const cmsghdr* control = CMSG_FIRSTHDR(&header)) {
+    for (std::size_t at = 0; CMSG_LEN(at) < control->cmsg_len; at += sizeof(int)) {
+      int number = -1;
+      std::memcpy(&number, CMSG_DATA(control) + at, sizeof number);
+      out.emplace_back(number);
+    }
+  }
+  if (header.msg_flags & MSG_CTRUNC) {
+    errno = EMFILE;
+    throw_system_error("accept a connection");
+  }
+}
+
+}  // namespace
+
+std::pair<Descriptor, Descriptor> Channel::make_pair() {
+  std::array<int, 2> ends{};
+  checked(socketpair(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0, ends.data()), "make a channel");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+Bytes Channel::single_packet(ByteView message) { return make_packet(message, last_piece); }
+
+void Channel::send(ByteView message, std::span<const int> descriptors) {
+  TOCSIN_ASSERT(descriptors.size() <= descriptors_max);
+  do {
+    const ByteView piece = message.first(std::min(message.size(), piece_size_max));
+    message = message.subspan(piece.size());
+    Bytes packet = make_packet(piece, message.empty() ? last_piece : more_follows);
+    if (has_backlog() || !try_send(packet, descriptors)) {
+      backlog_.push_back({.message = std::move(packet)});
+      for (const int borrowed : descriptors) {
+        backlog_.back().descriptors.emplace_back(
+            checked(fcntl(borrowed, F_DUPFD_CLOEXEC, 0), "queue a connection"));
+      }
+    }
+    descriptors = {};
+  } while (!message.empty());
+}
+
+void Channel::flush() {
+  for (; has_backlog(); backlog_.pop_front()) {
+    std::vector<int> numbers;
+    for (const Descriptor& owned : backlog_.front().descriptors) numbers.push_back(owned.get());
+    if (!try_send(backlog_.front().message, numbers)) return;
+  }
+}
+
+bool Channel::try_send(ByteView packet, std::span<const int> descriptors) {
+  iovec data{const_cast<std::byte*>(packet.data()), packet.size()};
+  msghdr header{.msg_iov = &data, .msg_iovlen = 1};
+  DescriptorSpace space;
+  if (!descriptors.empty()) {
+    header.msg_control = space.bytes.data();
+    header.msg_controllen = CMSG_SPACE(descriptors.size_bytes());
+    cmsghdr* control = CMSG_FIRSTHDR(&header);
+    control->cmsg_len = CMSG_LEN(descriptors.size_bytes());
+    control->cmsg_level = SOL_SOCKET;
+    control->cmsg_type = SCM_RIGHTS;
+    std::memcpy(CMSG_DATA(control), descriptors.data(), descriptors.size_bytes());
+  }
+  if (sendmsg(socket_.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0) return true;
+  // Nobody is left to read it. `receive` reports the close, after what the other end had sent.
+  if (errno == EPIPE || errno == ECONNRESET) return true;
+  // ETOOMANYREFS: this user has too many descriptors in flight, until some are received.
+  if (errno == EAGAIN || errno == ENOBUFS || errno == ETOOMANYREFS) return false;
+  throw_system_error("write to the channel between rank and agent");
+}
+
+std::optional<Parcel<Bytes>> Channel::receive() {
+  std::array<std::byte, piece_size_max + 1> packet;
+  while (!closed_) {
+    iovec data{packet.data(), packet.size()};
+    DescriptorSpace space;
+    msghdr header{.msg_iov = &data,
+                  .msg_iovlen = 1,
+                  .msg_control = space.bytes.data(),
+                  .msg_controllen = space.bytes.size()};
+    const ssize_t size = recvmsg(socket_.get(), &header, MSG_DONTWAIT | MSG_CMSG_CLOEXEC);
+    if (size < 0 && errno == EAGAIN) break;
+    // Reported once if the other end died with mail unread. What it had sent is still there.
+    if (size < 0 && errno == ECONNRESET) continue;
+    closed_ = checked(size, "read the channel between rank and agent") == 0;
+    if (closed_) break;
+
+    take_descriptors(header, partial_.descriptors);
+    partial_.message.insert(partial_.message.end(), packet.begin(), packet.begin() + size - 1);
+    if (packet[size - 1] == last_piece) return std::exchange(partial_, {});
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin::board

@@ -1,0 +1,174 @@
+// What a process and its agent say to each other. A ticket is a number that the process picks.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/agreement_terms.hpp"
+#include "base/event.hpp"
+#include "base/ids.hpp"
+
+namespace tocsin::board {
+
+// The environment variable that holds the number of a process's channel descriptor.
+inline constexpr const char* channel_variable = "TOCSIN_CHANNEL";
+
+// The process holds its life lock. Behind a wrapper script, `pid` is not the agent's own child.
+struct Attached {
+  std::int32_t pid = 0;
+  static auto fields(auto& self) { return std::tie(self.pid); }
+};
+
+// Sent from the handler of a fatal signal, because writing the core may take minutes.
+struct Dying {
+  std::int32_t signal = 0;
+  static auto fields(auto& self) { return std::tie(self.signal); }
+};
+
+struct Revoke {
+  GroupKey group;
+  static auto fields(auto& self) { return std::tie(self.group); }
+};
+
+// A collective that was spared on the strength of this process's last words has failed after all.
+struct WithdrawLastWords {
+  ProcessId process;
+  static auto fields(auto& self) { return std::tie(self.process); }
+};
+
+// Answered by a LinkOpened to both ends, or by the death of `peer`.
+struct Dial {
+  ProcessId peer;
+  std::uint32_t number = 0;  // Means nothing to the agents, which pass it to both ends.
+  static auto fields(auto& self) { return std::tie(self.peer, self.number); }
+};
+
+// From now until CreationEnded, the process may come to hold a group that it cannot name yet.
+struct CreationBegan {
+  std::uint64_t ticket = 0;  // From 1: a spawned process is born inside creation 0.
+  static auto fields(auto& self) { return std::tie(self.ticket); }
+};
+
+struct CreationEnded {
+  std::uint64_t ticket = 0;
+  std::optional<GroupKey> group;  // Held from now until ReleaseGroup.
+  static auto fields(auto& self) { return std::tie(self.ticket, self.group); }
+};
+
+// Answered by GroupLent. Every member of the new group must be inside its creation by now.
+struct BorrowGroup {
+  std::uint64_t ticket = 0;
+  std::vector<NodeId> nodes;  // Where the members are. Sorted, each once.
+  static auto fields(auto& self) { return std::tie(self.ticket, self.nodes); }
+};
+
+struct ReleaseGroup {
+  GroupKey group;
+  static auto fields(auto& self) { return std::tie(self.group); }
+};
+
+// Answered by Decided. A vote that wants a group is cast inside a creation.
+struct Agree {
+  AgreementKey key;
+  std::vector<ProcessId> members;  // In any order.
+  Vote vote;
+  static auto fields(auto& self) { return std::tie(self.key, self.members, self.vote); }
+};
+
+// The program has set an error handler that is not fatal. Sent once.
+struct HandlesErrors {};
+
+// Starts the job's own program on `node`, with the sender as its sponsor. Answered by Spawned.
+struct Spawn {
+  std::uint64_t ticket = 0;
+  NodeId node{};
+  std::optional<std::vector<std::string>> arguments;  // By default, those of the job.
+  std::optional<std::uint32_t> rank;                  // The world rank that it stands in for.
+  static auto fields(auto& self) {
+    return std::tie(self.ticket, self.node, self.arguments, self.rank);
+  }
+};
+
+// Answered by Finalized, once every live process of the job has sent it.
+struct Finalizing {};
+
+struct Abort {
+  std::int32_t status = 1;
+  std::string reason;               // Completes "The job stopped because ...".
+  std::optional<ProcessId> victim;  // The death that led to it; the agents know how it died.
+  static auto fields(auto& self) { return std::tie(self.status, self.reason, self.victim); }
+};
+
+// Answered by StoreOpened.
+struct OpenStore {};
+
+// The alternative Event is a line for the event log.
+using Request = std::variant<Attached, Dying, Revoke, WithdrawLastWords, Dial, CreationBegan,
+                             CreationEnded, BorrowGroup, ReleaseGroup, Agree, HandlesErrors, Spawn,
+                             Finalizing, Abort, OpenStore, Event>;
+
+// `count` consecutive world ranks, which are the first `count` processes of `node`.
+struct RankBlock {
+  NodeId node{};
+  std::uint32_t count = 0;
+  static auto fields(auto& self) { return std::tie(self.node, self.count); }
+};
+
+// The first reply, there before the process starts.
+// Descriptors: the board, the seat's doorbell, the node's bell.
+struct Welcome {
+  ProcessId self;
+  std::uint32_t seat = 0;
+  std::uint32_t node_count = 0;
+  std::vector<RankBlock> world;      // This attempt's first processes. Other nodes are spares.
+  std::optional<ProcessId> sponsor;  // Set for a spawned process, which is not in `world`.
+  std::string node_name;
+  static auto fields(auto& self) {
+    return std::tie(self.self, self.seat, self.node_count, self.world, self.sponsor,
+                    self.node_name);
+  }
+};
+
+// Descriptors, within a node: a new memfd of size zero, and the peer's doorbell.
+// Between nodes: a connected socket, whose next byte is the peer's first.
+struct LinkOpened {
+  ProcessId peer;
+  bool dialled_here = false;
+  std::uint32_t dial_number = 0;
+  std::optional<std::uint32_t> peer_seat;  // Set within a node.
+  static auto fields(auto& self) {
+    return std::tie(self.peer, self.dialled_here, self.dial_number, self.peer_seat);
+  }
+};
+
+struct GroupLent {
+  std::uint64_t ticket = 0;
+  std::optional<GroupKey> group;  // Empty if all of the node's ids are in use.
+  static auto fields(auto& self) { return std::tie(self.ticket, self.group); }
+};
+
+struct Decided {
+  AgreementKey key;
+  Decision decision;
+  static auto fields(auto& self) { return std::tie(self.key, self.decision); }
+};
+
+struct Spawned {
+  std::uint64_t ticket = 0;
+  std::optional<ProcessId> process;  // Empty if the node is gone, or could not start it.
+  static auto fields(auto& self) { return std::tie(self.ticket, self.process); }
+};
+
+struct Finalized {};
+
+// Descriptors: a socket to the node's checkpoint keeper.
+struct StoreOpened {};
+
+using Reply =
+    std::variant<Welcome, LinkOpened, GroupLent, Decided, Spawned, Finalized, StoreOpened>;
+
+}  // namespace tocsin::board

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstdint>
+
+#include "base/death.hpp"
+#include "board/doorbell.hpp"
+#include "board/life_lock.hpp"
+
+namespace tocsin::board {
+
+// One process's place on the board. Parts with different writers have cache lines of their own.
+class Seat {
+ public:
+  alignas(64) Doorbell doorbell;
+  // The agent adds one after each write to the channel, so that looking costs no system call.
+  alignas(64) std::atomic<std::uint64_t> mail;
+  LifeLock life;
+
+  // Readies the seat for a new process.
+  void reset();
+
+  // Called by the process after each collective.
+  void record(CollectivesDone done) {
+    if (lines_[newest_].group.load(std::memory_order_relaxed) != done.group) turn_to(done.group);
+    lines_[newest_].count.store(done.count, std::memory_order_release);
+  }
+  // Called by the agent once the process is dead.
+  [[nodiscard]] LastWords last_words() const;
+
+ private:
+  struct Line {
+    alignas(8) std::atomic<GroupKey> group;
+    std::atomic<std::uint32_t> count;
+    std::uint32_t turn;  // When it last became the newest.
+  };
+  static_assert(std::atomic<GroupKey>::is_always_lock_free);
+
+  void turn_to(GroupKey group);
+
+  alignas(64) std::array<Line, std::tuple_size_v<LastWords>> lines_;
+  std::uint32_t newest_;
+};
+
+}  // namespace tocsin::board
