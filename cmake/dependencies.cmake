@@ -1,5 +1,6 @@
 # The runtime takes its libraries as headers or archives, so a compute node needs nothing installed.
 find_package(Threads REQUIRED)
+find_package(Boost REQUIRED)
 find_package(fmt REQUIRED)
 find_package(CLI11 REQUIRED)
 find_package(nlohmann_json REQUIRED)

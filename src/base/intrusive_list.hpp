@@ -1,0 +1,19 @@
+// Lists whose links live in their items: nothing is allocated, and an item that is destroyed
+// leaves.
+#pragma once
+
+#include <boost/intrusive/list.hpp>
+
+namespace tocsin {
+
+// The base of an item. It is in at most one list for each `Tag`.
+template <typename Tag>
+using Listed =
+    boost::intrusive::list_base_hook<boost::intrusive::tag<Tag>,
+                                     boost::intrusive::link_mode<boost::intrusive::auto_unlink>>;
+
+template <typename Item, typename Tag = Item>
+using IntrusiveList = boost::intrusive::list<Item, boost::intrusive::base_hook<Listed<Tag>>,
+                                             boost::intrusive::constant_time_size<false>>;
+
+}  // namespace tocsin

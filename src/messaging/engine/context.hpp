@@ -1,0 +1,94 @@
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <memory>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/intrusive_list.hpp"
+#include "messaging/engine/address.hpp"
+#include "messaging/engine/message.hpp"
+#include "messaging/engine/receive.hpp"
+
+namespace tocsin::messaging {
+
+class Engine;
+
+// Processes in rank order. Shared, because most groups are copies of another.
+using Members = std::shared_ptr<const std::vector<ProcessId>>;
+
+// One group as the engine sees it: where its messages are matched, and what has befallen it.
+// It must outlive the transfers on it. A revoke or a death that came before it counts at once.
+class Context {
+ public:
+  // `rank` is this process's place in `local`. `remote` is the far side of an intercommunicator.
+  Context(Engine& engine, GroupKey key, Members local, int rank, Members remote = nullptr);
+  Context(const Context&) = delete;
+  Context& operator=(const Context&) = delete;
+  // Drops the messages that nobody received, and tells the agent that the key is let go.
+  virtual ~Context();
+
+  [[nodiscard]] Engine& engine() const { return engine_; }
+  [[nodiscard]] GroupKey key() const { return key_; }
+  [[nodiscard]] int rank() const { return rank_; }
+  [[nodiscard]] const Members& local() const { return local_; }
+  [[nodiscard]] const Members& remote() const { return remote_; }
+  // Those whom point-to-point ranks stand for: the remote group, if there is one.
+  [[nodiscard]] const std::vector<ProcessId>& peers() const { return remote_ ? *remote_ : *local_; }
+
+  // Both groups, one after the other, in an order that is the same at every member.
+  [[nodiscard]] const std::vector<ProcessId>& members() const { return *members_; }
+  // Where in `members` each group begins.
+  [[nodiscard]] int local_offset() const { return local_offset_; }
+  [[nodiscard]] int remote_offset() const {
+    return local_offset_ == 0 ? static_cast<int>(local_->size()) : 0;
+  }
+
+  // Drops the messages of `lane` that no receive has matched, and all that are still to come.
+  void close(Lane lane);
+
+  // Fails every transfer on it, now and from now on, and has the whole job told.
+  void revoke();
+  [[nodiscard]] bool revoked() const { return revoked_; }
+
+  // The dead of both groups, in the order in which this process learned of them.
+  [[nodiscard]] std::span<const ProcessId> failed() const { return failed_; }
+  // How many of `failed`, from the first, the program has taken note of.
+  [[nodiscard]] std::size_t acknowledged() const { return acknowledged_; }
+  // Raises that number, to no more than there are.
+  void acknowledge(std::size_t count);
+  // A death that stands in the way of receiving from any source.
+  [[nodiscard]] std::optional<ProcessId> unacknowledged_peer() const;
+
+ protected:
+  // Called once the transfers concerned have failed; not for what came before the constructor.
+  virtual void on_revoked() {}
+  virtual void on_member_failed(ProcessId /*process*/) {}
+
+ private:
+  friend class Engine;
+  friend class Matcher;
+
+  struct Queues {
+    IntrusiveList<Receive> posted;
+    IntrusiveList<Message> unexpected;
+    bool closed = false;
+  };
+
+  Engine& engine_;
+  GroupKey key_;
+  Members local_;
+  Members remote_;
+  Members members_;
+  int rank_;
+  int local_offset_ = 0;
+  bool revoked_ = false;
+  std::vector<ProcessId> failed_;
+  std::size_t acknowledged_ = 0;
+  std::array<Queues, lane_count> lanes_;
+};
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.hpp"
+
+namespace tocsin::messaging {
+
+inline constexpr int any_source = -1;
+inline constexpr int any_tag = -1;
+
+enum class Failure : std::uint8_t {
+  none,
+  process_failed,
+  revoked,
+  truncated,  // The message was longer than the buffer, which holds its beginning.
+};
+
+// How an operation ended.
+struct Status {
+  Failure failure = Failure::none;
+  ProcessId failed{};  // With Failure::process_failed: who.
+  bool cancelled = false;
+
+  // Of the message, for receives and probes.
+  int source = any_source;
+  int tag = any_tag;
+  std::size_t size = 0;  // In bytes.
+
+  [[nodiscard]] static Status revocation() { return {.failure = Failure::revoked}; }
+  [[nodiscard]] static Status death_of(ProcessId process) {
+    return {.failure = Failure::process_failed, .failed = process};
+  }
+  [[nodiscard]] bool ok() const { return failure == Failure::none; }
+};
+
+// An operation that the engine's progress brings to an end. Whoever starts it owns it, on the stack
+// or elsewhere. Once it is done, or destroyed, nobody touches its buffers again.
+class Request {
+ public:
+  Request() = default;
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+  virtual ~Request() = default;
+
+  [[nodiscard]] bool done() const { return done_; }
+  [[nodiscard]] const Status& status() const { return status_; }
+
+  // Asks it to end as if it had never begun. That may be too late; the status will tell.
+  virtual void cancel() {}
+
+  // A death that keeps this from being waited for, but does not end it: that of a process which a
+  // receive from any source might have been meant for. Acknowledging the death clears it.
+  [[nodiscard]] virtual std::optional<ProcessId> stalled_by() const { return std::nullopt; }
+
+ protected:
+  void complete(const Status& status = {}) {
+    status_ = status;
+    done_ = true;
+  }
+  // For a request that is used more than once.
+  void reopen() { done_ = false; }
+
+ private:
+  Status status_;
+  bool done_ = false;
+};
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,31 @@
+#pragma once
+
+#include <cstdint>
+
+#include "base/intrusive_list.hpp"
+#include "base/wire.hpp"
+#include "messaging/engine/address.hpp"
+#include "messaging/engine/request.hpp"
+
+namespace tocsin::messaging {
+
+class Context;
+
+enum class SendMode : std::uint8_t {
+  standard,
+  synchronous,  // Not done until a receive has matched it.
+};
+
+// Sends contiguous bytes. When it is done they have left this process, which may go on computing.
+// If it is destroyed sooner, its receive never succeeds: it waits for a revoke or a death.
+class Send : public Request, public Listed<Send> {
+ public:
+  Send() = default;
+  ~Send() override;
+
+  // It may be done on return, and may be started again whenever it is done.
+  void start(Context& context, Address to, ByteView data, SendMode mode = SendMode::standard);
+  void cancel() override;
+};
+
+}  // namespace tocsin::messaging
