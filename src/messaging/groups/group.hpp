@@ -1,0 +1,47 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tocsin::messaging {
+
+// Distinct processes in an order, which gives each its rank. It never changes, so it is shared.
+class Group {
+ public:
+  explicit Group(std::vector<ProcessId> members);
+
+  [[nodiscard]] int size() const { return static_cast<int>(members_.size()); }
+  [[nodiscard]] ProcessId operator[](int rank) const { return members_[rank]; }
+  [[nodiscard]] const std::vector<ProcessId>& members() const { return members_; }
+
+  [[nodiscard]] std::optional<int> rank_of(ProcessId process) const;
+  [[nodiscard]] bool contains(ProcessId process) const { return rank_of(process).has_value(); }
+
+  // Where the members are. Sorted, each once.
+  [[nodiscard]] std::vector<NodeId> nodes() const;
+
+ private:
+  std::vector<ProcessId> members_;
+  std::vector<int> ranks_by_process_;
+};
+
+using GroupRef = std::shared_ptr<const Group>;
+
+[[nodiscard]] inline GroupRef make_group(std::vector<ProcessId> members) {
+  return std::make_shared<const Group>(std::move(members));
+}
+
+// The members that satisfy `keep`, in the same order.
+template <typename Predicate>
+[[nodiscard]] std::vector<ProcessId> members_if(const Group& group, Predicate keep) {
+  std::vector<ProcessId> kept;
+  for (const ProcessId member : group.members()) {
+    if (keep(member)) kept.push_back(member);
+  }
+  return kept;
+}
+
+}  // namespace tocsin::messaging
