@@ -16,7 +16,7 @@ struct Counters {
   std::uint64_t revoke_notices_sent = 0;  // One for each key and link, resends aside.
   std::uint64_t death_notices_sent = 0;   // Likewise.
   std::uint64_t notice_datagrams = 0;     // Datagrams that carried a notice for the first time.
-  std::uint64_t resends = 0;              // Messages or fragments sent again.
+  std::uint64_t resends = 0;              // Parcels sent again.
   std::uint64_t acknowledgements = 0;     // Datagrams that carried nothing else.
 };
 

@@ -14,12 +14,15 @@
 #include "protocol/announcement.hpp"
 #include "protocol/counters.hpp"
 #include "protocol/effects.hpp"
+#include "protocol/flood.hpp"
+#include "protocol/links/links.hpp"
+#include "protocol/message.hpp"
+#include "protocol/overlay.hpp"
+#include "protocol/registry/borrower.hpp"
+#include "protocol/registry/lender.hpp"
 #include "protocol/settings.hpp"
 
 namespace tocsin::protocol {
-
-inline constexpr std::size_t datagram_size_max = 1400;
-inline constexpr std::size_t message_size_max = 1 << 20;
 
 // All of one node's protocols behind one door. It has no socket, clock or thread, so an agent and
 // the simulator drive the same code, in the same loop:
@@ -30,10 +33,12 @@ inline constexpr std::size_t message_size_max = 1 << 20;
 //
 // Inputs only change state. Whatever they cause comes out of the next flush, batched. Acting on an
 // event may give further input, after which `next_deadline` is already due.
-class Node {
+class Node final : private Flood::Outlet {
  public:
   // `secret` is the content of the job's key file.
   Node(const Settings& settings, ByteView secret, Instant now);
+  Node(const Node&) = delete;
+  Node& operator=(const Node&) = delete;
 
   // Runs the timers that are due, and appends all pending effects to `out`.
   void flush(Instant now, Effects& out);
@@ -79,16 +84,54 @@ class Node {
   // Asks for a view that starts `attempt`, unless one already has.
   void request_restart(Instant now, std::uint16_t attempt);
 
-  [[nodiscard]] const Settings& settings() const;
-  [[nodiscard]] std::uint32_t view() const;
-  [[nodiscard]] bool is_evicted(NodeId node) const;
+  [[nodiscard]] const Settings& settings() const { return settings_; }
+  [[nodiscard]] std::uint32_t view() const { return view_; }
+  [[nodiscard]] bool is_evicted(NodeId node) const { return !overlay_.contains(node); }
   [[nodiscard]] bool is_dead(ProcessId process) const;
-  [[nodiscard]] bool is_revoked(GroupKey group) const;
-  [[nodiscard]] std::span<const NodeId> neighbors() const;
+  [[nodiscard]] bool is_revoked(GroupKey group) const { return flood_.facts().is_revoked(group); }
+  [[nodiscard]] std::span<const NodeId> neighbors() const { return overlay_.neighbors(); }
   [[nodiscard]] std::vector<NodeId> suspects() const;
   // Whether everything that this node has sent has been acknowledged.
   [[nodiscard]] bool is_settled() const;
-  [[nodiscard]] const Counters& counters() const;
+  [[nodiscard]] const Counters& counters() const { return counters_; }
+  // How many things are being remembered about groups and processes.
+  [[nodiscard]] std::size_t records_held() const;
+
+ private:
+  // A message that was sent in a view which this node has yet to learn of.
+  struct Early {
+    NodeId from{};
+    std::uint32_t view = 0;
+    Message message;
+  };
+
+  void receive(Instant now, NodeId from, Traffic traffic);
+  void dispatch(NodeId from, Message message);
+  [[nodiscard]] bool is_well_formed(const Fact& fact) const;
+  void learn(NodeId from, const Fact& fact);
+  void enter_view(const ViewChanged& change);
+  void release_early_messages();
+  void stop(ExitReason reason);
+
+  // Reliably and in order, to any node.
+  void post(NodeId to, Message message);
+  void run_local_exchanges();
+  void send_notice(std::span<const NodeId> to, const Fact& fact) override;
+  [[nodiscard]] std::size_t notice_backlog(NodeId to) const override;
+
+  Settings settings_;
+  Counters counters_;
+  Links links_;
+  Overlay overlay_;
+  Flood flood_;
+  Lender lender_;
+  Borrower borrower_;
+
+  std::uint32_t view_ = 0;
+  bool has_stopped_ = false;
+  std::vector<Early> early_;
+  std::vector<Message> to_self_;
+  std::vector<Event> events_;
 };
 
 }  // namespace tocsin::protocol

@@ -17,7 +17,7 @@ struct Settings {
   Duration pause_tolerance = 3s;
   std::optional<Duration> stall_timeout = 30s;  // Empty for never.
 
-  // A small job's overlay is a complete graph, in which nothing needs forwarding. Tests set this,
+  // In a small job nearly every node is a neighbor, and little needs forwarding. Tests set this,
   // to 2 or more, to make notices take several hops.
   std::optional<std::size_t> degree_limit;
 };

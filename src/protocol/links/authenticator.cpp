@@ -1,4 +1,4 @@
-#include "protocol/authenticator.hpp"
+#include "protocol/links/authenticator.hpp"
 
 #include <sodium.h>
 

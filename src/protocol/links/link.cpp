@@ -1,0 +1,153 @@
+#include "protocol/links/link.hpp"
+
+#include <algorithm>
+#include <chrono>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace tocsin::protocol {
+namespace {
+
+// The stream gets only part of the window, so that a long message never makes a notice wait.
+constexpr std::uint64_t stream_window = Receipt::window / 2;
+// A long message is acknowledged well before its sender runs out of window.
+constexpr unsigned parcels_unacknowledged_max = stream_window / 4;
+// Over longer than this, the drift between two clocks would show in the round trip.
+constexpr Duration echo_age_max = 1s;
+
+// Wraps every 71 minutes; only differences are used.
+std::uint32_t microseconds_in(Duration duration) {
+  return static_cast<std::uint32_t>(duration / 1us);
+}
+
+void pop_all(MessageQueue& queue, std::vector<Bytes>& messages) {
+  while (auto message = queue.pop()) messages.push_back(std::move(*message));
+}
+
+void unpack(Bytes whole_messages, std::vector<Bytes>& messages) {
+  MessageQueue queue(std::move(whole_messages));
+  pop_all(queue, messages);
+}
+
+}  // namespace
+
+void Link::send(Delivery delivery, const Bytes& message) {
+  TOCSIN_ASSERT(message.size() <= message_size_max);
+  if (delivery == Delivery::ordered || message.size() > uncut_size_max) {
+    stream_.push(message);
+  } else if (delivery == Delivery::unordered) {
+    unordered_.push(message);
+  } else {
+    unreliable_.push(message);
+  }
+}
+
+std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
+  if (next_deadline() > now) return std::nullopt;
+
+  Traffic traffic;
+  traffic.unreliable = unreliable_.take_whole_messages(packet_room);
+  std::size_t room = packet_room - traffic.unreliable.size();
+
+  for (InFlight& flight : in_flight_) {
+    if (flight.resend_at > now || flight.parcel.size() > room) continue;
+    flight.resend_at = now + round_trip_.timeout(++flight.resends);
+    room -= flight.parcel.size();
+    traffic.parcels.push_back(flight.parcel);
+    ++counters.resends;
+  }
+  if (auto parcel = take_new_parcel(room)) {
+    if (!parcel->unordered.empty()) ++counters.notice_datagrams;
+    traffic.parcels.push_back(*parcel);
+    in_flight_.push_back({std::move(*parcel), now + round_trip_.timeout(0)});
+  }
+
+  if (traffic.unreliable.empty() && traffic.parcels.empty()) ++counters.acknowledgements;
+  stamp(now, traffic);
+  return traffic;
+}
+
+std::optional<Parcel> Link::take_new_parcel(std::size_t room) {
+  if (room <= parcel_overhead) return std::nullopt;
+  Parcel parcel{.sequence = parcels_sent_};
+  if (may_send_unordered()) parcel.unordered = unordered_.take_whole_messages(room - parcel.size());
+  if (may_send_stream()) parcel.stream = stream_.take_bytes(room - parcel.size());
+  if (parcel.size() == parcel_overhead) return std::nullopt;
+  ++parcels_sent_;
+  return parcel;
+}
+
+void Link::stamp(Instant now, Traffic& traffic) {
+  traffic.number = ++datagrams_sent_;
+  traffic.clock = microseconds_in(now.time_since_epoch());
+  if (peer_clock_ && now - peer_clock_->arrival < echo_age_max) {
+    traffic.echo = peer_clock_->reading + microseconds_in(now - peer_clock_->arrival);
+  }
+  peer_clock_.reset();
+  traffic.receipt = receipt_;
+  acknowledge_at_ = Instant::max();
+  parcels_unacknowledged_ = 0;
+}
+
+std::optional<Arrival> Link::receive(Instant now, Traffic traffic) {
+  if (!replays_.admit(traffic.number)) return std::nullopt;
+
+  peer_clock_ = {traffic.clock, now};
+  if (traffic.echo) {
+    const auto age =
+        static_cast<std::int32_t>(microseconds_in(now.time_since_epoch()) - *traffic.echo);
+    round_trip_.add_sample(std::chrono::microseconds(std::max(age, 0)));
+  }
+  std::erase_if(in_flight_, [&](const InFlight& flight) {
+    return traffic.receipt.covers(flight.parcel.sequence);
+  });
+
+  peer_view_ = std::max(peer_view_, traffic.view);
+  Arrival arrival{.view = peer_view_};
+  unpack(std::move(traffic.unreliable), arrival.messages);
+  for (Parcel& parcel : traffic.parcels) receive_parcel(now, std::move(parcel), arrival.messages);
+  return arrival;
+}
+
+void Link::receive_parcel(Instant now, Parcel parcel, std::vector<Bytes>& messages) {
+  // A repeat is acknowledged too: it means that the last acknowledgement was lost.
+  const bool urgent = ++parcels_unacknowledged_ >= parcels_unacknowledged_max;
+  acknowledge_at_ = std::min(acknowledge_at_, urgent ? now : now + acknowledgement_delay);
+  const std::uint64_t position = parcel.sequence - receipt_.next;
+  if (receipt_.covers(parcel.sequence) || position >= Receipt::window) return;
+
+  unpack(std::move(parcel.unordered), messages);
+  if (!parcel.stream.empty()) stream_after_gap_.emplace(parcel.sequence, std::move(parcel.stream));
+
+  receipt_.beyond |= std::uint64_t{1} << position;
+  for (; (receipt_.beyond & 1) != 0; receipt_.beyond >>= 1, ++receipt_.next) {
+    if (auto piece = stream_after_gap_.extract(receipt_.next)) {
+      stream_received_.append_bytes(piece.mapped());
+    }
+  }
+  pop_all(stream_received_, messages);
+}
+
+Instant Link::next_deadline() const {
+  if (!unreliable_.empty() || may_send_unordered() || may_send_stream()) return Instant::min();
+  Instant deadline = acknowledge_at_;
+  for (const InFlight& flight : in_flight_) deadline = std::min(deadline, flight.resend_at);
+  return deadline;
+}
+
+bool Link::is_settled() const {
+  return in_flight_.empty() && unordered_.empty() && stream_.empty();
+}
+
+bool Link::may_send_unordered() const {
+  return !unordered_.empty() && window_used() < Receipt::window;
+}
+
+bool Link::may_send_stream() const { return !stream_.empty() && window_used() < stream_window; }
+
+std::uint64_t Link::window_used() const {
+  return in_flight_.empty() ? 0 : parcels_sent_ - in_flight_.front().parcel.sequence;
+}
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,87 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/counters.hpp"
+#include "protocol/links/message_queue.hpp"
+#include "protocol/links/packet.hpp"
+#include "protocol/links/replay_window.hpp"
+#include "protocol/links/round_trip.hpp"
+
+namespace tocsin::protocol {
+
+// A message too long for one datagram always goes `ordered`.
+enum class Delivery : std::uint8_t {
+  unreliable,  // At most once.
+  unordered,   // Exactly once, ahead of the ordered ones, and never held up by another's loss.
+  ordered,     // Exactly once, in order.
+};
+
+// The messages that one datagram completed.
+struct Arrival {
+  // The highest that the sender has shown: an old datagram may fill a gap and free newer messages.
+  std::uint32_t view = 0;
+  std::vector<Bytes> messages;
+};
+
+// One end of the conversation between two agents. It needs no handshake, because a node has only
+// one life: both ends start from zero, whenever they first need to.
+class Link {
+ public:
+  explicit Link(const RoundTrip& guess) : round_trip_(guess) {}
+
+  void send(Delivery delivery, const Bytes& message);
+  // The content of the next datagram to send, if one is due.
+  [[nodiscard]] std::optional<Traffic> take_traffic(Instant now, Counters& counters);
+  // Empty if `traffic` has been seen before.
+  [[nodiscard]] std::optional<Arrival> receive(Instant now, Traffic traffic);
+
+  // Instant::max() when the link is idle.
+  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] std::size_t unordered_backlog() const { return unordered_.size(); }
+  [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }
+
+ private:
+  struct InFlight {
+    Parcel parcel;
+    Instant resend_at;
+    unsigned resends = 0;
+  };
+  struct PeerClock {
+    std::uint32_t reading = 0;
+    Instant arrival;
+  };
+
+  [[nodiscard]] bool may_send_unordered() const;
+  [[nodiscard]] bool may_send_stream() const;
+  [[nodiscard]] std::uint64_t window_used() const;
+  [[nodiscard]] std::optional<Parcel> take_new_parcel(std::size_t room);
+  void stamp(Instant now, Traffic& traffic);
+  void receive_parcel(Instant now, Parcel parcel, std::vector<Bytes>& messages);
+
+  MessageQueue unreliable_;
+  MessageQueue unordered_;
+  MessageQueue stream_;
+  std::vector<InFlight> in_flight_;  // By sequence.
+  std::uint64_t parcels_sent_ = 0;
+  std::uint64_t datagrams_sent_ = 0;
+  RoundTrip round_trip_;
+
+  ReplayWindow replays_;
+  std::uint32_t peer_view_ = 0;
+  Receipt receipt_;
+  std::map<std::uint64_t, Bytes> stream_after_gap_;
+  MessageQueue stream_received_;
+  Instant acknowledge_at_ = Instant::max();
+  unsigned parcels_unacknowledged_ = 0;
+  std::optional<PeerClock> peer_clock_;
+};
+
+}  // namespace tocsin::protocol

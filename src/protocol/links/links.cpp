@@ -1,0 +1,102 @@
+#include "protocol/links/links.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace tocsin::protocol {
+
+Links::Links(const Settings& settings, ByteView secret, Counters& counters)
+    : self_(settings.self),
+      node_count_(settings.node_count),
+      authenticator_(secret, settings.job),
+      counters_(counters) {}
+
+void Links::send(NodeId to, Delivery delivery, const Bytes& message) {
+  TOCSIN_ASSERT(to != self_ && index_of(to) < node_count_);
+  activate(to).send(delivery, message);
+}
+
+void Links::flush(Instant now, std::uint32_t view, std::vector<Datagram>& out) {
+  for (Peer* peer : active_) {
+    while (auto traffic = peer->link.take_traffic(now, counters_)) {
+      traffic->view = view;
+      emit({.from = self_, .to = peer->node, .body = std::move(*traffic)}, out);
+    }
+    peer->is_active = peer->link.next_deadline() != Instant::max();
+  }
+  std::erase_if(active_, [](const Peer* peer) { return !peer->is_active; });
+
+  for (const NodeId node : to_fence_) emit({.from = self_, .to = node, .body = Fence{}}, out);
+  to_fence_.clear();
+}
+
+void Links::emit(const Packet& packet, std::vector<Datagram>& out) {
+  constexpr std::size_t usual_size_max = 120;
+  Bytes bytes;
+  bytes.reserve(usual_size_max);
+  wire::Writer(bytes).put(packet);
+  authenticator_.seal(bytes);
+  TOCSIN_ASSERT(bytes.size() <= datagram_size_max);
+  ++counters_.datagrams_sent;
+  counters_.bytes_sent += bytes.size();
+  out.push_back({packet.to, std::move(bytes)});
+}
+
+std::optional<Packet> Links::open(ByteView bytes) {
+  ++counters_.datagrams_received;
+  const std::optional<ByteView> content = authenticator_.open(bytes);
+  std::optional<Packet> packet = content ? wire::decode<Packet>(*content) : std::nullopt;
+  if (!packet || packet->version != wire_version || packet->to != self_ || packet->from == self_ ||
+      index_of(packet->from) >= node_count_) {
+    ++counters_.datagrams_rejected;
+    return std::nullopt;
+  }
+  return packet;
+}
+
+std::optional<Arrival> Links::receive(Instant now, NodeId from, Traffic traffic) {
+  Link& link = activate(from);
+  std::optional<Arrival> arrival = link.receive(now, std::move(traffic));
+  if (!arrival) ++counters_.datagrams_repeated;
+  latest_round_trip_ = link.round_trip();
+  return arrival;
+}
+
+void Links::fence(NodeId node) {
+  if (std::ranges::find(to_fence_, node) == to_fence_.end()) to_fence_.push_back(node);
+}
+
+void Links::close(NodeId node) {
+  std::erase_if(active_, [node](const Peer* peer) { return peer->node == node; });
+  if (peers_.erase(node) != 0) fence(node);
+}
+
+Instant Links::next_deadline() const {
+  if (!to_fence_.empty()) return Instant::min();
+  Instant deadline = Instant::max();
+  for (const Peer* peer : active_) deadline = std::min(deadline, peer->link.next_deadline());
+  return deadline;
+}
+
+bool Links::is_settled() const {
+  return std::ranges::all_of(active_, [](const Peer* peer) { return peer->link.is_settled(); });
+}
+
+std::size_t Links::unordered_backlog(NodeId to) const {
+  const auto found = peers_.find(to);
+  return found == peers_.end() ? 0 : found->second.link.unordered_backlog();
+}
+
+Link& Links::activate(NodeId node) {
+  auto found = peers_.find(node);
+  if (found == peers_.end()) {
+    found = peers_.emplace(node, Peer{node, Link(latest_round_trip_)}).first;
+  }
+  Peer& peer = found->second;
+  if (!std::exchange(peer.is_active, true)) active_.push_back(&peer);
+  return peer.link;
+}
+
+}  // namespace tocsin::protocol

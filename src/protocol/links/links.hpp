@@ -1,0 +1,65 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <unordered_map>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/counters.hpp"
+#include "protocol/effects.hpp"
+#include "protocol/links/authenticator.hpp"
+#include "protocol/links/link.hpp"
+#include "protocol/links/packet.hpp"
+#include "protocol/settings.hpp"
+
+namespace tocsin::protocol {
+
+// Turns messages for any other node into sealed datagrams, and back. A link is made on first use,
+// and an idle one costs no time.
+class Links {
+ public:
+  Links(const Settings& settings, ByteView secret, Counters& counters);
+
+  void send(NodeId to, Delivery delivery, const Bytes& message);
+  void flush(Instant now, std::uint32_t view, std::vector<Datagram>& out);
+
+  // Empty unless `bytes` is a packet that another node of this job made for this one.
+  [[nodiscard]] std::optional<Packet> open(ByteView bytes);
+  // Empty if `traffic` has been seen before.
+  [[nodiscard]] std::optional<Arrival> receive(Instant now, NodeId from, Traffic traffic);
+
+  // Tells an evicted node that it is.
+  void fence(NodeId node);
+  // Drops whatever was still to go to an evicted node. If the two had talked, fences it.
+  void close(NodeId node);
+
+  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] bool is_settled() const;
+  // Bytes of unordered messages that are waiting for room in the window.
+  [[nodiscard]] std::size_t unordered_backlog(NodeId to) const;
+
+ private:
+  struct Peer {
+    NodeId node;
+    Link link;
+    bool is_active = false;
+  };
+
+  Link& activate(NodeId node);
+  void emit(const Packet& packet, std::vector<Datagram>& out);
+
+  NodeId self_;
+  std::size_t node_count_;
+  Authenticator authenticator_;
+  Counters& counters_;
+  std::unordered_map<NodeId, Peer> peers_;
+  std::vector<Peer*> active_;  // Those that may have a deadline, in the order of their first need.
+  std::vector<NodeId> to_fence_;
+  RoundTrip latest_round_trip_;  // Of any link: the best guess for a new one.
+};
+
+}  // namespace tocsin::protocol

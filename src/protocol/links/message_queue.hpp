@@ -1,0 +1,37 @@
+#pragma once
+
+#include <cstddef>
+#include <optional>
+#include <utility>
+
+#include "base/wire.hpp"
+
+namespace tocsin::protocol {
+
+// Messages laid end to end, each behind its length: the form in which packets carry them.
+class MessageQueue {
+ public:
+  MessageQueue() = default;
+  explicit MessageQueue(Bytes bytes) : bytes_(std::move(bytes)) {}
+
+  void push(const Bytes& message) { wire::Writer(bytes_).put(message); }
+  // Empty while the first message is incomplete.
+  [[nodiscard]] std::optional<Bytes> pop();
+
+  void append_bytes(ByteView bytes) { bytes_.insert(bytes_.end(), bytes.begin(), bytes.end()); }
+  [[nodiscard]] Bytes take_bytes(std::size_t size_max);
+  // Like `take_bytes`, but stops between two messages.
+  [[nodiscard]] Bytes take_whole_messages(std::size_t size_max);
+
+  [[nodiscard]] std::size_t size() const { return bytes_.size() - taken_; }
+  [[nodiscard]] bool empty() const { return size() == 0; }
+
+ private:
+  [[nodiscard]] ByteView rest() const { return ByteView(bytes_).subspan(taken_); }
+  void discard(std::size_t size);
+
+  Bytes bytes_;
+  std::size_t taken_ = 0;
+};
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,81 @@
+// What a datagram holds: one Packet, followed by the Authenticator's tag.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tocsin::protocol {
+
+// The first byte of every datagram. Raise it whenever any message changes.
+inline constexpr std::uint8_t wire_version = 1;
+
+// Leaves room for IPv6, UDP and a tunnel within an MTU of 1,500.
+inline constexpr std::size_t datagram_size_max = 1400;
+// What is left of that beside the tag and the longest possible header.
+inline constexpr std::size_t packet_room = datagram_size_max - 80;
+inline constexpr std::size_t parcel_overhead = 16;
+// A longer message has to be cut up, which only the ordered stream can do.
+inline constexpr std::size_t uncut_size_max = packet_room - parcel_overhead - 2;
+inline constexpr std::size_t message_size_max = 1 << 24;
+
+// The unit that is numbered, acknowledged and resent.
+struct Parcel {
+  std::uint64_t sequence = 0;
+  Bytes unordered;  // Whole messages, which wait for no earlier parcel.
+  Bytes stream;     // The next bytes of the ordered stream.
+
+  [[nodiscard]] std::size_t size() const {
+    return parcel_overhead + unordered.size() + stream.size();
+  }
+  static auto fields(auto& self) { return std::tie(self.sequence, self.unordered, self.stream); }
+};
+
+// Which parcels have arrived.
+struct Receipt {
+  static constexpr std::uint64_t window = 64;
+
+  std::uint64_t next = 0;    // All before this one.
+  std::uint64_t beyond = 0;  // Bit i stands for parcel `next + i`.
+
+  [[nodiscard]] bool covers(std::uint64_t sequence) const {
+    return sequence < next || (sequence - next < window && (beyond >> (sequence - next) & 1) != 0);
+  }
+  static auto fields(auto& self) { return std::tie(self.next, self.beyond); }
+};
+
+struct Traffic {
+  std::uint32_t view = 0;    // The sender's.
+  std::uint64_t number = 0;  // Counts this link's datagrams from 1, to expose replays.
+  std::uint32_t clock = 0;   // The sender's, in microseconds.
+  // The last `clock` received, plus the time since. Its age on arrival is one round trip.
+  std::optional<std::uint32_t> echo;
+  Receipt receipt;
+  Bytes unreliable;  // Whole messages.
+  std::vector<Parcel> parcels;
+
+  static auto fields(auto& self) {
+    return std::tie(self.view, self.number, self.clock, self.echo, self.receipt, self.unreliable,
+                    self.parcels);
+  }
+};
+
+// Tells the receiver that it has been evicted. That is final, so a replay can do no harm.
+struct Fence {};
+
+struct Packet {
+  std::uint8_t version = wire_version;
+  NodeId from{};
+  NodeId to{};
+  std::variant<Traffic, Fence> body;
+
+  static auto fields(auto& self) { return std::tie(self.version, self.from, self.to, self.body); }
+};
+
+}  // namespace tocsin::protocol

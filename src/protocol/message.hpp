@@ -1,0 +1,42 @@
+// Everything that one agent can say to another over a link.
+#pragma once
+
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+#include "protocol/facts.hpp"
+
+namespace tocsin::protocol {
+
+struct Notice {
+  Fact fact;
+
+  static auto fields(auto& self) { return std::tie(self.fact); }
+};
+
+// Give these keys back when you no longer need them.
+struct KeysRecalled {
+  std::vector<GroupKey> keys;
+
+  static auto fields(auto& self) { return std::tie(self.keys); }
+};
+
+struct KeysReturned {
+  std::vector<GroupKey> keys;
+
+  static auto fields(auto& self) { return std::tie(self.keys); }
+};
+
+// Passed to `Node::send`.
+struct AgentMessage {
+  Bytes payload;
+
+  static auto fields(auto& self) { return std::tie(self.payload); }
+};
+
+using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage>;
+
+}  // namespace tocsin::protocol

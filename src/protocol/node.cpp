@@ -1,0 +1,238 @@
+#include "protocol/node.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/overloaded.hpp"
+
+namespace tocsin::protocol {
+
+Node::Node(const Settings& settings, ByteView secret, Instant now)
+    : settings_(settings),
+      links_(settings, secret, counters_),
+      overlay_(settings),
+      flood_(overlay_.neighbors()),
+      lender_(settings.self, settings.node_count) {
+  events_.emplace_back(LeaseExtended{now + 24h});
+}
+
+void Node::flush(Instant now, Effects& out) {
+  if (!has_stopped_) {
+    flood_.flush(*this);
+    run_local_exchanges();
+    links_.flush(now, view_, out.datagrams);
+  }
+  for (Event& event : events_) {
+    const bool is_last = std::holds_alternative<MustExit>(event);
+    out.events.push_back(std::move(event));
+    if (is_last) break;
+  }
+  events_.clear();
+}
+
+Instant Node::next_deadline() const {
+  // Not Instant::min(), from which a caller could not subtract.
+  constexpr Instant at_once{};
+  if (!events_.empty()) return at_once;
+  if (has_stopped_) return Instant::max();
+  if (!to_self_.empty() || flood_.wants_flush(*this) || lender_.has_recalls() ||
+      borrower_.has_returns()) {
+    return at_once;
+  }
+  return std::max(links_.next_deadline(), at_once);
+}
+
+void Node::on_datagram(Instant now, ByteView bytes) {
+  if (has_stopped_) return;
+  std::optional<Packet> packet = links_.open(bytes);
+  if (!packet) return;
+
+  if (std::holds_alternative<Fence>(packet->body)) {
+    stop(ExitReason::evicted);
+  } else if (is_evicted(packet->from)) {
+    ++counters_.datagrams_fenced;
+    links_.fence(packet->from);
+  } else {
+    receive(now, packet->from, std::get<Traffic>(std::move(packet->body)));
+  }
+}
+
+void Node::receive(Instant now, NodeId from, Traffic traffic) {
+  const std::optional<Arrival> arrival = links_.receive(now, from, std::move(traffic));
+  if (!arrival) return;
+
+  for (const Bytes& encoding : arrival->messages) {
+    std::optional<Message> message = wire::decode<Message>(encoding);
+    if (!message) {
+      ++counters_.datagrams_rejected;
+      continue;
+    }
+    // Views are causal: nobody hears of what followed an eviction before hearing of the eviction.
+    if (arrival->view > view_) {
+      early_.push_back({from, arrival->view, std::move(*message)});
+    } else {
+      dispatch(from, std::move(*message));
+    }
+  }
+}
+
+void Node::dispatch(NodeId from, Message message) {
+  std::visit(Overloaded{
+                 [&](const Notice& notice) { learn(from, notice.fact); },
+                 [&](const KeysRecalled& recalled) {
+                   if (borrower_.on_recalled(from, recalled.keys))
+                     events_.emplace_back(DrainWanted{});
+                 },
+                 [&](const KeysReturned& returned) { lender_.on_returned(from, returned.keys); },
+                 [&](AgentMessage& sent) {
+                   events_.emplace_back(Received{from, std::move(sent.payload)});
+                 },
+             },
+             message);
+}
+
+bool Node::is_well_formed(const Fact& fact) const {
+  return std::visit(
+      Overloaded{
+          [&](GroupKey group) { return group.id < group_id_limit(settings_.node_count); },
+          [&](const Death& death) { return index_of(death.process.node) < settings_.node_count; },
+          [](const Announcement&) { return true; },
+      },
+      fact);
+}
+
+void Node::learn(NodeId from, const Fact& fact) {
+  if (has_stopped_ || !is_well_formed(fact)) return;
+  const auto* death = std::get_if<Death>(&fact);
+  if (death != nullptr && is_evicted(death->process.node)) return;
+  if (!flood_.learn(from, fact)) return;
+
+  std::visit(Overloaded{
+                 [&](GroupKey group) { events_.emplace_back(Revoked{group}); },
+                 [&](const Death& news) { events_.emplace_back(Died{news}); },
+                 [&](const Announcement& news) { events_.emplace_back(Announced{news}); },
+             },
+             fact);
+}
+
+void Node::enter_view(const ViewChanged& change) {
+  std::vector<NodeId> evicted;
+  for (const Eviction& eviction : change.evictions) evicted.push_back(eviction.node);
+  view_ = change.view;
+  overlay_.remove(evicted);
+  flood_.set_neighbors(overlay_.neighbors());
+  for (const NodeId node : evicted) {
+    links_.close(node);
+    lender_.on_evicted(node);
+    // Some nodes may never hear these last words, so none may go on relying on them.
+    for (const Death& death : flood_.forget_deaths_on(node)) {
+      if (death.last_words != LastWords{}) events_.emplace_back(Died{{death.process}});
+    }
+  }
+  events_.emplace_back(change);
+  release_early_messages();
+}
+
+void Node::release_early_messages() {
+  for (Early& early : std::exchange(early_, {})) {
+    if (is_evicted(early.from)) continue;
+    if (early.view > view_) {
+      early_.push_back(std::move(early));
+    } else {
+      dispatch(early.from, std::move(early.message));
+    }
+  }
+}
+
+void Node::stop(ExitReason reason) {
+  if (!std::exchange(has_stopped_, true)) events_.emplace_back(MustExit{reason});
+}
+
+void Node::post(NodeId to, Message message) {
+  if (to == settings_.self) {
+    to_self_.push_back(std::move(message));
+  } else if (!is_evicted(to)) {
+    links_.send(to, Delivery::ordered, wire::encode(message));
+  }
+}
+
+void Node::run_local_exchanges() {
+  for (auto& [node, keys] : lender_.take_recalls()) post(node, KeysRecalled{std::move(keys)});
+  for (auto& [node, keys] : borrower_.take_returns()) post(node, KeysReturned{std::move(keys)});
+  while (!to_self_.empty()) {
+    for (Message& message : std::exchange(to_self_, {})) {
+      dispatch(settings_.self, std::move(message));
+    }
+  }
+}
+
+void Node::send_notice(std::span<const NodeId> to, const Fact& fact) {
+  if (std::holds_alternative<GroupKey>(fact)) counters_.revoke_notices_sent += to.size();
+  if (std::holds_alternative<Death>(fact)) counters_.death_notices_sent += to.size();
+  const Bytes encoding = wire::encode(Message{Notice{fact}});
+  for (const NodeId node : to) links_.send(node, Delivery::unordered, encoding);
+}
+
+std::size_t Node::notice_backlog(NodeId to) const { return links_.unordered_backlog(to); }
+
+void Node::revoke(GroupKey group) { learn(settings_.self, group); }
+
+void Node::report_death(Instant, const Death& death) {
+  on_process_gone(death.process);
+  learn(settings_.self, death);
+}
+
+void Node::withdraw_last_words(ProcessId process) {
+  if (flood_.facts().is_dead(process)) learn(settings_.self, Death{process});
+}
+
+void Node::announce(const Announcement& announcement) { learn(settings_.self, announcement); }
+
+void Node::send(NodeId to, Bytes payload) { post(to, AgentMessage{std::move(payload)}); }
+
+void Node::on_creation_began(ProcessId process, std::uint64_t ticket) {
+  borrower_.on_creation_began(process, ticket);
+}
+
+void Node::on_creation_ended(ProcessId process, std::uint64_t ticket,
+                             std::optional<GroupKey> joined) {
+  borrower_.on_creation_ended(process, ticket, joined);
+}
+
+std::optional<GroupKey> Node::lend_key(std::span<const ProcessId> members) {
+  std::vector<NodeId> nodes;
+  for (const ProcessId member : members) {
+    if (!is_evicted(member.node)) nodes.push_back(member.node);
+  }
+  return lender_.lend(std::move(nodes));
+}
+
+void Node::release_key(ProcessId process, GroupKey group) { borrower_.release(process, group); }
+
+void Node::on_process_gone(ProcessId process) { borrower_.on_process_gone(process); }
+
+void Node::on_channels_drained() {
+  if (borrower_.on_channels_drained()) events_.emplace_back(DrainWanted{});
+}
+
+void Node::agree(Instant, ProcessId, const AgreementKey&, const std::vector<ProcessId>&,
+                 const Vote&) {}
+
+void Node::on_port_unreachable(Instant, NodeId) {}
+void Node::on_probe_result(Instant, NodeId, ProbeResult) {}
+void Node::leave(Instant) {}
+void Node::report_unreachable(Instant, NodeId) {}
+void Node::request_restart(Instant, std::uint16_t) {}
+std::vector<NodeId> Node::suspects() const { return {}; }
+
+bool Node::is_dead(ProcessId process) const {
+  return is_evicted(process.node) || flood_.facts().is_dead(process);
+}
+
+bool Node::is_settled() const { return links_.is_settled() && !flood_.wants_flush(*this); }
+
+std::size_t Node::records_held() const {
+  return flood_.facts().size() + lender_.ids_used() + borrower_.size() + early_.size();
+}
+
+}  // namespace tocsin::protocol
