@@ -1,0 +1,69 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "protocol/agreement/host.hpp"
+#include "protocol/agreement/messages.hpp"
+#include "protocol/agreement/tree.hpp"
+
+namespace tocsin::protocol::agreement {
+
+// One node's part in one agreement. Tallies go up the tree, a proposal comes down, acceptances go
+// up, and the outcome comes down.
+//
+// Nothing is decided until every node that is not gone has accepted it. So a new coordinator has
+// itself accepted whatever a predecessor may have decided, and proposes that again; it need not ask
+// anyone, and the group needs no majority of its own. What keeps two coordinators from each taking
+// the other for gone is that "gone" is never a guess: evictions are in one order for the whole job,
+// and no word from a node takes effect before the evictions that it knew of. models/agreement.pml
+// checks this argument.
+class Round {
+ public:
+  Round(Host& host, const AgreementKey& key) : host_(host), key_(key) {}
+
+  // Messages may come first, but a node learns the members only from its own first voter.
+  [[nodiscard]] bool has_tree() const { return tree_.has_value(); }
+  void set_tree(Tree tree) { tree_.emplace(std::move(tree)); }
+
+  // `settled_below` is this node's own share of the tally's field of that name.
+  void on_vote(ProcessId voter, const Vote& vote, std::uint64_t settled_below);
+  void on_message(NodeId from, const Message::Body& body);
+
+  // Sends whatever has become due, after any input or loss. Returns the outcome once there is one,
+  // having passed it on to the voters and to every node that waits for this one.
+  [[nodiscard]] std::optional<Outcome> advance();
+
+ private:
+  struct Accepted {
+    Proposal proposal;
+    std::set<NodeId> asked;
+    std::set<NodeId> agreed;
+    std::vector<NodeId> owed;  // They sent the proposal here, and wait for an acceptance.
+  };
+
+  void on_proposal(NodeId from, const Proposal& proposal);
+  [[nodiscard]] bool complete_tally(const std::vector<NodeId>& children);
+  void report_tally(const std::vector<NodeId>& children);
+  void propose(const std::vector<NodeId>& children);
+  [[nodiscard]] Outcome outcome_of_tally();
+  [[nodiscard]] bool gather_acceptances(const std::vector<NodeId>& children);
+  void publish(const std::vector<NodeId>& children);
+
+  Host& host_;
+  AgreementKey key_;
+  std::optional<Tree> tree_;
+
+  std::set<ProcessId> voters_;
+  std::optional<Tally> tally_;  // Of every vote and tally so far. Counting one twice is harmless.
+  std::set<NodeId> reporters_;
+  std::optional<NodeId> reported_to_;
+
+  std::optional<Accepted> accepted_;
+  std::optional<Outcome> outcome_;
+  std::set<NodeId> waiting_;  // Those that have written to this node and lack the outcome.
+};
+
+}  // namespace tocsin::protocol::agreement
