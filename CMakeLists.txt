@@ -13,6 +13,7 @@ add_subdirectory(src/base)
 add_subdirectory(src/protocol)
 add_subdirectory(src/board)
 add_subdirectory(src/messaging)
+add_subdirectory(src/mpi)
 
 if(TOCSIN_TESTS)
   enable_testing()
