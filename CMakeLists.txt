@@ -17,5 +17,6 @@ add_subdirectory(src/mpi)
 
 if(TOCSIN_TESTS)
   enable_testing()
+  add_subdirectory(sim)
   add_subdirectory(tests)
 endif()
