@@ -7,7 +7,6 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
-#include "protocol/agreement/messages.hpp"
 #include "protocol/facts.hpp"
 
 namespace tocsin::protocol {
@@ -38,6 +37,6 @@ struct AgentMessage {
   static auto fields(auto& self) { return std::tie(self.payload); }
 };
 
-using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage, agreement::Message>;
+using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage>;
 
 }  // namespace tocsin::protocol

@@ -18,33 +18,30 @@ namespace tocsin::agent {
 // that print, and never the caller. When the reader is gone, the children's pipes break in turn.
 class OutputForwarder {
  public:
-  // For a child's descriptors 1 and 2. Both close on exec; drop them once the child has its copies.
-  struct Pipes {
-    Descriptor output;
-    Descriptor errors;
-  };
-
   explicit OutputForwarder(int output = STDOUT_FILENO, int errors = STDERR_FILENO);
   // Waits until all that has been printed so far is written, but not for the pipes to close: a
   // child's own children may keep them open.
   ~OutputForwarder();
 
-  // Costs this process two descriptors until the child has closed its ends.
-  [[nodiscard]] Pipes open_pipes();
-  // Forwards the reading ends of pipes that were made elsewhere.
-  void adopt(Pipes reading_ends);
+  // Takes the reading ends of a child's pipes.
+  void adopt(Descriptor output, Descriptor errors);
 
-  // Prints `text` and a newline on standard error, after what the children have printed so far.
-  void say(std::string_view text);
+  // Prints whole lines on standard error, after what the children have printed so far.
+  void print(std::string_view lines);
 
  private:
+  struct Pipes {
+    Descriptor output;
+    Descriptor errors;
+  };
   struct Inbox {
     std::vector<Pipes> pipes;
-    std::string text;
+    std::string lines;
     bool closing = false;
   };
 
   void wake();
+  Inbox take_inbox();
   void forward(int output, int errors);
 
   Descriptor wakeup_;

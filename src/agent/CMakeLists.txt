@@ -1,0 +1,1 @@
+tocsin_layer(agent tocsin_protocol tocsin_board)

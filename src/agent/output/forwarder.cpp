@@ -1,0 +1,103 @@
+#include "agent/output/forwarder.hpp"
+
+#include <poll.h>
+#include <sys/eventfd.h>
+#include <sys/stat.h>
+
+#include <csignal>
+#include <utility>
+
+#include "agent/output/lines.hpp"
+#include "base/error.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::uint64_t own_author = 0;
+
+bool same_file(int first, int second) {
+  struct stat one {};
+  struct stat other {};
+  return ::fstat(first, &one) == 0 && ::fstat(second, &other) == 0 && one.st_dev == other.st_dev &&
+         one.st_ino == other.st_ino;
+}
+
+}  // namespace
+
+OutputForwarder::OutputForwarder(int output, int errors)
+    : wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {
+  // The thread is born with every signal blocked. It would rather see EPIPE than get SIGPIPE, and
+  // the others are not meant for it.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  thread_ = std::thread(&OutputForwarder::forward, this, output, errors);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+OutputForwarder::~OutputForwarder() {
+  {
+    const std::scoped_lock lock(mutex_);
+    inbox_.closing = true;
+  }
+  wake();
+  thread_.join();
+}
+
+void OutputForwarder::adopt(Descriptor output, Descriptor errors) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.pipes.push_back({std::move(output), std::move(errors)});
+  wake();
+}
+
+void OutputForwarder::print(std::string_view lines) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.lines += lines;
+  wake();
+}
+
+void OutputForwarder::wake() { ::eventfd_write(wakeup_.get(), 1); }
+
+OutputForwarder::Inbox OutputForwarder::take_inbox() {
+  eventfd_t ignored = 0;
+  ::eventfd_read(wakeup_.get(), &ignored);
+  const std::scoped_lock lock(mutex_);
+  return std::exchange(inbox_, {});
+}
+
+void OutputForwarder::forward(int output, int errors) {
+  LineSink output_sink(output);
+  LineSink separate_error_sink(errors);
+  LineSink& error_sink = same_file(output, errors) ? output_sink : separate_error_sink;
+  std::vector<LineSource> sources;
+  std::uint64_t last_author = own_author;
+  std::vector<pollfd> waits;
+
+  for (;;) {
+    std::erase_if(sources, [](const LineSource& source) { return !source.open(); });
+    waits.clear();
+    for (const LineSource& source : sources) waits.push_back({source.pipe(), POLLIN});
+    waits.push_back({wakeup_.get(), POLLIN});
+    ::poll(waits.data(), waits.size(), -1);
+    for (std::size_t index = 0; index < sources.size(); ++index) {
+      if (waits[index].revents != 0) sources[index].forward();
+    }
+    if (waits.back().revents == 0) continue;
+
+    Inbox inbox = take_inbox();
+    for (Pipes& pipes : inbox.pipes) {
+      sources.emplace_back(std::move(pipes.output), output_sink, ++last_author);
+      sources.emplace_back(std::move(pipes.errors), error_sink, ++last_author);
+    }
+    if (inbox.lines.empty() && !inbox.closing) continue;
+    for (LineSource& source : sources) {
+      if (source.open()) source.forward();
+      if (inbox.closing) source.close();
+    }
+    error_sink.write(own_author, inbox.lines);
+    if (inbox.closing) return;
+  }
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,52 @@
+// The two ends of forwarding: a pipe that is cut into lines, and the stream that they go to.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+
+#include "base/descriptor.hpp"
+
+namespace tocsin::agent {
+
+class LineSink {
+ public:
+  explicit LineSink(int descriptor) : descriptor_(descriptor) {}
+
+  // Blocks until `text` is written. A line that another author left unfinished is ended first.
+  void write(std::uint64_t author, std::string_view text);
+  [[nodiscard]] bool broken() const { return broken_; }
+
+ private:
+  void write_all(std::string_view text);
+
+  int descriptor_;
+  std::optional<std::uint64_t> author_in_mid_line_;
+  bool broken_ = false;
+};
+
+class LineSource {
+ public:
+  // A longer line is passed on in pieces, so that binary output needs no more memory than this.
+  static constexpr std::size_t line_size_max = std::size_t{1} << 20;
+
+  LineSource(Descriptor pipe, LineSink& sink, std::uint64_t author);
+
+  [[nodiscard]] int pipe() const { return pipe_.get(); }
+  [[nodiscard]] bool open() const { return static_cast<bool>(pipe_); }
+
+  // Passes on the whole lines that the pipe holds now, and closes it if either end is gone.
+  void forward();
+  // Passes on the unfinished last line, if there is one.
+  void close();
+
+ private:
+  Descriptor pipe_;
+  LineSink* sink_;
+  std::uint64_t author_;
+  std::string unfinished_;
+};
+
+}  // namespace tocsin::agent

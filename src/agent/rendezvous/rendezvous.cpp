@@ -1,0 +1,166 @@
+#include "agent/rendezvous/rendezvous.hpp"
+
+#include <fmt/format.h>
+#include <poll.h>
+#include <sodium.h>
+
+#include <algorithm>
+#include <array>
+#include <cstring>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr Duration first_report_delay = 2s;
+constexpr Duration report_interval_max = 60s;
+constexpr Duration failure_linger = 500ms;  // Long enough to tell the relatives, despite loss.
+// The start is announced only once, as the agent takes over. Whoever misses every copy will ask.
+constexpr int start_copies = 3;
+constexpr int batch_max = 256;
+
+std::uint64_t random_number() {
+  std::uint64_t number = 0;
+  randombytes_buf(&number, sizeof number);
+  return number;
+}
+
+std::uint64_t digest_of(const std::vector<std::string>& words) {
+  const Bytes bytes = wire::encode(words);
+  std::array<std::uint64_t, 2> digest{};
+  crypto_generichash(reinterpret_cast<unsigned char*>(digest.data()), sizeof digest,
+                     reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), nullptr,
+                     0);
+  return digest[0];
+}
+
+Gathering::Settings gathering_settings(const Settings& settings, std::vector<Term> terms) {
+  std::vector<std::string> names;
+  names.reserve(settings.nodes.size());
+  for (const NodeAddress& node : settings.nodes) names.push_back(node.name);
+  terms.push_back({"the digest of the host list", fmt::format("{:x}", digest_of(names))});
+  return {settings.self, std::move(names), std::move(terms), digest_of(settings.command),
+          random_number};
+}
+
+bool same_address(const Address& one, const Address& other) {
+  return one.length == other.length && std::memcmp(&one.storage, &other.storage, one.length) == 0;
+}
+
+// A send that fails is a datagram lost, and is made up for like any other.
+void send_to(int socket, const Address& address, const Bytes& datagram) {
+  ::sendto(socket, datagram.data(), datagram.size(), MSG_DONTWAIT, address.get(), address.length);
+}
+
+}  // namespace
+
+Rendezvous::Rendezvous(const Settings& settings, std::vector<Term> terms)
+    : settings_(settings),
+      seal_(settings.key),
+      gathering_(gathering_settings(settings, std::move(terms)), Clock::now()) {}
+
+JobId Rendezvous::gather(const Resources& resources, Duration timeout, const Report& report) {
+  const int socket = resources.datagram_socket.get();
+  const Instant begin = Clock::now();
+  Instant next_report = begin + first_report_delay;
+  bool listening = false;
+
+  for (send_due(socket); gathering_.started() == nullptr; send_due(socket)) {
+    if (const Failed* failure = gathering_.failed()) {
+      for (const Instant end = Clock::now() + failure_linger; Clock::now() < end;) {
+        receive_until(socket, std::min(end, gathering_.next_deadline()));
+        send_due(socket);
+      }
+      throw Error(failure->reason);
+    }
+    // Others may start a moment before us, and take a refused connection for our death. A node
+    // that was restarted gets no offer, and the refusal is the truth about its former life.
+    if (!listening && gathering_.holds_an_offer()) {
+      checked(::listen(resources.stream_socket.get(), SOMAXCONN), "listen for connections");
+      listening = true;
+    }
+    const Instant now = Clock::now();
+    if (now - begin >= timeout) {
+      throw Error(fmt::format(
+          "gave up waiting for {}\n  Check that the same command runs there with its own "
+          "--node-index, and that no firewall\n  blocks the port, or wait longer with "
+          "--start-timeout.",
+          list_absentees()));
+    }
+    if (now >= next_report) {
+      report("still waiting for " + list_absentees());
+      next_report = now + std::min(2 * (now - begin), report_interval_max);
+    }
+    receive_until(socket, gathering_.next_deadline());
+    for (const std::string& warning : gathering_.take_warnings()) report(warning);
+  }
+  return gathering_.started()->job;
+}
+
+bool Rendezvous::answer(int socket, const Address& sender, ByteView datagram) {
+  const std::optional<Greeting> greeting =
+      GreetingSeal::marks(datagram) ? seal_.open(datagram) : std::nullopt;
+  if (!greeting) return false;
+  if (const std::optional<Greeting> reply = gathering_.receive(Clock::now(), *greeting)) {
+    send_to(socket, sender, seal_.seal(*reply));
+  }
+  return true;
+}
+
+void Rendezvous::receive_until(int socket, Instant deadline) {
+  const auto wait = std::chrono::ceil<std::chrono::milliseconds>(deadline - Clock::now());
+  pollfd readable{.fd = socket, .events = POLLIN};
+  ::poll(&readable, 1, static_cast<int>(std::max<std::int64_t>(wait.count(), 0)));
+
+  std::array<std::byte, 2048> buffer;
+  for (int count = 0; count < batch_max && gathering_.started() == nullptr; ++count) {
+    Address sender{.length = sizeof(sockaddr_storage)};
+    const ssize_t size = ::recvfrom(socket, buffer.data(), buffer.size(), MSG_DONTWAIT,
+                                    reinterpret_cast<sockaddr*>(&sender.storage), &sender.length);
+    if (size < 0) return;
+    const ByteView datagram(buffer.data(), static_cast<std::size_t>(size));
+    if (!answer(socket, sender, datagram)) take_hint(sender, datagram);
+  }
+}
+
+void Rendezvous::take_hint(const Address& sender, ByteView datagram) {
+  const auto listed = std::ranges::find_if(
+      settings_.nodes, [&](const NodeAddress& node) { return same_address(node.address, sender); });
+  if (listed == settings_.nodes.end()) return;
+  const NodeId node = node_at(static_cast<std::size_t>(listed - settings_.nodes.begin()));
+  if (!GreetingSeal::marks(datagram)) {
+    gathering_.on_traffic_of_a_job(Clock::now(), node);
+  } else if (GreetingSeal::claimed_sender(datagram) == node) {
+    gathering_.on_wrong_key(Clock::now(), node);
+  }
+}
+
+void Rendezvous::send_due(int socket) {
+  std::vector<Gathering::Envelope> due;
+  gathering_.flush(Clock::now(), due);
+  for (int copy = gathering_.started() != nullptr ? start_copies : 1; copy > 0; --copy) {
+    for (const auto& [to, greeting] : due) {
+      send_to(socket, settings_.nodes[index_of(to)].address, seal_.seal(greeting));
+    }
+  }
+}
+
+std::string Rendezvous::list_absentees() const {
+  const Absentees absent = gathering_.absentees(Clock::now());
+  std::vector<std::string> names;
+  for (const NodeId node : absent.named) {
+    if (index_of(node) >= settings_.nodes.size()) continue;
+    names.push_back(
+        fmt::format("{} (node {})", settings_.nodes[index_of(node)].name, index_of(node)));
+  }
+  if (names.empty()) return "the other nodes to answer";
+  std::string text = fmt::format("{}", fmt::join(names, ", "));
+  if (absent.count > names.size()) text += fmt::format(" and {} more", absent.count - names.size());
+  if (absent.hidden > 0)
+    text += fmt::format("; until then, nothing is known of {} more", absent.hidden);
+  return text;
+}
+
+}  // namespace tocsin::agent
