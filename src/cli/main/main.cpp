@@ -1,0 +1,59 @@
+// One program under three names: `mpiexec` and `mpirun` are `tocsin run`.
+#include <fmt/format.h>
+
+#include <array>
+#include <climits>
+
+#include "base/error.hpp"
+#include "cli/messages.hpp"
+#include "cli/run.hpp"
+
+namespace tocsin::cli {
+namespace {
+
+constexpr std::string_view help_text = R"(Usage: tocsin COMMAND [ARGUMENTS]
+
+Tocsin runs MPI programs through crashes, pauses and partitions.
+
+  run        Start a job; `mpiexec` and `mpirun` are the same. See `tocsin run --help`.
+  --help     Show this
+  --version  Show the version
+
+Example:
+  tocsin run -n 64 --local-nodes 8 ./model
+)";
+
+int show(std::string_view text) {
+  fmt::print("{}", text);
+  return EXIT_SUCCESS;
+}
+
+int run(std::string_view command, Words words) {
+  RunOptions options = parse_run_options(command, words);
+  return options.answer.empty() ? run_job(std::move(options)) : show(options.answer);
+}
+
+int dispatch(Words words) {
+  const std::string_view name = program_invocation_short_name;
+  if (name.starts_with("mpiexec") || name.starts_with("mpirun")) return run(name, words);
+
+  const std::string command = words.empty() ? "--help" : words.front();
+  if (command == "--help" || command == "-h" || command == "help") return show(help_text);
+  if (command == "--version") return show(version_line());
+  if (command == "run") return run("tocsin run", words.subspan(1));
+  // Only MPI_Init says this, in a program that was started without a launcher.
+  if (command == "adopt" && words.size() == 2) {
+    return adopt_singleton(static_cast<pid_t>(parse_number(words[1], 1, INT_MAX)));
+  }
+  constexpr std::array<std::string_view, 3> commands{"run", "--help", "--version"};
+  throw Error(fmt::format("there is no command `{}`.{}\n  `tocsin --help` lists the commands.",
+                          command, suggestion(command, commands)));
+}
+
+}  // namespace
+}  // namespace tocsin::cli
+
+int main(int count, char** arguments) {
+  const std::vector<std::string> words(arguments + 1, arguments + count);
+  return tocsin::cli::report_errors([&] { return tocsin::cli::dispatch(words); });
+}

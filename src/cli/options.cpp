@@ -1,0 +1,172 @@
+#include "cli/options.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "cli/hosts.hpp"
+
+namespace tocsin::cli {
+namespace {
+
+constexpr std::uint32_t rank_count_max = 1U << 24;
+
+constexpr std::string_view help_text = R"(Usage: {0} [FLAGS] PROGRAM [ARGUMENTS]
+
+Runs an MPI program, and keeps it running when ranks or whole nodes die.
+
+{1}
+Examples:
+  {0} -n 64 ./model
+      64 ranks on this machine, however many cores it has.
+  {0} -n 64 --local-nodes 8 --events run.jsonl ./model
+      The same as eight nodes, any of which can be killed, with a log of what happened.
+  {0} -n 4096 --hosts 'h[0-511]' --node-index $I --key-file ~/job.key ./model
+      On each of 512 machines, in any order, with I from 0 to 511.
+      Make the key with: (umask 077; head -c 32 /dev/urandom > ~/job.key)
+
+SIGINT ends the job. So does SIGTERM, except with --node-index, where this machine alone leaves.
+The exit status is 0 if the job succeeded, {2} on a node that was fenced off, and otherwise that
+of MPI_Abort or of the first failure.
+)";
+
+// What was said on the command line, before the flags are weighed against each other.
+struct Given {
+  RunOptions options;
+  std::optional<std::uint32_t> ranks;
+  std::optional<std::uint32_t> ranks_per_node;
+  bool help = false;
+  bool version = false;
+};
+
+template <typename Target>
+auto number_into(Target& target, std::uint32_t least, std::uint32_t most) {
+  return [&target, least, most](Words values) { target = parse_number(values[0], least, most); };
+}
+
+auto duration_into(Duration& target) {
+  return [&target](Words values) { target = parse_duration(values[0]); };
+}
+
+auto text_into(std::string& target) {
+  return [&target](Words values) { target = values[0]; };
+}
+
+std::vector<Flag> flags_for(Given& given) {
+  RunOptions& options = given.options;
+  agent::Settings& job = options.job;
+  // clang-format off
+  return {
+    {{"-n", "-np"}, {"RANKS"}, "How many ranks to start (one on each node)",
+     number_into(given.ranks, 1, rank_count_max)},
+    {{"-ppn", "-N", "--npernode"}, {"RANKS"}, "How many to start on each node, in place of -n",
+     number_into(given.ranks_per_node, 1, rank_count_max)},
+    {{"--local-nodes"}, {"COUNT"}, "Run this many nodes on each machine (1)",
+     number_into(options.local_nodes, 1, node_count_max)},
+    {{"--hosts", "--host", "-H"}, {"LIST"}, "The machines: names, addresses and ranges, as in a,h[0-7]",
+     [&](Words values) { options.hosts = parse_hosts(values[0]); }},
+    {{"--hostfile", "--machinefile", "-f"}, {"FILE"}, "The same, from a file",
+     [&](Words values) { options.hosts = read_host_file(values[0]); }},
+    {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
+     number_into(options.host_index, 0, node_count_max)},
+    {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
+     text_into(options.key_path)},
+    {{"--port"}, {"PORT"}, "The first UDP and TCP port; a machine uses one for each node (7470)",
+     number_into(options.first_port, 1, 65535)},
+    {{"--start-timeout"}, {"TIME"}, "How long to wait for the other machines (10m)",
+     duration_into(options.start_timeout)},
+    {{"--pause-tolerance"}, {"TIME"}, "Pauses up to this are harmless; a silent node goes within 2s more (3s)",
+     duration_into(job.pause_tolerance)},
+    {{"--stall-timeout"}, {"TIME"}, "For a frozen node or a stopped rank; `never` for debugging (30s)",
+     [&](Words values) {
+       job.stall_timeout = values[0] == "never" ? std::nullopt : std::optional(parse_duration(values[0]));
+     }},
+    {{"--spare-nodes"}, {"COUNT"}, "The last nodes start with no ranks (0)",
+     number_into(job.spare_nodes, 0, node_count_max)},
+    {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
+     number_into(job.max_restarts, 0, 65534)},
+    {{"--events"}, {"FILE"}, "Log every suspicion, death, eviction and revoke as JSON lines",
+     text_into(job.events_path)},
+    {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",
+     [&](Words values) {
+       if (values[0].find('=') != std::string::npos) job.environment.push_back(values[0]);
+     }},
+    {{"--wdir", "-wd"}, {"FOLDER"}, "Run in this folder", text_into(options.working_folder)},
+    {{"--help", "-h"}, {}, "Show this", [&](Words) { given.help = true; }},
+    {{"--version", "-V"}, {}, "Show the version", [&](Words) { given.version = true; }},
+
+    // Scripts for other launchers pass these. The ones without an action ask for what we do anyway.
+    {{"-genv", "-env"}, {"NAME", "VALUE"}, "",
+     [&](Words values) { job.environment.push_back(values[0] + "=" + values[1]); }},
+    {{"--with-ft"}, {"KIND"}},
+    {{"-disable-auto-cleanup", "--oversubscribe", "--allow-run-as-root", "-genvall"}},
+    {{"--mca"}, {"NAME", "VALUE"}},
+    {{"--bind-to"}, {"none"}, "",
+     [](Words values) {
+       if (values[0] != "none") throw Error("ranks are not bound to cores; use taskset or numactl");
+     }},
+  };
+  // clang-format on
+}
+
+void check_hosts(const RunOptions& options) {
+  if (options.node_count() > node_count_max) {
+    throw Error(fmt::format("a job can have {} nodes at most", node_count_max));
+  }
+  if (!options.host_index) return;
+  if (options.hosts.empty()) throw Error("--node-index needs --hosts or --hostfile");
+  if (*options.host_index >= options.hosts.size()) {
+    throw Error(fmt::format("--node-index is {}, but the {} hosts are numbered from 0 to {}",
+                            *options.host_index, options.hosts.size(), options.hosts.size() - 1));
+  }
+  if (options.key_path.empty()) {
+    throw Error(
+        "--node-index needs --key-file, which keeps outsiders out of the job\n"
+        "  Make one with `(umask 077; head -c 32 /dev/urandom > job.key)`, and copy it to every "
+        "machine.");
+  }
+}
+
+std::uint32_t count_ranks(const Given& given) {
+  const std::size_t nodes = given.options.node_count();
+  const std::uint32_t spares = given.options.job.spare_nodes;
+  if (spares >= nodes) {
+    throw Error(fmt::format("--spare-nodes {} leaves none of the {} nodes to work", spares, nodes));
+  }
+  const std::size_t filled = (nodes - spares) * given.ranks_per_node.value_or(1);
+  if (given.ranks && given.ranks_per_node && *given.ranks > filled) {
+    throw Error(fmt::format("{} ranks do not fit on {} nodes with {} on each", *given.ranks,
+                            nodes - spares, *given.ranks_per_node));
+  }
+  if (filled > rank_count_max) throw Error(fmt::format("more than {} ranks", rank_count_max));
+  return given.ranks.value_or(static_cast<std::uint32_t>(filled));
+}
+
+}  // namespace
+
+RunOptions parse_run_options(std::string_view command, Words words) {
+  Given given;
+  const std::vector<Flag> flags = flags_for(given);
+  const Words program = parse_flags(flags, words);
+  if (given.version) return {.answer = version_line()};
+  if (given.help) {
+    return {.answer = fmt::format(help_text, command, describe_flags(flags), agent::fenced_status)};
+  }
+  if (program.empty()) {
+    throw Error(
+        fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));
+  }
+  const auto colon = std::ranges::find(program, ":");
+  if (colon != program.end() && colon + 1 != program.end() && colon[1].starts_with("-n")) {
+    throw Error("a job runs one program, so `:` cannot be followed by another");
+  }
+  check_hosts(given.options);
+  given.options.job.rank_count = count_ranks(given);
+  given.options.job.command.assign(program.begin(), program.end());
+  return given.options;
+}
+
+std::string version_line() { return "Tocsin " TOCSIN_VERSION "\n"; }
+
+}  // namespace tocsin::cli

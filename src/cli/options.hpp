@@ -1,0 +1,38 @@
+// The command line of `tocsin run`, which is also that of mpiexec and mpirun.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "agent/agent.hpp"
+#include "cli/flags.hpp"
+
+namespace tocsin::cli {
+
+struct RunOptions {
+  // All but the job id, the key, the nodes and what depends on which node this is.
+  agent::Settings job;
+
+  std::vector<std::string> hosts;  // Empty means this machine alone.
+  std::uint32_t local_nodes = 1;   // On each host.
+  std::optional<std::uint32_t> host_index;
+  std::string key_path;
+  std::optional<std::uint16_t> first_port;
+  Duration start_timeout = 10min;
+  std::string working_folder;
+
+  std::string answer;  // Text to print in place of running anything: the help or the version.
+
+  [[nodiscard]] std::size_t node_count() const {
+    return std::max<std::size_t>(hosts.size(), 1) * local_nodes;
+  }
+};
+
+// `command` is how the user called us. Throws Error.
+[[nodiscard]] RunOptions parse_run_options(std::string_view command, Words words);
+
+[[nodiscard]] std::string version_line();
+
+}  // namespace tocsin::cli

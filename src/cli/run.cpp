@@ -1,0 +1,206 @@
+#include "cli/run.hpp"
+
+#include <fcntl.h>
+#include <fmt/chrono.h>
+#include <fmt/format.h>
+#include <sodium.h>
+#include <sys/resource.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <csignal>
+#include <sstream>
+
+#include "agent/rendezvous/rendezvous.hpp"
+#include "base/error.hpp"
+#include "cli/addresses.hpp"
+#include "cli/files.hpp"
+#include "cli/local_nodes.hpp"
+#include "cli/messages.hpp"
+
+namespace tocsin::cli {
+namespace {
+
+constexpr std::size_t fresh_key_size = 32;
+
+// Whatever started us may have closed a standard stream, whose number a socket would then take.
+void open_standard_streams() {
+  while (true) {
+    Descriptor null(checked(::open("/dev/null", O_RDWR), "open /dev/null"));
+    if (null.get() > STDERR_FILENO) return;
+    (void)null.release();
+  }
+}
+
+// The usual soft limit of 1,024 is less than a node with a few hundred ranks needs.
+void raise_descriptor_limit() {
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+void prepare_process() {
+  open_standard_streams();
+  raise_descriptor_limit();
+  // A shell starts background commands with SIGINT ignored; one that ignores SIGCHLD loses
+  // statuses.
+  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) std::signal(number, SIG_DFL);
+  if (sodium_init() < 0) throw Error("cannot start libsodium");
+}
+
+// A program that was built against MPICH, or a copy of this build, then finds this libmpi.
+void put_our_library_first(std::vector<std::string>& environment) {
+  constexpr std::string_view prefix = "LD_LIBRARY_PATH=";
+  const char* inherited = std::getenv("LD_LIBRARY_PATH");
+  std::string others = inherited != nullptr ? inherited : "";
+  std::erase_if(environment, [&](const std::string& setting) {
+    if (setting.starts_with(prefix)) others = setting.substr(prefix.size());
+    return setting.starts_with(prefix);
+  });
+  environment.push_back(fmt::format("{}{}{}{}", prefix, (installation_folder() / "lib").string(),
+                                    others.empty() ? "" : ":", others));
+}
+
+std::vector<agent::NodeAddress> nodes_on_this_machine(std::uint32_t count,
+                                                      std::uint16_t first_port) {
+  const std::string loopback = "127.0.0.1";
+  std::array<char, HOST_NAME_MAX + 1> name{};
+  checked(::gethostname(name.data(), name.size() - 1), "learn this machine's name");
+  std::vector<agent::NodeAddress> nodes = locate_nodes({loopback}, count, first_port);
+  for (agent::NodeAddress& node : nodes) node.name.replace(0, loopback.size(), name.data());
+  return nodes;
+}
+
+std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
+  if (options.host_index) {
+    return locate_nodes(options.hosts, options.local_nodes,
+                        options.first_port.value_or(default_first_port));
+  }
+  const std::uint16_t first_port = options.first_port.value_or(0);
+  if (options.hosts.empty()) return nodes_on_this_machine(options.local_nodes, first_port);
+  std::vector<agent::NodeAddress> nodes =
+      locate_nodes(options.hosts, options.local_nodes, first_port);
+  if (!all_on_loopback(nodes)) {
+    throw Error(
+        "this version does not log in to other machines\n  Run the same command on each of the "
+        "hosts, adding its --node-index and a --key-file.");
+  }
+  return nodes;
+}
+
+// A job on one machine needs no rendezvous: its nodes inherit their identity from this process.
+void draw_identity(agent::Settings& job) {
+  randombytes_buf(&job.job, sizeof job.job);
+  if (!job.key.empty()) return;
+  job.key.resize(fresh_key_size);
+  randombytes_buf(job.key.data(), job.key.size());
+}
+
+std::vector<agent::Term> terms_of(const agent::Settings& job) {
+  const auto seconds = [](Duration duration) {
+    return fmt::format("{}", std::chrono::duration<double>(duration));
+  };
+  return {{"the version", TOCSIN_VERSION},
+          {"the number of nodes", std::to_string(job.nodes.size())},
+          {"-n", std::to_string(job.rank_count)},
+          {"--spare-nodes", std::to_string(job.spare_nodes)},
+          {"--max-restarts", std::to_string(job.max_restarts)},
+          {"--pause-tolerance", seconds(job.pause_tolerance)},
+          {"--stall-timeout", job.stall_timeout ? seconds(*job.stall_timeout) : "never"}};
+}
+
+// Until the agent takes them over, these signals simply end the process.
+void unblock_signals() {
+  sigset_t none;
+  sigemptyset(&none);
+  pthread_sigmask(SIG_SETMASK, &none, nullptr);
+}
+
+int run_node(const RunOptions& options, std::size_t index, agent::Resources resources,
+             agent::OutputForwarder& output) {
+  agent::Settings settings = options.job;
+  settings.self = node_at(index);
+  const bool first_on_host = index % options.local_nodes == 0;
+  settings.always_explains = options.host_index && first_on_host;
+
+  std::optional<agent::Rendezvous> rendezvous;
+  if (options.host_index) {
+    unblock_signals();
+    rendezvous.emplace(settings, terms_of(settings));
+    settings.job =
+        rendezvous->gather(resources, options.start_timeout, [&](const std::string& text) {
+          if (first_on_host) output.print(as_message(text));
+        });
+    resources.answer_rendezvous = std::bind_front(&agent::Rendezvous::answer, &*rendezvous);
+  }
+  agent::block_signals();
+  resources.input.reset(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
+  resources.forward_output = [&](std::optional<std::uint32_t>, Descriptor printed,
+                                 Descriptor errors) {
+    output.adopt(std::move(printed), std::move(errors));
+  };
+  resources.print = [&](const std::string& lines) { output.print(lines); };
+  return agent::run(settings, std::move(resources));
+}
+
+}  // namespace
+
+int run_job(RunOptions options) {
+  prepare_process();
+  agent::Settings& job = options.job;
+  if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
+  if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
+  if (!options.working_folder.empty()) {
+    checked(::chdir(options.working_folder.c_str()), "enter " + options.working_folder);
+  }
+  job.command.front() = find_program(job.command.front());
+  put_our_library_first(job.environment);
+  job.nodes = nodes_of(options);
+  job.sigterm_leaves = options.host_index.has_value();
+  if (!options.host_index) draw_identity(job);
+
+  const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
+  const std::size_t count = options.host_index ? options.local_nodes : job.nodes.size();
+  job.nodes_on_machine = static_cast<std::uint32_t>(std::ranges::count_if(
+      job.nodes,
+      [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
+  std::vector<agent::Resources> nodes;
+  for (std::size_t index = first; index < first + count; ++index) {
+    nodes.push_back(bind_node(job.nodes, node_at(index)));
+    // The first agent may call on the last before that one has been forked.
+    if (!options.host_index) {
+      checked(::listen(nodes.back().stream_socket.get(), SOMAXCONN), "listen for connections");
+    }
+  }
+  if (!job.events_path.empty()) prepare_event_log(job.events_path, options.host_index.has_value());
+
+  if (count == 1) {
+    agent::OutputForwarder output;
+    return run_node(options, first, std::move(nodes.front()), output);
+  }
+  return run_local_nodes(
+      std::move(nodes), job.pause_tolerance + 2s,
+      [&](std::size_t local, agent::Resources resources, agent::OutputForwarder& output) {
+        return run_node(options, first + local, std::move(resources), output);
+      });
+}
+
+int adopt_singleton(pid_t pid) {
+  Descriptor channel(
+      checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "take the channel"));
+  ::close(STDIN_FILENO);
+  prepare_process();
+  agent::Settings settings{.nodes = nodes_on_this_machine(1, 0)};
+  draw_identity(settings);
+  std::istringstream words(read_file(fmt::format("/proc/{}/cmdline", pid)));
+  for (std::string word; std::getline(words, word, '\0');) settings.command.push_back(word);
+
+  agent::Resources resources = bind_node(settings.nodes, NodeId{});
+  resources.singleton = agent::Resources::Singleton{pid, std::move(channel)};
+  agent::block_signals();
+  return agent::run(settings, std::move(resources));
+}
+
+}  // namespace tocsin::cli
