@@ -1,5 +1,5 @@
 include(GoogleTest)
 
 tocsin_unit_tests(base tocsin_base)
-tocsin_unit_tests(protocol tocsin_protocol)
+tocsin_unit_tests(protocol tocsin_sim)
 tocsin_unit_tests(board tocsin_board)

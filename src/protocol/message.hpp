@@ -7,6 +7,7 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "protocol/agreement/messages.hpp"
 #include "protocol/facts.hpp"
 
 namespace tocsin::protocol {
@@ -37,6 +38,6 @@ struct AgentMessage {
   static auto fields(auto& self) { return std::tie(self.payload); }
 };
 
-using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage>;
+using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage, agreement::Message>;
 
 }  // namespace tocsin::protocol

@@ -12,13 +12,16 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
       links_(settings, secret, counters_),
       overlay_(settings),
       flood_(overlay_.neighbors()),
-      lender_(settings.self, settings.node_count) {
+      lender_(settings.self, settings.node_count),
+      agreements_(*this, settings.self,
+                  settings.degree_limit.value_or(agreement::Agreements::default_fan_out)) {
   events_.emplace_back(LeaseExtended{now + 24h});
 }
 
 void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
     flood_.flush(*this);
+    tell_agreements_of_losses();
     run_local_exchanges();
     links_.flush(now, view_, out.datagrams);
   }
@@ -87,6 +90,10 @@ void Node::dispatch(NodeId from, Message message) {
                  [&](AgentMessage& sent) {
                    events_.emplace_back(Received{from, std::move(sent.payload)});
                  },
+                 [&](const agreement::Message& sent) {
+                   tell_agreements_of_losses();
+                   agreements_.on_message(from, sent);
+                 },
              },
              message);
 }
@@ -106,6 +113,7 @@ void Node::learn(NodeId from, const Fact& fact) {
   const auto* death = std::get_if<Death>(&fact);
   if (death != nullptr && is_evicted(death->process.node)) return;
   if (!flood_.learn(from, fact)) return;
+  has_untold_losses_ |= death != nullptr;
 
   std::visit(Overloaded{
                  [&](GroupKey group) { events_.emplace_back(Revoked{group}); },
@@ -130,6 +138,7 @@ void Node::enter_view(const ViewChanged& change) {
     }
   }
   events_.emplace_back(change);
+  has_untold_losses_ = true;
   release_early_messages();
 }
 
@@ -215,8 +224,22 @@ void Node::on_channels_drained() {
   if (borrower_.on_channels_drained()) events_.emplace_back(DrainWanted{});
 }
 
-void Node::agree(Instant, ProcessId, const AgreementKey&, const std::vector<ProcessId>&,
-                 const Vote&) {}
+void Node::agree(Instant, ProcessId process, const AgreementKey& key,
+                 const std::vector<ProcessId>& members, const Vote& vote) {
+  if (has_stopped_) return;
+  tell_agreements_of_losses();
+  agreements_.on_vote(process, key, members, vote);
+}
+
+void Node::tell_agreements_of_losses() {
+  if (std::exchange(has_untold_losses_, false)) agreements_.on_losses();
+}
+
+void Node::send(NodeId to, const agreement::Message& message) { post(to, message); }
+
+void Node::deliver(ProcessId voter, const AgreementKey& key, const Decision& decision) {
+  events_.emplace_back(Decided{voter, key, decision});
+}
 
 void Node::on_port_unreachable(Instant, NodeId) {}
 void Node::on_probe_result(Instant, NodeId, ProbeResult) {}
@@ -232,7 +255,8 @@ bool Node::is_dead(ProcessId process) const {
 bool Node::is_settled() const { return links_.is_settled() && !flood_.wants_flush(*this); }
 
 std::size_t Node::records_held() const {
-  return flood_.facts().size() + lender_.ids_used() + borrower_.size() + early_.size();
+  return flood_.facts().size() + lender_.ids_used() + borrower_.size() +
+         agreements_.records_held() + early_.size();
 }
 
 }  // namespace tocsin::protocol

@@ -11,6 +11,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
+#include "protocol/agreement/agreements.hpp"
 #include "protocol/announcement.hpp"
 #include "protocol/counters.hpp"
 #include "protocol/effects.hpp"
@@ -33,7 +34,7 @@ namespace tocsin::protocol {
 //
 // Inputs only change state. Whatever they cause comes out of the next flush, batched. Acting on an
 // event may give further input, after which `next_deadline` is already due.
-class Node final : private Flood::Outlet {
+class Node final : private Flood::Outlet, private agreement::Host {
  public:
   // `secret` is the content of the job's key file.
   Node(const Settings& settings, ByteView secret, Instant now);
@@ -67,7 +68,7 @@ class Node final : private Flood::Outlet {
   void on_creation_began(ProcessId process, std::uint64_t ticket);
   void on_creation_ended(ProcessId process, std::uint64_t ticket, std::optional<GroupKey> joined);
   // Every member must already be inside the creation. Empty if all this node's ids are in use.
-  [[nodiscard]] std::optional<GroupKey> lend_key(std::span<const ProcessId> members);
+  [[nodiscard]] std::optional<GroupKey> lend_key(std::span<const ProcessId> members) override;
   void release_key(ProcessId process, GroupKey group);
   // A local process has ended, in whatever way, and holds nothing any more.
   void on_process_gone(ProcessId process);
@@ -87,7 +88,7 @@ class Node final : private Flood::Outlet {
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] std::uint32_t view() const { return view_; }
   [[nodiscard]] bool is_evicted(NodeId node) const { return !overlay_.contains(node); }
-  [[nodiscard]] bool is_dead(ProcessId process) const;
+  [[nodiscard]] bool is_dead(ProcessId process) const override;
   [[nodiscard]] bool is_revoked(GroupKey group) const { return flood_.facts().is_revoked(group); }
   [[nodiscard]] std::span<const NodeId> neighbors() const { return overlay_.neighbors(); }
   [[nodiscard]] std::vector<NodeId> suspects() const;
@@ -118,6 +119,9 @@ class Node final : private Flood::Outlet {
   void run_local_exchanges();
   void send_notice(std::span<const NodeId> to, const Fact& fact) override;
   [[nodiscard]] std::size_t notice_backlog(NodeId to) const override;
+  void send(NodeId to, const agreement::Message& message) override;
+  void deliver(ProcessId voter, const AgreementKey& key, const Decision& decision) override;
+  void tell_agreements_of_losses();
 
   Settings settings_;
   Counters counters_;
@@ -126,9 +130,11 @@ class Node final : private Flood::Outlet {
   Flood flood_;
   Lender lender_;
   Borrower borrower_;
+  agreement::Agreements agreements_;
 
   std::uint32_t view_ = 0;
   bool has_stopped_ = false;
+  bool has_untold_losses_ = false;
   std::vector<Early> early_;
   std::vector<Message> to_self_;
   std::vector<Event> events_;

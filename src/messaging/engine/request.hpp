@@ -15,7 +15,8 @@ enum class Failure : std::uint8_t {
   none,
   process_failed,
   revoked,
-  truncated,  // The message was longer than the buffer, which holds its beginning.
+  truncated,      // The message was longer than the buffer, which holds its beginning.
+  out_of_groups,  // No key was left for a new group.
 };
 
 // How an operation ended.

@@ -1,0 +1,147 @@
+#include "sim/checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "sim/cluster.hpp"
+#include "sim/describe.hpp"
+
+namespace tocsin::sim {
+
+using namespace protocol;
+
+Checker::Checker(Cluster& cluster) : cluster_(cluster), view_reported_(cluster.options().nodes) {}
+
+void Checker::on_event(NodeId node, const Event& event) {
+  std::visit(
+      [this, node](const auto& held) {
+        if constexpr (requires { this->check(node, held); }) this->check(node, held);
+      },
+      event);
+}
+
+void Checker::on_key_lent(NodeId lender, GroupKey group) {
+  std::uint32_t& latest = latest_epochs_[group.id];
+  if (group.epoch <= latest) cluster_.fail(lender, describe(group) + " is not new");
+  const GroupKey previous{group.id, std::exchange(latest, group.epoch)};
+  if (previous.epoch == 0) return;
+  for (const Rank& rank : cluster_.ranks()) {
+    if (rank.holds(previous) && rank.is_alive() && !is_evicted_anywhere(rank.id().node)) {
+      cluster_.fail(lender, fmt::format("{} is lent while {} still holds {}", describe(group),
+                                        describe(rank.id()), describe(previous)));
+    }
+  }
+}
+
+void Checker::on_joined(ProcessId process, GroupKey group) {
+  if (latest_epochs_[group.id] > group.epoch && !is_evicted_anywhere(process.node)) {
+    cluster_.fail(process.node, fmt::format("{} joins {}, whose id has been lent again",
+                                            describe(process), describe(group)));
+  }
+}
+
+void Checker::on_voted(ProcessId voter, const AgreementKey& key, const Members& members,
+                       const Vote& vote) {
+  Agreement& agreement = agreements_[key];
+  if (agreement.members.empty()) agreement.members = members;
+  agreement.votes.emplace(voter, vote);
+}
+
+void Checker::check(NodeId node, const Revoked& news) {
+  if (!revoked_.contains(news.group)) cluster_.fail(node, "nobody revoked " + describe(news.group));
+}
+
+void Checker::check(NodeId node, const Died& news) {
+  if (!cluster_.rank(news.death.process).was_killed()) {
+    cluster_.fail(node, "nobody killed " + describe(news.death.process));
+  }
+}
+
+void Checker::check(NodeId node, const Received& news) {
+  const auto eviction = evicted_in_.find(news.from);
+  if (eviction != evicted_in_.end() && eviction->second <= view_reported_[index_of(node)]) {
+    cluster_.fail(node, "it accepts a message from the evicted " + describe(news.from));
+  }
+}
+
+void Checker::check(NodeId node, const ViewChanged& change) {
+  if (change.view != ++view_reported_[index_of(node)]) cluster_.fail(node, "it skips a view");
+  if (change.view <= views_.size()) {
+    const ViewChanged& first = views_[change.view - 1];
+    if (first.evictions != change.evictions || first.attempt != change.attempt) {
+      cluster_.fail(node, "another node has reported " + describe(first));
+    }
+    return;
+  }
+  views_.push_back(change);
+  for (const Eviction& eviction : change.evictions) {
+    if (!evicted_in_.emplace(eviction.node, change.view).second) {
+      cluster_.fail(node, describe(eviction.node) + " is evicted twice");
+    }
+  }
+}
+
+void Checker::check(NodeId node, const MustExit& exit) {
+  if (exit.reason == ExitReason::evicted && !is_evicted_anywhere(node)) {
+    cluster_.fail(node, "it takes itself for evicted, and is not");
+  }
+}
+
+void Checker::check(NodeId node, const Decided& news) {
+  Agreement& agreement = agreements_[news.key];
+  if (!agreement.decision) {
+    agreement.decision = news.decision;
+    check_validity(node, news.key, agreement);
+    if (news.decision.new_group) {
+      const GroupKey group = *news.decision.new_group;
+      // A fenced node may be the first to report a decision, long after it was made.
+      if (!is_evicted_anywhere(node)) on_key_lent(node, group);
+    }
+  } else if (news.decision != *agreement.decision) {
+    cluster_.fail(node, fmt::format("{} has ended elsewhere with {}", describe(news.key),
+                                    describe(*agreement.decision)));
+  }
+}
+
+void Checker::check_validity(NodeId node, const AgreementKey& key, const Agreement& agreement) {
+  const Decision& decision = *agreement.decision;
+  const auto fail = [&](ProcessId member, const char* fault) {
+    cluster_.fail(node, fmt::format("{} {} {}", describe(key), fault, describe(member)));
+  };
+
+  std::uint64_t flags_of_all = ~std::uint64_t{0};
+  for (const ProcessId member : agreement.members) {
+    const auto vote = agreement.votes.find(member);
+    if (vote != agreement.votes.end()) flags_of_all &= vote->second.flags;
+    if (std::ranges::binary_search(decision.dead, member)) {
+      if (!cluster_.rank(member).was_killed() && !is_evicted_anywhere(member.node)) {
+        fail(member, "buries the living");
+      }
+    } else if (vote == agreement.votes.end()) {
+      fail(member, "has not waited for");
+    } else if ((decision.flags & ~vote->second.flags) != 0) {
+      fail(member, "ignores the flags of");
+    } else if (vote->second.wants_group && !decision.new_group) {
+      fail(member, "names no group for");
+    }
+  }
+  if ((flags_of_all & ~decision.flags) != 0) {
+    cluster_.fail(node, describe(key) + " clears a flag that every voter set");
+  }
+}
+
+// A node acts on an eviction a moment before it reports it.
+bool Checker::is_evicted_anywhere(NodeId node) const {
+  return is_evicted(node) || std::ranges::any_of(cluster_.machines(), [&](const Machine& machine) {
+           return machine.node().is_evicted(node);
+         });
+}
+
+std::optional<Decision> Checker::decision(const AgreementKey& key) const {
+  const auto found = agreements_.find(key);
+  return found == agreements_.end() ? std::nullopt : found->second.decision;
+}
+
+}  // namespace tocsin::sim

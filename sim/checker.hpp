@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "base/agreement_terms.hpp"
+#include "base/ids.hpp"
+#include "protocol/effects.hpp"
+#include "sim/rank.hpp"
+
+namespace tocsin::sim {
+
+class Cluster;
+
+// Sees what every rank does and what every node reports, and fails the run as soon as something
+// happens that docs/promises.md rules out. It is always on. What must eventually happen is the
+// business of `find_unfinished_work`.
+class Checker {
+ public:
+  explicit Checker(Cluster& cluster);
+
+  void on_revoke_called(GroupKey group) { revoked_.insert(group); }
+  void on_key_lent(NodeId lender, GroupKey group);
+  void on_joined(ProcessId process, GroupKey group);
+  void on_voted(ProcessId voter, const AgreementKey& key, const Members& members, const Vote& vote);
+  void on_event(NodeId node, const protocol::Event& event);
+
+  // Every view that any node has reported, in order.
+  [[nodiscard]] const std::vector<protocol::ViewChanged>& views() const { return views_; }
+  [[nodiscard]] bool is_evicted(NodeId node) const { return evicted_in_.contains(node); }
+  [[nodiscard]] std::optional<Decision> decision(const AgreementKey& key) const;
+
+ private:
+  struct Agreement {
+    Members members;
+    std::map<ProcessId, Vote> votes;
+    std::optional<Decision> decision;
+  };
+
+  void check(NodeId node, const protocol::Revoked& news);
+  void check(NodeId node, const protocol::Died& news);
+  void check(NodeId node, const protocol::Received& news);
+  void check(NodeId node, const protocol::ViewChanged& change);
+  void check(NodeId node, const protocol::Decided& news);
+  void check(NodeId node, const protocol::MustExit& exit);
+  void check_validity(NodeId node, const AgreementKey& key, const Agreement& agreement);
+  [[nodiscard]] bool is_evicted_anywhere(NodeId node) const;
+
+  Cluster& cluster_;
+  std::set<GroupKey> revoked_;
+  std::map<std::uint32_t, std::uint32_t> latest_epochs_;  // By id.
+  std::vector<protocol::ViewChanged> views_;
+  std::map<NodeId, std::uint32_t> evicted_in_;
+  std::vector<std::uint32_t> view_reported_;  // By node.
+  std::map<AgreementKey, Agreement> agreements_;
+};
+
+}  // namespace tocsin::sim

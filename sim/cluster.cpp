@@ -1,0 +1,154 @@
+#include "sim/cluster.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <optional>
+#include <string>
+#include <utility>
+
+#include "base/error.hpp"
+#include "sim/describe.hpp"
+#include "sim/progress.hpp"
+
+namespace tocsin::sim {
+
+Cluster::Cluster(const Options& options)
+    : options_(options),
+      random_(options.seed),
+      network_(scheduler_, random_, options.network),
+      checker_(*this) {
+  protocol::Settings settings = options.protocol;
+  settings.job = JobId{random_.bits()};
+  settings.node_count = options.nodes;
+  for (std::size_t index = 0; index < options.nodes; ++index) {
+    settings.self = node_at(index);
+    network_.attach(machines_.emplace_back(*this, settings));
+    for (std::uint32_t serial = 0; serial < options.ranks_per_node; ++serial) {
+      ranks_.emplace_back(*this, ProcessId{.node = settings.self, .serial = serial});
+    }
+  }
+}
+
+void Cluster::run_for(Duration duration) {
+  const Instant end = now() + duration;
+  while (scheduler_.step(end)) continue;
+}
+
+bool Cluster::run_until(const Condition& condition, Duration limit) {
+  const Instant end = now() + limit;
+  has_news_ = true;
+  do {
+    if (std::exchange(has_news_, false) && condition(*this)) return true;
+  } while (scheduler_.step(end));
+  return condition(*this);
+}
+
+void Cluster::settle(Duration limit, const Condition& also_done) {
+  network_.mend_all();
+  network_.set_conditions({});
+  for (Machine& machine : machines_) machine.resume();
+
+  constexpr Duration check_interval = 50ms;
+  const Instant end = now() + limit;
+  for (;;) {
+    run_for(check_interval);
+    const std::optional<UnfinishedWork> work = find_unfinished_work(*this);
+    if (!work && (!also_done || also_done(*this))) return;
+    if (now() < end) continue;
+    if (work) fail(work->node, "long after the last fault, " + work->what);
+    fail(NodeId{}, "long after the last fault, the workload has not finished");
+  }
+}
+
+GroupKey Cluster::create_group(const Members& members) {
+  std::vector<Rank::Ticket> tickets;
+  for (const ProcessId member : members) tickets.push_back(rank(member).begin_creation());
+
+  std::optional<GroupKey> key;
+  rank(members.front()).request_key(members, [&](GroupKey lent) { key = lent; });
+  const Instant end = now() + 60s;
+  while (!key && scheduler_.step(end)) continue;
+  TOCSIN_ASSERT(key);
+
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    rank(members[index]).end_creation(tickets[index], key);
+  }
+  return *key;
+}
+
+void Cluster::free_group(GroupKey group) {
+  for (Rank& member : ranks_) {
+    if (member.holds(group)) member.free(group);
+  }
+}
+
+Nodes Cluster::all_nodes() const {
+  Nodes nodes;
+  for (const Machine& machine : machines_) nodes.push_back(machine.id());
+  return nodes;
+}
+
+Nodes Cluster::live_nodes() const {
+  Nodes nodes = all_nodes();
+  std::erase_if(nodes, [this](NodeId node) { return !machine(node).is_alive(); });
+  return nodes;
+}
+
+std::span<Rank> Cluster::ranks_on(NodeId node) {
+  return ranks().subspan(index_of(node) * options_.ranks_per_node, options_.ranks_per_node);
+}
+
+Members Cluster::all_ranks() const {
+  Members members;
+  for (const Rank& member : ranks_) members.push_back(member.id());
+  return members;
+}
+
+std::uint64_t Cluster::total(std::uint64_t protocol::Counters::*counter) const {
+  std::uint64_t sum = 0;
+  for (const Machine& machine : machines_) sum += machine.node().counters().*counter;
+  return sum;
+}
+
+void Cluster::publish(NodeId node, const protocol::Event& event) {
+  checker_.on_event(node, event);
+  if (const auto* decided = std::get_if<protocol::Decided>(&event)) {
+    rank(decided->process).on_decided(decided->key, decided->decision);
+  }
+  for (const Observer& observer : observers_) observer(node, event);
+  has_news_ |= !std::holds_alternative<protocol::LeaseExtended>(event) &&
+               !std::holds_alternative<protocol::ProbeWanted>(event);
+}
+
+void Cluster::trace(NodeId node, std::string_view text) const {
+  if (options_.trace) fmt::print("{:>13}  {:<9} {}\n", describe(now()), describe(node), text);
+}
+
+void Cluster::fail(NodeId node, std::string_view what) const {
+  std::string text = fmt::format("with seed {}, at {}, on {}: {}", options_.seed, describe(now()),
+                                 describe(node), what);
+  constexpr std::size_t events_shown = 12;
+  const std::span history(machine(node).history());
+  for (const auto& [when, event] : history.last(std::min(history.size(), events_shown))) {
+    text += fmt::format("\n{:>15}  {}", describe(when), describe(event));
+  }
+  throw Violation(text);
+}
+
+Cluster::Condition everywhere(std::function<bool(const Machine&)> holds) {
+  // Going on from where it last failed keeps a wait on 10,000 nodes linear.
+  return [holds = std::move(holds), next = std::size_t{0}](const Cluster& cluster) mutable {
+    for (; next < cluster.machines().size(); ++next) {
+      const Machine& machine = cluster.machines()[next];
+      if (machine.is_alive() && !holds(machine)) return false;
+    }
+    return true;
+  };
+}
+
+Cluster::Condition revoked_everywhere(GroupKey group) {
+  return everywhere([group](const Machine& machine) { return machine.is_revoked(group); });
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,99 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <functional>
+#include <span>
+#include <stdexcept>
+#include <string_view>
+#include <vector>
+
+#include "protocol/counters.hpp"
+#include "sim/checker.hpp"
+#include "sim/machine.hpp"
+#include "sim/network.hpp"
+#include "sim/options.hpp"
+#include "sim/random.hpp"
+#include "sim/rank.hpp"
+#include "sim/scheduler.hpp"
+
+namespace tocsin::sim {
+
+// A promise was broken. The text names the seed, and ends with the node's last events.
+class Violation : public std::runtime_error {
+ public:
+  using std::runtime_error::runtime_error;
+};
+
+// A whole job in one thread: the shipped protocols on simulated machines and a simulated network.
+// The same options and the same calls give the same run. Faults are made through `machine`,
+// `network` and `rank`.
+class Cluster {
+ public:
+  using Condition = std::function<bool(const Cluster&)>;
+  using Observer = std::function<void(NodeId, const protocol::Event&)>;
+
+  explicit Cluster(const Options& options);
+  Cluster(const Cluster&) = delete;
+  Cluster& operator=(const Cluster&) = delete;
+
+  void run_for(Duration duration);
+  // False if the time runs out first. The condition is tried after each event but leases and
+  // probes.
+  [[nodiscard]] bool run_until(const Condition& condition, Duration limit);
+  // The fault-free phase that ends a run: mends the network, resumes the paused, and demands that
+  // all unfinished work gets done, `also_done` included.
+  void settle(Duration limit = 120s, const Condition& also_done = {});
+
+  // Runs the cluster until the first member has the key.
+  GroupKey create_group(const Members& members);
+  void free_group(GroupKey group);
+
+  void observe(Observer observer) { observers_.push_back(std::move(observer)); }
+
+  [[nodiscard]] Instant now() const { return scheduler_.now(); }
+  [[nodiscard]] const Options& options() const { return options_; }
+  [[nodiscard]] Scheduler& scheduler() { return scheduler_; }
+  [[nodiscard]] Random& random() { return random_; }
+  [[nodiscard]] Network& network() { return network_; }
+  [[nodiscard]] Checker& checker() { return checker_; }
+  [[nodiscard]] const Checker& checker() const { return checker_; }
+
+  [[nodiscard]] Machine& machine(NodeId node) { return machines_[index_of(node)]; }
+  [[nodiscard]] const Machine& machine(NodeId node) const { return machines_[index_of(node)]; }
+  [[nodiscard]] const std::deque<Machine>& machines() const { return machines_; }
+  [[nodiscard]] Nodes all_nodes() const;
+  [[nodiscard]] Nodes live_nodes() const;
+
+  [[nodiscard]] Rank& rank(std::size_t world_rank) { return ranks_[world_rank]; }
+  [[nodiscard]] Rank& rank(ProcessId process) { return ranks_on(process.node)[process.serial]; }
+  [[nodiscard]] std::span<Rank> ranks() { return ranks_; }
+  [[nodiscard]] std::span<const Rank> ranks() const { return ranks_; }
+  [[nodiscard]] std::span<Rank> ranks_on(NodeId node);
+  [[nodiscard]] Members all_ranks() const;
+
+  // Summed over all nodes.
+  [[nodiscard]] std::uint64_t total(std::uint64_t protocol::Counters::*counter) const;
+
+  // For the parts of the simulator.
+  void publish(NodeId node, const protocol::Event& event);
+  void trace(NodeId node, std::string_view text) const;
+  [[noreturn]] void fail(NodeId node, std::string_view what) const;
+
+ private:
+  Options options_;
+  Scheduler scheduler_;
+  Random random_;
+  Network network_;
+  Checker checker_;
+  std::deque<Machine> machines_;
+  std::vector<Rank> ranks_;
+  std::vector<Observer> observers_;
+  bool has_news_ = false;
+};
+
+// That it holds at every live machine. It may not cease to hold at one.
+[[nodiscard]] Cluster::Condition everywhere(std::function<bool(const Machine&)> holds);
+[[nodiscard]] Cluster::Condition revoked_everywhere(GroupKey group);
+
+}  // namespace tocsin::sim

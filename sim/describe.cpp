@@ -1,0 +1,91 @@
+#include "sim/describe.hpp"
+
+#include <fmt/format.h>
+
+#include <chrono>
+
+#include "base/overloaded.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+using namespace protocol;
+
+const char* name_of(EvictionCause cause) {
+  switch (cause) {
+    case EvictionCause::left:
+      return "left";
+    case EvictionCause::refused:
+      return "refused";
+    case EvictionCause::silent:
+      return "silent";
+    case EvictionCause::frozen:
+      return "frozen";
+    case EvictionCause::unreachable:
+      return "unreachable";
+  }
+  return "unknown";
+}
+
+std::string describe_view(const ViewChanged& change) {
+  std::string text = fmt::format("view {}, attempt {}", change.view, change.attempt);
+  for (const Eviction& eviction : change.evictions) {
+    text += fmt::format(", without {} ({})", describe(eviction.node), name_of(eviction.cause));
+  }
+  return text;
+}
+
+}  // namespace
+
+std::string describe(Instant when) {
+  return fmt::format("{:.6f} s", std::chrono::duration<double>(when.time_since_epoch()).count());
+}
+
+std::string describe(NodeId node) { return fmt::format("node {}", index_of(node)); }
+
+std::string describe(ProcessId process) {
+  return fmt::format("process {}.{}", index_of(process.node), process.serial);
+}
+
+std::string describe(GroupKey group) { return fmt::format("group {}@{}", group.id, group.epoch); }
+
+std::string describe(const AgreementKey& key) {
+  return fmt::format("agreement {} of {}", key.sequence, describe(key.group));
+}
+
+std::string describe(const Decision& decision) {
+  std::string text = fmt::format("flags {:x}", decision.flags);
+  for (const ProcessId process : decision.dead) text += ", without " + describe(process);
+  if (decision.new_group) text += ", as " + describe(*decision.new_group);
+  return text;
+}
+
+std::string describe(const Event& event) {
+  return std::visit(
+      Overloaded{
+          [](const Revoked& news) { return describe(news.group) + " is revoked"; },
+          [](const Died& news) { return describe(news.death.process) + " is dead"; },
+          [](const Announced& news) {
+            return fmt::format("announcement on topic {}", news.announcement.key.topic);
+          },
+          [](const Received& news) { return "message from " + describe(news.from); },
+          [](const ViewChanged& change) { return describe_view(change); },
+          [](const SuspicionChanged& news) {
+            return (news.suspected ? "suspects " : "trusts ") + describe(news.node);
+          },
+          [](const LeaseExtended&) { return std::string("lease extended"); },
+          [](const ProbeWanted& wanted) { return "probes " + describe(wanted.node); },
+          [](const DrainWanted&) { return std::string("drains its channels"); },
+          [](const Decided& news) {
+            return fmt::format("{} gets {}: {}", describe(news.process), describe(news.key),
+                               describe(news.decision));
+          },
+          [](const MustExit& exit) {
+            return std::string(exit.reason == ExitReason::evicted ? "exits: evicted"
+                                                                  : "exits: no majority");
+          },
+      },
+      event);
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,21 @@
+// Words for traces and for reports of broken promises.
+#pragma once
+
+#include <string>
+
+#include "base/agreement_terms.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::sim {
+
+[[nodiscard]] std::string describe(Instant when);
+[[nodiscard]] std::string describe(NodeId node);
+[[nodiscard]] std::string describe(ProcessId process);
+[[nodiscard]] std::string describe(GroupKey group);
+[[nodiscard]] std::string describe(const AgreementKey& key);
+[[nodiscard]] std::string describe(const Decision& decision);
+[[nodiscard]] std::string describe(const protocol::Event& event);
+
+}  // namespace tocsin::sim

@@ -1,0 +1,167 @@
+#include "sim/machine.hpp"
+
+#include <algorithm>
+#include <array>
+#include <utility>
+
+#include "base/overloaded.hpp"
+#include "sim/cluster.hpp"
+#include "sim/describe.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+using namespace protocol;
+
+constexpr std::array<std::byte, 32> secret{};
+constexpr std::size_t socket_capacity = 4096;
+
+}  // namespace
+
+Machine::Machine(Cluster& cluster, const Settings& settings)
+    : cluster_(cluster),
+      clock_offset_(1h + cluster.random().up_to(24h)),
+      node_(settings, secret, local_time()) {
+  wake_for_input();
+}
+
+void Machine::submit(Input input) {
+  if (!is_alive()) return;
+  inputs_.push_back(std::move(input));
+  wake_for_input();
+}
+
+void Machine::on_datagram(Bytes bytes) {
+  if (socket_.size() == socket_capacity) return;
+  socket_.push_back(std::move(bytes));
+  wake_for_input();
+}
+
+void Machine::on_port_unreachable(NodeId node) {
+  submit([node](Node& self, Instant now) { self.on_port_unreachable(now, node); });
+}
+
+ProbeResult Machine::kernel_answer() const {
+  if (is_alive()) return ProbeResult::accepted;
+  return state_ == State::powered_off ? ProbeResult::silent : ProbeResult::refused;
+}
+
+void Machine::pause() {
+  if (state_ != State::running) return;
+  cluster_.trace(id(), "pauses");
+  state_ = State::paused;
+}
+
+void Machine::resume() {
+  if (state_ != State::paused) return;
+  cluster_.trace(id(), "resumes");
+  state_ = State::running;
+  wake_for_input();
+}
+
+void Machine::stop(State state, std::string_view how) {
+  cluster_.trace(id(), how);
+  stopped_at_ = std::min(stopped_at_, cluster_.now());
+  if (is_alive() || state == State::powered_off) state_ = state;
+}
+
+Instant Machine::local_time() const { return cluster_.now() + clock_offset_; }
+
+void Machine::wake_for_input() {
+  const Instant now = cluster_.now();
+  wake_at(busy_until_ > now ? busy_until_ : now + cluster_.options().costs.wake);
+}
+
+void Machine::wake_at(Instant when) {
+  if (when >= alarm_) return;
+  alarm_ = when;
+  cluster_.scheduler().at(when, [this, alarm = ++alarms_set_] {
+    if (alarm != alarms_set_) return;
+    alarm_ = Instant::max();
+    run();
+  });
+}
+
+void Machine::run() {
+  if (state_ != State::running) return;
+  for (const Event& event : std::exchange(effects_.events, {})) {
+    if (is_alive()) act_on(event);
+  }
+  if (state_ != State::running) return;
+
+  if (!socket_.empty() || !inputs_.empty() || node_.next_deadline() <= local_time()) take_turn();
+  if (!effects_.events.empty() || !inputs_.empty()) {
+    wake_at(busy_until_);
+  } else if (const Instant deadline = node_.next_deadline(); deadline != Instant::max()) {
+    wake_at(std::max(deadline - clock_offset_, busy_until_));
+  }
+}
+
+void Machine::take_turn() {
+  const Costs& costs = cluster_.options().costs;
+  const Instant now = local_time();
+  // Even an empty turn takes time, or a node that spins would stop the clock.
+  busy_until_ = cluster_.now() + 1us + costs.receive * static_cast<int>(socket_.size());
+  for (const Bytes& bytes : socket_) node_.on_datagram(now, bytes);
+  socket_.clear();
+  for (const Input& input : std::exchange(inputs_, {})) input(node_, now);
+
+  node_.flush(now, effects_);
+  for (Datagram& datagram : effects_.datagrams) {
+    if (!is_alive()) break;
+    busy_until_ += costs.send;
+    cluster_.network().send(id(), busy_until_, std::move(datagram));
+    if (sends_left_ && --*sends_left_ == 0) {
+      power_off();
+      stopped_at_ = busy_until_;
+    }
+  }
+  effects_.datagrams.clear();
+}
+
+void Machine::act_on(const Event& event) {
+  remember(event);
+  std::visit(Overloaded{
+                 [&](const Revoked& news) { mark_revoked(news.group); },
+                 [&](const LeaseExtended& lease) { lease_until_ = lease.until - clock_offset_; },
+                 [&](const ProbeWanted& wanted) {
+                   cluster_.network().probe(id(), wanted.node, [this, wanted](ProbeResult result) {
+                     submit([wanted, result](Node& node, Instant now) {
+                       node.on_probe_result(now, wanted.node, result);
+                     });
+                   });
+                 },
+                 [&](const DrainWanted&) {
+                   for (Rank& rank : cluster_.ranks_on(id())) rank.drain_channel();
+                   submit([](Node& node, Instant) { node.on_channels_drained(); });
+                 },
+                 [&](const MustExit&) { stop(State::exited, "is gone"); },
+                 [](const auto&) {},
+             },
+             event);
+  cluster_.publish(id(), event);
+}
+
+void Machine::remember(const Event& event) {
+  if (std::holds_alternative<LeaseExtended>(event) || std::holds_alternative<ProbeWanted>(event) ||
+      std::holds_alternative<DrainWanted>(event)) {
+    return;
+  }
+  if (cluster_.options().trace) cluster_.trace(id(), describe(event));
+  if (history_.size() == 2 * history_kept) {
+    history_.erase(history_.begin(), history_.begin() + history_kept);
+  }
+  history_.push_back({cluster_.now(), event});
+}
+
+void Machine::mark_revoked(GroupKey group) {
+  std::uint32_t& epoch = revoked_epochs_[group.id];
+  epoch = std::max(epoch, group.epoch);
+}
+
+bool Machine::is_revoked(GroupKey group) const {
+  const auto found = revoked_epochs_.find(group.id);
+  return found != revoked_epochs_.end() && found->second >= group.epoch;
+}
+
+}  // namespace tocsin::sim

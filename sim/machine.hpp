@@ -1,0 +1,106 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <string_view>
+#include <vector>
+
+#include "protocol/node.hpp"
+#include "sim/network.hpp"
+
+namespace tocsin::sim {
+
+class Cluster;
+
+// One node: a kernel, a board, and an agent that drives the shipped protocol::Node in the same loop
+// as the real one. Its clock is offset from every other machine's.
+class Machine final : public Network::Port {
+ public:
+  using Input = std::function<void(protocol::Node& node, Instant now)>;
+
+  enum class State : std::uint8_t {
+    running,
+    paused,       // The agent stands still. The kernel answers, and queues some datagrams.
+    crashed,      // The programs are gone, and the kernel refuses.
+    exited,       // The same, because the protocol said so.
+    powered_off,  // Silence.
+  };
+  struct Record {
+    Instant when;
+    protocol::Event event;
+  };
+
+  Machine(Cluster& cluster, const protocol::Settings& settings);
+
+  // The agent passes it to its node as soon as it gets to run.
+  void submit(Input input);
+
+  void pause();
+  void resume();
+  void crash() { stop(State::crashed, "crashes"); }
+  void power_off() { stop(State::powered_off, "loses power"); }
+  // In the middle of a batch, if need be.
+  void power_off_after_sends(std::size_t count) { sends_left_ = count; }
+
+  [[nodiscard]] NodeId id() const { return node_.settings().self; }
+  [[nodiscard]] const protocol::Node& node() const { return node_; }
+  [[nodiscard]] State state() const { return state_; }
+  [[nodiscard]] bool is_alive() const {
+    return state_ == State::running || state_ == State::paused;
+  }
+  [[nodiscard]] Instant lease_until() const { return lease_until_; }
+
+  // The board.
+  void mark_revoked(GroupKey group);
+  [[nodiscard]] bool is_revoked(GroupKey group) const;
+
+  // The latest events, at least `history_kept` of them, but no leases, probes or drains.
+  static constexpr std::size_t history_kept = 1024;
+  [[nodiscard]] const std::vector<Record>& history() const { return history_; }
+  template <typename Event>
+  [[nodiscard]] std::vector<Event> events() const {
+    std::vector<Event> found;
+    for (const Record& record : history_) {
+      if (const auto* event = std::get_if<Event>(&record.event)) found.push_back(*event);
+    }
+    return found;
+  }
+
+  [[nodiscard]] protocol::ProbeResult kernel_answer() const override;
+  [[nodiscard]] bool was_alive_at(Instant when) const override { return when <= stopped_at_; }
+  void on_datagram(Bytes bytes) override;
+  void on_port_unreachable(NodeId node) override;
+
+ private:
+  [[nodiscard]] Instant local_time() const;
+  void wake_for_input();
+  void wake_at(Instant when);
+  void run();
+  void take_turn();
+  void act_on(const protocol::Event& event);
+  void remember(const protocol::Event& event);
+  void stop(State state, std::string_view how);
+
+  Cluster& cluster_;
+  Duration clock_offset_;
+  protocol::Node node_;
+  State state_ = State::running;
+  Instant stopped_at_ = Instant::max();
+  std::optional<std::size_t> sends_left_;
+
+  std::vector<Bytes> socket_;
+  std::vector<Input> inputs_;
+  protocol::Effects effects_;  // The events wait here until the datagrams have left.
+  Instant busy_until_;
+  Instant alarm_ = Instant::max();
+  std::uint32_t alarms_set_ = 0;
+
+  Instant lease_until_;
+  std::map<std::uint32_t, std::uint32_t> revoked_epochs_;
+  std::vector<Record> history_;
+};
+
+}  // namespace tocsin::sim

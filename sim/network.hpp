@@ -1,0 +1,97 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <functional>
+#include <map>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "base/wire.hpp"
+#include "protocol/effects.hpp"
+#include "sim/random.hpp"
+#include "sim/scheduler.hpp"
+
+namespace tocsin::sim {
+
+// Of every link, each way. The defaults give a round trip of 1 to 2 ms.
+struct Conditions {
+  Duration delay = 500us;
+  Duration jitter = 500us;  // Up to this much more, so packets overtake one another.
+  double loss = 0;
+  double duplication = 0;
+  double straggling = 0;  // The share of packets that are up to `straggle_max` later still.
+  Duration straggle_max = 1s;
+};
+
+using Nodes = std::vector<NodeId>;
+
+class Network {
+ public:
+  // A machine's network interface.
+  class Port {
+   public:
+    // What its kernel says to a packet for the agent's port.
+    [[nodiscard]] virtual protocol::ProbeResult kernel_answer() const = 0;
+    // Whether the agent lived long enough to make a send that it had planned for then.
+    [[nodiscard]] virtual bool was_alive_at(Instant when) const = 0;
+    virtual void on_datagram(Bytes bytes) = 0;
+    virtual void on_port_unreachable(NodeId node) = 0;
+
+   protected:
+    ~Port() = default;
+  };
+
+  enum class CutId : std::uint64_t {};
+  // Sees each datagram as it is sent. It returns true to keep it off the network.
+  using Interceptor = std::function<bool(NodeId from, const protocol::Datagram&)>;
+
+  Network(Scheduler& scheduler, Random& random, const Conditions& conditions)
+      : scheduler_(scheduler), random_(random), conditions_(conditions) {}
+
+  // In the order of the nodes' indices.
+  void attach(Port& port) { ports_.push_back(&port); }
+  void send(NodeId from, Instant departure, protocol::Datagram datagram);
+  // A TCP handshake. It ends as `silent` if no answer comes back in time.
+  void probe(NodeId from, NodeId to, std::function<void(protocol::ProbeResult)> done);
+  // Hands a node any bytes at once, past all cuts, as an attacker on its cable could.
+  void inject(NodeId to, Bytes bytes);
+
+  void set_conditions(const Conditions& conditions) { conditions_ = conditions; }
+  [[nodiscard]] const Conditions& conditions() const { return conditions_; }
+  void intercept(Interceptor interceptor) { interceptors_.push_back(std::move(interceptor)); }
+
+  // Loses that share of what `from` sends to `to`. The way back is not affected.
+  CutId cut_one_way(const Nodes& from, const Nodes& to, double loss = 1);
+  // Loses that share of what passes between `side` and all other nodes, both ways.
+  CutId cut_off(const Nodes& side, double loss = 1);
+  void mend(CutId cut) { cuts_.erase(cut); }
+  void mend_all() { cuts_.clear(); }
+
+ private:
+  struct Cut {
+    std::vector<bool> from;
+    std::vector<bool> to;
+    bool both_ways = false;
+    double loss = 1;
+  };
+
+  // How long one packet takes, or nothing if it is lost.
+  [[nodiscard]] std::optional<Duration> transit(NodeId from, NodeId to);
+  void carry(NodeId from, Instant departure, protocol::Datagram datagram);
+  void deliver(NodeId from, protocol::Datagram datagram);
+  [[nodiscard]] std::vector<bool> as_set(const Nodes& nodes) const;
+  CutId add(Cut cut);
+
+  Scheduler& scheduler_;
+  Random& random_;
+  Conditions conditions_;
+  std::vector<Port*> ports_;
+  std::vector<Interceptor> interceptors_;
+  std::map<CutId, Cut> cuts_;
+  std::uint64_t cuts_made_ = 0;
+};
+
+}  // namespace tocsin::sim

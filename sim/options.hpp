@@ -1,0 +1,33 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.hpp"
+#include "protocol/settings.hpp"
+#include "sim/network.hpp"
+
+namespace tocsin::sim {
+
+// What an agent's work takes. While it is busy, input queues up, so a storm slows it down.
+struct Costs {
+  Duration wake = 50us;
+  Duration receive = 10us;  // Per datagram.
+  Duration send = 20us;     // Per datagram.
+};
+
+struct Options {
+  std::size_t nodes = 8;
+  std::size_t ranks_per_node = 1;
+  std::uint64_t seed = 1;
+  protocol::Settings protocol;  // The cluster fills in `job`, `self` and `node_count`.
+  Conditions network;
+  Costs costs;
+  Duration channel_delay = 0us;  // An agent takes up to this long to notice a rank's request.
+  bool trace = false;            // Print every event and fault.
+};
+
+// The seed for a scenario test: $TOCSIN_SEED, or else 1.
+[[nodiscard]] std::uint64_t test_seed();
+
+}  // namespace tocsin::sim

@@ -1,0 +1,101 @@
+#include "sim/rank.hpp"
+
+#include <utility>
+
+#include "base/error.hpp"
+#include "sim/cluster.hpp"
+#include "sim/describe.hpp"
+
+namespace tocsin::sim {
+
+using protocol::Node;
+
+void Rank::revoke(GroupKey group) {
+  if (!is_alive()) return;
+  TOCSIN_ASSERT(holds(group));
+  cluster_.checker().on_revoke_called(group);
+  request([group](Node& node, Instant) { node.revoke(group); });
+  machine().mark_revoked(group);
+}
+
+void Rank::kill(const LastWords& last_words) {
+  if (!is_alive()) return;
+  cluster_.trace(id_.node, describe(id_) + " is killed");
+  was_killed_ = true;
+  request(
+      [death = Death{id_, last_words}](Node& node, Instant now) { node.report_death(now, death); });
+}
+
+Rank::Ticket Rank::begin_creation() {
+  const Ticket ticket = ++tickets_issued_;
+  if (is_alive()) request([=, this](Node& node, Instant) { node.on_creation_began(id_, ticket); });
+  return ticket;
+}
+
+void Rank::request_key(const Members& members, std::function<void(GroupKey)> on_lent) {
+  if (!is_alive()) return;
+  request([this, members, on_lent = std::move(on_lent)](Node& node, Instant) {
+    const std::optional<GroupKey> key = node.lend_key(members);
+    if (!key) cluster_.fail(id_.node, "it has run out of group ids");
+    cluster_.checker().on_key_lent(id_.node, *key);
+    if (is_alive()) on_lent(*key);
+  });
+}
+
+void Rank::end_creation(Ticket ticket, std::optional<GroupKey> joined) {
+  if (!is_alive()) return;
+  if (joined) {
+    cluster_.checker().on_joined(id_, *joined);
+    groups_.insert(*joined);
+  }
+  request([=, this](Node& node, Instant) { node.on_creation_ended(id_, ticket, joined); });
+}
+
+void Rank::free(GroupKey group) {
+  if (!is_alive()) return;
+  TOCSIN_ASSERT(holds(group));
+  groups_.erase(group);
+  request([=, this](Node& node, Instant) { node.release_key(id_, group); });
+}
+
+void Rank::agree(const AgreementKey& key, const Members& members, const Vote& vote,
+                 OnDecided on_decided) {
+  if (!is_alive()) return;
+  Ballot& ballot = ballots_[key];
+  ballot.on_decided = std::move(on_decided);
+  if (vote.wants_group) ballot.creation = begin_creation();
+  cluster_.checker().on_voted(id_, key, members, vote);
+  request([=, this](Node& node, Instant now) { node.agree(now, id_, key, members, vote); });
+}
+
+void Rank::on_decided(const AgreementKey& key, const Decision& decision) {
+  if (!is_alive()) return;
+  const auto ballot = ballots_.extract(key);
+  if (!ballot) cluster_.fail(id_.node, describe(id_) + " was not waiting for " + describe(key));
+  const auto& [creation, on_decided] = ballot.mapped();
+  if (creation) end_creation(*creation, decision.new_group);
+  if (on_decided) on_decided(decision);
+}
+
+std::optional<AgreementKey> Rank::awaited_agreement() const {
+  if (ballots_.empty()) return std::nullopt;
+  return ballots_.begin()->first;
+}
+
+void Rank::request(Machine::Input input) {
+  channel_.push_back(std::move(input));
+  const Duration delay = cluster_.options().channel_delay;
+  if (delay == Duration::zero()) {
+    drain_channel();
+  } else if (channel_.size() == 1) {
+    cluster_.scheduler().after(cluster_.random().up_to(delay), [this] { drain_channel(); });
+  }
+}
+
+void Rank::drain_channel() {
+  for (Machine::Input& input : std::exchange(channel_, {})) machine().submit(std::move(input));
+}
+
+Machine& Rank::machine() const { return cluster_.machine(id_.node); }
+
+}  // namespace tocsin::sim

@@ -1,0 +1,32 @@
+#include "sim/scheduler.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::sim {
+
+void Scheduler::at(Instant when, Action action) {
+  if (free_slots_.empty()) {
+    free_slots_.push_back(slots_.size());
+    slots_.emplace_back();
+  }
+  const std::size_t slot = free_slots_.back();
+  free_slots_.pop_back();
+  slots_[slot] = std::move(action);
+  agenda_.push({std::max(when, now_), scheduled_++, slot});
+}
+
+bool Scheduler::step(Instant limit) {
+  if (agenda_.empty() || agenda_.top().when > limit) {
+    now_ = std::max(now_, limit);
+    return false;
+  }
+  const Entry entry = agenda_.top();
+  agenda_.pop();
+  now_ = entry.when;
+  free_slots_.push_back(entry.slot);
+  std::exchange(slots_[entry.slot], nullptr)();
+  return true;
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,42 @@
+// Each of these adds one rank's steps to a schedule. The layout, and the arrays behind any Blocks,
+// are needed only during the call. To work in place, give the result's own memory as the input.
+// Those that reduce use the schedule's reduction, and combine in rank order unless it commutes.
+#pragma once
+
+#include "messaging/collectives/blocks.hpp"
+#include "messaging/collectives/layout.hpp"
+#include "messaging/collectives/schedule.hpp"
+
+namespace tocsin::messaging::collectives {
+
+void barrier(Schedule& schedule, const Layout& layout);
+void broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root);
+
+// Whether every rank knows that all blocks are as large as its own.
+enum class Sizes { equal, varying };
+
+// `all` counts only at the root. The schedule must end with these.
+void gather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const Blocks& all, int root,
+            Sizes sizes);
+void scatter(Schedule& schedule, const Layout& layout, const ConstBlocks& all, Buffer mine,
+             int root, Sizes sizes);
+
+void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const Blocks& all);
+
+// `to_each` is null to exchange in place.
+void alltoall(Schedule& schedule, const Layout& layout, const ConstBlocks* to_each,
+              const Blocks& from_each);
+
+// `result` counts only at the root.
+void reduce(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result, int root);
+// Every rank gets the very same bits.
+void allreduce(Schedule& schedule, const Layout& layout, const void* input, Buffer result);
+// Rank r gets the next `counts[r]` items.
+void reduce_scatter(Schedule& schedule, const Layout& layout, const void* input,
+                    std::span<const int> counts, Buffer result);
+
+enum class Prefix { inclusive, exclusive };
+void scan(Schedule& schedule, const Layout& layout, const void* input, Buffer result,
+          Prefix prefix);
+
+}  // namespace tocsin::messaging::collectives

@@ -1,0 +1,75 @@
+// Blocks go up a tree to their node's leader, circulate among the leaders in log2(nodes) rounds,
+// and come down the tree together. Each node receives each block once. On one node with a core for
+// every rank, or with much data, all ranks circulate and there is no tree.
+#include "messaging/collectives/algorithms/patterns.hpp"
+
+namespace tocsin::messaging::collectives {
+namespace {
+
+using Offsets = boost::container::small_vector<std::size_t, small_group + 1>;
+
+// The program's own buffer, if it has the blocks packed and in node order.
+std::optional<Buffer> as_packed(const Layout& layout, const Blocks& all, const Offsets& offsets) {
+  if (!layout.in_order()) return std::nullopt;
+  auto* start = static_cast<std::byte*>(all[0].first_byte());
+  for (int rank = 0; rank < layout.size(); ++rank) {
+    const Buffer block = all[rank];
+    if (!block.contiguous() || block.first_byte() != displaced(start, offsets[rank])) {
+      return std::nullopt;
+    }
+  }
+  return writable_buffer_of({start, offsets.back()});
+}
+
+void by_node(Schedule& schedule, const Layout& layout, Buffer packed, const Offsets& offsets) {
+  const Tree node(layout.node(), radix_for(packed.count));
+  const int start = layout.node_start(layout.leaders().self);
+  const auto part = [&](const Subtree& ranks) {
+    const std::size_t first = offsets[start + ranks.first];
+    return packed.slice(first, offsets[start + ranks.first + ranks.size] - first);
+  };
+  for (const Subtree& child : node.children) schedule.receive(child.peer, part(child));
+  schedule.wait();
+  if (node.parent) {
+    schedule.send(*node.parent, part(node.mine));
+    schedule.wait();
+  } else {
+    Offsets of_nodes;
+    for (int each = 0; each <= layout.node_count(); ++each) {
+      of_nodes.push_back(offsets[layout.node_start(each)]);
+    }
+    circulate(schedule, layout.leaders(), packed, {of_nodes.data(), of_nodes.size()});
+  }
+  send_down(schedule, node, packed);
+}
+
+}  // namespace
+
+void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const Blocks& all) {
+  Offsets offsets(layout.size() + 1);  // By position in node order.
+  for (int position = 0; position < layout.size(); ++position) {
+    offsets[position + 1] = offsets[position] + all[layout.rank_at(position)].size();
+  }
+  if (offsets.back() == 0) return;
+  const std::optional<Buffer> direct = as_packed(layout, all, offsets);
+  const Buffer packed = direct ? *direct : schedule.scratch_bytes(offsets.back());
+  const auto block_at = [&](int position) {
+    return packed.slice(offsets[position], offsets[position + 1] - offsets[position]);
+  };
+  const int own_position = layout.node_start(layout.leaders().self) + layout.node().self;
+  schedule.copy(mine, direct ? all[layout.self()] : block_at(own_position));
+
+  const bool much_data = packed.count > layout.size() * short_message;
+  if (layout.roomy() || (layout.node_count() == 1 && much_data)) {
+    circulate(schedule, layout.all(), packed, {offsets.data(), offsets.size()});
+  } else {
+    by_node(schedule, layout, packed, offsets);
+  }
+
+  if (direct) return;
+  for (int position = 0; position < layout.size(); ++position) {
+    schedule.copy(block_at(position), all[layout.rank_at(position)]);
+  }
+}
+
+}  // namespace tocsin::messaging::collectives

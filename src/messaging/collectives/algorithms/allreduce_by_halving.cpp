@@ -1,0 +1,76 @@
+// Chosen for long messages; Rabenseifner's algorithm, in two stages. Partners each take half of the
+// work, then half of that, first within the node and then across nodes, and retrace their steps
+// with the results. A rank sends about twice the message, and so does a node as a whole, to
+// log2(nodes) peers for each rank. Each item is computed in one place, so all get the same bits.
+#include <array>
+#include <bit>
+
+#include "messaging/collectives/algorithms/patterns.hpp"
+
+namespace tocsin::messaging::collectives {
+namespace {
+
+void run_stages(Schedule& schedule, std::span<const Lanes> stages, const void* input,
+                Buffer result);
+
+// Partners are near at first, so each partial result covers consecutive ranks.
+void halve(Schedule& schedule, std::span<const Lanes> stages, int distance, const void* input,
+           Buffer result) {
+  const Lanes& lanes = stages.front();
+  if (distance == lanes.count()) return run_stages(schedule, stages.subspan(1), input, result);
+
+  const int partner = lanes.head(lanes.mine() ^ distance);
+  const bool is_lower = (lanes.mine() & distance) == 0;
+  const auto half = [](auto whole, bool lower) {
+    const std::size_t middle = whole.count / 2;
+    return lower ? whole.slice(0, middle) : whole.slice(middle, whole.count - middle);
+  };
+  const ConstBuffer operand{input, result.count, result.type};
+  const void* own = half(operand, is_lower).base;
+  const Buffer kept = half(result, is_lower);
+
+  // As a right operand, what comes in can go straight where the result will be.
+  const bool direct = input != result.base && (is_lower || schedule.reduction().commutative());
+  const Buffer incoming = direct ? kept : schedule.scratch_like(kept);
+  schedule.receive(partner, incoming);
+  schedule.send(partner, half(operand, !is_lower));
+  schedule.wait();
+  if (is_lower || direct) {
+    schedule.combine(own, incoming.base, kept);
+  } else {
+    schedule.combine(incoming.base, own, kept);
+  }
+
+  halve(schedule, stages, distance * 2, kept.base, kept);
+
+  schedule.receive(partner, half(result, !is_lower));
+  schedule.send(partner, kept);
+  schedule.wait();
+}
+
+void run_stages(Schedule& schedule, std::span<const Lanes> stages, const void* input,
+                Buffer result) {
+  if (stages.empty()) return schedule.copy({input, result.count, result.type}, result);
+  const Tree lane(stages.front().my_lane(), 2);
+  input = reduce_up(schedule, lane, input, result);
+  if (!lane.parent) halve(schedule, stages, 1, input, result);
+  send_down(schedule, lane, result);
+}
+
+Lanes most_lanes(Team team) {
+  return {team, static_cast<int>(std::bit_floor<unsigned>(team.size()))};
+}
+
+}  // namespace
+
+void allreduce_by_halving(Schedule& schedule, const Layout& layout, const void* input,
+                          Buffer result) {
+  if (!may_go_by_node(schedule, layout)) {
+    return run_stages(schedule, std::array{most_lanes(layout.all())}, input, result);
+  }
+  const std::array stages{Lanes(layout.node(), layout.lane_count()),
+                          most_lanes(layout.lane_heads())};
+  run_stages(schedule, stages, input, result);
+}
+
+}  // namespace tocsin::messaging::collectives

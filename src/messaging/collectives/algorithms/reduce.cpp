@@ -1,0 +1,31 @@
+// Combines up a tree that enters each node once: log(ranks) latencies, and the whole message on
+// every edge. An operation that does not commute needs a tree in rank order, which ends at rank 0,
+// and so one more hop to any other root.
+#include "messaging/collectives/algorithms/patterns.hpp"
+
+namespace tocsin::messaging::collectives {
+
+void reduce(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result, int root) {
+  if (input.size() == 0) return;
+  const int radix = radix_for(input.size());
+  const int top = schedule.reduction().commutative() ? root : 0;
+  const Tree tree =
+      may_go_by_node(schedule, layout) ? layout.tree(top, radix) : Tree(layout.all(), radix);
+
+  const bool is_root = layout.self() == root;
+  Buffer accumulator{result, input.count, input.type};
+  if (!is_root && !tree.children.empty()) accumulator = schedule.scratch_like(input);
+  const ConstBuffer total{reduce_up(schedule, tree, input.base, accumulator), input.count,
+                          input.type};
+
+  if (is_root && top == root) {
+    schedule.copy(total, accumulator);
+  } else if (is_root) {
+    schedule.receive(layout.all()[top], accumulator);
+  } else if (layout.self() == top) {
+    schedule.send(layout.all()[root], total);
+  }
+  schedule.wait();
+}
+
+}  // namespace tocsin::messaging::collectives

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <span>
+
+#include "messaging/datatypes/buffer.hpp"
+
+namespace tocsin::messaging::collectives {
+
+// A buffer for each rank, in any of the three ways in which MPI describes that. It owns nothing,
+// and is needed only while a schedule is being written.
+template <typename Memory>
+class BlocksOf {
+ public:
+  using Block = TypedMemory<Memory>;
+
+  // For an argument that counts only at the root.
+  BlocksOf() = default;
+  // Equal blocks, one after another.
+  explicit BlocksOf(Block first) : first_(first) {}
+  BlocksOf(Memory* base, const int* counts, const int* displacements, const Datatype& type)
+      : first_{base, 0, &type}, counts_(counts), displacements_(displacements) {}
+  explicit BlocksOf(std::span<const Block> listed) : listed_(listed.data()) {}
+
+  [[nodiscard]] bool equal() const { return counts_ == nullptr && listed_ == nullptr; }
+
+  [[nodiscard]] Block operator[](int rank) const {
+    if (listed_ != nullptr) return listed_[rank];
+    if (counts_ != nullptr) return first_.slice(displacements_[rank], counts_[rank]);
+    return run(rank, 1);
+  }
+  // Several equal blocks as one.
+  [[nodiscard]] Block run(int first_rank, int ranks) const {
+    return first_.slice(first_rank * static_cast<std::ptrdiff_t>(first_.count),
+                        ranks * first_.count);
+  }
+
+ private:
+  Block first_;
+  const int* counts_ = nullptr;
+  const int* displacements_ = nullptr;
+  const Block* listed_ = nullptr;
+};
+
+using Blocks = BlocksOf<void>;
+using ConstBlocks = BlocksOf<const void>;
+
+}  // namespace tocsin::messaging::collectives

@@ -1,0 +1,174 @@
+#include "messaging/collectives/collective.hpp"
+
+#include <utility>
+#include <vector>
+
+#include "messaging/engine/receive.hpp"
+#include "messaging/engine/send.hpp"
+
+namespace tocsin::messaging::collectives {
+namespace {
+
+// The transfer comes last, so that it is abandoned before its staging area is freed.
+struct Outgoing {
+  SendBytes data;
+  Send transfer;
+};
+struct Incoming {
+  ReceiveBytes data;
+  Receive transfer;
+};
+
+// The transfers under way, oldest first, in slots that are used again and again.
+template <typename Slot>
+class Pending {
+ public:
+  Slot& push() {
+    if (end_ == slots_.size()) slots_.push_back(std::make_unique<Slot>());
+    return *slots_[end_++];
+  }
+  [[nodiscard]] Slot* oldest() const { return first_ < end_ ? slots_[first_].get() : nullptr; }
+  void pop() {
+    slots_[first_]->data = {};
+    if (++first_ == end_) first_ = end_ = 0;
+  }
+  void abandon() {
+    if (end_ > 0) *this = {};
+  }
+
+ private:
+  std::vector<std::unique_ptr<Slot>> slots_;
+  std::size_t first_ = 0;
+  std::size_t end_ = 0;
+};
+
+// Too long a message spoils the data, but the others still need this rank to play its part.
+bool ends_it(const Status& status) {
+  return status.failure == Failure::revoked || status.failure == Failure::process_failed;
+}
+
+}  // namespace
+
+struct Collective::Workspace {
+  Schedule schedule;
+  Pending<Outgoing> sends;
+  Pending<Incoming> receives;
+};
+
+// Workspaces whose memory is warm, so that a collective in a loop allocates nothing. They serve all
+// communicators, of which a program may have thousands. The engine's lock guards them.
+class Collective::Spares {
+ public:
+  static std::unique_ptr<Workspace> take() {
+    if (kept().empty()) return std::make_unique<Workspace>();
+    auto workspace = std::move(kept().back());
+    kept().pop_back();
+    return workspace;
+  }
+
+  static void give_back(std::unique_ptr<Workspace> workspace) {
+    workspace->sends.abandon();
+    workspace->receives.abandon();
+    if (kept().size() == kept_at_most) return;
+    workspace->schedule.clear();
+    kept().push_back(std::move(workspace));
+  }
+
+ private:
+  static constexpr std::size_t kept_at_most = 2;
+
+  // Never destroyed: a program may call MPI from an exit handler.
+  static std::vector<std::unique_ptr<Workspace>>& kept() {
+    static auto& workspaces = *new std::vector<std::unique_ptr<Workspace>>;
+    return workspaces;
+  }
+};
+
+Collective::Collective(Series& series) : series_(series), workspace_(Spares::take()) {}
+
+Collective::~Collective() = default;
+
+Schedule& Collective::schedule() { return workspace_->schedule; }
+
+void Collective::start() {
+  Engine& engine = series_.context().engine();
+  engine.catch_up();
+  number_ = series_.open();
+  if (const auto obstacle = series_.obstacle(number_)) return finish(*obstacle);
+  advance();
+  if (!done()) engine.add(*this);
+}
+
+void Collective::advance() {
+  if (const auto outcome = take_steps()) return finish(*outcome);
+  if (const auto obstacle = series_.obstacle(number_)) finish(*obstacle);
+}
+
+std::optional<Status> Collective::take_steps() {
+  for (;; ++next_step_) {
+    const bool at_end = next_step_ == schedule().steps().size();
+    if (!at_end && schedule().steps()[next_step_].kind != Step::Kind::wait) {
+      take(schedule().steps()[next_step_]);
+      continue;
+    }
+    if (!transfers_settled()) return std::nullopt;
+    if (ends_it(outcome_)) return outcome_;
+    if (at_end) return schedule().extend() ? take_steps() : outcome_;
+  }
+}
+
+void Collective::take(const Step& step) {
+  switch (step.kind) {
+    case Step::Kind::send: {
+      Outgoing& send = workspace_->sends.push();
+      send.data = SendBytes(step.from);
+      return send.transfer.start(series_.context(), series_.address(number_, step.peer),
+                                 send.data.bytes());
+    }
+    case Step::Kind::receive: {
+      Incoming& receive = workspace_->receives.push();
+      receive.data = ReceiveBytes(step.to);
+      return receive.transfer.start(series_.context(), series_.address(number_, step.peer),
+                                    receive.data.bytes());
+    }
+    case Step::Kind::copy:
+      if (step.from.size() > step.to.size()) outcome_.failure = Failure::truncated;
+      return copy(step.from, step.to);
+    case Step::Kind::combine:
+      return schedule().reduction().combine(step.from.base, step.right, step.to);
+    case Step::Kind::wait:
+      return;
+  }
+}
+
+bool Collective::transfers_settled() {
+  for (auto& receives = workspace_->receives; Incoming* receive = receives.oldest();
+       receives.pop()) {
+    if (!receive->transfer.done()) return false;
+    const Status& status = receive->transfer.status();
+    if (!status.ok()) outcome_ = {.failure = status.failure, .failed = status.failed};
+    if (ends_it(status)) return true;
+    receive->data.deliver(std::min(status.size, receive->data.bytes().size()));
+  }
+  for (auto& sends = workspace_->sends; Outgoing* send = sends.oldest(); sends.pop()) {
+    if (!send->transfer.done()) return false;
+    const Status& status = send->transfer.status();
+    // A peer that finished the collective had all that it needed from us.
+    const bool moot =
+        status.failure == Failure::process_failed && series_.had_finished(status.failed, number_);
+    if (ends_it(status) && !moot) {
+      outcome_ = status;
+      return true;
+    }
+  }
+  return true;
+}
+
+void Collective::finish(const Status& status) {
+  Listed<Observer>::unlink();
+  Spares::give_back(std::move(workspace_));
+  series_.close(number_, status);
+  complete(status);
+}
+
+}  // namespace tocsin::messaging::collectives

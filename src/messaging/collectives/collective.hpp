@@ -1,0 +1,52 @@
+// Carries out a schedule:
+//
+//   Collective collective(series);
+//   broadcast(collective.schedule(), series.local(), buffer, root);
+//   const Status status = collective.run();  // Or start() now, and look at done() later.
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "messaging/collectives/algorithms.hpp"
+#include "messaging/collectives/series.hpp"
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging::collectives {
+
+// Serves once. The series must outlive it, and one that has started must be left to end.
+class Collective : public Request, private Observer {
+ public:
+  explicit Collective(Series& series);
+  ~Collective() override;
+
+  // To be filled before the start.
+  [[nodiscard]] Schedule& schedule();
+
+  // Takes the next number in the series. It may be done on return.
+  void start();
+  const Status& run() {
+    start();
+    return series_.context().engine().wait(*this);
+  }
+
+ private:
+  struct Workspace;
+  class Spares;
+
+  void advance() override;
+  // Returns the outcome, or nothing if it has to wait.
+  [[nodiscard]] std::optional<Status> take_steps();
+  void take(const Step& step);
+  // Whether every transfer that was begun is over, or one has failed, as `outcome_` then says.
+  [[nodiscard]] bool transfers_settled();
+  void finish(const Status& status);
+
+  Series& series_;
+  std::unique_ptr<Workspace> workspace_;
+  Series::Number number_ = 0;
+  std::size_t next_step_ = 0;
+  Status outcome_;
+};
+
+}  // namespace tocsin::messaging::collectives

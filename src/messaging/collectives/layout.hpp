@@ -1,0 +1,74 @@
+// Which ranks of a group share a node. A process's id names its node, so each rank works this out
+// by itself: there are no hidden communicators to make, revoke or repair.
+#pragma once
+
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "messaging/collectives/team.hpp"
+
+namespace tocsin::messaging::collectives {
+
+// The same for every process on a machine, unlike its affinity mask.
+[[nodiscard]] int cores_on_this_machine();
+
+// "Node order" lists the ranks node by node, the nodes ordered by their lowest ranks.
+class Layout {
+ public:
+  // Rank r of the group is `members[peers[r]]`, and this process is rank `self`.
+  Layout(std::span<const ProcessId> members, std::vector<int> peers, int self,
+         int cores = cores_on_this_machine());
+
+  [[nodiscard]] int size() const { return static_cast<int>(peers_.size()); }
+  [[nodiscard]] int self() const { return self_; }
+  [[nodiscard]] int node_count() const { return static_cast<int>(leaders_.size()); }
+  // Whether node order is rank order. If not, only commutative operations may go by node.
+  [[nodiscard]] bool in_order() const { return in_order_; }
+  // All on one node, with a core each. Then it pays to send more messages in fewer rounds.
+  [[nodiscard]] bool roomy() const { return roomy_; }
+
+  [[nodiscard]] Team all() const { return {peers_, self_}; }
+  [[nodiscard]] Team node() const;
+  // The first rank of each node. `self` is this rank's node, whether or not it leads it.
+  [[nodiscard]] Team leaders() const { return {leaders_, node_}; }
+
+  // Every node can be cut into this many lanes, a power of two.
+  [[nodiscard]] int lane_count() const { return lane_count_; }
+  // The head of this rank's lane on each node.
+  [[nodiscard]] Team lane_heads() const { return {lane_heads_, node_}; }
+
+  // Where a node begins in node order; `node_count()` gives the end.
+  [[nodiscard]] int node_start(int node) const { return node_starts_[node]; }
+
+  // A tree that enters each node once. Its positions are node order, turned so that `root`'s node
+  // comes first, and `root` first within it.
+  [[nodiscard]] Tree tree(int root, int radix) const;
+  [[nodiscard]] int rank_at(int position, int root = 0) const;
+
+ private:
+  [[nodiscard]] int node_size(int node) const {
+    return node_starts_[node + 1] - node_starts_[node];
+  }
+  [[nodiscard]] Team team_on(int node, int self) const;
+
+  struct Place {
+    int node = 0;
+    int within = 0;
+  };
+
+  std::vector<int> peers_;
+  int self_;
+  std::vector<Place> places_;  // By rank.
+  std::vector<int> node_starts_;
+  std::vector<int> ordered_ranks_;
+  std::vector<int> ordered_peers_;
+  std::vector<int> leaders_;
+  std::vector<int> lane_heads_;
+  int node_ = 0;
+  int lane_count_ = 1;
+  bool in_order_ = true;
+  bool roomy_ = false;
+};
+
+}  // namespace tocsin::messaging::collectives

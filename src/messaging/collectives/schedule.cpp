@@ -1,0 +1,50 @@
+#include "messaging/collectives/schedule.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::messaging::collectives {
+
+void Schedule::copy(ConstBuffer from, Buffer to) {
+  if (from.size() == 0 || (from.base == to.base && from.type == to.type)) return;
+  keep(*from.type);
+  keep(*to.type);
+  steps_.push_back({.kind = Step::Kind::copy, .from = from, .to = to});
+}
+
+Buffer Schedule::scratch_bytes(std::size_t size) {
+  return writable_buffer_of({scratch_.take(size), size});
+}
+
+Buffer Schedule::scratch_like(ConstBuffer model) {
+  const Datatype& type = *model.type;
+  if (model.count == 0) return {nullptr, 0, &type};
+  // A user's function may assign whole structs, padding and all, so the bounds count too. Not so
+  // when the data lie outside them, as with absolute addresses.
+  Bounds item = type.true_bounds();
+  if (type.bounds().lower <= item.lower && item.upper <= type.bounds().upper) item = type.bounds();
+
+  const std::ptrdiff_t last = static_cast<std::ptrdiff_t>(model.count - 1) * type.extent();
+  // Rounded down so that the base is aligned, as the program's own would be.
+  const std::ptrdiff_t lower = (item.lower + std::min<std::ptrdiff_t>(last, 0)) &
+                               -static_cast<std::ptrdiff_t>(Scratch::alignment);
+  const std::ptrdiff_t upper = item.upper + std::max<std::ptrdiff_t>(last, 0);
+  return {displaced(scratch_.take(static_cast<std::size_t>(upper - lower)), -lower), model.count,
+          &type};
+}
+
+bool Schedule::extend() {
+  if (!sequel_) return false;
+  std::exchange(sequel_, nullptr)(*this);
+  return true;
+}
+
+void Schedule::clear() {
+  steps_.clear();
+  types_.clear();
+  reduction_ = {};
+  sequel_ = nullptr;
+  scratch_.clear();
+}
+
+}  // namespace tocsin::messaging::collectives

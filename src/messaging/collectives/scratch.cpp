@@ -1,0 +1,23 @@
+#include "messaging/collectives/scratch.hpp"
+
+#include <algorithm>
+
+namespace tocsin::messaging::collectives {
+
+std::byte* Scratch::take(std::size_t size) {
+  const std::size_t start = taken_;
+  taken_ += (size + alignment - 1) / alignment * alignment;
+  if (taken_ <= capacity_) return kept_.get() + start;
+  return overflow_.emplace_back(std::make_unique_for_overwrite<std::byte[]>(size)).get();
+}
+
+void Scratch::clear() {
+  overflow_.clear();
+  if (const std::size_t wanted = std::min(taken_, kept_at_most); wanted > capacity_) {
+    kept_ = std::make_unique_for_overwrite<std::byte[]>(wanted);
+    capacity_ = wanted;
+  }
+  taken_ = 0;
+}
+
+}  // namespace tocsin::messaging::collectives

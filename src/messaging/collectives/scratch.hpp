@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+namespace tocsin::messaging::collectives {
+
+// Temporary memory that is taken piece by piece and given back all at once. It settles at the size
+// that is in use, since fresh pages would cost a large reduction more than its arithmetic does.
+class Scratch {
+ public:
+  static constexpr std::size_t alignment = alignof(std::max_align_t);
+
+  [[nodiscard]] std::byte* take(std::size_t size);
+  void clear();
+
+ private:
+  static constexpr std::size_t kept_at_most = std::size_t{4} << 20;
+
+  using Block = std::unique_ptr<std::byte[]>;
+
+  Block kept_;
+  std::size_t capacity_ = 0;
+  std::size_t taken_ = 0;
+  std::vector<Block> overflow_;
+};
+
+}  // namespace tocsin::messaging::collectives

@@ -1,0 +1,82 @@
+// A collective cannot finish once a member is dead, and the ranks that wait in it are mostly not
+// waiting for the dead one. So each rank gives up as soon as it hears of the death, and no revoke
+// is needed to unblock them.
+//
+// There is one exception. The news may overtake a slow rank inside a collective that the dead one
+// had finished, and whose messages are all on their way. If the death's last words say so, the
+// collective is spared. Should one of those messages never come, the rank that misses it withdraws
+// the last words for the whole job, and then the first rule unblocks everybody else.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "messaging/collectives/layout.hpp"
+#include "messaging/engine/address.hpp"
+#include "messaging/engine/context.hpp"
+
+namespace tocsin::messaging::collectives {
+
+// The collectives of one context. Its members start them in the same order, and so number them
+// alike. The number is the tag of the messages: those of a failed one can match no other.
+class Series {
+ public:
+  explicit Series(Context& context) : context_(context) {}
+  // A passing series among `peers` alone (places in the context's members), of which the other
+  // members know nothing, and which their deaths do not disturb. Run one collective at a time on
+  // it, with `local()`, in which `peers[r]` has rank r.
+  Series(Context& context, std::vector<int> peers, int tag);
+
+  [[nodiscard]] Context& context() const { return context_; }
+
+  // This process's own group.
+  [[nodiscard]] const Layout& local() { return local_ ? *local_ : make_local(); }
+  // Both groups of an intercommunicator as one, in the order of the context's members.
+  [[nodiscard]] const Layout& everyone();
+  // The other group of an intercommunicator; `self` is this process's rank in its own.
+  [[nodiscard]] Team remote();
+  // For a collective in which only `peers` exchange messages, this process being one of them. Every
+  // other member must start one at that point too, be it among others or with an empty schedule.
+  [[nodiscard]] Layout among(std::vector<int> peers) const;
+
+ private:
+  friend class Collective;
+  using Number = std::uint32_t;
+
+  const Layout& make_local();
+
+  [[nodiscard]] Number open();
+  [[nodiscard]] Address address(Number number, int peer) const {
+    if (own_tag_) return {peer, *own_tag_, Lane::creation};
+    return {peer, static_cast<int>(number & INT32_MAX), Lane::collective};
+  }
+  // Why that collective cannot finish, if it cannot.
+  [[nodiscard]] std::optional<Status> obstacle(Number number) const {
+    if (!context_.revoked() && context_.failed().empty()) [[likely]] {
+      return std::nullopt;
+    }
+    return find_obstacle(number);
+  }
+  [[nodiscard]] std::optional<Status> find_obstacle(Number number) const;
+  [[nodiscard]] bool had_finished(ProcessId dead, Number number) const;
+  void close(Number number, const Status& status);
+
+  Context& context_;
+  std::optional<Layout> local_;
+  std::optional<Layout> everyone_;
+  std::vector<int> remote_;
+  std::optional<int> own_tag_;
+
+  Number next_ = 0;
+  std::vector<Number> open_;  // Oldest first.
+  // The earliest collective that a death failed here, and whose death. Every later one fails too.
+  struct Breach {
+    Number number;
+    ProcessId process;
+  };
+  std::optional<Breach> breach_;
+};
+
+}  // namespace tocsin::messaging::collectives

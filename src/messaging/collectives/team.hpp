@@ -1,0 +1,66 @@
+// The shapes into which algorithms arrange ranks.
+#pragma once
+
+#include <boost/container/small_vector.hpp>
+#include <optional>
+#include <span>
+
+namespace tocsin::messaging::collectives {
+
+// Some ranks in an order, and this one's place among them.
+struct Team {
+  std::span<const int> peers;  // Places in the context's members.
+  int self = 0;
+
+  [[nodiscard]] int size() const { return static_cast<int>(peers.size()); }
+  [[nodiscard]] int operator[](int place) const { return peers[place]; }
+  // The peer `distance` places further round the ring, in either direction.
+  [[nodiscard]] int around(int distance) const {
+    return peers[(self + distance + size()) % size()];
+  }
+};
+
+// A team cut into `count` runs of nearly equal length, for algorithms that want a power of two.
+// The first rank of each lane acts for the others.
+class Lanes {
+ public:
+  Lanes(Team team, int count)
+      : team_(team), count_(count), mine_(((team.self + 1L) * count - 1) / team.size()) {}
+
+  [[nodiscard]] int count() const { return count_; }
+  [[nodiscard]] int mine() const { return mine_; }
+  [[nodiscard]] int head(int lane) const { return team_[start(lane)]; }
+  [[nodiscard]] Team my_lane() const {
+    const int first = start(mine_);
+    return {team_.peers.subspan(first, start(mine_ + 1) - first), team_.self - first};
+  }
+
+ private:
+  [[nodiscard]] int start(int lane) const {
+    return static_cast<long>(lane) * team_.size() / count_;
+  }
+
+  Team team_;
+  int count_;
+  int mine_;
+};
+
+// A rank and all below it in a tree: `size` consecutive positions, its own being the first.
+struct Subtree {
+  int peer = 0;
+  int first = 0;
+  int size = 1;
+};
+
+// One rank's view of a spanning tree whose root is at position 0.
+struct Tree {
+  // A k-nomial tree, of depth log(size) / log(radix), in which peers are given by position.
+  Tree(int self, int size, int radix);
+  Tree(Team team, int radix);
+
+  Subtree mine;
+  std::optional<int> parent;
+  boost::container::small_vector<Subtree, 48> children;  // By position, so the smallest is first.
+};
+
+}  // namespace tocsin::messaging::collectives

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <vector>
+
+#include "base/agreement_terms.hpp"
+#include "messaging/collectives/series.hpp"
+#include "messaging/engine/context.hpp"
+#include "messaging/engine/engine.hpp"
+#include "messaging/groups/group.hpp"
+
+namespace tocsin::messaging {
+
+// What a program has asked a communicator to do about faults.
+struct FaultPolicy {
+  // Whose death revokes it: nobody's, a member's, or that of any process in the job.
+  enum class Range : std::uint8_t { operation, group, universe };
+  // Which calls end with an agreement, so that they fail at every member or at none.
+  enum class Uniform : std::uint8_t { none, creation, collectives };
+
+  Range range = Range::operation;
+  Uniform uniform = Uniform::none;
+  bool revokes_derived = false;  // Its revoke also revokes whatever was made from it.
+};
+
+struct Topology;
+
+// What a language binding keeps with a communicator: its handle, name, error handler, attributes.
+class FrontEnd {
+ public:
+  virtual ~FrontEnd() = default;
+};
+
+// A context with ranks, relatives and a policy. An operation that may outlast the program's handle
+// holds a `share()` of it, so the key is let go only when the last of them has ended.
+class Communicator final : public Context,
+                           public std::enable_shared_from_this<Communicator>,
+                           private Observer {
+ public:
+  // `remote` is the far side of an intercommunicator.
+  Communicator(Engine& engine, GroupKey key, GroupRef group, GroupRef remote = nullptr);
+  ~Communicator() override;
+
+  [[nodiscard]] std::shared_ptr<Communicator> share() { return shared_from_this(); }
+
+  [[nodiscard]] int size() const { return group_->size(); }
+  [[nodiscard]] bool is_inter() const { return remote_group_ != nullptr; }
+  // How many ranks a message may be addressed to.
+  [[nodiscard]] int peer_count() const { return peer_count_; }
+  [[nodiscard]] const GroupRef& group() const { return group_; }
+  [[nodiscard]] const GroupRef& remote_group() const { return remote_group_; }
+
+  [[nodiscard]] const FaultPolicy& policy() const { return policy_; }
+  void set_policy(const FaultPolicy& policy);
+  // Records that `child` was made from this one.
+  void adopt(Communicator& child);
+
+  // Members begin these in the same order, so the counts name them.
+  [[nodiscard]] AgreementKey next_agreement(AgreementSeries series);
+  [[nodiscard]] std::uint32_t next_creation() { return creations_++; }
+
+  [[nodiscard]] collectives::Series& collectives() { return collectives_; }
+
+  std::shared_ptr<const Topology> topology;  // A duplicate shares it.
+  std::unique_ptr<FrontEnd> front_end;
+
+ private:
+  void on_revoked() override;
+  void on_member_failed(ProcessId process) override;
+  void on_deaths() override;
+  void revoke_descendants();
+
+  GroupRef group_;
+  GroupRef remote_group_;
+  int peer_count_;
+  collectives::Series collectives_{*this};
+  FaultPolicy policy_;
+  // Nobody owns a relative: when one is freed, its children pass to its parent.
+  Communicator* parent_ = nullptr;
+  std::vector<Communicator*> children_;
+  std::array<std::uint64_t, 2> agreements_{};
+  std::uint32_t creations_ = 0;
+};
+
+using CommunicatorRef = std::shared_ptr<Communicator>;
+
+}  // namespace tocsin::messaging

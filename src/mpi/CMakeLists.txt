@@ -1,0 +1,30 @@
+find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
+
+# The table is read while configuring, so that an editor or a linter finds the generated headers
+# before anything is built. A change to it configures again.
+file(GLOB table CONFIGURE_DEPENDS api/* generator/*.py ${PROJECT_SOURCE_DIR}/include/*.in)
+set_property(DIRECTORY APPEND PROPERTY CMAKE_CONFIGURE_DEPENDS ${table})
+execute_process(
+  COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
+          ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR}
+  COMMAND_ERROR_IS_FATAL ANY)
+configure_file(${PROJECT_SOURCE_DIR}/include/mpi-ext.h ${PROJECT_BINARY_DIR}/include COPYONLY)
+set(generated ${PROJECT_BINARY_DIR}/generated)
+
+tocsin_layer(mpi tocsin_messaging)
+target_include_directories(tocsin_mpi PUBLIC ${PROJECT_BINARY_DIR}/include ${generated})
+set_property(SOURCE environment/inquiries.cpp PROPERTY COMPILE_DEFINITIONS
+             TOCSIN_VERSION="${PROJECT_VERSION}")
+
+# What programs link with. They see its headers and its exports, and none of the layers behind it.
+add_library(mpi SHARED ${generated}/mpi/entry_points.cpp)
+target_include_directories(mpi PUBLIC ${PROJECT_BINARY_DIR}/include)
+target_link_libraries(mpi PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,tocsin_mpi>)
+set_property(TARGET mpi PROPERTY LINK_LIBRARY_OVERRIDE_tocsin_mpi WHOLE_ARCHIVE)
+target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
+                                LINKER:-z,now)
+set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)
+
+# Binaries built against Debian's MPICH ask for it by this name.
+file(MAKE_DIRECTORY ${CMAKE_LIBRARY_OUTPUT_DIRECTORY})
+file(CREATE_LINK libmpi.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpich.so.12 SYMBOLIC)

@@ -1,0 +1,114 @@
+#include "mpi/attributes/attributes.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "mpi/entry/handle_table.hpp"
+
+int MPIR_Dup_fn(MPI_Comm /*comm*/, int /*keyval*/, void* /*extra_state*/, void* value_in,
+                void* value_out, int* flag) {
+  *static_cast<void**>(value_out) = value_in;
+  *flag = 1;
+  return MPI_SUCCESS;
+}
+
+namespace tocsin::mpi {
+
+struct Keyval {
+  AttributeOwner owner;
+  MPI_Copy_function* on_copy;
+  MPI_Delete_function* on_delete;
+  void* extra_state;
+  int handle = MPI_KEYVAL_INVALID;
+  bool freed = false;
+};
+
+namespace {
+
+constinit HandleTable<std::shared_ptr<Keyval>> keyvals(MPI_KEYVAL_INVALID, MPI_ERR_KEYVAL,
+                                                       "an attribute key of the program's");
+
+std::shared_ptr<Keyval> to_keyval(AttributeOwner owner, int handle) {
+  auto keyval = keyvals.at(handle, "keyval");
+  if (keyval->owner != owner) reject(MPI_ERR_KEYVAL, "keyval is for another kind of object");
+  return keyval;
+}
+
+// Call it with the last reference outside the table, if it may be the last.
+void retire_if_unused(const std::shared_ptr<Keyval>& keyval) {
+  if (keyval->freed && keyval.use_count() == 2) keyvals.remove(keyval->handle, "keyval");
+}
+
+Failure callback_failure(int code, const char* which) {
+  return {.code = code, .detail = fmt::format("an attribute's {} callback failed", which)};
+}
+
+}  // namespace
+
+int create_keyval(AttributeOwner owner, MPI_Copy_function* on_copy, MPI_Delete_function* on_delete,
+                  void* extra_state) {
+  const auto keyval = std::make_shared<Keyval>(Keyval{owner, on_copy, on_delete, extra_state});
+  return keyval->handle = keyvals.add(keyval);
+}
+
+void free_keyval(AttributeOwner owner, int& keyval) {
+  const auto found = to_keyval(owner, keyval);
+  keyval = MPI_KEYVAL_INVALID;
+  found->freed = true;
+  retire_if_unused(found);
+}
+
+std::optional<void*> Attributes::get(int keyval) const {
+  const auto found = std::ranges::find(entries_, to_keyval(owner_, keyval), &Entry::keyval);
+  if (found == entries_.end()) return std::nullopt;
+  return found->value;
+}
+
+Result Attributes::set(int handle, int keyval, void* value) {
+  auto found = to_keyval(owner_, keyval);
+  Result result = remove(handle, found);
+  if (!result.failed()) entries_.push_back({std::move(found), value});
+  return result;
+}
+
+Result Attributes::erase(int handle, int keyval) {
+  const auto found = to_keyval(owner_, keyval);
+  Result result = remove(handle, found);
+  retire_if_unused(found);
+  return result;
+}
+
+Result Attributes::clear(int handle) {
+  while (!entries_.empty()) {
+    Result result = erase(handle, entries_.back().keyval->handle);
+    if (result.failed()) return result;
+  }
+  return {};
+}
+
+Result Attributes::copy_to(int handle, Attributes& duplicate) const {
+  for (const auto& [keyval, value] : std::vector(entries_)) {
+    if (keyval->on_copy == nullptr) continue;
+    void* copy = nullptr;
+    int wanted = 0;
+    const int code =
+        keyval->on_copy(handle, keyval->handle, keyval->extra_state, value, &copy, &wanted);
+    if (code != MPI_SUCCESS) return callback_failure(code, "copy");
+    if (wanted != 0) duplicate.entries_.push_back({keyval, copy});
+  }
+  return {};
+}
+
+// The attribute stays if its callback fails.
+Result Attributes::remove(int handle, const std::shared_ptr<Keyval>& keyval) {
+  const auto found = std::ranges::find(entries_, keyval, &Entry::keyval);
+  if (found == entries_.end()) return {};
+  if (keyval->on_delete != nullptr) {
+    const int code = keyval->on_delete(handle, keyval->handle, found->value, keyval->extra_state);
+    if (code != MPI_SUCCESS) return callback_failure(code, "delete");
+  }
+  std::erase_if(entries_, [&](const Entry& entry) { return entry.keyval == keyval; });
+  return {};
+}
+
+}  // namespace tocsin::mpi

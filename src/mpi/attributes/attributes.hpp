@@ -1,0 +1,50 @@
+// Values that a program caches on a communicator or a datatype. Both have integer handles, so their
+// callbacks have one type and one implementation serves both.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "mpi/entry/result.hpp"
+
+namespace tocsin::mpi {
+
+enum class AttributeOwner : std::uint8_t { comm, datatype };
+
+// It lasts, and keeps its handle, until the program has freed it and no attribute uses it.
+struct Keyval;
+
+[[nodiscard]] int create_keyval(AttributeOwner owner, MPI_Copy_function* on_copy,
+                                MPI_Delete_function* on_delete, void* extra_state);
+void free_keyval(AttributeOwner owner, int& keyval);
+
+// The callbacks may call MPI, even on the same object. `handle` is what they are told that it is.
+class Attributes {
+ public:
+  explicit Attributes(AttributeOwner owner) : owner_(owner) {}
+
+  [[nodiscard]] std::optional<void*> get(int keyval) const;
+  Result set(int handle, int keyval, void* value);
+  Result erase(int handle, int keyval);
+  // Deletes them all, the newest first.
+  Result clear(int handle);
+  // Gives a duplicate those that their callbacks want it to have.
+  Result copy_to(int handle, Attributes& duplicate) const;
+
+ private:
+  struct Entry {
+    std::shared_ptr<Keyval> keyval;
+    void* value;
+  };
+
+  Result remove(int handle, const std::shared_ptr<Keyval>& keyval);
+
+  AttributeOwner owner_;
+  std::vector<Entry> entries_;
+};
+
+}  // namespace tocsin::mpi

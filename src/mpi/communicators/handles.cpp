@@ -1,0 +1,72 @@
+#include "mpi/communicators/handles.hpp"
+
+#include <array>
+#include <utility>
+
+#include "mpi/entry/handle_table.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+constinit HandleTable<messaging::CommunicatorRef> comms(MPI_COMM_NULL, MPI_ERR_COMM,
+                                                        "a communicator");
+
+// MPI_COMM_WORLD and MPI_COMM_SELF, whose handles are consecutive. The table keeps them alive.
+constinit std::array<messaging::Communicator*, 2> predefined{};
+
+unsigned predefined_index(MPI_Comm handle) {
+  return static_cast<unsigned>(handle) - static_cast<unsigned>(MPI_COMM_WORLD);
+}
+
+Decorations& decorate(messaging::Communicator& comm, MPI_Comm handle) {
+  comm.front_end = std::make_unique<Decorations>();
+  decorations(comm).handle = handle;
+  return decorations(comm);
+}
+
+}  // namespace
+
+messaging::Communicator* find_comm(MPI_Comm handle) {
+  if (predefined_index(handle) < predefined.size()) return predefined[predefined_index(handle)];
+  const auto* found = comms.find(handle);
+  return found != nullptr ? found->get() : nullptr;
+}
+
+messaging::Communicator& to_comm(MPI_Comm handle, const char* argument) {
+  if (predefined_index(handle) < predefined.size()) return *predefined[predefined_index(handle)];
+  return *comms.at(handle, argument);
+}
+
+void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorRef comm) {
+  decorate(*comm, handle).name = name;
+  predefined[predefined_index(handle)] = comm.get();
+  static_cast<void>(comms.add(std::move(comm)));
+}
+
+MPI_Comm add_comm(messaging::CommunicatorRef comm, const messaging::Communicator& parent) {
+  MPI_Comm handle = reserve_comm();
+  settle_comm(handle, std::move(comm), decorations(parent).errhandler);
+  return handle;
+}
+
+MPI_Comm reserve_comm() { return comms.reserve(); }
+
+void settle_comm(MPI_Comm& handle, messaging::CommunicatorRef comm, const Errhandler& errhandler) {
+  if (!comm) return comms.settle(std::exchange(handle, MPI_COMM_NULL), nullptr);
+  decorate(*comm, handle).errhandler = errhandler;
+  comms.settle(handle, std::move(comm));
+}
+
+Result remove_comm(MPI_Comm& handle) {
+  if (predefined_index(handle) < predefined.size()) {
+    reject(MPI_ERR_COMM, "comm is predefined, and cannot be freed");
+  }
+  Decorations& freed = decorations(to_comm(handle, "comm"));
+  Result result = freed.attributes.clear(handle);
+  if (result.failed()) return result;
+  freed.handle = MPI_COMM_NULL;
+  comms.remove(handle, "comm");
+  return {};
+}
+
+}  // namespace tocsin::mpi

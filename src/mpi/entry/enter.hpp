@@ -1,0 +1,51 @@
+// What surrounds every call into the library.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstdint>
+#include <mutex>
+
+#include "mpi/entry/result.hpp"
+#include "mpi/environment/process.hpp"
+#include "mpi/errors/dispatch.hpp"
+
+namespace tocsin::mpi {
+
+enum class When : std::uint8_t { running, anytime };
+
+// Holds the library's lock, if there is one yet.
+template <When when>
+[[nodiscard]] std::unique_lock<messaging::Engine> take_turn() {
+  const Phase now = phase.load(std::memory_order_acquire);
+  if (now == Phase::running) [[likely]] {
+    return std::unique_lock(engine());
+  }
+  if (when == When::running) {
+    reject(MPI_ERR_OTHER, "it was called {}",
+           now == Phase::before_init ? "before MPI_Init" : "after MPI_Finalize");
+  }
+  return {};
+}
+
+// Runs `body` as the call named `call`, and returns its error code. A failure goes to the error
+// handler of `owner`, a communicator or a window. That handler runs last, with no lock held and
+// nothing left to destroy, because fault-tolerant programs leave theirs by longjmp or by throwing.
+template <When when, typename Body>
+int enter(const char* call, int owner, Body body) {
+  HandlerCall handler;
+  try {
+    const auto turn = take_turn<when>();
+    const Result result = body();
+    if (!result.failed()) [[likely]] {
+      return MPI_SUCCESS;
+    }
+    handler = dispatch(call, owner, result.failure());
+  } catch (...) {
+    const auto turn = take_turn<When::anytime>();
+    handler = dispatch(call, owner, current_failure());
+  }
+  return handler.run();
+}
+
+}  // namespace tocsin::mpi

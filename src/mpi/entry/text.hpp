@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstddef>
+#include <string_view>
+
+namespace tocsin::mpi {
+
+// Copies as much of `text` as fits before a terminating null, and returns how much that was.
+inline int copy_text(std::string_view text, char* target, std::size_t capacity) {
+  const std::size_t length = text.copy(target, capacity - 1);
+  target[length] = '\0';
+  return static_cast<int>(length);
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,17 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "base/ids.hpp"
+
+namespace tocsin::mpi {
+
+// This process, as messages name it: "rank 12".
+[[nodiscard]] std::string own_name();
+
+// Ends every process of the job. `reason` completes "The job stopped because".
+[[noreturn]] void abort_job(int code, const std::string& reason,
+                            std::optional<ProcessId> victim = std::nullopt);
+
+}  // namespace tocsin::mpi

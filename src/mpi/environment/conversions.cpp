@@ -1,0 +1,34 @@
+#include "mpi/calls/conversions.hpp"
+
+#include <cstring>
+
+// The sentinels that mpi.h declares. Only their addresses matter.
+namespace {
+int unweighted;
+int weights_empty;
+MPI_Fint fortran_status_ignore[MPI_F_STATUS_SIZE];
+MPI_Fint fortran_statuses_ignore[MPI_F_STATUS_SIZE];
+}  // namespace
+
+int* const MPI_UNWEIGHTED = &unweighted;
+int* const MPI_WEIGHTS_EMPTY = &weights_empty;
+MPI_Fint* MPI_F_STATUS_IGNORE = fortran_status_ignore;
+MPI_Fint* MPI_F_STATUSES_IGNORE = fortran_statuses_ignore;
+
+namespace tocsin::mpi {
+
+static_assert(sizeof(MPI_Status) == MPI_F_STATUS_SIZE * sizeof(MPI_Fint));
+
+MPI_Fint same_handle(MPI_Comm comm) { return comm; }
+
+Result status_c2f(const MPI_Status& c_status, std::span<MPI_Fint> f_status) {
+  std::memcpy(f_status.data(), &c_status, sizeof c_status);
+  return {};
+}
+
+Result status_f2c(std::span<const MPI_Fint> f_status, MPI_Status& c_status) {
+  std::memcpy(&c_status, f_status.data(), sizeof c_status);
+  return {};
+}
+
+}  // namespace tocsin::mpi

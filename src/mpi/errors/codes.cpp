@@ -1,0 +1,102 @@
+#include "mpi/errors/codes.hpp"
+
+#include <algorithm>
+#include <array>
+#include <vector>
+
+#include "mpi/calls/errors.hpp"
+#include "mpi/entry/text.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+struct ErrorClass {
+  int code;
+  const char* name;
+  const char* meaning;
+};
+
+constexpr auto classes = std::to_array<ErrorClass>({
+#include "mpi/error_classes.inc"
+});
+
+// A class or a code that the program added. They count up from just above MPI_ERR_LASTCODE.
+struct AddedCode {
+  int error_class;
+  std::string text;
+};
+
+std::vector<AddedCode> added_codes;
+std::array<std::string, classes.size()> details;
+
+const ErrorClass* find_class(int code) {
+  const auto* found = std::ranges::find(classes, code, &ErrorClass::code);
+  return found == classes.end() ? nullptr : found;
+}
+
+AddedCode* find_added(int code) {
+  if (code <= MPI_ERR_LASTCODE || code > last_used_code()) return nullptr;
+  return &added_codes[code - MPI_ERR_LASTCODE - 1];
+}
+
+void check_code(int code, const char* name) {
+  if (find_class(code) == nullptr && find_added(code) == nullptr) {
+    reject(MPI_ERR_ARG, "{} is {}, which is no error code", name, code);
+  }
+}
+
+}  // namespace
+
+std::string meaning_of(int code) {
+  if (const ErrorClass* known = find_class(code)) {
+    return fmt::format("{} ({})", known->meaning, known->name);
+  }
+  const AddedCode* added = find_added(code);
+  return added != nullptr ? added->text : fmt::format("error code {}", code);
+}
+
+void remember_detail(int code, std::string detail) {
+  if (const ErrorClass* known = find_class(code))
+    details[known - classes.data()] = std::move(detail);
+}
+
+int& last_used_code() {
+  static int last = MPI_ERR_LASTCODE;
+  return last;
+}
+
+Result error_class(int errorcode, int& errorclass) {
+  check_code(errorcode, "errorcode");
+  const AddedCode* added = find_added(errorcode);
+  errorclass = added != nullptr ? added->error_class : errorcode;
+  return {};
+}
+
+Result error_string(int errorcode, char* string, int& resultlen) {
+  std::string text = meaning_of(errorcode);
+  if (const ErrorClass* known = find_class(errorcode)) text += details[known - classes.data()];
+  resultlen = copy_text(text, string, MPI_MAX_ERROR_STRING);
+  return {};
+}
+
+Result add_error_class(int& errorclass) {
+  errorclass = ++last_used_code();
+  added_codes.push_back({errorclass});
+  return {};
+}
+
+Result add_error_code(int errorclass, int& errorcode) {
+  check_code(errorclass, "errorclass");
+  errorcode = ++last_used_code();
+  added_codes.push_back({errorclass});
+  return {};
+}
+
+Result add_error_string(int errorcode, std::string_view string) {
+  AddedCode* added = find_added(errorcode);
+  if (added == nullptr) reject(MPI_ERR_ARG, "errorcode {} is not one that was added", errorcode);
+  added->text = string;
+  return {};
+}
+
+}  // namespace tocsin::mpi

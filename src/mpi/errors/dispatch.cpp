@@ -1,0 +1,88 @@
+#include "mpi/errors/dispatch.hpp"
+
+#include <new>
+
+#include "base/error.hpp"
+#include "mpi/communicators/handles.hpp"
+#include "mpi/environment/abort.hpp"
+#include "mpi/environment/process.hpp"
+#include "mpi/errors/codes.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+std::string label_of(messaging::Communicator& comm) {
+  const std::string& name = decorations(comm).name;
+  if (name.empty()) return fmt::format("an unnamed communicator of {} ranks", comm.size());
+  if (name.starts_with("MPI_")) return name;
+  return fmt::format("communicator \"{}\"", name);
+}
+
+// "MPI_Recv (peer 3, tag 4)".
+std::string call_with_address(const char* call, const Failure& failure) {
+  if (failure.peer && failure.tag) {
+    return fmt::format("{} (peer {}, tag {})", call, *failure.peer, *failure.tag);
+  }
+  if (failure.peer) return fmt::format("{} (peer {})", call, *failure.peer);
+  if (failure.tag) return fmt::format("{} (tag {})", call, *failure.tag);
+  return call;
+}
+
+[[noreturn]] void stop_job(const char* call, messaging::Communicator* comm,
+                           const Failure& failure) {
+  const int code = failure.cause.value_or(failure.code);
+  std::string place = call_with_address(call, failure);
+  if (comm != nullptr) {
+    place += fmt::format(" on {},\nwhose error handler is MPI_ERRORS_ARE_FATAL", label_of(*comm));
+  }
+
+  const char* cure = "set MPI_ERRORS_RETURN on the communicator, then";
+  std::string reason;
+  if (failure.victim) {
+    reason =
+        fmt::format("{} was waiting for it in {}.\nTo survive a crash, {} revoke and shrink it.",
+                    own_name(), place, cure);
+  } else {
+    reason = fmt::format("{} failed in {}:\n{}{}{}.", own_name(), place, meaning_of(code),
+                         failure.detail.empty() ? "" : ": ", failure.detail);
+    if (code == MPIX_ERR_REVOKED) reason += fmt::format("\nTo go on, {} shrink it.", cure);
+  }
+  abort_job(code, reason, failure.victim);
+}
+
+// Where a mistake belongs to no communicator, or names one that is invalid, it is the world's.
+messaging::Communicator* responsible(int owner, const Failure& failure) {
+  if (phase != Phase::running) return nullptr;
+  if (failure.comm) return failure.comm.get();
+  messaging::Communicator* comm = find_comm(owner);
+  return comm != nullptr ? comm : find_comm(MPI_COMM_WORLD);
+}
+
+}  // namespace
+
+HandlerCall dispatch(const char* call, int owner, const Failure& failure) {
+  messaging::Communicator* comm = responsible(owner, failure);
+  if (comm == nullptr || decorations(*comm).errhandler.is_fatal()) stop_job(call, comm, failure);
+
+  remember_detail(failure.code,
+                  failure.detail.empty() ? "" : fmt::format(" in {}: {}", call, failure.detail));
+  return {.function = decorations(*comm).errhandler.function(),
+          .comm = decorations(*comm).handle,
+          .code = failure.code,
+          .returned = failure.raised_by_program ? MPI_SUCCESS : failure.code};
+}
+
+Failure current_failure() {
+  try {
+    throw;
+  } catch (Failure& failure) {
+    return std::move(failure);
+  } catch (const std::bad_alloc&) {
+    return {.code = MPI_ERR_NO_MEM};
+  } catch (const Error& error) {
+    // The engine was interrupted halfway, so no handler could go on with it.
+    abort_job(MPI_ERR_OTHER, fmt::format("{} cannot go on: {}", own_name(), error.what()));
+  }
+}
+
+}  // namespace tocsin::mpi

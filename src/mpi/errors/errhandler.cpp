@@ -1,0 +1,83 @@
+#include "mpi/errors/errhandler.hpp"
+
+#include <memory>
+
+#include "mpi/calls/errors.hpp"
+#include "mpi/entry/arguments.hpp"
+#include "mpi/entry/handle_table.hpp"
+#include "mpi/environment/process.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+struct UserHandler {
+  MPI_Comm_errhandler_function* function;
+  int references = 1;
+};
+
+constinit HandleTable<std::unique_ptr<UserHandler>> handlers(MPI_ERRHANDLER_NULL, MPI_ERR_ARG,
+                                                             "an error handler");
+
+bool is_predefined(MPI_Errhandler handle) {
+  return handle == MPI_ERRORS_ARE_FATAL || handle == MPI_ERRORS_RETURN ||
+         handle == MPI_ERRORS_ABORT;
+}
+
+MPI_Errhandler retain(MPI_Errhandler handle) {
+  if (!is_predefined(handle)) ++handlers.at(handle, "errhandler")->references;
+  return handle;
+}
+
+void release(MPI_Errhandler handle) {
+  const auto* found = handlers.find(handle);
+  if (found != nullptr && --(*found)->references == 0) handlers.remove(handle, "errhandler");
+}
+
+}  // namespace
+
+Errhandler::Errhandler(MPI_Errhandler handle) : handle_(retain(handle)) {}
+
+Errhandler::~Errhandler() { release(handle_); }
+
+MPI_Comm_errhandler_function* Errhandler::function() const {
+  const auto* found = handlers.find(handle_);
+  return found != nullptr ? (*found)->function : nullptr;
+}
+
+MPI_Errhandler Errhandler::lend() const { return retain(handle_); }
+
+void announce_error_handling() {
+  static bool announced = false;
+  if (!std::exchange(announced, true)) engine().attachment().send(board::HandlesErrors{});
+}
+
+Result comm_create_errhandler(MPI_Comm_errhandler_function* comm_errhandler_fn,
+                              MPI_Errhandler& errhandler) {
+  errhandler = handlers.add(std::make_unique<UserHandler>(
+      UserHandler{not_null(comm_errhandler_fn, "comm_errhandler_fn")}));
+  return {};
+}
+
+Result comm_set_errhandler(messaging::Communicator& comm, MPI_Errhandler errhandler) {
+  const Errhandler handler(errhandler);
+  decorations(comm).errhandler = handler;
+  if (!handler.is_fatal()) announce_error_handling();
+  return {};
+}
+
+Result comm_get_errhandler(messaging::Communicator& comm, MPI_Errhandler& errhandler) {
+  errhandler = decorations(comm).errhandler.lend();
+  return {};
+}
+
+Result comm_call_errhandler(messaging::Communicator& /*comm*/, int errorcode) {
+  return Failure{.code = errorcode, .raised_by_program = true};
+}
+
+Result errhandler_free(MPI_Errhandler& errhandler) {
+  const Errhandler checked(errhandler);
+  release(std::exchange(errhandler, MPI_ERRHANDLER_NULL));
+  return {};
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <mpi.h>
+
+#include <utility>
+
+namespace tocsin::mpi {
+
+// A counted reference to an error handler, which lives until it is freed and no longer in use.
+class Errhandler {
+ public:
+  Errhandler() = default;
+  // Rejects the call unless `handle` is an error handler.
+  explicit Errhandler(MPI_Errhandler handle);
+  Errhandler(const Errhandler& other) : Errhandler(other.handle_) {}
+  Errhandler& operator=(Errhandler other) {
+    std::swap(handle_, other.handle_);
+    return *this;
+  }
+  ~Errhandler();
+
+  [[nodiscard]] bool is_fatal() const {
+    return handle_ == MPI_ERRORS_ARE_FATAL || handle_ == MPI_ERRORS_ABORT;
+  }
+  // Null for the predefined handlers.
+  [[nodiscard]] MPI_Comm_errhandler_function* function() const;
+  // A further reference, for the program to free.
+  [[nodiscard]] MPI_Errhandler lend() const;
+
+ private:
+  MPI_Errhandler handle_ = MPI_ERRORS_ARE_FATAL;
+};
+
+// Tells the job, once, that this program means to outlive a death.
+void announce_error_handling();
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,35 @@
+#include "mpi/errors/outcome.hpp"
+
+#include <mpi.h>
+
+namespace tocsin::mpi {
+
+Failure failure_of(messaging::Communicator& comm, const messaging::Status& status,
+                   std::optional<int> peer, std::optional<int> tag) {
+  Failure failure{.comm = comm.share()};
+  if (peer >= 0) failure.peer = peer;
+  if (tag >= 0) failure.tag = tag;
+
+  switch (status.failure) {
+    case messaging::Failure::none:
+      break;
+    case messaging::Failure::process_failed:
+      failure.code = MPIX_ERR_PROC_FAILED;
+      failure.victim = status.failed;
+      comm.engine().fence(status.failed);
+      break;
+    case messaging::Failure::revoked:
+      failure.code = MPIX_ERR_REVOKED;
+      break;
+    case messaging::Failure::truncated:
+      failure.code = MPI_ERR_TRUNCATE;
+      break;
+    case messaging::Failure::out_of_groups:
+      failure.code = MPI_ERR_OTHER;
+      failure.detail = "too many communicators are in use; free some";
+      break;
+  }
+  return failure;
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,149 @@
+"""Renders the C entry points, and the prototypes of the hand-written functions behind them."""
+
+from dataclasses import dataclass
+
+from c_header import declaration, signature, symbols
+
+NOTICE = "// Generated from src/mpi/api. Change the table, not this file.\n"
+
+
+@dataclass(frozen=True)
+class Argument:
+    """How one parameter reaches the implementation."""
+
+    cpp: str
+    expression: str
+
+
+def first_named(call, kind_name):
+    """The call's first input of that kind."""
+    inputs = (p for p in call.parameters if p.direction != "out" and not p.is_array)
+    return next((p for p in inputs if p.kind_name == kind_name), None)
+
+
+def convert(call, parameter, value):
+    comm = first_named(call, "comm")
+    template = parameter.kind.convert or "{value}"
+    return template.format(value=value, name=f'"{parameter.name}"', comm=comm and comm.name)
+
+
+def is_span(parameter):
+    return parameter.is_array and parameter.length and not parameter.raw
+
+
+def argument(call, parameter):
+    value, name, kind = f"c_{parameter.name}", f'"{parameter.name}"', parameter.kind
+    is_input = parameter.direction == "in"
+    as_in_c = declaration(parameter, "").replace(" []", "*").strip()
+
+    if parameter.kind_name == "rank_range":
+        spanned = f"to_span({value}, {parameter.length}, {name})"
+        return Argument("std::span<RankRange>", spanned)
+    if parameter.raw:
+        return Argument(as_in_c, value)
+    if parameter.kind_name == "buffer":
+        if parameter.length is None:
+            return Argument(as_in_c, value)
+        count, datatype = parameter.length.split(" of ")
+        return Argument(as_in_c, f"checked_buffer({value}, c_{count}, c_{datatype}, {name})")
+    if parameter.kind_name == "string":
+        return Argument("std::string_view" if is_input else "char*", f"not_null({value}, {name})")
+    if parameter.kind_name == "status" and parameter.direction == "out":
+        if parameter.is_array:
+            return Argument(as_in_c, f"to_statuses({value}, {parameter.length or 0}, {name})")
+        return Argument(as_in_c, f"to_statuses({value}, 1, {name})")
+    if parameter.kind_name == "status":
+        return Argument(as_in_c[:-1] + "&", f"*checked_status({value}, {name})")
+    if is_span(parameter):
+        spanned = f"to_span({value}, {parameter.length}, {name})"
+        if is_input and kind.convert and not kind.cpp:
+            check = f"[&](int item) {{ {convert(call, parameter, 'item')}; }}"
+            spanned = f"each_checked({spanned}, {check})"
+        return Argument(f"std::span<{as_in_c[:-1]}>", spanned)
+    if parameter.is_array:
+        return Argument(as_in_c, value)
+    if not is_input and kind.c == "void*":
+        return Argument("void*&", f"*static_cast<void**>(not_null({value}, {name}))")
+    if not is_input:
+        return Argument(f"{kind.c}&", f"*not_null({value}, {name})")
+    return Argument(kind.cpp or kind.c, convert(call, parameter, value))
+
+
+def passed(call):
+    """Leaves out each length that a span carries."""
+    lengths = {p.length for p in call.parameters if is_span(p) and p.kind_name != "status"}
+    return [p for p in call.parameters if p.name not in lengths]
+
+
+def checking_order(parameter):
+    """Ranks are checked against the communicator, and memory against its length."""
+    return 0 if parameter.kind_name == "comm" else 1 if parameter.length is None else 2
+
+
+def error_owner(call):
+    """The handle whose error handler hears of this call's failure."""
+    owner = first_named(call, "comm") or first_named(call, "win")
+    if not owner:
+        return "MPI_COMM_WORLD"
+    value = f"c_{owner.name}"
+    return value if owner.direction == "in" else f"{value} ? *{value} : MPI_COMM_WORLD"
+
+
+def entry_point(call):
+    invocation = f"mpi::{call.function}({', '.join(p.name for p in passed(call))})"
+    if "collective" in call.flags:
+        invocation = f"conclude_collective({first_named(call, 'comm').name}, {invocation})"
+    body = [
+        f"{argument(call, p).cpp} {p.name} = {argument(call, p).expression};"
+        for p in sorted(call.parameters, key=checking_order)
+    ] + [f"return {invocation};"]
+    if not call.returns:
+        when = "anytime" if "anytime" in call.flags else "running"
+        opening = f'return enter<When::{when}>("{call.prefixes[-1]}{call.name}", '
+        body = [f"{opening}{error_owner(call)}, [&] {{", *(f"  {line}" for line in body), "});"]
+
+    # A tool replaces the weak names with its own, and reaches us by the others.
+    defined = f"PMPI_{call.name}"
+    lines = [signature(call, defined, "c_") + " {", *(f"  {line}" for line in body), "}"]
+    for symbol in symbols(call):
+        if symbol != defined:
+            weak = "" if symbol.startswith("P") else "weak, "
+            lines.append(f'{signature(call, symbol)} __attribute__(({weak}alias("{defined}")));')
+    return "\n".join(lines) + "\n"
+
+
+def source(chapters):
+    headers = [f"calls/{chapter.name}" for chapter in chapters]
+    headers += ["entry/arguments", "entry/enter", "faults/uniform"]
+    includes = "".join(f'#include "mpi/{header}.hpp"\n' for header in headers)
+    entries = "\n".join(entry_point(call) for chapter in chapters for call in chapter.calls)
+    return (
+        f"{NOTICE}{includes}\n"
+        "using namespace tocsin;\nusing namespace tocsin::mpi;\n\n"
+        f'extern "C" {{\n\n{entries}\n}}\n'
+    )
+
+
+def prototypes(chapter):
+    headers = {"mpi/entry/result.hpp"}
+    declared = {}
+    for call in chapter.calls:
+        arguments = {p.name: argument(call, p) for p in passed(call)}
+        headers |= {p.kind.header for p in call.parameters if p.kind.header and not p.raw}
+        listed = ", ".join(f"{each.cpp} {name}" for name, each in arguments.items())
+        returns = call.returns.c if call.returns else "Result"
+        # Rows that share a function share its prototype.
+        declared.setdefault(call.function, f"{returns} {call.function}({listed});\n")
+    includes = "".join(f'#include "{header}"\n' for header in sorted(headers))
+    return (
+        f"{NOTICE}#pragma once\n\n#include <mpi.h>\n\n#include <span>\n#include <string_view>\n\n"
+        f"{includes}\nnamespace tocsin::mpi {{\n\nusing RankRange = int[3];\n\n"
+        f"{''.join(declared.values())}\n}}  // namespace tocsin::mpi\n"
+    )
+
+
+def error_classes(constants):
+    """Initializers for a table of {value, name, meaning}."""
+    return NOTICE + "".join(
+        f'{{{c.name}, "{c.name}", "{c.meaning}"}},\n' for c in constants if c.meaning
+    )

@@ -1,0 +1,36 @@
+"""Turns the API table into the C binding: generate.py SOURCE_ROOT BUILD_ROOT."""
+
+import sys
+from pathlib import Path
+
+import c_header
+import entry_points
+import table
+
+
+def write(path, text):
+    """Leaves an unchanged file alone, so that a new row rebuilds only what it touches."""
+    if not path.exists() or path.read_text() != text:
+        path.parent.mkdir(parents=True, exist_ok=True)
+        path.write_text(text)
+
+
+def main(source_root, build_root):
+    api = source_root / "src/mpi/api"
+    chapters, constants = table.read_chapters(api), table.read_constants(api)
+    template = (source_root / "include/mpi.h.in").read_text()
+    generated = build_root / "generated/mpi"
+
+    write(build_root / "include/mpi.h", c_header.header(template, constants, chapters))
+    write(generated / "exports.map", c_header.exports(chapters))
+    write(generated / "entry_points.cpp", entry_points.source(chapters))
+    write(generated / "error_classes.inc", entry_points.error_classes(constants))
+    for chapter in chapters:
+        write(generated / f"calls/{chapter.name}.hpp", entry_points.prototypes(chapter))
+
+
+if __name__ == "__main__":
+    try:
+        main(Path(sys.argv[1]), Path(sys.argv[2]))
+    except table.TableError as error:
+        sys.exit(str(error))

@@ -1,0 +1,131 @@
+"""Reads the API table. src/mpi/README.md describes its syntax."""
+
+import re
+from dataclasses import dataclass
+from pathlib import Path
+
+from kinds import KINDS, Kind
+
+FLAGS = {"anytime", "extension", "c_only", "deprecated", "collective", "variadic"}
+
+ROW = re.compile(
+    r"(?P<name>\w+)\((?P<parameters>.*)\)"
+    r"(?: -> (?P<returns>\w+))?(?P<flags>(?: \w+)*)(?: = (?P<function>\w+))?"
+)
+PARAMETER = re.compile(
+    r"(?:(?P<direction>out|inout) )?(?P<raw>raw )?(?P<kind>\w+)(?: (?P<name>\w+))?"
+    r"(?:\[(?P<length>.*)\])?"
+)
+
+
+class TableError(Exception):
+    pass
+
+
+@dataclass(frozen=True)
+class Parameter:
+    name: str
+    kind_name: str
+    direction: str  # "in", "out" or "inout".
+    raw: bool  # Handed to the implementation as it came.
+    length: str | None  # What stood in the brackets, if there were any.
+
+    @property
+    def kind(self) -> Kind:
+        return KINDS[self.kind_name]
+
+    @property
+    def is_array(self):
+        return self.length is not None and self.kind_name not in ("buffer", "string")
+
+
+@dataclass(frozen=True)
+class Call:
+    name: str  # Without the prefix.
+    parameters: tuple[Parameter, ...]
+    returns: Kind | None  # None: an error code.
+    flags: frozenset[str]
+    function: str  # The C++ function that implements it.
+
+    @property
+    def prefixes(self):
+        return ("MPI_", "MPIX_") if "extension" in self.flags else ("MPI_",)
+
+
+@dataclass(frozen=True)
+class Chapter:
+    name: str
+    title: str
+    calls: tuple[Call, ...]
+
+
+@dataclass(frozen=True)
+class Constant:
+    name: str
+    kind_name: str
+    value: str  # A number, or the name of an earlier constant.
+    meaning: str  # Only error classes have one.
+
+
+def rows(path):
+    """Yields each row with its place. An indented line continues the row before it."""
+    found = []
+    for number, line in enumerate(path.read_text().splitlines(), start=1):
+        text = " ".join(line.partition("#")[0].split())
+        if text and line[0].isspace() and found:
+            found[-1][1] += " " + text
+        elif text:
+            found.append([f"{path}:{number}", text])
+    return found
+
+
+def parse_parameter(place, text):
+    match = PARAMETER.fullmatch(text)
+    if not match:
+        raise TableError(f"{place}: '{text}' is not '[out|inout] [raw] kind [name][[length]]'")
+    if match["kind"] not in KINDS:
+        raise TableError(f"{place}: '{match['kind']}' is not among the kinds in kinds.py")
+    return Parameter(
+        name=match["name"] or match["kind"],
+        kind_name=match["kind"],
+        direction=match["direction"] or "in",
+        raw=bool(match["raw"]),
+        length=match["length"],
+    )
+
+
+def parse_call(place, text):
+    match = ROW.fullmatch(text)
+    if not match:
+        raise TableError(f"{place}: a row is 'Name(parameters) [-> kind] [flags] [= function]'")
+    flags = frozenset(match["flags"].split())
+    if flags - FLAGS:
+        raise TableError(f"{place}: the flags are {', '.join(sorted(FLAGS))}")
+    outside_brackets = re.split(r",(?![^\[]*\])", match["parameters"])
+    return Call(
+        name=match["name"],
+        parameters=tuple(parse_parameter(place, p.strip()) for p in outside_brackets if p),
+        returns=KINDS[match["returns"]] if match["returns"] else None,
+        flags=flags,
+        function=match["function"] or match["name"].lower(),
+    )
+
+
+def read_chapters(folder: Path):
+    """A chapter's first line is a comment that holds its title."""
+    return [
+        Chapter(
+            name=path.stem,
+            title=path.read_text().partition("\n")[0].lstrip("# "),
+            calls=tuple(parse_call(place, text) for place, text in rows(path)),
+        )
+        for path in sorted(folder.glob("*.api"))
+    ]
+
+
+def read_constants(folder: Path):
+    constants = []
+    for _, text in rows(folder / "constants.table"):
+        name, kind_name, value, *meaning = text.split()
+        constants.append(Constant(name, kind_name, value, " ".join(meaning)))
+    return constants
