@@ -1,0 +1,32 @@
+"""Sums up the reports that scripts/test has left in a folder, and fails if anything did."""
+
+import sys
+from collections import Counter
+from pathlib import Path
+from xml.etree import ElementTree
+
+
+def outcome(case):
+    if case.find("failure") is not None or case.find("error") is not None:
+        return "failed"
+    return "passed" if case.find("skipped") is None else "skipped"
+
+
+def main(folder):
+    counts = Counter()
+    for report in sorted(folder.glob("*.xml")):
+        for case in ElementTree.parse(report).iter("testcase"):
+            result = outcome(case)
+            counts[result] += 1
+            if result != "passed":
+                reason = next((part.get("message") or "" for part in case), "").partition("\n")[0]
+                print(f"{result} in {report.stem}: {case.get('name')}  {reason[:150]}")
+
+    # A stage can fail with no test to show for it, as when the build does.
+    broken = [path for path in folder.glob("*.status") if int(path.read_text()) != 0]
+    failed = max(counts["failed"], len(broken))
+    print(f"{counts['passed']} passed, {failed} failed, {counts['skipped']} skipped")
+    return 1 if failed else 0
+
+
+sys.exit(main(Path(sys.argv[1])))

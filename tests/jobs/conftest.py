@@ -1,0 +1,67 @@
+"""Fixtures for tests of real jobs. $TOCSIN_BUILD names the build folder, if that is not build/.
+
+    def test_it_ends(run):
+        assert run(program("ring"), ranks=8, nodes=2).status == 0
+
+    def test_it_survives(job):
+        job.start(program("load"), ranks=32, nodes=16)
+        job.wait_for_output("^running", count=32)
+        job.kill_nodes(0)
+        ...
+        assert job.wait() == 0
+
+A test that fails shows the end of each job's output and events, and a hang shows backtraces.
+"""
+
+import contextlib
+
+import pytest
+from harness import HANG_LIMIT, Job, Network
+
+
+@pytest.fixture
+def new_job(tmp_path):
+    """Makes jobs that are not started yet, and ends what remains of them after the test."""
+    jobs = []
+
+    def make():
+        jobs.append(Job(tmp_path / f"job{len(jobs)}"))
+        return jobs[-1]
+
+    make.jobs = jobs
+    yield make
+    for job in jobs:
+        job.close()
+
+
+@pytest.fixture
+def job(new_job):
+    return new_job()
+
+
+@pytest.fixture
+def run(new_job):
+    """Takes what Job.start takes, and returns the job once it has ended and left nothing behind."""
+
+    def run_to_end(*command, limit=HANG_LIMIT, **options):
+        started = new_job().start(*command, **options)
+        started.wait(limit=limit)
+        return started
+
+    return run_to_end
+
+
+@pytest.fixture
+def new_network():
+    if reason := Network.unavailable():
+        pytest.skip(reason)
+    with contextlib.ExitStack() as networks:
+        yield lambda size: networks.enter_context(Network(size))
+
+
+@pytest.hookimpl(hookwrapper=True)
+def pytest_runtest_makereport(item):
+    report = (yield).get_result()
+    make = getattr(item, "funcargs", {}).get("new_job")
+    if report.failed and make:
+        report.sections += [("job", job.describe()) for job in make.jobs[-3:]]

@@ -1,0 +1,237 @@
+"""A running job, on local nodes or on one machine for each node."""
+
+import json
+import os
+import random
+import re
+import signal
+import subprocess
+import time
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+from . import processes
+
+ROOT = Path(__file__).resolve().parents[3]
+BUILD = ROOT / os.environ.get("TOCSIN_BUILD", "build")
+SANITIZED = "-fsanitize" in processes.text_of(BUILD / "bin" / "mpicc")
+FENCED_STATUS = 75
+# In seconds. It is there to tell a hang from a slow machine, and promises nothing about speed.
+HANG_LIMIT = 180
+
+# Every process of a job inherits this variable, which is how leftovers are found.
+MARK = "TOCSIN_TEST_JOB"
+SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|runtime error: |tocsin: internal error")
+
+
+def tool(name):
+    return BUILD / "bin" / name
+
+
+def program(name):
+    """One of tests/programs."""
+    return BUILD / "tests" / "programs" / name
+
+
+class Job:
+    """Its files are in `folder`, which is also its working directory."""
+
+    def __init__(self, folder):
+        self.folder = Path(folder)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.launchers = []  # Each mpiexec, in order of starting.
+        self.status = None
+        self._mark = uuid.uuid4().hex
+        self._agents = {}
+        self._local_nodes = 1
+
+    # Starting
+
+    def start(self, *command, ranks=1, nodes=1, flags=(), **options):
+        """Runs `command` on local nodes. The options are those of `launch`."""
+        self._local_nodes = nodes
+        launcher = self.launch(
+            tool("mpiexec"), "-n", ranks, "--local-nodes", nodes, "--events", "events.jsonl",
+            *flags, *command, **options)
+        if nodes == 1:
+            self._agents[0] = launcher.pid
+        return self
+
+    def plan(self, *command, ranks, nodes, flags=(), network=None):
+        """Prepares for `start_node`. Without a network, the hosts are loopback addresses."""
+        subnet = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
+        self.hosts = network.addresses if network else [f"{subnet}.{n + 1}" for n in range(nodes)]
+        self._plan = (network, ["-n", ranks, "--hosts", ",".join(self.hosts), *flags], command)
+        self.make_key("key")
+        return self
+
+    def start_node(self, node, flags=(), **options):
+        """Runs the planned command with --node-index. `flags` override the planned ones."""
+        network, common, command = self._plan
+        launcher = self.launch(
+            *(network.enter(node) if network else []), tool("mpiexec"), "--node-index", node,
+            "--key-file", "key", "--events", "events.jsonl", *common, *flags, *command, **options)
+        self._agents[node] = launcher.pid
+        return launcher
+
+    def start_nodes(self, *command, ranks, nodes, **planning):
+        """After this, `launchers[n]` is node n."""
+        self.plan(*command, ranks=ranks, nodes=nodes, **planning)
+        for node in range(nodes):
+            self.start_node(node)
+        return self
+
+    def launch(self, *command, env=None, **popen_options):
+        """Runs any command as part of this job. Returns a Popen with `output` and `errors` paths."""
+        output, errors = (self.folder / f"{name}.{len(self.launchers)}" for name in ("out", "err"))
+        with output.open("w") as out, errors.open("w") as err:
+            streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
+            launcher = subprocess.Popen(
+                [str(word) for word in command], cwd=self.folder, start_new_session=True,
+                env={**os.environ, MARK: self._mark, **(env or {})}, **{**streams, **popen_options})
+        launcher.output, launcher.errors = output, errors
+        self.launchers.append(launcher)
+        return launcher
+
+    def make_key(self, name):
+        (self.folder / name).touch(mode=0o600)
+        (self.folder / name).write_bytes(os.urandom(32))
+        return name
+
+    # Watching
+
+    @property
+    def stdout(self):
+        return "".join(processes.text_of(launcher.output) for launcher in self.launchers)
+
+    @property
+    def stderr(self):
+        return "".join(processes.text_of(launcher.errors) for launcher in self.launchers)
+
+    def records(self, word):
+        """Each line of output like `word a=1 b=two`, as {"a": 1, "b": "two"}."""
+        def parse(line):
+            pairs = (field.partition("=") for field in line.split())
+            return {k: int(v) if re.fullmatch(r"-?\d+", v) else v for k, _, v in pairs}
+
+        return [parse(line) for line in re.findall(rf"^{word}( .*|)\n", self.stdout, re.MULTILINE)]
+
+    def events(self, kind=None):
+        lines = processes.text_of(self.folder / "events.jsonl").split("\n")[:-1]
+        return [event for event in map(json.loads, lines) if kind in (None, event["event"])]
+
+    def agent_pid(self, node):
+        if node not in self._agents:
+            def children():
+                return processes.children(self.launchers[0].pid)
+
+            self.wait_until(lambda: len(children()) >= self._local_nodes, "the agents to start")
+            self._agents.update(enumerate(children()[: self._local_nodes]))
+        return self._agents[node]
+
+    def rank_pid(self, rank):
+        def found():
+            pids = [pid for pid in self.pids() if processes.variable(pid, "TOCSIN_RANK") == str(rank)]
+            return pids and pids[0]
+
+        return self.wait_until(found, f"rank {rank} to start")
+
+    def node_pids(self, *nodes):
+        """The agents and all that they have started."""
+        return [pid for node in nodes for pid in processes.family(self.agent_pid(node))]
+
+    def pids(self):
+        return processes.with_variable(MARK, self._mark)
+
+    def running(self):
+        return any(launcher.poll() is None for launcher in self.launchers)
+
+    # Waiting
+
+    def wait_until(self, condition, what, limit=HANG_LIMIT):
+        """Returns what `condition` returned. Fails if the job ends first."""
+        deadline = time.monotonic() + limit
+        while True:
+            was_running = self.running()
+            if result := condition():
+                return result
+            assert was_running, f"the job ended while we waited for {what}"
+            assert time.monotonic() < deadline, f"waited {limit} s for {what}\n{self.backtraces()}"
+            time.sleep(0.02)
+
+    def wait_for_output(self, pattern, count=1, **limit):
+        """Waits for `count` matches in standard output and error together, and returns all."""
+        def matches():
+            found = re.findall(pattern, self.stdout + self.stderr, re.MULTILINE)
+            return len(found) >= count and found
+
+        return self.wait_until(matches, f"{count} of {pattern!r}", **limit)
+
+    def wait_for_exit(self, launcher, **limit):
+        self.wait_until(lambda: launcher.poll() is not None, f"pid {launcher.pid} to exit", **limit)
+        return launcher.returncode
+
+    def wait(self, **limit):
+        """Waits for every launcher and checks that the end was clean. Returns the first's status."""
+        self.wait_until(lambda: not self.running(), "the job to end", **limit)
+        self.status = self.launchers[0].returncode
+        assert not SANITIZER_REPORT.search(self.stderr), "a sanitizer or an assertion spoke"
+        # A launcher that was killed cannot wait for the others, which take a moment to die.
+        killed = any(launcher.returncode < 0 for launcher in self.launchers)
+        deadline = time.monotonic() + (HANG_LIMIT if killed else 0)
+        while left := self.pids():
+            assert time.monotonic() < deadline, f"processes were left behind: {left}"
+            time.sleep(0.02)
+        return self.status
+
+    # Faults
+
+    def kill_rank(self, rank, number=signal.SIGKILL):
+        os.kill(self.rank_pid(rank), number)
+
+    def kill_nodes(self, *nodes):
+        """All their programs die, and their kernel lives. Agents go first, so they tell nobody."""
+        pids = self.node_pids(*nodes)
+        processes.send([self.agent_pid(node) for node in nodes] + pids, signal.SIGKILL)
+
+    def freeze_nodes(self, *nodes):
+        processes.send(self.node_pids(*nodes), signal.SIGSTOP)
+
+    def thaw_nodes(self, *nodes):
+        # Ranks go first, which leaves it to the lease to hold them back.
+        processes.send(reversed(self.node_pids(*nodes)), signal.SIGCONT)
+
+    def pause_nodes(self, *nodes, seconds):
+        pids = self.node_pids(*nodes)
+        end = time.monotonic() + seconds
+        processes.send(pids, signal.SIGSTOP)
+        time.sleep(max(0, end - time.monotonic()))
+        processes.send(pids, signal.SIGCONT)
+
+    # Ending
+
+    def backtraces(self, most=24):
+        pids = self.pids()[:most]
+        with ThreadPoolExecutor(4) as pool:
+            traces = list(pool.map(processes.backtrace, pids))
+        return "\n".join(
+            f"pid {pid} {processes.read(pid, 'comm').strip()} "
+            f"(rank {processes.variable(pid, 'TOCSIN_RANK')})\n{trace}"
+            for pid, trace in zip(pids, traces))
+
+    def describe(self):
+        def tail(text, count):
+            return "\n".join(line[:300] for line in text.splitlines()[-count:])
+
+        return (
+            f"folder {self.folder}\nstatuses {[launcher.poll() for launcher in self.launchers]}\n"
+            f"--- output\n{tail(self.stdout, 40)}\n--- errors\n{tail(self.stderr, 80)}\n"
+            f"--- events\n{tail(processes.text_of(self.folder / 'events.jsonl'), 40)}")
+
+    def close(self):
+        while pids := self.pids():
+            processes.send(pids, signal.SIGKILL)
+        for launcher in self.launchers:
+            launcher.kill()
+            launcher.wait()

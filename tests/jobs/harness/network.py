@@ -1,0 +1,176 @@
+"""Hosts in network namespaces, joined by a router whose firewall is the source of faults.
+
+Packets are dropped on the way and not at either end, so a sender sees what it would on a real
+network: nothing. No namespace has a link to the outside.
+"""
+
+import functools
+import itertools
+import os
+import subprocess
+import sys
+import uuid
+from pathlib import Path
+
+ROUTER_ADDRESS = "198.19.0.1"
+RULES = """
+table ip faults {
+  set cut { type ipv4_addr . ipv4_addr; flags timeout; }
+  set reset_pairs { type ipv4_addr . ipv4_addr; flags timeout; }
+  set holes { type ipv4_addr . inet_service . ipv4_addr . inet_service; }
+  counter harmed {}
+  chain losses {}
+  chain forward {
+    type filter hook forward priority 0;
+    oifname "delay" accept
+    ip saddr . ip daddr @cut counter name harmed drop
+    ip saddr . tcp sport . ip daddr . tcp dport @holes counter name harmed drop
+    ip saddr . ip daddr @reset_pairs ip protocol tcp counter name harmed reject with tcp reset
+    jump losses
+  }
+}
+"""
+
+
+def execute(*command, script=None):
+    done = subprocess.run(command, input=script, capture_output=True, text=True, timeout=120)
+    assert done.returncode == 0, f"{' '.join(command)}: {done.stderr}"
+    return done.stdout
+
+
+class Network:
+    @staticmethod
+    @functools.cache
+    def unavailable():
+        """Why there can be no such network here, or None."""
+        if os.geteuid() != 0:
+            return "network namespaces need root"
+        try:
+            execute("unshare", "--net", "nft", "-f", "-", script=RULES)
+        except (OSError, AssertionError) as error:
+            return f"network namespaces with nftables do not work here: {error}"
+        return None
+
+    def __init__(self, size):
+        self.nodes = range(size)
+        self.addresses = [f"198.18.{node // 250}.{node % 250 + 1}" for node in self.nodes]
+        self._router = f"tocsin-{uuid.uuid4().hex[:8]}"
+        self._hosts = [f"{self._router}-{node}" for node in self.nodes]
+        self._delay_line = None
+
+    def __enter__(self):
+        try:
+            self._build()
+        except BaseException:
+            self.__exit__()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        if self._delay_line:
+            self._delay_line.kill()
+            self._delay_line.wait()
+        script = "".join(f"netns delete {name}\n" for name in [self._router, *self._hosts])
+        subprocess.run(["ip", "-force", "-batch", "-"], input=script, text=True, capture_output=True)
+
+    def _build(self):
+        self._ip(None, *(f"netns add {name}" for name in [self._router, *self._hosts]))
+        execute(*self._inside(self._router), "sh", "-c",
+                "cd /proc/sys/net/ipv4; echo 1 >ip_forward; "
+                "echo 0 >conf/all/rp_filter; echo 0 >conf/default/rp_filter")
+        for node, (host, address) in enumerate(zip(self._hosts, self.addresses)):
+            self._ip(self._router, f"link add port{node} type veth peer name eth0 netns {host}",
+                     f"address add {ROUTER_ADDRESS} peer {address} dev port{node}",
+                     f"link set port{node} up")
+            self._ip(host, f"address add {address} peer {ROUTER_ADDRESS} dev eth0", "link set lo up",
+                     "link set eth0 up", f"route add 198.18.0.0/16 via {ROUTER_ADDRESS}")
+        self._nft(RULES)
+
+    def enter(self, node):
+        """What to put before a command to run it on a host."""
+        return self._inside(self._hosts[node])
+
+    # Faults. Those with `seconds` are ended by the kernel, so they last just that long.
+
+    def drop(self, senders, receivers, seconds=None):
+        """Loses everything in this one direction."""
+        self._add("cut", self._pairs(senders, receivers), seconds)
+
+    def partition(self, *sides, seconds=None):
+        pairs = [p for a, b in itertools.permutations(sides, 2) for p in self._pairs(a, b)]
+        self._add("cut", pairs, seconds)
+
+    def isolate(self, *nodes, seconds=None):
+        """Cuts each of these off from all others."""
+        self._add("cut", self._pairs(nodes, self.nodes) + self._pairs(self.nodes, nodes), seconds)
+
+    def unplug(self, node):
+        """Takes the link down, which the host notices, and the router reports to the others."""
+        self._ip(self._router, f"link set port{node} down")
+
+    def plug_in(self, node):
+        self._ip(self._router, f"link set port{node} up")
+
+    def lose(self, percent, node=None):
+        """Drops this share of all packets, or of those to and from one node."""
+        ends = [""] if node is None else [f"ip {e} {self.addresses[node]}" for e in ("saddr", "daddr")]
+        self._nft(*(f"add rule ip faults losses {end} numgen random mod 100 < {percent} "
+                    "counter name harmed drop" for end in ends))
+
+    def delay(self, milliseconds, jitter=0):
+        """Holds back every packet from now on, and each by up to `jitter` more, out of order."""
+        script = Path(__file__).with_name("delay_line.py")
+        self._delay_line = subprocess.Popen(
+            [*self._inside(self._router), sys.executable, script, str(milliseconds), str(jitter)],
+            stdout=subprocess.PIPE)
+        assert self._delay_line.stdout.readline(), "the delay line did not start"
+        self._ip(self._router, "link set delay up txqueuelen 20000",
+                 "route add 198.18.0.0/16 dev delay table 100", "rule add priority 11 lookup 100",
+                 "rule add priority 10 iif delay lookup main")
+
+    def reset_connections(self, senders, receivers, seconds):
+        """Answers each TCP packet in this direction with a reset."""
+        self._add("reset_pairs", self._pairs(senders, receivers), seconds)
+
+    def black_hole_connections(self, node):
+        """Silences the node's present TCP connections for good, and returns how many."""
+        listing = execute(*self.enter(node), "ss", "-Htn", "state", "established")
+        ends = [[end.replace(":", " . ") for end in line.split()[2:4]] for line in listing.splitlines()]
+        self._add("holes", [f"{a} . {b}" for pair in ends for a, b in (pair, pair[::-1])])
+        return len(ends)
+
+    def black_hole_tcp(self, one, other):
+        """No TCP passes between two nodes, old or new, while their datagrams do."""
+        self._nft(*(f"add rule ip faults losses ip saddr {self.addresses[a]} ip daddr "
+                    f"{self.addresses[b]} ip protocol tcp counter name harmed drop"
+                    for a, b in ((one, other), (other, one))))
+
+    def heal(self):
+        """Ends all faults but delay and unplugged links."""
+        self._nft("flush chain ip faults losses",
+                  *(f"flush set ip faults {name}" for name in ("cut", "reset_pairs", "holes")))
+
+    def packets_harmed(self):
+        """Shows that a fault really struck."""
+        words = execute(*self._inside(self._router), "nft", "list counter ip faults harmed").split()
+        return int(words[words.index("packets") + 1])
+
+    def _pairs(self, senders, receivers):
+        return [f"{self.addresses[a]} . {self.addresses[b]}" for a in senders for b in receivers if a != b]
+
+    def _add(self, name, elements, seconds=None):
+        timeout = f" timeout {round(seconds * 1000)}ms" if seconds else ""
+        listed = ", ".join(element + timeout for element in dict.fromkeys(elements))
+        self._nft(f"add element ip faults {name} {{ {listed} }}")
+
+    def _nft(self, *lines):
+        execute(*self._inside(self._router), "nft", "-f", "-", script="\n".join(lines) + "\n")
+
+    @staticmethod
+    def _ip(namespace, *lines):
+        where = ["-netns", namespace] if namespace else []
+        execute("ip", *where, "-batch", "-", script="\n".join(lines) + "\n")
+
+    @staticmethod
+    def _inside(namespace):
+        return ["nsenter", f"--net=/run/netns/{namespace}"]

@@ -1,0 +1,67 @@
+"""What /proc says of processes, any of which may be gone by the time that we look."""
+
+import contextlib
+import os
+import subprocess
+from pathlib import Path
+
+
+def text_of(path):
+    try:
+        return Path(path).read_text(errors="replace")
+    except OSError:
+        return ""
+
+
+def read(pid, name):
+    return text_of(f"/proc/{pid}/{name}")
+
+
+def state(pid):
+    """R, S, T for stopped, Z for a zombie and so on; empty if there is no such process."""
+    return read(pid, "stat").rpartition(")")[2][1:2]
+
+
+def children(pid):
+    """Oldest first."""
+    return [int(child) for child in read(pid, f"task/{pid}/children").split()]
+
+
+def family(pid):
+    """A process and its descendants, parents first."""
+    return [pid, *(member for child in children(pid) for member in family(child))]
+
+
+def variable(pid, name):
+    for entry in read(pid, "environ").split("\0"):
+        if entry.startswith(name + "="):
+            return entry.partition("=")[2]
+    return None
+
+
+def with_variable(name, value):
+    pids = (int(entry) for entry in os.listdir("/proc") if entry.isdigit())
+    return [pid for pid in pids if variable(pid, name) == value]
+
+
+def send(pids, signal):
+    for pid in pids:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(pid, signal)
+
+
+def resident_bytes(pid):
+    return int(read(pid, "statm").split()[1]) * os.sysconf("SC_PAGE_SIZE")
+
+
+def descriptor_count(pid):
+    return len(os.listdir(f"/proc/{pid}/fd"))
+
+
+def backtrace(pid):
+    command = ["gdb", "-batch", "-nx", "-p", str(pid), "-ex", "thread apply all bt 14"]
+    try:
+        lines = subprocess.run(command, capture_output=True, text=True, timeout=20).stdout
+    except (OSError, subprocess.TimeoutExpired):
+        return ""
+    return "\n".join(line[:160] for line in lines.splitlines() if line.startswith("#"))

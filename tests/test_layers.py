@@ -1,0 +1,32 @@
+"""Each folder of src/ includes only itself and those before it."""
+
+import re
+from pathlib import Path
+
+import pytest
+
+SOURCES = Path(__file__).resolve().parents[1] / "src"
+LAYERS = "base protocol board store agent transport messaging mpi recovery cli".split()
+
+
+def includes(layer):
+    for path in (SOURCES / layer).rglob("*.?pp"):
+        for header in re.findall(r'^#include [<"](.+)[>"]', path.read_text(), re.MULTILINE):
+            yield path.relative_to(SOURCES), header
+
+
+def test_every_folder_has_its_place():
+    assert {path.name for path in SOURCES.iterdir() if path.is_dir()} <= set(LAYERS)
+
+
+@pytest.mark.parametrize("layer", LAYERS)
+def test_a_layer_includes_none_that_comes_after_it(layer):
+    later = {*LAYERS[LAYERS.index(layer) + 1 :], "sim", "tests", ".."}
+    assert [pair for pair in includes(layer) if pair[1].split("/")[0] in later] == []
+
+
+def test_the_protocols_have_no_clock_thread_or_system_call():
+    banned = re.compile(r"thread|mutex|future|fstream|iostream|unistd\.h|sys/.*|base/event_loop\.hpp")
+    assert [pair for pair in includes("protocol") if banned.fullmatch(pair[1])] == []
+    sources = (SOURCES / "protocol").rglob("*.?pp")
+    assert [path for path in sources if "Clock::now" in path.read_text()] == []
