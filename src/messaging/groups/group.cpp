@@ -19,6 +19,10 @@ std::optional<int> Group::rank_of(ProcessId process) const {
   return *found;
 }
 
+bool Group::includes(const Group& other) const {
+  return std::ranges::all_of(other.members_, [this](ProcessId each) { return contains(each); });
+}
+
 std::vector<NodeId> Group::nodes() const {
   std::vector<NodeId> nodes;
   for (const int rank : ranks_by_process_) {

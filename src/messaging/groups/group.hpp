@@ -19,6 +19,7 @@ class Group {
 
   [[nodiscard]] std::optional<int> rank_of(ProcessId process) const;
   [[nodiscard]] bool contains(ProcessId process) const { return rank_of(process).has_value(); }
+  [[nodiscard]] bool includes(const Group& other) const;
 
   // Where the members are. Sorted, each once.
   [[nodiscard]] std::vector<NodeId> nodes() const;

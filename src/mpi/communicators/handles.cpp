@@ -18,12 +18,6 @@ unsigned predefined_index(MPI_Comm handle) {
   return static_cast<unsigned>(handle) - static_cast<unsigned>(MPI_COMM_WORLD);
 }
 
-Decorations& decorate(messaging::Communicator& comm, MPI_Comm handle) {
-  comm.front_end = std::make_unique<Decorations>();
-  decorations(comm).handle = handle;
-  return decorations(comm);
-}
-
 }  // namespace
 
 messaging::Communicator* find_comm(MPI_Comm handle) {
@@ -37,24 +31,41 @@ messaging::Communicator& to_comm(MPI_Comm handle, const char* argument) {
   return *comms.at(handle, argument);
 }
 
+void require_intra(const messaging::Communicator& comm, const char* argument) {
+  if (comm.is_inter()) reject(MPI_ERR_COMM, "{} must not be an intercommunicator", argument);
+}
+
+void require_inter(const messaging::Communicator& comm, const char* argument) {
+  if (!comm.is_inter()) reject(MPI_ERR_COMM, "{} must be an intercommunicator", argument);
+}
+
 void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorRef comm) {
-  decorate(*comm, handle).name = name;
+  comm->front_end = std::make_unique<Decorations>();
+  decorations(*comm).handle = handle;
+  decorations(*comm).name = name;
   predefined[predefined_index(handle)] = comm.get();
   static_cast<void>(comms.add(std::move(comm)));
 }
 
 MPI_Comm add_comm(messaging::CommunicatorRef comm, const messaging::Communicator& parent) {
-  MPI_Comm handle = reserve_comm();
-  settle_comm(handle, std::move(comm), decorations(parent).errhandler);
-  return handle;
+  if (!comm) return MPI_COMM_NULL;
+  Decorations inherited = inheritance(parent);
+  inherited.handle = reserve_comm();
+  settle_comm(std::move(comm), inherited);
+  return inherited.handle;
+}
+
+Decorations inheritance(const messaging::Communicator& parent) {
+  Decorations inherited;
+  inherited.errhandler = decorations(parent).errhandler;
+  return inherited;
 }
 
 MPI_Comm reserve_comm() { return comms.reserve(); }
 
-void settle_comm(MPI_Comm& handle, messaging::CommunicatorRef comm, const Errhandler& errhandler) {
-  if (!comm) return comms.settle(std::exchange(handle, MPI_COMM_NULL), nullptr);
-  decorate(*comm, handle).errhandler = errhandler;
-  comms.settle(handle, std::move(comm));
+void settle_comm(messaging::CommunicatorRef comm, const Decorations& inherited) {
+  if (comm) comm->front_end = std::make_unique<Decorations>(inherited);
+  comms.settle(inherited.handle, std::move(comm));
 }
 
 Result remove_comm(MPI_Comm& handle) {

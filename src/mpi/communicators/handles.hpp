@@ -7,7 +7,6 @@
 #include "messaging/groups/communicator.hpp"
 #include "mpi/attributes/attributes.hpp"
 #include "mpi/errors/errhandler.hpp"
-#include "mpi/info/info.hpp"
 
 namespace tocsin::mpi {
 
@@ -17,7 +16,6 @@ struct Decorations : messaging::FrontEnd {
   std::string name;
   Errhandler errhandler;
   Attributes attributes{AttributeOwner::comm};
-  Info hints;
 };
 
 [[nodiscard]] inline Decorations& decorations(const messaging::Communicator& comm) {
@@ -28,15 +26,20 @@ struct Decorations : messaging::FrontEnd {
 [[nodiscard]] messaging::Communicator* find_comm(MPI_Comm handle);
 [[nodiscard]] messaging::Communicator& to_comm(MPI_Comm handle, const char* argument);
 
+void require_intra(const messaging::Communicator& comm, const char* argument);
+void require_inter(const messaging::Communicator& comm, const char* argument);
+
 void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorRef comm);
 
 // A handle for `comm`, which inherits the error handler of `parent`. MPI_COMM_NULL for nothing.
 [[nodiscard]] MPI_Comm add_comm(messaging::CommunicatorRef comm,
                                 const messaging::Communicator& parent);
 
-// The same in two steps, for a nonblocking call, which must name its result before that exists.
+// The same in steps, for a nonblocking call, which must name its result before that exists. Put the
+// reserved handle into the inheritance. Settling with no communicator gives the handle back.
+[[nodiscard]] Decorations inheritance(const messaging::Communicator& parent);
 [[nodiscard]] MPI_Comm reserve_comm();
-void settle_comm(MPI_Comm& handle, messaging::CommunicatorRef comm, const Errhandler& errhandler);
+void settle_comm(messaging::CommunicatorRef comm, const Decorations& inherited);
 
 // Deletes its attributes, and sets the handle to null.
 Result remove_comm(MPI_Comm& handle);

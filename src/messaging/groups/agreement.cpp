@@ -1,0 +1,71 @@
+#include "messaging/groups/agreement.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::messaging {
+namespace {
+
+GroupRef survivors(const GroupRef& group, const Decision& decision) {
+  if (!group || decision.dead.empty()) return group;
+  return make_group(members_if(
+      *group, [&](ProcessId member) { return !std::ranges::binary_search(decision.dead, member); }));
+}
+
+}  // namespace
+
+Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude)
+    : comm_(comm.share()), key_(comm.next_agreement(series)), conclude_(std::move(conclude)) {
+  comm.engine().catch_up();
+  const auto acknowledged = comm.failed().first(comm.acknowledged());
+  vote.acknowledged.assign(acknowledged.begin(), acknowledged.end());
+  std::ranges::sort(vote.acknowledged);
+  comm.engine().add(*this);
+  comm.engine().attachment().send(board::Agree{key_, comm.members(), std::move(vote)});
+}
+
+void Agreement::on_reply(const board::Reply& reply) {
+  const auto* decided = std::get_if<board::Decided>(&reply);
+  if (decided != nullptr && decided->key == key_) decision_ = decided->decision;
+}
+
+void Agreement::advance() {
+  // A program that acknowledges the dead and agrees again must find all of them in its list.
+  const auto is_known = [this](ProcessId dead) { return comm_->engine().is_dead(dead); };
+  if (!decision_ || !std::ranges::all_of(decision_->dead, is_known)) return;
+  Observer::unlink();
+  complete(conclude_(*decision_));
+}
+
+std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
+  // Each side of an intercommunicator votes in its own half of the word, and reads the other.
+  const int own_half = comm.local_offset() == 0 ? 0 : 32;
+  const int read_half = comm.is_inter() ? 32 - own_half : own_half;
+  const std::uint64_t cleared = ~static_cast<std::uint32_t>(flags);
+
+  const auto conclude = [&flags, read_half](const Decision& decision) {
+    flags = static_cast<int>(decision.flags >> read_half);
+    return decision.all_acknowledged ? Status{} : Status::death_of(decision.dead.front());
+  };
+  return std::make_unique<Agreement>(comm, AgreementSeries::program,
+                                     Vote{.flags = ~(cleared << own_half)}, conclude);
+}
+
+std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver) {
+  const std::uint64_t ticket = comm.engine().begin_creation();
+  auto conclude = [&comm, ticket, deliver = std::move(deliver)](const Decision& decision) {
+    const GroupRef remote = survivors(comm.remote_group(), decision);
+    CommunicatorRef shrunk;
+    if (decision.new_group && (!remote || remote->size() > 0)) {
+      shrunk = std::make_shared<Communicator>(comm.engine(), *decision.new_group,
+                                              survivors(comm.group(), decision), remote);
+    }
+    comm.engine().end_creation(ticket, shrunk ? decision.new_group : std::nullopt);
+    deliver(std::move(shrunk));
+    return decision.new_group ? Status{} : Status{.failure = Failure::out_of_groups};
+  };
+  return std::make_unique<Agreement>(comm, AgreementSeries::program, Vote{.wants_group = true},
+                                     std::move(conclude));
+}
+
+}  // namespace tocsin::messaging

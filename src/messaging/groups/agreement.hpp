@@ -1,0 +1,42 @@
+// Agree and shrink, as a rank sees them: it hands its agent a vote, and waits for the decision.
+// The agents do the rest, so a rank that has voted may compute, or die, without holding anyone up.
+// Neither a death nor a revoke ends an agreement.
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+
+#include "base/agreement_terms.hpp"
+#include "messaging/groups/communicator.hpp"
+#include "messaging/groups/creation.hpp"
+
+namespace tocsin::messaging {
+
+// It starts at once. One of the library's series may be destroyed early if the group is revoked.
+class Agreement : public Request, private Observer {
+ public:
+  // Acts on the decision, and says how the request ends. The context knows of all the dead by then.
+  using Conclusion = std::function<Status(const Decision&)>;
+
+  // The vote's `acknowledged` is filled in from the communicator.
+  Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude);
+
+ private:
+  void on_reply(const board::Reply& reply) override;
+  void advance() override;
+
+  CommunicatorRef comm_;
+  AgreementKey key_;
+  Conclusion conclude_;
+  std::optional<Decision> decision_;
+};
+
+// Sets `flags` to the bitwise AND of the survivors' (on an intercommunicator, the far side's). Ends
+// with a death, at every member alike, unless all of them had acknowledged every one of the dead.
+[[nodiscard]] std::unique_ptr<Request> agree(Communicator& comm, int& flags);
+
+// Makes a communicator of the survivors, in their old order; none if a whole side has died.
+[[nodiscard]] std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver);
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,160 @@
+#include "messaging/groups/creation.hpp"
+
+#include <algorithm>
+#include <map>
+#include <utility>
+
+namespace tocsin::messaging {
+namespace {
+
+// A request for a key names the creation in its high bits, and the group in these low ones.
+constexpr int group_bits = 24;
+
+bool lacks_key(const Assignment& entry) {
+  return entry.choice.color != Choice::no_color && entry.key == GroupKey{};
+}
+
+}  // namespace
+
+Creation::Creation(Communicator& parent, Blueprint blueprint, Delivery deliver)
+    : parent_(parent.share()),
+      blueprint_(std::move(blueprint)),
+      deliver_(std::move(deliver)),
+      ticket_(parent.engine().begin_creation()),
+      table_(blueprint_.choice ? blueprint_.places.size() : 1),
+      tree_(parent, blueprint_.places) {
+  parent.engine().catch_up();
+  if (blueprint_.choice) table_[tree_.position()].choice = *blueprint_.choice;
+  tree_.receive_from_children(table_tag(), choice_bytes());
+  parent.engine().add(*this);
+  Creation::advance();
+}
+
+void Creation::advance() {
+  while (step()) {
+  }
+}
+
+bool Creation::step() {
+  // Until this process has reported ready nobody can have finished, so any death dooms them all.
+  if (stage_ < Stage::awaiting_verdict && obstacle()) announce(false);
+  if (!tree_.settled() || keys_awaited_ > 0) return false;
+
+  switch (stage_) {
+    case Stage::gathering:
+      if (tree_.is_root()) {
+        borrow_keys();
+      } else {
+        stage_ = Stage::awaiting_table;
+        tree_.send_to_parent(table_tag(), choice_bytes());
+        tree_.receive_from_parent(table_tag(), table_bytes());
+      }
+      return true;
+    case Stage::borrowing:
+    case Stage::awaiting_table:
+      share_table();
+      return true;
+    case Stage::awaiting_children:
+      if (tree_.is_root()) {
+        announce(true);
+      } else {
+        stage_ = Stage::awaiting_verdict;
+        tree_.send_to_parent(verdict_tag(), {});
+        tree_.receive_from_parent(verdict_tag(), std::as_writable_bytes(std::span(&success_, 1)));
+      }
+      return true;
+    case Stage::awaiting_verdict:
+      announce(success_ && tree_.all_received());
+      return true;
+    case Stage::announcing:
+      return finish();
+  }
+  return false;
+}
+
+void Creation::borrow_keys() {
+  stage_ = Stage::borrowing;
+  std::map<std::int32_t, std::vector<int>> by_color;
+  for (int position = 0; position < static_cast<int>(tree_.size()); ++position) {
+    by_color[blueprint_.choice ? table_[position].choice.color : 0].push_back(position);
+  }
+  by_color.erase(Choice::no_color);
+
+  for (auto& [color, positions] : by_color) {
+    std::vector<ProcessId> members;
+    for (const int position : positions) members.push_back(tree_.process_at(position));
+    parent_->engine().attachment().send(board::BorrowGroup{
+        ticket_ << group_bits | positions_by_group_.size(), Group(std::move(members)).nodes()});
+    positions.resize(std::min(positions.size(), table_.size()));
+    positions_by_group_.push_back(std::move(positions));
+  }
+  keys_awaited_ = positions_by_group_.size();
+}
+
+void Creation::on_reply(const board::Reply& reply) {
+  const auto* lent = std::get_if<board::GroupLent>(&reply);
+  if (lent == nullptr || lent->ticket >> group_bits != ticket_ || keys_awaited_ == 0) return;
+  for (const int position : positions_by_group_[lent->ticket % (1U << group_bits)]) {
+    table_[position].key = lent->group.value_or(GroupKey{});
+  }
+  --keys_awaited_;
+}
+
+void Creation::share_table() {
+  stage_ = Stage::awaiting_children;
+  tree_.send_to_children(table_tag(), table_bytes());
+  tree_.receive_from_children(verdict_tag(), {});
+  if (std::ranges::none_of(table_, lacks_key)) built_ = build(*parent_, blueprint_, table_);
+}
+
+void Creation::announce(bool success) {
+  // A child that has no table yet is not waiting for a verdict, and will meet the obstacle itself.
+  const bool children_may_wait = stage_ >= Stage::awaiting_children;
+  stage_ = Stage::announcing;
+  keys_awaited_ = 0;
+  tree_.forget();
+  success_ = success;
+  if (children_may_wait) tree_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));
+}
+
+bool Creation::finish() {
+  // A refusal can overtake the news that caused it, and the program will want to know who died.
+  std::optional<Status> status = success_ ? Status{} : obstacle();
+  if (!status) return false;
+  if (success_ && std::ranges::any_of(table_, lacks_key)) status->failure = Failure::out_of_groups;
+
+  Observer::unlink();
+  parent_->engine().end_creation(ticket_, built_ ? std::optional(built_->key()) : std::nullopt);
+  if (built_ && success_) {
+    parent_->adopt(*built_);
+  } else if (built_) {
+    std::exchange(built_, nullptr)->revoke();
+  }
+  deliver_(std::move(built_));
+  complete(*status);
+  return false;
+}
+
+std::optional<Status> Creation::obstacle() const {
+  if (parent_->revoked()) return Status::revocation();
+  for (const ProcessId dead : parent_->failed()) {
+    if (!blueprint_.group || parent_->is_inter() || blueprint_.group->contains(dead)) {
+      return Status::death_of(dead);
+    }
+  }
+  return std::nullopt;
+}
+
+std::span<std::byte> Creation::table_bytes() { return std::as_writable_bytes(std::span(table_)); }
+
+std::span<std::byte> Creation::choice_bytes() {
+  return blueprint_.choice ? table_bytes() : std::span<std::byte>();
+}
+
+Status create(Communicator& parent, Blueprint blueprint, CommunicatorRef& result) {
+  const Creation creation(parent, std::move(blueprint),
+                          [&](CommunicatorRef made) { result = std::move(made); });
+  return parent.engine().wait(creation);
+}
+
+}  // namespace tocsin::messaging

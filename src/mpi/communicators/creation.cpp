@@ -1,0 +1,112 @@
+#include "mpi/communicators/creation.hpp"
+
+#include <utility>
+
+#include "messaging/groups/creation.hpp"
+#include "mpi/calls/communicators.hpp"
+#include "mpi/communicators/hints.hpp"
+#include "mpi/errors/outcome.hpp"
+#include "mpi/faults/uniform.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Blueprint;
+using messaging::Choice;
+using messaging::Communicator;
+using messaging::CommunicatorRef;
+using messaging::FaultPolicy;
+
+Result duplicate(Communicator& comm, const FaultPolicy& policy, MPI_Comm& newcomm) {
+  Result created = create_comm(comm, Blueprint::duplicate(comm), newcomm);
+  if (created.failed()) return created;
+
+  Communicator& copy = to_comm(newcomm, "newcomm");
+  copy.topology = comm.topology;
+  copy.set_policy(policy);
+  Result copied =
+      decorations(comm).attributes.copy_to(decorations(comm).handle, decorations(copy).attributes);
+  if (copied.failed()) static_cast<void>(remove_comm(newcomm));
+  return copied;
+}
+
+void require_subset(const Communicator& comm, const messaging::Group& group) {
+  if (!comm.group()->includes(group)) reject(MPI_ERR_GROUP, "group has members that comm lacks");
+}
+
+}  // namespace
+
+Result create_comm(Communicator& parent, Blueprint blueprint, MPI_Comm& newcomm) {
+  CommunicatorRef made;
+  Result result = outcome(parent, messaging::create(parent, std::move(blueprint), made));
+  if (parent.policy().uniform != FaultPolicy::Uniform::none) {
+    result = make_uniform(parent, std::move(result));
+    // A revoke may have cut the agreement short here, and not elsewhere.
+    if (result.failed() && made) std::exchange(made, nullptr)->revoke();
+  }
+  newcomm = add_comm(std::move(made), parent);
+  return result;
+}
+
+Result split_comm(Communicator& parent, int color, int key, MPI_Comm& newcomm) {
+  if (color < 0 && color != MPI_UNDEFINED) {
+    reject(MPI_ERR_ARG, "color is {}, but must be MPI_UNDEFINED or not negative", color);
+  }
+  const Choice choice{color == MPI_UNDEFINED ? Choice::no_color : color, key};
+  return create_comm(parent, Blueprint::split(parent, choice), newcomm);
+}
+
+Result comm_dup(Communicator& comm, MPI_Comm& newcomm) {
+  return duplicate(comm, comm.policy(), newcomm);
+}
+
+Result comm_dup_with_info(Communicator& comm, const Info& info, MPI_Comm& newcomm) {
+  return duplicate(comm, amended({}, info), newcomm);
+}
+
+Result comm_split(Communicator& comm, int color, int key, MPI_Comm& newcomm) {
+  return split_comm(comm, color, key, newcomm);
+}
+
+Result comm_split_type(Communicator& comm, int split_type, int key, const Info& info,
+                       MPI_Comm& newcomm) {
+  const FaultPolicy policy = amended({}, info);
+  // A node is the only part of the machine that we know of; other types leave the process out.
+  const int node = static_cast<int>(index_of(comm.engine().self().node));
+  Result result =
+      split_comm(comm, split_type == MPI_COMM_TYPE_SHARED ? node : MPI_UNDEFINED, key, newcomm);
+  if (Communicator* made = find_comm(newcomm)) made->set_policy(policy);
+  return result;
+}
+
+Result comm_create(Communicator& comm, const messaging::Group& group, MPI_Comm& newcomm) {
+  require_subset(comm, group);
+  const auto rank = group.rank_of(comm.engine().self());
+  if (!rank) return split_comm(comm, MPI_UNDEFINED, 0, newcomm);
+  // Members may pass disjoint groups, which their first members tell apart.
+  const int color = comm.is_inter() ? 0 : *comm.group()->rank_of(group[0]);
+  return split_comm(comm, color, *rank, newcomm);
+}
+
+Result comm_create_group(Communicator& comm, const messaging::Group& group, int tag,
+                         MPI_Comm& newcomm) {
+  require_intra(comm, "comm");
+  require_subset(comm, group);
+  CommunicatorRef made;
+  messaging::Status status;
+  if (group.contains(comm.engine().self())) {
+    const auto members = std::make_shared<const messaging::Group>(group);
+    status = messaging::create(comm, Blueprint::subset(comm, members, tag), made);
+  }
+  newcomm = add_comm(std::move(made), comm);
+  return outcome(comm, status);
+}
+
+Result intercomm_merge(Communicator& intercomm, int high, MPI_Comm& newintracomm) {
+  require_inter(intercomm, "intercomm");
+  return create_comm(intercomm, Blueprint::merge(intercomm, high != 0), newintracomm);
+}
+
+Result comm_free(MPI_Comm& comm) { return remove_comm(comm); }
+
+}  // namespace tocsin::mpi

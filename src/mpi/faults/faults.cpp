@@ -1,0 +1,77 @@
+#include "mpi/calls/faults.hpp"
+
+#include <utility>
+
+#include "messaging/groups/agreement.hpp"
+#include "mpi/errors/outcome.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Communicator;
+
+// The program is told of these deaths, so nothing more is accepted from the dead.
+std::span<const ProcessId> reported(Communicator& comm, std::span<const ProcessId> dead) {
+  for (const ProcessId process : dead) comm.engine().fence(process);
+  return dead;
+}
+
+MPI_Group group_of(std::span<const ProcessId> processes) {
+  return add_group(messaging::make_group({processes.begin(), processes.end()}));
+}
+
+std::unique_ptr<messaging::Request> start_shrink(Communicator& comm, MPI_Comm& newcomm) {
+  Decorations inherited = inheritance(comm);
+  inherited.handle = newcomm = reserve_comm();
+  return messaging::shrink(comm, [&newcomm, inherited](const messaging::CommunicatorRef& shrunk) {
+    settle_comm(shrunk, inherited);
+    if (!shrunk) newcomm = MPI_COMM_NULL;
+  });
+}
+
+}  // namespace
+
+Result comm_revoke(Communicator& comm) {
+  comm.engine().catch_up();
+  comm.revoke();
+  return {};
+}
+
+Result comm_is_revoked(Communicator& comm, int& flag) {
+  comm.engine().catch_up();
+  flag = comm.revoked();
+  return {};
+}
+
+Result comm_agree(Communicator& comm, int& flag) {
+  return outcome(comm, comm.engine().wait(*messaging::agree(comm, flag)));
+}
+
+Result comm_shrink(Communicator& comm, MPI_Comm& newcomm) {
+  return outcome(comm, comm.engine().wait(*start_shrink(comm, newcomm)));
+}
+
+Result comm_get_failed(Communicator& comm, MPI_Group& failedgrp) {
+  comm.engine().catch_up();
+  failedgrp = group_of(reported(comm, comm.failed()));
+  return {};
+}
+
+Result comm_ack_failed(Communicator& comm, int num_to_ack, int& num_acked) {
+  comm.engine().catch_up();
+  comm.acknowledge(num_to_ack);
+  num_acked = static_cast<int>(reported(comm, comm.failed().first(comm.acknowledged())).size());
+  return {};
+}
+
+Result comm_failure_ack(Communicator& comm) {
+  int acknowledged = 0;
+  return comm_ack_failed(comm, static_cast<int>(comm.members().size()), acknowledged);
+}
+
+Result comm_failure_get_acked(Communicator& comm, MPI_Group& failedgrp) {
+  failedgrp = group_of(comm.failed().first(comm.acknowledged()));
+  return {};
+}
+
+}  // namespace tocsin::mpi
