@@ -1,0 +1,1 @@
+tocsin_layer(store tocsin_board)

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <functional>
+
+#include "base/event_loop.hpp"
+#include "board/channel.hpp"
+#include "store/messages.hpp"
+
+namespace tocsin::store {
+
+// The keeper's end of the socket to one rank.
+class ClientSocket {
+ public:
+  using Receiver = std::function<void(Question question, Descriptor payload)>;
+
+  ClientSocket(EventLoop& loop, Descriptor socket, Receiver receiver);
+  ClientSocket(const ClientSocket&) = delete;
+  ClientSocket& operator=(const ClientSocket&) = delete;
+
+  void send(const Answer& answer, const PartPointer& part);
+  [[nodiscard]] bool closed() const { return channel_.closed(); }
+
+ private:
+  void on_ready();
+  void watch_backlog();
+
+  board::Channel channel_;
+  Receiver receiver_;
+  Watch watch_;
+};
+
+}  // namespace tocsin::store

@@ -1,0 +1,39 @@
+// Whole-file operations, for files in memory and on disk alike. They throw Error.
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "base/descriptor.hpp"
+#include "base/wire.hpp"
+
+namespace tocsin::store {
+
+// A file that has no name, and lives for as long as any process has it open.
+[[nodiscard]] Descriptor make_memory_file();
+// From now on nobody can change it, by accident or otherwise.
+void seal(int memory_file);
+
+[[nodiscard]] std::uint64_t size_of(int file);
+// `action` completes "cannot ...".
+void append(int file, std::span<const ByteView> pieces, std::string_view action);
+inline void append(int file, ByteView bytes, std::string_view action) {
+  append(file, std::span(&bytes, 1), action);
+}
+
+// The contents of a sealed file.
+class Mapping {
+ public:
+  explicit Mapping(int file);
+  Mapping(const Mapping&) = delete;
+  Mapping& operator=(const Mapping&) = delete;
+  ~Mapping();
+
+  [[nodiscard]] ByteView bytes() const { return bytes_; }
+
+ private:
+  ByteView bytes_;
+};
+
+}  // namespace tocsin::store

@@ -1,0 +1,165 @@
+#include "store/folder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/sendfile.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <charconv>
+
+#include "base/error.hpp"
+#include "store/files.hpp"
+
+namespace tocsin::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr const char* commit_record = "committed";
+
+Descriptor open_file(const fs::path& path, int flags) {
+  const std::string action = "open " + path.string();
+  return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, 0666), action));
+}
+
+void sync(int file, const fs::path& path) {
+  const std::string action = "sync " + path.string();
+  checked(::fsync(file), action);
+}
+
+void sync_folder(const fs::path& path) { sync(open_file(path, O_RDONLY).get(), path); }
+
+// A folder that exists may be another node's, not yet synced, so its entry is synced in any case.
+void make_folder(const fs::path& path) {
+  const fs::path parent = path.parent_path();
+  if (std::error_code error; !fs::exists(parent, error) && parent != path) make_folder(parent);
+  const std::string action = "make the folder " + path.string();
+  if (::mkdir(path.c_str(), 0777) < 0 && errno != EEXIST) throw_system_error(action);
+  if (::access(parent.c_str(), R_OK) == 0) sync_folder(parent);
+}
+
+Descriptor copy_to_memory(int file) {
+  Descriptor memory = make_memory_file();
+  while (checked(::sendfile(memory.get(), file, nullptr, 1 << 30), "read it") > 0) {
+  }
+  seal(memory.get());
+  return memory;
+}
+
+template <typename Number>
+bool take(std::string_view& text, std::string_view prefix, Number& number, int base) {
+  if (!text.starts_with(prefix)) return false;
+  const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), number, base);
+  text = {end, text.end()};
+  return error == std::errc{};
+}
+
+}  // namespace
+
+std::string name_of(const Drain& drain) {
+  return fmt::format("version-{}.ranks-{}.{:x}.{:x}", drain.version.label, drain.version.part_count,
+                     drain.version.stamp, drain.begun);
+}
+
+std::optional<Drain> parse_drain_name(std::string_view name) {
+  Drain drain;
+  Version& version = drain.version;
+  std::string_view rest = name;
+  const bool parsed = take(rest, "version-", version.label, 10) &&
+                      take(rest, ".ranks-", version.part_count, 10) &&
+                      take(rest, ".", version.stamp, 16) && take(rest, ".", drain.begun, 16);
+  const bool possible = version && drain && version.label >= 0 && version.part_count > 0 &&
+                        version.part_count <= part_count_max && version.stamp <= INT64_MAX;
+  if (!parsed || !possible || name_of(drain) != name) return std::nullopt;
+  return drain;
+}
+
+void Folder::write(const Drain& drain, const std::vector<Shelf::Duty>& duties,
+                   const std::stop_token& stop) const {
+  make_folder(path_);
+  make_folder(path_of(drain));
+  // All are under way before the first is waited for.
+  std::vector<std::pair<Descriptor, fs::path>> files;
+  for (const auto& [part, copy] : duties) {
+    if (stop.stop_requested()) throw Error("the job is over");
+    if (!is_intact(*part)) throw Error("a copy in memory was found damaged");
+    const fs::path path = path_of(drain, part->key.number, copy);
+    Descriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
+    append(file.get(), Mapping(part->file.get()).bytes(), "write " + path.string());
+    ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+    files.emplace_back(std::move(file), path);
+  }
+  for (const auto& [file, path] : files) {
+    sync(file.get(), path);
+    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The memory has a copy already.
+  }
+  sync_folder(path_of(drain));
+}
+
+void Folder::record_commit(const Drain& drain) const {
+  const fs::path path = path_of(drain) / commit_record;
+  sync(open_file(path, O_WRONLY | O_CREAT).get(), path);
+  sync_folder(path_of(drain));
+}
+
+void Folder::remove(const Drain& drain) const {
+  // Not remove_all, which gives up when another node takes a file from under it.
+  std::error_code error;
+  std::error_code ignored;
+  for (fs::directory_iterator file(path_of(drain), error), end; !error && file != end;
+       file.increment(error)) {
+    fs::remove(file->path(), ignored);
+  }
+  fs::remove(path_of(drain), ignored);
+}
+
+void Folder::remove_older_than(const Drain& drain) const {
+  for (const FoundDrain& found : list()) {
+    if (found.drain < drain) remove(found.drain);
+  }
+}
+
+std::vector<FoundDrain> Folder::list() const {
+  std::vector<FoundDrain> drains;
+  std::error_code error;
+  for (fs::directory_iterator entry(path_, error), end; !error && entry != end;
+       entry.increment(error)) {
+    const auto drain = parse_drain_name(entry->path().filename().string());
+    if (!drain) continue;
+    // A record that cannot be looked for may be there.
+    const bool committed = ::access((entry->path() / commit_record).c_str(), F_OK) == 0 ||
+                           (errno != ENOENT && errno != ENOTDIR);
+    drains.push_back({*drain, committed});
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    throw Error(fmt::format("cannot list {}: {}", path_.string(), error.message()));
+  }
+  return drains;
+}
+
+PartPointer Folder::read(const Drain& drain, std::uint32_t number,
+                         const std::function<void(std::string)>& on_bad_copy) const {
+  for (std::size_t copy = 0; copy < View::copies_max; ++copy) {
+    const fs::path path = path_of(drain, number, copy);
+    if (::access(path.c_str(), F_OK) < 0) continue;
+    try {
+      PartPointer part =
+          open_part(copy_to_memory(open_file(path, O_RDONLY).get()), Check::everything);
+      if (part && part->key == PartKey{drain.version, number}) return part;
+      on_bad_copy(path.string() +
+                  (part ? " belongs to another checkpoint" : " is damaged or cut short"));
+    } catch (const Error& error) {
+      on_bad_copy(fmt::format("{}: {}", path.string(), error.what()));
+    }
+  }
+  return nullptr;
+}
+
+fs::path Folder::path_of(const Drain& drain) const { return path_ / name_of(drain); }
+
+fs::path Folder::path_of(const Drain& drain, std::uint32_t number, std::size_t copy) const {
+  return path_of(drain) / fmt::format("part-{}.copy-{}", number, copy);
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,52 @@
+// Checkpoints on disk. Each drain has a folder of its own:
+//
+//   version-200.ranks-128.<stamp>.<begun>/part-17.copy-0   the part's bytes
+//                                        /committed        empty; made once all copies are synced
+//
+// A node writes the copies that it holds and reads whatever it can see, so it never needs to know
+// whether the file system is shared. These functions block, and throw Error.
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <optional>
+#include <stop_token>
+#include <string>
+#include <string_view>
+#include <vector>
+
+#include "store/messages.hpp"
+#include "store/shelf.hpp"
+
+namespace tocsin::store {
+
+[[nodiscard]] std::string name_of(const Drain& drain);
+[[nodiscard]] std::optional<Drain> parse_drain_name(std::string_view name);
+
+class Folder {
+ public:
+  explicit Folder(std::filesystem::path path) : path_(std::move(path)) {}
+
+  // When these return, what they wrote survives a loss of power.
+  void write(const Drain& drain, const std::vector<Shelf::Duty>& duties,
+             const std::stop_token& stop) const;
+  void record_commit(const Drain& drain) const;
+
+  // Several nodes may do these at once. What cannot be removed stays.
+  void remove(const Drain& drain) const;
+  void remove_older_than(const Drain& drain) const;
+
+  [[nodiscard]] std::vector<FoundDrain> list() const;
+  // Returns the first good copy, or null. `on_bad_copy` is told of each file that is not one.
+  [[nodiscard]] PartPointer read(const Drain& drain, std::uint32_t number,
+                                 const std::function<void(std::string)>& on_bad_copy) const;
+
+ private:
+  [[nodiscard]] std::filesystem::path path_of(const Drain& drain) const;
+  [[nodiscard]] std::filesystem::path path_of(const Drain& drain, std::uint32_t number,
+                                              std::size_t copy) const;
+
+  std::filesystem::path path_;
+};
+
+}  // namespace tocsin::store

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+
+#include "store/host.hpp"
+
+namespace tocsin::store {
+
+// Starts the keeper of one node's checkpoints. It outlives the ranks, and the job's restarts too.
+// Destroying it ends its threads, after which `host` is called no more.
+[[nodiscard]] std::unique_ptr<Guest> start_keeper(Host& host, NodeId self, std::size_t node_count);
+
+}  // namespace tocsin::store

@@ -1,0 +1,51 @@
+// The names of checkpoints. A checkpoint has one part for each rank that saved it.
+#pragma once
+
+#include <chrono>
+#include <compare>
+#include <cstdint>
+#include <tuple>
+
+namespace tocsin::store {
+
+// Orders checkpoints, across recoveries and across jobs; 0 comes before all. The program's own
+// numbers will not do, because it saves the same step again after going back. Each restore starts
+// the stamps above all that it found and above the time of day, so none is used twice.
+using Stamp = std::uint64_t;
+
+[[nodiscard]] inline Stamp time_of_day() {
+  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
+}
+
+inline constexpr std::uint32_t part_count_max = 1 << 24;
+
+struct Version {
+  Stamp stamp = 0;
+  std::int64_t label = -1;  // The program's number for it.
+  std::uint32_t part_count = 0;
+
+  explicit operator bool() const { return stamp != 0; }
+  friend auto operator<=>(const Version&, const Version&) = default;
+  static auto fields(auto& self) { return std::tie(self.stamp, self.label, self.part_count); }
+};
+
+struct PartKey {
+  Version version;
+  std::uint32_t number = 0;
+
+  friend auto operator<=>(const PartKey&, const PartKey&) = default;
+  static auto fields(auto& self) { return std::tie(self.version, self.number); }
+};
+
+// One attempt to put a version on disk. Each has a folder of its own, so no file is ever written
+// twice, and a node that is writing an older one, fenced or not, cannot get in the way.
+struct Drain {
+  Version version;
+  Stamp begun = 0;
+
+  explicit operator bool() const { return begun != 0; }
+  friend auto operator<=>(const Drain&, const Drain&) = default;
+  static auto fields(auto& self) { return std::tie(self.version, self.begun); }
+};
+
+}  // namespace tocsin::store
