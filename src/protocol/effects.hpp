@@ -98,6 +98,7 @@ enum class ExitReason : std::uint8_t { evicted, no_majority };
 // Kill the local processes and exit. The node does nothing further.
 struct MustExit {
   ExitReason reason = ExitReason::evicted;
+  EvictionCause cause = EvictionCause::silent;  // What the others saw, if it was evicted.
 };
 
 using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged,

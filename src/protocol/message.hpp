@@ -9,6 +9,7 @@
 #include "base/wire.hpp"
 #include "protocol/agreement/messages.hpp"
 #include "protocol/facts.hpp"
+#include "protocol/membership/roster.hpp"
 
 namespace tocsin::protocol {
 
@@ -38,6 +39,7 @@ struct AgentMessage {
   static auto fields(auto& self) { return std::tie(self.payload); }
 };
 
-using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage, agreement::Message>;
+using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage, agreement::Message,
+                             RosterMessage>;
 
 }  // namespace tocsin::protocol

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
+#include "protocol/detector/timing.hpp"
 
 namespace tocsin::protocol {
 
@@ -11,14 +12,20 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
     : settings_(settings),
       links_(settings, secret, counters_),
       overlay_(settings),
+      roster_(*this, settings, overlay_, now),
       flood_(overlay_.neighbors()),
       lender_(settings.self, settings.node_count),
       agreements_(*this, settings.self,
-                  settings.degree_limit.value_or(agreement::Agreements::default_fan_out)) {
-  events_.emplace_back(LeaseExtended{now + 24h});
-}
+                  settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
+      eviction_causes_(settings.node_count) {}
 
 void Node::flush(Instant now, Effects& out) {
+  if (!has_stopped_) {
+    roster_.on_stuck_links(links_.stuck_since(now - timing::broken_link_limit(settings_)));
+    roster_.advance(now);
+    // The last thing that a node says may be the news of its own eviction.
+    if (has_stopped_) links_.flush(now, view_, out.datagrams);
+  }
   if (!has_stopped_) {
     flood_.flush(*this);
     tell_agreements_of_losses();
@@ -42,7 +49,7 @@ Instant Node::next_deadline() const {
       borrower_.has_returns()) {
     return at_once;
   }
-  return std::max(links_.next_deadline(), at_once);
+  return std::max(std::min(links_.next_deadline(), roster_.next_deadline()), at_once);
 }
 
 void Node::on_datagram(Instant now, ByteView bytes) {
@@ -50,11 +57,11 @@ void Node::on_datagram(Instant now, ByteView bytes) {
   std::optional<Packet> packet = links_.open(bytes);
   if (!packet) return;
 
-  if (std::holds_alternative<Fence>(packet->body)) {
-    stop(ExitReason::evicted);
+  if (const auto* fence = std::get_if<Fence>(&packet->body)) {
+    stop({ExitReason::evicted, fence->cause});
   } else if (is_evicted(packet->from)) {
     ++counters_.datagrams_fenced;
-    links_.fence(packet->from);
+    links_.fence({packet->from, eviction_causes_[index_of(packet->from)]});
   } else {
     receive(now, packet->from, std::get<Traffic>(std::move(packet->body)));
   }
@@ -63,6 +70,7 @@ void Node::on_datagram(Instant now, ByteView bytes) {
 void Node::receive(Instant now, NodeId from, Traffic traffic) {
   const std::optional<Arrival> arrival = links_.receive(now, from, std::move(traffic));
   if (!arrival) return;
+  roster_.on_contact(now, from, arrival->view);
 
   for (const Bytes& encoding : arrival->messages) {
     std::optional<Message> message = wire::decode<Message>(encoding);
@@ -70,8 +78,10 @@ void Node::receive(Instant now, NodeId from, Traffic traffic) {
       ++counters_.datagrams_rejected;
       continue;
     }
-    // Views are causal: nobody hears of what followed an eviction before hearing of the eviction.
-    if (arrival->view > view_) {
+    if (const auto* for_roster = std::get_if<RosterMessage>(&*message)) {
+      roster_.on_message(now, from, *for_roster);
+    } else if (arrival->view > view_) {
+      // Views are causal: nobody hears of what followed an eviction before hearing of the eviction.
       early_.push_back({from, arrival->view, std::move(*message)});
     } else {
       dispatch(from, std::move(*message));
@@ -90,6 +100,7 @@ void Node::dispatch(NodeId from, Message message) {
                  [&](AgentMessage& sent) {
                    events_.emplace_back(Received{from, std::move(sent.payload)});
                  },
+                 [](const RosterMessage&) {},  // Taken on arrival.
                  [&](const agreement::Message& sent) {
                    tell_agreements_of_losses();
                    agreements_.on_message(from, sent);
@@ -129,8 +140,9 @@ void Node::enter_view(const ViewChanged& change) {
   view_ = change.view;
   overlay_.remove(evicted);
   flood_.set_neighbors(overlay_.neighbors());
-  for (const NodeId node : evicted) {
-    links_.close(node);
+  for (const auto& [node, cause] : change.evictions) {
+    eviction_causes_[index_of(node)] = cause;
+    links_.close({node, cause});
     lender_.on_evicted(node);
     // Some nodes may never hear these last words, so none may go on relying on them.
     for (const Death& death : flood_.forget_deaths_on(node)) {
@@ -153,8 +165,10 @@ void Node::release_early_messages() {
   }
 }
 
-void Node::stop(ExitReason reason) {
-  if (!std::exchange(has_stopped_, true)) events_.emplace_back(MustExit{reason});
+void Node::report(Event event) { events_.push_back(std::move(event)); }
+
+void Node::stop(MustExit exit) {
+  if (!std::exchange(has_stopped_, true)) events_.emplace_back(exit);
 }
 
 void Node::post(NodeId to, Message message) {
@@ -163,6 +177,10 @@ void Node::post(NodeId to, Message message) {
   } else if (!is_evicted(to)) {
     links_.send(to, Delivery::ordered, wire::encode(message));
   }
+}
+
+void Node::send_unreliably(NodeId to, const RosterMessage& message) {
+  if (!is_evicted(to)) links_.send(to, Delivery::unreliable, wire::encode(Message{message}));
 }
 
 void Node::run_local_exchanges() {
@@ -241,12 +259,24 @@ void Node::deliver(ProcessId voter, const AgreementKey& key, const Decision& dec
   events_.emplace_back(Decided{voter, key, decision});
 }
 
-void Node::on_port_unreachable(Instant, NodeId) {}
-void Node::on_probe_result(Instant, NodeId, ProbeResult) {}
-void Node::leave(Instant) {}
-void Node::report_unreachable(Instant, NodeId) {}
-void Node::request_restart(Instant, std::uint16_t) {}
-std::vector<NodeId> Node::suspects() const { return {}; }
+void Node::on_port_unreachable(Instant now, NodeId node) { roster_.doubt(now, node); }
+
+void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
+  roster_.on_probe_result(now, node, result);
+}
+
+void Node::leave(Instant) { roster_.leave(); }
+
+void Node::report_unreachable(Instant now, NodeId node) {
+  roster_.on_link_failed(now, node);
+  roster_.doubt(now, node);
+}
+
+void Node::report_reachable(NodeId node) { roster_.on_link_mended(node); }
+
+void Node::request_restart(Instant, std::uint16_t attempt) { roster_.request_restart(attempt); }
+
+std::vector<NodeId> Node::suspects() const { return roster_.suspects(); }
 
 bool Node::is_dead(ProcessId process) const {
   return is_evicted(process.node) || flood_.facts().is_dead(process);

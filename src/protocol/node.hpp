@@ -17,6 +17,7 @@
 #include "protocol/effects.hpp"
 #include "protocol/flood.hpp"
 #include "protocol/links/links.hpp"
+#include "protocol/membership/roster.hpp"
 #include "protocol/message.hpp"
 #include "protocol/overlay.hpp"
 #include "protocol/registry/borrower.hpp"
@@ -34,7 +35,7 @@ namespace tocsin::protocol {
 //
 // Inputs only change state. Whatever they cause comes out of the next flush, batched. Acting on an
 // event may give further input, after which `next_deadline` is already due.
-class Node final : private Flood::Outlet, private agreement::Host {
+class Node final : private Flood::Outlet, private agreement::Host, private Roster::Host {
  public:
   // `secret` is the content of the job's key file.
   Node(const Settings& settings, ByteView secret, Instant now);
@@ -80,8 +81,9 @@ class Node final : private Flood::Outlet, private agreement::Host {
 
   // Asks to be evicted at once. Keep driving the node until `MustExit`, or for a short while.
   void leave(Instant now);
-  // Data links to `node` keep failing although it seems healthy: one of the two ends has to go.
+  // After each dial. If those to a healthy node fail for long enough, one end is evicted.
   void report_unreachable(Instant now, NodeId node);
+  void report_reachable(NodeId node);
   // Asks for a view that starts `attempt`, unless one already has.
   void request_restart(Instant now, std::uint16_t attempt);
 
@@ -110,12 +112,14 @@ class Node final : private Flood::Outlet, private agreement::Host {
   void dispatch(NodeId from, Message message);
   [[nodiscard]] bool is_well_formed(const Fact& fact) const;
   void learn(NodeId from, const Fact& fact);
-  void enter_view(const ViewChanged& change);
+  void enter_view(const ViewChanged& change) override;
   void release_early_messages();
-  void stop(ExitReason reason);
+  void report(Event event) override;
+  void stop(MustExit exit) override;
 
   // Reliably and in order, to any node.
   void post(NodeId to, Message message);
+  void send_unreliably(NodeId to, const RosterMessage& message) override;
   void run_local_exchanges();
   void send_notice(std::span<const NodeId> to, const Fact& fact) override;
   [[nodiscard]] std::size_t notice_backlog(NodeId to) const override;
@@ -127,11 +131,13 @@ class Node final : private Flood::Outlet, private agreement::Host {
   Counters counters_;
   Links links_;
   Overlay overlay_;
+  Roster roster_;
   Flood flood_;
   Lender lender_;
   Borrower borrower_;
   agreement::Agreements agreements_;
 
+  std::vector<EvictionCause> eviction_causes_;  // By node.
   std::uint32_t view_ = 0;
   bool has_stopped_ = false;
   bool has_untold_losses_ = false;

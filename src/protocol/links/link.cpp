@@ -60,7 +60,7 @@ std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
   if (auto parcel = take_new_parcel(room)) {
     if (!parcel->unordered.empty()) ++counters.notice_datagrams;
     traffic.parcels.push_back(*parcel);
-    in_flight_.push_back({std::move(*parcel), now + round_trip_.timeout(0)});
+    in_flight_.push_back({std::move(*parcel), now, now + round_trip_.timeout(0)});
   }
 
   if (traffic.unreliable.empty() && traffic.parcels.empty()) ++counters.acknowledgements;
@@ -138,6 +138,10 @@ Instant Link::next_deadline() const {
 
 bool Link::is_settled() const {
   return in_flight_.empty() && unordered_.empty() && stream_.empty();
+}
+
+Instant Link::waiting_since() const {
+  return in_flight_.empty() ? Instant::max() : in_flight_.front().first_sent;
 }
 
 bool Link::may_send_unordered() const {

@@ -45,12 +45,15 @@ class Link {
   // Instant::max() when the link is idle.
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] bool is_settled() const;
+  // When the oldest unacknowledged parcel was first sent, or Instant::max().
+  [[nodiscard]] Instant waiting_since() const;
   [[nodiscard]] std::size_t unordered_backlog() const { return unordered_.size(); }
   [[nodiscard]] const RoundTrip& round_trip() const { return round_trip_; }
 
  private:
   struct InFlight {
     Parcel parcel;
+    Instant first_sent;
     Instant resend_at;
     unsigned resends = 0;
   };

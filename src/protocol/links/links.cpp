@@ -28,7 +28,9 @@ void Links::flush(Instant now, std::uint32_t view, std::vector<Datagram>& out) {
   }
   std::erase_if(active_, [](const Peer* peer) { return !peer->is_active; });
 
-  for (const NodeId node : to_fence_) emit({.from = self_, .to = node, .body = Fence{}}, out);
+  for (const auto& [node, cause] : to_fence_) {
+    emit({.from = self_, .to = node, .body = Fence{cause}}, out);
+  }
   to_fence_.clear();
 }
 
@@ -64,13 +66,14 @@ std::optional<Arrival> Links::receive(Instant now, NodeId from, Traffic traffic)
   return arrival;
 }
 
-void Links::fence(NodeId node) {
-  if (std::ranges::find(to_fence_, node) == to_fence_.end()) to_fence_.push_back(node);
+void Links::fence(Eviction eviction) {
+  if (std::ranges::find(to_fence_, eviction) == to_fence_.end()) to_fence_.push_back(eviction);
 }
 
-void Links::close(NodeId node) {
+void Links::close(Eviction eviction) {
+  const NodeId node = eviction.node;
   std::erase_if(active_, [node](const Peer* peer) { return peer->node == node; });
-  if (peers_.erase(node) != 0) fence(node);
+  if (peers_.erase(node) != 0) fence(eviction);
 }
 
 Instant Links::next_deadline() const {
@@ -82,6 +85,14 @@ Instant Links::next_deadline() const {
 
 bool Links::is_settled() const {
   return std::ranges::all_of(active_, [](const Peer* peer) { return peer->link.is_settled(); });
+}
+
+std::vector<NodeId> Links::stuck_since(Instant cutoff) const {
+  std::vector<NodeId> stuck;
+  for (const Peer* peer : active_) {
+    if (peer->link.waiting_since() < cutoff) stuck.push_back(peer->node);
+  }
+  return stuck;
 }
 
 std::size_t Links::unordered_backlog(NodeId to) const {

@@ -33,12 +33,14 @@ class Links {
   [[nodiscard]] std::optional<Arrival> receive(Instant now, NodeId from, Traffic traffic);
 
   // Tells an evicted node that it is.
-  void fence(NodeId node);
+  void fence(Eviction eviction);
   // Drops whatever was still to go to an evicted node. If the two had talked, fences it.
-  void close(NodeId node);
+  void close(Eviction eviction);
 
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] bool is_settled() const;
+  // The nodes that have yet to acknowledge something first sent before `cutoff`.
+  [[nodiscard]] std::vector<NodeId> stuck_since(Instant cutoff) const;
   // Bytes of unordered messages that are waiting for room in the window.
   [[nodiscard]] std::size_t unordered_backlog(NodeId to) const;
 
@@ -58,7 +60,7 @@ class Links {
   Counters& counters_;
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> active_;  // Those that may have a deadline, in the order of their first need.
-  std::vector<NodeId> to_fence_;
+  std::vector<Eviction> to_fence_;
   RoundTrip latest_round_trip_;  // Of any link: the best guess for a new one.
 };
 

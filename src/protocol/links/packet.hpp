@@ -10,6 +10,7 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "protocol/effects.hpp"
 
 namespace tocsin::protocol {
 
@@ -67,7 +68,11 @@ struct Traffic {
 };
 
 // Tells the receiver that it has been evicted. That is final, so a replay can do no harm.
-struct Fence {};
+struct Fence {
+  EvictionCause cause = EvictionCause::silent;
+
+  static auto fields(auto& self) { return std::tie(self.cause); }
+};
 
 struct Packet {
   std::uint8_t version = wire_version;

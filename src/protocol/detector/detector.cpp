@@ -1,0 +1,198 @@
+#include "protocol/detector/detector.hpp"
+
+#include <algorithm>
+
+#include "protocol/detector/timing.hpp"
+
+namespace tocsin::protocol {
+namespace {
+
+using std::chrono::milliseconds;
+
+// Whoever reports a failing link tries again within this time, for as long as it matters.
+constexpr Duration link_retry_max = 5s;
+
+template <typename Count>
+Count milliseconds_in(Duration duration) {
+  return static_cast<Count>(std::chrono::duration_cast<milliseconds>(duration).count());
+}
+
+}  // namespace
+
+Detector::Detector(const Settings& settings, std::span<const NodeId> neighbors, Instant now)
+    : settings_(settings),
+      start_(now),
+      next_tick_(now),
+      last_running_(now),
+      steady_from_(now),
+      last_heard_by_others_(now) {
+  on_neighbors_changed(now, neighbors);
+}
+
+void Detector::on_neighbors_changed(Instant now, std::span<const NodeId> neighbors) {
+  notice_own_stall(now);
+  // Two witnesses are needed, so each tick greets at least two.
+  ticks_per_heartbeat_ =
+      std::clamp(static_cast<int>(neighbors.size() / 2), 1, timing::ticks_per_heartbeat_max);
+  std::vector<Neighbor> next;
+  for (const NodeId node : neighbors) {
+    const Neighbor* known = find(node);
+    next.push_back(known ? *known : Neighbor{Watch(node, now + timing::tick)});
+    next.back().ticks_to_heartbeat = static_cast<int>(next.size()) % ticks_per_heartbeat_;
+  }
+  neighbors_ = std::move(next);
+}
+
+void Detector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat) {
+  notice_own_stall(now);
+  Neighbor* neighbor = find(from);
+  if (!neighbor || !neighbor->watch.on_heartbeat(heartbeat)) return;
+  Watch& watch = neighbor->watch;
+  neighbor->wants_answer |= heartbeat.wants_answer;
+
+  if (heartbeat.echo > milliseconds_in<std::uint64_t>(now - start_)) return;
+  const Instant echoed = start_ + milliseconds(heartbeat.echo);
+  last_heard_by_others_ = std::max(last_heard_by_others_, echoed);
+  if (now - echoed > timing::echo_age_max(settings_)) return watch.on_stale_echo(now);
+
+  // If one that we had given up on is back, the network is healing, and the rest may follow.
+  const std::optional<Accusation> accusation = watch.accusation(now, settings_);
+  if (isolated_ || (accusation && accusation->ripe)) restart_clocks(now);
+  // A short cut spoils other links too, and they need time to recover.
+  if (neighbor->suspected) steady_from_ = now + link_retry_max;
+  watch.vindicate(now + milliseconds(heartbeat.next_in));
+}
+
+bool Detector::on_probe_result(Instant now, NodeId node, ProbeResult result) {
+  notice_own_stall(now);
+  Neighbor* neighbor = find(node);
+  if (!neighbor) return false;
+  const bool was_refused = neighbor->watch.is_refused();
+  neighbor->watch.on_probe_result(now, result);
+  return !was_refused && neighbor->watch.is_refused();
+}
+
+void Detector::doubt(NodeId node) {
+  Neighbor* neighbor = find(node);
+  if (neighbor && !neighbor->watch.is_refused()) neighbor->doubted = true;
+}
+
+void Detector::on_link_failed(Instant now, NodeId peer) {
+  notice_own_stall(now);
+  failing_links_.try_emplace(peer, now, now).first->second.last = now;
+}
+
+void Detector::on_link_mended(NodeId peer) { failing_links_.erase(peer); }
+
+void Detector::advance(Instant now, Effects& out) {
+  notice_own_stall(now);
+  const bool is_tick = now >= next_tick_;
+  if (is_tick) next_tick_ += ((now - next_tick_) / timing::tick + 1) * timing::tick;
+
+  isolated_ = neighbors_.size() > 1;
+  for (Neighbor& neighbor : neighbors_) {
+    Watch& watch = neighbor.watch;
+    greet(now, neighbor, is_tick, out);
+    const bool doubted = std::exchange(neighbor.doubted, false);
+    if (watch.take_kernel_probe(now) || doubted) out.kernel_probes.push_back(watch.node());
+    if (watch.is_suspect(now) != neighbor.suspected) {
+      neighbor.suspected = !neighbor.suspected;
+      out.suspicions.push_back({watch.node(), neighbor.suspected});
+    }
+    isolated_ &= neighbor.suspected;
+  }
+  testify(now);
+}
+
+Instant Detector::next_deadline() const {
+  // Testimony changes only about a neighbor that is being probed, so these wake us for that too.
+  Instant deadline = next_tick_;
+  for (const Neighbor& neighbor : neighbors_) {
+    if (neighbor.wants_answer || neighbor.doubted) return {};
+    deadline = std::min(deadline, neighbor.watch.next_probe());
+  }
+  return deadline;
+}
+
+std::vector<NodeId> Detector::suspects() const {
+  std::vector<NodeId> suspects;
+  for (const Neighbor& neighbor : neighbors_) {
+    if (neighbor.suspected) suspects.push_back(neighbor.watch.node());
+  }
+  return suspects;
+}
+
+Detector::Neighbor* Detector::find(NodeId node) {
+  const auto found =
+      std::ranges::find(neighbors_, node, [](const Neighbor& each) { return each.watch.node(); });
+  return found == neighbors_.end() ? nullptr : &*found;
+}
+
+void Detector::notice_own_stall(Instant now) {
+  const Duration lateness = now - std::max(next_tick_, last_running_);
+  last_running_ = now;
+  if (lateness >= timing::stall_min) {
+    restart_clocks(now);
+  } else if (lateness >= timing::lag_min) {
+    for (Neighbor& neighbor : neighbors_) {
+      if (neighbor.watch.overdue(now) > 0s) {
+        neighbor.watch.discount(std::min(lateness, neighbor.watch.overdue(now)));
+      }
+    }
+  }
+}
+
+void Detector::restart_clocks(Instant now) {
+  for (Neighbor& neighbor : neighbors_) neighbor.watch.restart(now);
+  failing_links_.clear();
+  isolated_ = false;
+  steady_from_ = now + link_retry_max;
+}
+
+void Detector::greet(Instant now, Neighbor& neighbor, bool is_tick, Effects& out) {
+  const bool is_regular = is_tick && neighbor.ticks_to_heartbeat-- == 0;
+  if (is_regular) neighbor.ticks_to_heartbeat = ticks_per_heartbeat_ - 1;
+  const bool is_probe = neighbor.watch.take_probe(now);
+  if (!std::exchange(neighbor.wants_answer, false) && !is_regular && !is_probe) return;
+
+  Heartbeat heartbeat = neighbor.watch.next_heartbeat();
+  heartbeat.sent = milliseconds_in<std::uint64_t>(now - start_);
+  heartbeat.next_in =
+      milliseconds_in<std::uint16_t>(next_tick_ - now + neighbor.ticks_to_heartbeat * timing::tick);
+  heartbeat.wants_answer = is_probe;
+  out.heartbeats.emplace_back(neighbor.watch.node(), heartbeat);
+}
+
+void Detector::testify(Instant now) {
+  testimony_.accusations.clear();
+  testimony_.complaints.clear();
+  testimony_.steady = now >= steady_from_;
+  testimony_.poor_links = static_cast<std::uint16_t>(
+      std::ranges::count_if(neighbors_, [](const Neighbor& each) { return each.watch.is_poor(); }));
+  // With most of its links poor, a node has no business blaming them on others.
+  const bool may_blame_loss = 2U * testimony_.poor_links <= neighbors_.size();
+  const Duration link_limit = timing::broken_link_limit(settings_);
+
+  for (const Neighbor& neighbor : neighbors_) {
+    const Watch& watch = neighbor.watch;
+    if (watch.overdue(now) < 0s && !watch.is_lossy()) continue;
+    if (const std::optional<Accusation> accusation = watch.accusation(now, settings_)) {
+      testimony_.accusations.push_back(*accusation);
+      // Nobody has agreed with us for so long that the fault must be in this one link.
+      if (accusation->ripe && watch.overdue(now) >= link_limit) {
+        testimony_.complaints.push_back({watch.node(), true});
+      }
+    } else if (watch.is_lossy() && may_blame_loss) {
+      testimony_.accusations.push_back({watch.node(), EvictionCause::unreachable, true});
+    }
+  }
+
+  std::erase_if(failing_links_,
+                [now](const auto& link) { return now - link.second.last > link_retry_max; });
+  for (const auto& [peer, link] : failing_links_) {
+    testimony_.complaints.push_back({peer, link.last - link.first >= link_limit});
+  }
+  for (const NodeId peer : stuck_links_) testimony_.complaints.push_back({peer, true});
+}
+
+}  // namespace tocsin::protocol

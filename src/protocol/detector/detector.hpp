@@ -1,0 +1,95 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <span>
+#include <utility>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "protocol/detector/heartbeat.hpp"
+#include "protocol/detector/testimony.hpp"
+#include "protocol/detector/watch.hpp"
+#include "protocol/effects.hpp"
+#include "protocol/settings.hpp"
+
+namespace tocsin::protocol {
+
+// Makes a node the witness of its overlay neighbors. It decides nothing: it gives testimony, which
+// a judge weighs with that of the other witnesses (see verdict.hpp).
+//
+// For three seconds a paused node looks just like a dead one, so there is nothing to gain from
+// frequent heartbeats. They are sparse, and each says when the next is due. Only a neighbor that
+// misses one is probed hard, over UDP for its agent and over TCP for its kernel. A kernel that
+// refuses has lost its agent, one that accepts holds a frozen agent, and otherwise there is only
+// silence to go by.
+//
+// A witness is as likely to be at fault as its neighbor. So only a round trip counts as a sign of
+// life, and a witness starts all its clocks again whenever it finds that it has been blind.
+class Detector {
+ public:
+  struct Effects {  // Appended to; the caller drains and reuses it.
+    std::vector<std::pair<NodeId, Heartbeat>> heartbeats;
+    std::vector<NodeId> kernel_probes;
+    std::vector<SuspicionChanged> suspicions;
+  };
+
+  Detector(const Settings& settings, std::span<const NodeId> neighbors, Instant now);
+
+  void on_neighbors_changed(Instant now, std::span<const NodeId> neighbors);
+  void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat);
+  // True if that is the first refusal by a neighbor.
+  bool on_probe_result(Instant now, NodeId node, ProbeResult result);
+  // Has the kernel of a neighbor probed at once.
+  void doubt(NodeId node);
+  // Of links to any node, neighbor or not.
+  void on_link_failed(Instant now, NodeId peer);
+  void on_link_mended(NodeId peer);
+  void on_stuck_links(std::vector<NodeId> peers) { stuck_links_ = std::move(peers); }
+
+  void advance(Instant now, Effects& out);
+  [[nodiscard]] Instant next_deadline() const;
+
+  // As of the last `advance`.
+  [[nodiscard]] const Testimony& testimony() const { return testimony_; }
+  [[nodiscard]] std::vector<NodeId> suspects() const;
+  // It has several neighbors and misses them all, so the fault is probably its own.
+  [[nodiscard]] bool is_isolated() const { return isolated_; }
+  // When the latest heartbeat that is known to have reached a neighbor was sent.
+  [[nodiscard]] Instant last_heard_by_others() const { return last_heard_by_others_; }
+
+ private:
+  struct Neighbor {
+    Watch watch;
+    int ticks_to_heartbeat = 0;
+    bool wants_answer = false;
+    bool suspected = false;
+    bool doubted = false;
+  };
+  struct FailingLink {
+    Instant first;
+    Instant last;
+  };
+
+  [[nodiscard]] Neighbor* find(NodeId node);
+  void notice_own_stall(Instant now);
+  void restart_clocks(Instant now);
+  void greet(Instant now, Neighbor& neighbor, bool is_tick, Effects& out);
+  void testify(Instant now);
+
+  Settings settings_;
+  Instant start_;
+  std::vector<Neighbor> neighbors_;
+  std::map<NodeId, FailingLink> failing_links_;
+  std::vector<NodeId> stuck_links_;
+  int ticks_per_heartbeat_ = 1;
+  Instant next_tick_;
+  Instant last_running_;
+  Instant steady_from_;
+  Instant last_heard_by_others_;
+  bool isolated_ = false;
+  Testimony testimony_;
+};
+
+}  // namespace tocsin::protocol

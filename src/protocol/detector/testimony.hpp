@@ -1,0 +1,52 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::protocol {
+
+// A witness's word against a neighbor that has been quiet for longer than any harmless pause.
+struct Accusation {
+  NodeId node{};
+  EvictionCause cause = EvictionCause::silent;
+  // An accusation supports others at first. Once a late answer would have had time to arrive, it
+  // is ripe, and can convict.
+  bool ripe = false;
+
+  friend bool operator==(const Accusation&, const Accusation&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.cause, self.ripe); }
+};
+
+// A link that does not work. It blames neither end.
+struct Complaint {
+  NodeId peer{};
+  bool ripe = false;
+
+  friend bool operator==(const Complaint&, const Complaint&) = default;
+  static auto fields(auto& self) { return std::tie(self.peer, self.ripe); }
+};
+
+// All that one node has against others right now. Each testimony replaces the one before, so
+// leaving something out withdraws it.
+struct Testimony {
+  std::vector<Accusation> accusations;
+  std::vector<Complaint> complaints;
+  std::uint16_t poor_links = 0;  // Tells which end of a broken link is the likelier culprit.
+  bool steady = true;            // It has not lately been stalled or cut off itself.
+
+  [[nodiscard]] bool is_pressing() const {
+    return !accusations.empty() || std::ranges::any_of(complaints, &Complaint::ripe);
+  }
+
+  friend bool operator==(const Testimony&, const Testimony&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.accusations, self.complaints, self.poor_links, self.steady);
+  }
+};
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,102 @@
+#include "protocol/detector/watch.hpp"
+
+#include <algorithm>
+
+#include "protocol/detector/timing.hpp"
+
+namespace tocsin::protocol {
+namespace {
+
+// The loss score rises with each heartbeat that follows a gap and falls with each other one, so it
+// climbs only where more than half are lost. A cut is one long gap, and does not count.
+constexpr std::uint64_t gap_max = 16;
+constexpr int loss_score_poor = 4;
+constexpr int loss_score_lossy = 12;
+constexpr int loss_score_max = 20;
+
+}  // namespace
+
+Heartbeat Watch::next_heartbeat() {
+  return {
+      .number = ++sent_count_, .echo = heard_time_, .hears_badly = loss_score_ >= loss_score_lossy};
+}
+
+bool Watch::on_heartbeat(const Heartbeat& heartbeat) {
+  const bool after_gap =
+      heartbeat.number > heard_number_ + 1 && heartbeat.number <= heard_number_ + gap_max;
+  loss_score_ = std::clamp(loss_score_ + (after_gap ? 1 : -1), 0, loss_score_max);
+  // Order goes by time, because the numbers start again if a link is dropped and made anew.
+  if (heartbeat.sent < heard_time_) return false;
+  heard_number_ = heartbeat.number;
+  heard_time_ = heartbeat.sent;
+  hears_us_badly_ = heartbeat.hears_badly;
+  return true;
+}
+
+void Watch::vindicate(Instant due) {
+  due_ = due;
+  refused_ = false;
+  kernel_vouches_until_ = {};
+  kernel_probe_allowed_ = {};
+}
+
+void Watch::on_stale_echo(Instant now) { due_ = std::min(due_, now); }
+
+void Watch::on_probe_result(Instant now, ProbeResult result) {
+  refused_ = result == ProbeResult::refused;
+  if (refused_) {
+    due_ = std::min(due_, now);
+    kernel_vouches_until_ = {};
+  }
+  if (result == ProbeResult::accepted && overdue(now) > 0s) {
+    kernel_vouches_until_ = now + timing::kernel_probe_interval;
+  }
+}
+
+void Watch::discount(Duration lost) {
+  due_ += lost;
+  kernel_vouches_until_ += lost;
+}
+
+void Watch::restart(Instant now) {
+  due_ = std::max(due_, now - timing::probe_after);
+  refused_ = false;
+  kernel_probe_allowed_ = {};
+}
+
+bool Watch::take_probe(Instant now) {
+  if (now < next_probe()) return false;
+  probe_allowed_ = now + timing::probe_interval;
+  return true;
+}
+
+bool Watch::take_kernel_probe(Instant now) {
+  if (overdue(now) < timing::kernel_probe_after || now < kernel_probe_allowed_) return false;
+  kernel_probe_allowed_ = now + timing::kernel_probe_interval;
+  return true;
+}
+
+Instant Watch::next_probe() const { return std::max(due_ + timing::probe_after, probe_allowed_); }
+
+bool Watch::is_suspect(Instant now) const {
+  return refused_ || overdue(now) >= timing::suspect_after;
+}
+
+std::optional<Accusation> Watch::accusation(Instant now, const Settings& settings) const {
+  if (refused_) return Accusation{node_, EvictionCause::refused, true};
+
+  const Duration silence = now - std::max(due_, kernel_vouches_until_);
+  if (silence >= settings.pause_tolerance) {
+    return Accusation{node_, EvictionCause::silent, silence >= timing::silence_limit(settings)};
+  }
+  if (!settings.stall_timeout) return std::nullopt;
+  const Duration limit = std::max(*settings.stall_timeout, settings.pause_tolerance);
+  if (overdue(now) < limit) return std::nullopt;
+  return Accusation{node_, EvictionCause::frozen, overdue(now) >= limit + timing::answer_margin};
+}
+
+bool Watch::is_lossy() const { return hears_us_badly_ || loss_score_ >= loss_score_lossy; }
+
+bool Watch::is_poor() const { return hears_us_badly_ || loss_score_ >= loss_score_poor; }
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,63 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "protocol/detector/heartbeat.hpp"
+#include "protocol/detector/testimony.hpp"
+#include "protocol/settings.hpp"
+
+namespace tocsin::protocol {
+
+// What one witness knows of one neighbor.
+class Watch {
+ public:
+  Watch(NodeId node, Instant due) : node_(node), due_(due) {}
+
+  [[nodiscard]] NodeId node() const { return node_; }
+
+  // The part of a heartbeat to this neighbor that concerns the link.
+  [[nodiscard]] Heartbeat next_heartbeat();
+  // False for one that a later one has overtaken.
+  [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
+  // A round trip has worked, and the next word is expected at `due`.
+  void vindicate(Instant due);
+  // The neighbor is talking, but does not hear us.
+  void on_stale_echo(Instant now);
+  void on_probe_result(Instant now, ProbeResult result);
+  // For when the witness cannot vouch for what it saw: it was not running, or could not hear.
+  void discount(Duration lost);
+  void restart(Instant now);
+
+  // Whether a probe of that kind is due. If so, the caller sends it.
+  [[nodiscard]] bool take_probe(Instant now);
+  [[nodiscard]] bool take_kernel_probe(Instant now);
+  [[nodiscard]] Instant next_probe() const;
+
+  // Negative while the next heartbeat is not due yet.
+  [[nodiscard]] Duration overdue(Instant now) const { return now - due_; }
+  [[nodiscard]] bool is_refused() const { return refused_; }
+  [[nodiscard]] bool is_suspect(Instant now) const;
+  [[nodiscard]] std::optional<Accusation> accusation(Instant now, const Settings& settings) const;
+  // Most heartbeats get lost, in either direction, and have for a while. Or only lately: poor.
+  [[nodiscard]] bool is_lossy() const;
+  [[nodiscard]] bool is_poor() const;
+
+ private:
+  NodeId node_;
+  Instant due_;
+  Instant probe_allowed_{};
+  Instant kernel_probe_allowed_{};
+  Instant kernel_vouches_until_{};
+  bool refused_ = false;
+
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t heard_number_ = 0;
+  std::uint64_t heard_time_ = 0;
+  int loss_score_ = 0;
+  bool hears_us_badly_ = false;
+};
+
+}  // namespace tocsin::protocol

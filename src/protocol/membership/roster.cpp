@@ -1,0 +1,100 @@
+#include "protocol/membership/roster.hpp"
+
+#include <algorithm>
+
+#include "base/overloaded.hpp"
+#include "protocol/detector/timing.hpp"
+
+namespace tocsin::protocol {
+
+Roster::Roster(Host& host, const Settings& settings, const Overlay& overlay, Instant now)
+    : host_(host),
+      overlay_(overlay),
+      self_(settings.self),
+      lease_length_(timing::lease_length(settings)),
+      detector_(settings, overlay.neighbors(), now),
+      membership_(settings, [this](NodeId node) {
+        return membership_.log().is_member(node) ? overlay_.neighbors_of(node)
+                                                 : std::vector<NodeId>{};
+      }) {}
+
+void Roster::on_contact(Instant now, NodeId from, std::uint32_t senders_view) {
+  membership_.on_contact(now, from, senders_view);
+}
+
+void Roster::on_message(Instant now, NodeId from, const RosterMessage& message) {
+  std::visit(Overloaded{
+                 [&](const Heartbeat& heartbeat) { detector_.on_heartbeat(now, from, heartbeat); },
+                 [&](const Doubt& doubt) {
+                   // The other witnesses have been told too.
+                   doubt_allowed_[doubt.node] = now + timing::kernel_probe_interval;
+                   detector_.doubt(doubt.node);
+                 },
+                 [&](const views::Message& inner) { membership_.on_message(now, from, inner); },
+             },
+             message);
+}
+
+void Roster::on_probe_result(Instant now, NodeId node, ProbeResult result) {
+  if (detector_.on_probe_result(now, node, result)) doubt(now, node);
+}
+
+void Roster::doubt(Instant now, NodeId node) {
+  if (node == self_ || !membership_.log().is_member(node)) return;
+  if (now < doubt_allowed_[node]) return;
+  doubt_allowed_[node] = now + timing::kernel_probe_interval;
+  for (const NodeId witness : overlay_.neighbors_of(node)) {
+    if (witness == self_) {
+      detector_.doubt(node);
+    } else {
+      host_.send_unreliably(witness, Doubt{node});
+    }
+  }
+}
+
+void Roster::advance(Instant now) {
+  enter_new_views(now);
+  run_detector(now);
+  membership_.on_testimony(now, detector_.testimony(), detector_.is_isolated());
+  membership_.advance(now, outbox_);
+  enter_new_views(now);
+  for (auto& [to, message] : outbox_) host_.send_unreliably(to, std::move(message));
+  outbox_.clear();
+
+  if (membership_.exit()) return host_.stop(*membership_.exit());
+  extend_lease(now);
+}
+
+Instant Roster::next_deadline() const {
+  if (view_ < membership_.log().view() || membership_.exit()) return {};
+  return std::min(detector_.next_deadline(), membership_.next_deadline());
+}
+
+void Roster::enter_new_views(Instant now) {
+  while (view_ < membership_.log().view()) {
+    const Change& change = membership_.log().changes()[view_++];
+    host_.enter_view({view_, change.evictions, change.attempt});
+    detector_.on_neighbors_changed(now, overlay_.neighbors());
+  }
+}
+
+void Roster::run_detector(Instant now) {
+  detector_.advance(now, detected_);
+  for (const auto& [to, heartbeat] : detected_.heartbeats) host_.send_unreliably(to, heartbeat);
+  for (const NodeId node : detected_.kernel_probes) host_.report(ProbeWanted{node});
+  for (const SuspicionChanged& suspicion : detected_.suspicions) host_.report(suspicion);
+  detected_.heartbeats.clear();
+  detected_.kernel_probes.clear();
+  detected_.suspicions.clear();
+}
+
+void Roster::extend_lease(Instant now) {
+  if (membership_.is_stranded(now)) return;
+  const Instant until =
+      (membership_.is_majority_alone() ? now : detector_.last_heard_by_others()) + lease_length_;
+  if (until <= now || until < lease_ + timing::tick) return;
+  lease_ = until;
+  host_.report(LeaseExtended{until});
+}
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+#include "protocol/detector/detector.hpp"
+#include "protocol/detector/heartbeat.hpp"
+#include "protocol/effects.hpp"
+#include "protocol/membership/membership.hpp"
+#include "protocol/membership/messages.hpp"
+#include "protocol/overlay.hpp"
+#include "protocol/settings.hpp"
+
+namespace tocsin::protocol {
+
+// None of these needs a reliable link, and each must be delivered whatever view it was sent in.
+using RosterMessage = std::variant<Heartbeat, Doubt, views::Message>;
+
+// Who is in the job: joins the detector to the view log, and derives the lease from both.
+//
+// The lease runs from the sending of a heartbeat that a neighbor has echoed, so nothing that lay in
+// a queue while this node was frozen can renew it. It only keeps a thawed rank from doing work that
+// will be thrown away. What protects the survivors is the fence at each receiver.
+class Roster {
+ public:
+  class Host {
+   public:
+    virtual void send_unreliably(NodeId to, const RosterMessage& message) = 0;
+    // Must take the evicted out of the overlay.
+    virtual void enter_view(const ViewChanged& change) = 0;
+    virtual void report(Event event) = 0;
+    virtual void stop(MustExit exit) = 0;
+
+   protected:
+    ~Host() = default;
+  };
+
+  Roster(Host& host, const Settings& settings, const Overlay& overlay, Instant now);
+
+  // For every datagram from a member.
+  void on_contact(Instant now, NodeId from, std::uint32_t senders_view);
+  void on_message(Instant now, NodeId from, const RosterMessage& message);
+  void on_probe_result(Instant now, NodeId node, ProbeResult result);
+  // Something hints that the node's agent is gone, so its witnesses should look.
+  void doubt(Instant now, NodeId node);
+  void on_link_failed(Instant now, NodeId peer) { detector_.on_link_failed(now, peer); }
+  void on_link_mended(NodeId peer) { detector_.on_link_mended(peer); }
+  // Those that have left control messages unacknowledged for `timing::broken_link_limit`.
+  void on_stuck_links(std::vector<NodeId> peers) { detector_.on_stuck_links(std::move(peers)); }
+  void leave() { membership_.leave(); }
+  void request_restart(std::uint16_t attempt) { membership_.request_restart(attempt); }
+
+  void advance(Instant now);
+  [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] std::vector<NodeId> suspects() const { return detector_.suspects(); }
+
+ private:
+  void enter_new_views(Instant now);
+  void run_detector(Instant now);
+  void extend_lease(Instant now);
+
+  Host& host_;
+  const Overlay& overlay_;
+  NodeId self_;
+  Duration lease_length_;
+  Detector detector_;
+  views::Membership membership_;
+
+  std::uint32_t view_ = 0;
+  Instant lease_{};
+  std::map<NodeId, Instant> doubt_allowed_;
+  Detector::Effects detected_;
+  std::vector<std::pair<NodeId, views::Message>> outbox_;
+};
+
+}  // namespace tocsin::protocol

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <optional>
+
+#include "base/time.hpp"
+
+namespace tocsin::protocol::views {
+
+// How long this node has been without a majority. It learns that from a roll call, its own or
+// another's, or from hearing nobody at all, and it must keep on learning it for it to count.
+class Stranding {
+ public:
+  static constexpr Duration limit = 60s;
+
+  // `amnesty` is how long the others get to come back once a majority has.
+  explicit Stranding(Duration amnesty) : amnesty_(amnesty) {}
+
+  void on_no_majority(Instant now, Duration for_how_long) {
+    const bool continues = since_ && now - *confirmed_ < change_of_judge_max;
+    since_ = std::min(continues ? *since_ : now, now - for_how_long);
+    confirmed_ = now;
+  }
+  void on_majority() { since_.reset(); }
+
+  [[nodiscard]] bool is_stranded(Instant now) const { return since_ && now - *confirmed_ < 1s; }
+  [[nodiscard]] Duration duration(Instant now) const { return since_ ? now - *since_ : 0s; }
+  [[nodiscard]] bool must_give_up(Instant now) const {
+    return is_stranded(now) && duration(now) >= limit;
+  }
+  // A network seldom heals all at once, so the first majority to form must not evict the rest.
+  [[nodiscard]] bool is_recent(Instant now) const {
+    return confirmed_ && now - *confirmed_ < amnesty_;
+  }
+
+ private:
+  static constexpr Duration change_of_judge_max = 6s;
+
+  Duration amnesty_;
+  std::optional<Instant> since_;
+  std::optional<Instant> confirmed_;
+};
+
+}  // namespace tocsin::protocol::views

@@ -1,0 +1,53 @@
+#include "protocol/membership/view_log.hpp"
+
+#include <algorithm>
+
+namespace tocsin::protocol {
+
+ViewLog::ViewLog(std::size_t node_count) : evicted_for_(node_count) {
+  for (std::size_t index = 0; index < node_count; ++index) members_.push_back(node_at(index));
+}
+
+void ViewLog::append(const Change& change) {
+  changes_.push_back(change);
+  for (const Eviction& eviction : change.evictions) {
+    evicted_for_.at(index_of(eviction.node)) = eviction.cause;
+  }
+  std::erase_if(members_, [this](NodeId node) { return !is_member(node); });
+}
+
+std::uint16_t ViewLog::attempt() const { return changes_.empty() ? 0 : changes_.back().attempt; }
+
+bool ViewLog::is_member(NodeId node) const {
+  return index_of(node) < evicted_for_.size() && !evicted_for_[index_of(node)];
+}
+
+std::optional<EvictionCause> ViewLog::why_evicted(NodeId node) const {
+  return index_of(node) < evicted_for_.size() ? evicted_for_[index_of(node)] : std::nullopt;
+}
+
+std::size_t ViewLog::place_in_line(NodeId node) const {
+  const std::uint64_t lot = lot_of(node);
+  return static_cast<std::size_t>(
+      std::ranges::count_if(members_, [&](NodeId other) { return lot_of(other) < lot; }));
+}
+
+std::vector<NodeId> ViewLog::head_of_line(std::size_t count) const {
+  std::vector<NodeId> head(std::min(count, members_.size()));
+  const auto lot = [this](NodeId node) { return lot_of(node); };
+  std::ranges::partial_sort_copy(members_, head, {}, lot, lot);
+  return head;
+}
+
+// Each step is invertible, so no two nodes draw the same lot.
+std::uint64_t ViewLog::lot_of(NodeId node) const {
+  constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
+  std::uint64_t lot = (std::uint64_t{view()} + 1) << 16 | index_of(node);
+  for (int round = 0; round < 2; ++round) {
+    lot *= golden_ratio;
+    lot ^= lot >> 32;
+  }
+  return lot;
+}
+
+}  // namespace tocsin::protocol

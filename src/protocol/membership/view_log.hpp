@@ -1,0 +1,53 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <tuple>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::protocol {
+
+// The step from one view to the next.
+struct Change {
+  std::vector<Eviction> evictions;
+  std::uint16_t attempt = 0;
+
+  friend bool operator==(const Change&, const Change&) = default;
+  static auto fields(auto& self) { return std::tie(self.evictions, self.attempt); }
+};
+
+// The committed changes, and who is left after them. Each change evicts a node or restarts the job,
+// so the log stays short enough to keep whole.
+class ViewLog {
+ public:
+  explicit ViewLog(std::size_t node_count);
+
+  void append(const Change& change);
+
+  [[nodiscard]] std::uint32_t view() const { return static_cast<std::uint32_t>(changes_.size()); }
+  [[nodiscard]] std::uint16_t attempt() const;
+  [[nodiscard]] std::span<const Change> changes() const { return changes_; }
+  // In ascending order.
+  [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
+  [[nodiscard]] bool is_member(NodeId node) const;
+  [[nodiscard]] std::optional<EvictionCause> why_evicted(NodeId node) const;
+
+  // Members take turns to judge, in an order that each view shuffles, so that no node is special
+  // and the loss of a rack does not take the whole head of the line.
+  [[nodiscard]] std::size_t place_in_line(NodeId node) const;
+  [[nodiscard]] std::vector<NodeId> head_of_line(std::size_t count) const;
+
+ private:
+  [[nodiscard]] std::uint64_t lot_of(NodeId node) const;
+
+  std::vector<Change> changes_;
+  std::vector<NodeId> members_;
+  std::vector<std::optional<EvictionCause>> evicted_for_;
+};
+
+}  // namespace tocsin::protocol
