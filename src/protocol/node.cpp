@@ -267,10 +267,7 @@ void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
 
 void Node::leave(Instant) { roster_.leave(); }
 
-void Node::report_unreachable(Instant now, NodeId node) {
-  roster_.on_link_failed(now, node);
-  roster_.doubt(now, node);
-}
+void Node::report_unreachable(Instant now, NodeId node) { roster_.on_link_failed(now, node); }
 
 void Node::report_reachable(NodeId node) { roster_.on_link_mended(node); }
 

@@ -27,7 +27,7 @@ void Roster::on_message(Instant now, NodeId from, const RosterMessage& message) 
                  [&](const Heartbeat& heartbeat) { detector_.on_heartbeat(now, from, heartbeat); },
                  [&](const Doubt& doubt) {
                    // The other witnesses have been told too.
-                   doubt_allowed_[doubt.node] = now + timing::kernel_probe_interval;
+                   doubt_allowed_[doubt.node] = now + timing::probe_interval;
                    detector_.doubt(doubt.node);
                  },
                  [&](const views::Message& inner) { membership_.on_message(now, from, inner); },
@@ -42,7 +42,7 @@ void Roster::on_probe_result(Instant now, NodeId node, ProbeResult result) {
 void Roster::doubt(Instant now, NodeId node) {
   if (node == self_ || !membership_.log().is_member(node)) return;
   if (now < doubt_allowed_[node]) return;
-  doubt_allowed_[node] = now + timing::kernel_probe_interval;
+  doubt_allowed_[node] = now + timing::probe_interval;
   for (const NodeId witness : overlay_.neighbors_of(node)) {
     if (witness == self_) {
       detector_.doubt(node);

@@ -1,0 +1,147 @@
+// Promise 9: there is only ever one job. The simulator itself checks that views never differ.
+#include "scenario.hpp"
+
+namespace tocsin::protocol {
+namespace {
+
+TOCSIN_SCENARIO_SUITE(Majority, 2);
+TOCSIN_SCENARIO_SUITE(MajorityOfThree, 3);
+
+void leave(Node& node, Instant now) { node.leave(now); }
+
+// Three sides, of which none is a majority.
+std::vector<sim::Network::CutId> split_three_ways(sim::Cluster& cluster) {
+  std::vector<Nodes> sides(3);
+  for (const NodeId node : cluster.all_nodes()) {
+    sides[node == node_at(0) ? 0 : (index_of(node) + 1) % 3].push_back(node);
+  }
+  if (cluster.options().nodes <= 4) sides = {{node_at(0)}, {node_at(1)}};
+  return {cluster.network().cut_off(sides[0]), cluster.network().cut_off(sides[1])};
+}
+
+TEST_P(MajorityOfThree, TheLargerSideGoesOnEvenWithoutNodeZero) {
+  Nodes minority = cluster.all_nodes();
+  minority.resize(size() * 2 / 5);
+  cluster.network().cut_off(minority);
+  EXPECT_TRUE(survivors_evict(minority, 5s));
+  cluster.run_for(5s);
+  for (const NodeId node : minority) {
+    ASSERT_EQ(cluster.machine(node).node().view(), 0U);
+    ASSERT_LT(cluster.machine(node).lease_until(), cluster.now());
+  }
+  expect_final_losses(minority);
+  EXPECT_EQ(exited(ExitReason::evicted), minority);
+}
+
+TEST_P(Majority, ATieGoesToTheLowestAndTheOtherHalfExitsAfterAMinute) {
+  const Nodes losers = some(size() / 2);
+  cluster.network().cut_off(losers);
+  cluster.run_for(60s);
+  EXPECT_THAT(evicted(), UnorderedElementsAreArray(losers));
+  EXPECT_THAT(exited(ExitReason::no_majority), IsEmpty());
+  cluster.run_for(10s);
+  EXPECT_THAT(exited(ExitReason::no_majority), UnorderedElementsAreArray(losers));
+  expect_final_losses(losers);
+}
+
+TEST_P(MajorityOfThree, ThreeSidesEvictNobodyAndExitAfterAMinute) {
+  split_three_ways(cluster);
+  cluster.run_for(70s);
+  EXPECT_THAT(evicted(), IsEmpty());
+  EXPECT_EQ(exited(ExitReason::no_majority), cluster.all_nodes());
+}
+
+TEST_P(MajorityOfThree, ThreeSidesThatHealOneByOneGoOnWithEveryone) {
+  const std::vector<sim::Network::CutId> cuts = split_three_ways(cluster);
+  cluster.run_for(20s);
+  cluster.network().mend(cuts[0]);
+  cluster.run_for(2s);
+  expect_final_losses({});
+}
+
+TEST_P(MajorityOfThree, AnOutageOfTwentySecondsEvictsNobody) {
+  sim::black_out_for(cluster, 20s);
+  expect_final_losses({});
+}
+
+TEST_P(MajorityOfThree, NorDoesOneThatEndsNodeByNode) {
+  const Nodes nodes = cluster.all_nodes();
+  std::vector<sim::Network::CutId> cuts;
+  const std::size_t batch = (size() + 15) / 16;
+  for (std::size_t first = 0; first < size(); first += batch) {
+    cuts.push_back(cluster.network().cut_off(
+        {nodes.begin() + first, nodes.begin() + std::min(first + batch, size())}));
+  }
+  // Nodes of one batch must not reach each other either, at first.
+  sim::black_out_for(cluster, 20s);
+  for (const sim::Network::CutId cut : cuts) {
+    cluster.network().mend(cut);
+    cluster.run_for(Duration(2500ms) / static_cast<int>(cuts.size()));
+  }
+  expect_final_losses({});
+}
+
+TEST_P(MajorityOfThree, ANodeThatDiedDuringAnOutageGoesAfterIt) {
+  const Nodes victim = some(1);
+  cluster.machine(victim[0]).power_off();
+  sim::black_out_for(cluster, 20s);
+  EXPECT_TRUE(survivors_evict(victim, 5s));
+  expect_final_losses(victim);
+}
+
+TEST_P(Majority, NodeZeroMayLeave) {
+  cluster.machine(node_at(0)).submit(leave);
+  EXPECT_TRUE(survivors_evict({node_at(0)}, 500ms));
+  EXPECT_THAT(causes(), ElementsAre(EvictionCause::left));
+  expect_final_losses({node_at(0)});
+}
+
+TEST_P(Majority, MostNodesMayLeaveAtOnceWithoutWaitingForAnAnswer) {
+  const Nodes leavers = others(some((size() + 3) / 4));
+  for (const NodeId node : leavers) cluster.machine(node).submit(leave);
+  cluster.run_for(5ms);
+  for (const NodeId node : leavers) cluster.machine(node).power_off();
+  expect_final_losses(leavers);
+}
+
+TEST_P(Majority, ARestartIsOneViewHoweverManyAskForIt) {
+  for (const NodeId node : cluster.all_nodes()) {
+    cluster.machine(node).submit([](Node& self, Instant now) { self.request_restart(now, 1); });
+  }
+  cluster.run_for(1s);
+  ASSERT_EQ(view_count(), 1U);
+  EXPECT_EQ(cluster.checker().views()[0].attempt, 1);
+
+  const Nodes victim = some(1);
+  cluster.machine(victim[0]).crash();
+  expect_final_losses(victim);
+  EXPECT_EQ(cluster.checker().views().back().attempt, 1);
+}
+
+TEST_P(MajorityOfThree, ALaggardCatchesUp) {
+  const NodeId laggard = some(1)[0];
+  const sim::Network::CutId cut = cluster.network().cut_off({laggard});
+  for (std::uint16_t attempt = 1; attempt <= 3; ++attempt) {
+    cluster.machine(node_at(0)).submit([attempt](Node& node, Instant now) {
+      node.request_restart(now, attempt);
+    });
+    cluster.run_for(800ms);
+  }
+  ASSERT_EQ(view_count(), 3U);
+  cluster.network().mend(cut);
+  cluster.run_for(500ms);
+  EXPECT_EQ(cluster.machine(laggard).node().view(), 3U);
+  expect_final_losses({});
+}
+
+// The price of the rule: node 1 cannot tell this from a firewall behind which node 0 goes on alone.
+TEST(TwoNodes, TheHigherCannotOutliveACrashOfTheLower) {
+  sim::Cluster cluster({.nodes = 2, .seed = sim::test_seed()});
+  cluster.machine(node_at(0)).crash();
+  cluster.run_for(65s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+  EXPECT_THAT(cluster.live_nodes(), IsEmpty());
+}
+
+}  // namespace
+}  // namespace tocsin::protocol
