@@ -23,8 +23,6 @@ void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
     roster_.on_stuck_links(links_.stuck_since(now - timing::broken_link_limit(settings_)));
     roster_.advance(now);
-    // The last thing that a node says may be the news of its own eviction.
-    if (has_stopped_) links_.flush(now, view_, out.datagrams);
   }
   if (!has_stopped_) {
     flood_.flush(*this);

@@ -16,7 +16,10 @@ constexpr Duration turn_length = 120ms;
 constexpr Duration reminder_interval = 100ms;
 constexpr Duration alarm_life = 500ms;
 constexpr Duration deference = 3 * sweep_interval + 50ms;
-constexpr Duration rest = 1s;
+// A judge whose roll came to nothing lets the others go first for a while, so that after two rolls
+// the judge is neither end of a broken link.
+constexpr Duration rest = 8s;
+constexpr int turns_yielded = 4;
 constexpr Duration history_request_interval = 20ms;
 constexpr std::size_t history_size_max = 16;
 
@@ -39,7 +42,7 @@ void Membership::on_contact(Instant now, NodeId from, std::uint32_t senders_view
 }
 
 void Membership::on_message(Instant now, NodeId from, const Message& message) {
-  if (exit_ || !log_.is_member(from)) return;
+  if (!log_.is_member(from)) return;
   if (const auto* history = std::get_if<History>(&message.body)) {
     on_history(*history);
   } else if (message.view == log_.view()) {
@@ -74,8 +77,7 @@ void Membership::request_restart(std::uint16_t attempt) {
 }
 
 void Membership::advance(Instant now, std::vector<std::pair<NodeId, Message>>& out) {
-  if (!exit_ && stranding_.must_give_up(now)) exit_ = MustExit{ExitReason::no_majority};
-  while (!exit_) {
+  do {
     for (const Message& message : std::exchange(to_self_, {})) on_message(now, self_, message);
     if (own_farewell_) {
       say_farewell(now);
@@ -83,8 +85,7 @@ void Membership::advance(Instant now, std::vector<std::pair<NodeId, Message>>& o
       seek_judge(now);
       run_roll(now);
     }
-    if (to_self_.empty()) break;
-  }
+  } while (!to_self_.empty());
   std::ranges::move(outbox_, std::back_inserter(out));
   outbox_.clear();
 }
@@ -152,8 +153,8 @@ void Membership::on_proposal(Instant now, const Proposal& proposal) {
 
 void Membership::on_history(const History& history) {
   if (history.after > log_.view()) return;
-  while (!exit_ && log_.view() - history.after < history.changes.size()) {
-    install(history.changes[log_.view() - history.after]);
+  while (log_.view() - history.after < history.changes.size()) {
+    if (!install(history.changes[log_.view() - history.after])) return;
   }
 }
 
@@ -174,6 +175,12 @@ bool Membership::promise(Instant now, Ballot ballot) {
 void Membership::on_rival(Instant now, Ballot ballot) {
   session_->highest_round = std::max(session_->highest_round, ballot.round);
   if (!session_->roll || ballot <= session_->roll->ballot()) return;
+  // A rival that interrupts a working roll could not hear it, and probably cannot be heard. Letting
+  // its roll run out keeps the two from interrupting each other for ever.
+  if (session_->roll->has_majority()) {
+    session_->barred_until = now + roll_max + deference;
+    session_->rest_until = now + rest;
+  }
   session_->roll.reset();
   session_->defer_until = now + deference;
 }
@@ -211,7 +218,9 @@ void Membership::seek_judge(Instant now) {
          ++ahead) {
       if (electorate_.has_left(session.head_of_line[ahead])) --place;
     }
-    session.turn = std::max(now, session.rest_until) + std::bit_width(place) * turn_length;
+    const int turns = static_cast<int>(std::bit_width(place));
+    session.turn = std::max(now, session.barred_until) +
+                   (turns + (now < session.rest_until ? turns_yielded : 0)) * turn_length;
   }
   if (now < *session.turn) return;
   session.turn.reset();
@@ -228,7 +237,8 @@ void Membership::run_roll(Instant now) {
     for (const NodeId node : log_.members()) {
       if (node != self_) send(node, History{log_.view(), {change}});
     }
-    return install(change);
+    if (!install(change)) session_->roll.reset();
+    return;
   }
   Outbox calls;
   roll.advance(now, calls);
@@ -239,7 +249,6 @@ void Membership::run_roll(Instant now) {
 }
 
 void Membership::say_farewell(Instant now) {
-  if (log_.members().size() == 1) exit_ = MustExit{ExitReason::evicted, EvictionCause::left};
   if (now < session_->next_reminder) return;
   session_->next_reminder = now + reminder_interval;
   // The neighbors keep it for whichever judge comes, should we be gone by then.
@@ -256,17 +265,16 @@ void Membership::send_history(NodeId to, std::uint32_t after) {
   send(to, History{after, {next.begin(), next.end()}});
 }
 
-void Membership::install(const Change& change) {
-  const auto own = std::ranges::find(change.evictions, self_, &Eviction::node);
-  if (own != change.evictions.end()) {
-    exit_ = MustExit{ExitReason::evicted, own->cause};
-    return;
+bool Membership::install(const Change& change) {
+  if (std::ranges::find(change.evictions, self_, &Eviction::node) != change.evictions.end()) {
+    return false;
   }
   log_.append(change);
   electorate_.on_view_changed();
   stranding_.on_majority();
   testimony_ = {};
   open_session();
+  return true;
 }
 
 void Membership::open_session() {

@@ -43,10 +43,9 @@ class Membership {
   void advance(Instant now, std::vector<std::pair<NodeId, Message>>& out);
   [[nodiscard]] Instant next_deadline() const;
 
-  // It never holds a change that evicts this node: `exit` is set instead.
+  // It never holds a change that evicts this node. The fence of the others tells it that.
   [[nodiscard]] const ViewLog& log() const { return log_; }
-  [[nodiscard]] const std::optional<MustExit>& exit() const { return exit_; }
-  [[nodiscard]] bool is_stranded(Instant now) const { return stranding_.is_stranded(now); }
+  [[nodiscard]] const Stranding& stranding() const { return stranding_; }
   [[nodiscard]] bool is_majority_alone() const;
 
  private:
@@ -63,7 +62,7 @@ class Membership {
   void run_roll(Instant now);
   void say_farewell(Instant now);
   void send_history(NodeId to, std::uint32_t after);
-  void install(const Change& change);
+  [[nodiscard]] bool install(const Change& change);
   void send(NodeId to, Body body);
 
   // Everything that begins afresh with each view.
@@ -73,8 +72,9 @@ class Membership {
     std::optional<Roll> roll;
     std::vector<NodeId> head_of_line;
     std::size_t place_in_line = 0;
-    Instant defer_until{};  // Another judge is at work.
-    Instant rest_until{};   // Our own roll came to nothing.
+    Instant defer_until{};   // Another judge is at work.
+    Instant rest_until{};    // Our own roll came to nothing.
+    Instant barred_until{};  // Our own roll was interrupted.
     Instant alarmed_until{};
     Instant next_reminder{};
     std::optional<Instant> turn;  // When we call the roll, if nobody else has.
@@ -92,7 +92,6 @@ class Membership {
   bool isolated_ = false;
   std::uint16_t wanted_attempt_ = 0;
   std::optional<Farewell> own_farewell_;
-  std::optional<MustExit> exit_;
 
   std::uint64_t answer_count_ = 0;
   Instant history_request_allowed_{};

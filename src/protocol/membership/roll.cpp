@@ -19,9 +19,7 @@ constexpr Duration batching_max = 400ms;
 constexpr Duration testimony_life = 3 * sweep_interval + 50ms;
 // Whoever has not answered by then cannot be reached.
 constexpr Duration patience = 1500ms;
-// A judge that finds nothing makes way, because another may be able to reach those it cannot.
 constexpr Duration idle_roll_max = 3 * sweep_interval;
-constexpr Duration roll_max = 2500ms;
 
 }  // namespace
 

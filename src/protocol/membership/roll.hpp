@@ -22,6 +22,8 @@ using Outbox = std::vector<std::pair<NodeId, Body>>;
 
 // How often a judge repeats itself to everyone.
 inline constexpr Duration sweep_interval = 250ms;
+// A judge that finds nothing makes way, because another may be able to reach those it cannot.
+inline constexpr Duration roll_max = 2500ms;
 
 // One ballot, as its judge runs it. This is single-decree Paxos, whose first phase doubles as the
 // trial: the promises carry the testimony, and an accused node that promises is plainly alive. So a
@@ -44,6 +46,7 @@ class Roll {
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
+  [[nodiscard]] bool has_majority() const { return state_ == RollState::quorate; }
   // The change, once a majority has voted for it.
   [[nodiscard]] const Change* committed() const;
   // It has come to nothing, and can be dropped.

@@ -61,12 +61,12 @@ void Roster::advance(Instant now) {
   for (auto& [to, message] : outbox_) host_.send_unreliably(to, std::move(message));
   outbox_.clear();
 
-  if (membership_.exit()) return host_.stop(*membership_.exit());
+  if (membership_.stranding().must_give_up(now)) return host_.stop({ExitReason::no_majority});
   extend_lease(now);
 }
 
 Instant Roster::next_deadline() const {
-  if (view_ < membership_.log().view() || membership_.exit()) return {};
+  if (view_ < membership_.log().view()) return {};
   return std::min(detector_.next_deadline(), membership_.next_deadline());
 }
 
@@ -89,7 +89,7 @@ void Roster::run_detector(Instant now) {
 }
 
 void Roster::extend_lease(Instant now) {
-  if (membership_.is_stranded(now)) return;
+  if (membership_.stranding().is_stranded(now)) return;
   const Instant until =
       (membership_.is_majority_alone() ? now : detector_.last_heard_by_others()) + lease_length_;
   if (until <= now || until < lease_ + timing::tick) return;

@@ -35,7 +35,7 @@ TEST_P(Loss, AFrozenNodeGoesAfterThirtySecondsAndExitsWhenThawed) {
   cluster.run_for(8s);
 
   const Instant thaw = cluster.now();
-  frozen.submit([](Node& node, Instant) { node.revoke(world_group(0)); });
+  cluster.ranks_on(victim[0])[0].revoke(world_group(0));
   expect_final_losses(victim);
   EXPECT_LT(frozen.lease_until(), thaw) << "queued heartbeats must not renew the lease";
   EXPECT_EQ(exited(ExitReason::evicted), victim);
@@ -48,7 +48,7 @@ TEST_P(Loss, ANodeCutOffForTenSecondsIsFenced) {
   ASSERT_TRUE(survivors_evict(victim, 5s));
   EXPECT_LT(cluster.machine(victim[0]).lease_until(), cluster.now());
 
-  cluster.machine(victim[0]).submit([](Node& node, Instant) { node.revoke(world_group(0)); });
+  cluster.ranks_on(victim[0])[0].revoke(world_group(0));
   cluster.run_for(6s);
   cluster.network().mend(cut);
   expect_final_losses(victim);
