@@ -40,6 +40,7 @@ KINDS = {
     "logical": Kind("int", "logical"),
     "index": Kind("int"),  # A position in an array: Fortran counts it from 1.
     "aint": Kind("MPI_Aint", ADDRESS_KIND),
+    "legacy_aint": Kind("MPI_Aint"),  # The same in MPI-1, where Fortran had only an INTEGER.
     "large_count": Kind("MPI_Count", "integer(kind=MPI_COUNT_KIND)"),
     "fint": Kind("MPI_Fint"),
     "double": Kind("double", "double precision"),

@@ -1,0 +1,148 @@
+#include "mpi/datatypes/handles.hpp"
+
+#include <array>
+#include <cstdint>
+#include <utility>
+
+#include "mpi/entry/handle_table.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using enum messaging::Predefined;
+
+struct Named {
+  MPI_Datatype handle;
+  const char* name;
+  messaging::Predefined type;
+};
+
+constexpr Named named_types[] = {
+    {MPI_CHAR, "MPI_CHAR", c_char},
+    {MPI_SIGNED_CHAR, "MPI_SIGNED_CHAR", c_signed_char},
+    {MPI_UNSIGNED_CHAR, "MPI_UNSIGNED_CHAR", c_unsigned_char},
+    {MPI_BYTE, "MPI_BYTE", byte},
+    {MPI_WCHAR, "MPI_WCHAR", c_wchar},
+    {MPI_SHORT, "MPI_SHORT", c_short},
+    {MPI_UNSIGNED_SHORT, "MPI_UNSIGNED_SHORT", c_unsigned_short},
+    {MPI_INT, "MPI_INT", c_int},
+    {MPI_UNSIGNED, "MPI_UNSIGNED", c_unsigned},
+    {MPI_LONG, "MPI_LONG", c_long},
+    {MPI_UNSIGNED_LONG, "MPI_UNSIGNED_LONG", c_unsigned_long},
+    {MPI_FLOAT, "MPI_FLOAT", c_float},
+    {MPI_DOUBLE, "MPI_DOUBLE", c_double},
+    {MPI_LONG_DOUBLE, "MPI_LONG_DOUBLE", c_long_double},
+    {MPI_LONG_LONG_INT, "MPI_LONG_LONG_INT", c_long_long},
+    {MPI_UNSIGNED_LONG_LONG, "MPI_UNSIGNED_LONG_LONG", c_unsigned_long_long},
+    {MPI_PACKED, "MPI_PACKED", packed},
+    {MPI_LB, "MPI_LB", lower_bound},
+    {MPI_UB, "MPI_UB", upper_bound},
+    {MPI_FLOAT_INT, "MPI_FLOAT_INT", float_int},
+    {MPI_DOUBLE_INT, "MPI_DOUBLE_INT", double_int},
+    {MPI_LONG_INT, "MPI_LONG_INT", long_int},
+    {MPI_SHORT_INT, "MPI_SHORT_INT", short_int},
+    {MPI_2INT, "MPI_2INT", two_int},
+    {MPI_LONG_DOUBLE_INT, "MPI_LONG_DOUBLE_INT", long_double_int},
+    {MPI_COMPLEX, "MPI_COMPLEX", fortran_complex8},
+    {MPI_DOUBLE_COMPLEX, "MPI_DOUBLE_COMPLEX", fortran_complex16},
+    {MPI_LOGICAL, "MPI_LOGICAL", fortran_logical},
+    {MPI_REAL, "MPI_REAL", fortran_real4},
+    {MPI_DOUBLE_PRECISION, "MPI_DOUBLE_PRECISION", fortran_real8},
+    {MPI_INTEGER, "MPI_INTEGER", fortran_integer4},
+    {MPI_2INTEGER, "MPI_2INTEGER", two_int},
+    {MPI_2REAL, "MPI_2REAL", two_real},
+    {MPI_2DOUBLE_PRECISION, "MPI_2DOUBLE_PRECISION", two_double_precision},
+    {MPI_CHARACTER, "MPI_CHARACTER", fortran_character},
+    {MPI_REAL4, "MPI_REAL4", fortran_real4},
+    {MPI_REAL8, "MPI_REAL8", fortran_real8},
+    {MPI_REAL16, "MPI_REAL16", fortran_real16},
+    {MPI_COMPLEX8, "MPI_COMPLEX8", fortran_complex8},
+    {MPI_COMPLEX16, "MPI_COMPLEX16", fortran_complex16},
+    {MPI_COMPLEX32, "MPI_COMPLEX32", fortran_complex32},
+    {MPI_INTEGER1, "MPI_INTEGER1", fortran_integer1},
+    {MPI_INTEGER2, "MPI_INTEGER2", fortran_integer2},
+    {MPI_INTEGER4, "MPI_INTEGER4", fortran_integer4},
+    {MPI_INTEGER8, "MPI_INTEGER8", fortran_integer8},
+    {MPI_INT8_T, "MPI_INT8_T", int8},
+    {MPI_INT16_T, "MPI_INT16_T", int16},
+    {MPI_INT32_T, "MPI_INT32_T", int32},
+    {MPI_INT64_T, "MPI_INT64_T", int64},
+    {MPI_UINT8_T, "MPI_UINT8_T", uint8},
+    {MPI_UINT16_T, "MPI_UINT16_T", uint16},
+    {MPI_UINT32_T, "MPI_UINT32_T", uint32},
+    {MPI_UINT64_T, "MPI_UINT64_T", uint64},
+    {MPI_C_BOOL, "MPI_C_BOOL", c_bool},
+    {MPI_C_COMPLEX, "MPI_C_COMPLEX", c_float_complex},
+    {MPI_C_DOUBLE_COMPLEX, "MPI_C_DOUBLE_COMPLEX", c_double_complex},
+    {MPI_C_LONG_DOUBLE_COMPLEX, "MPI_C_LONG_DOUBLE_COMPLEX", c_long_double_complex},
+    {MPI_AINT, "MPI_AINT", address},
+    {MPI_OFFSET, "MPI_OFFSET", offset},
+    {MPI_COUNT, "MPI_COUNT", count},
+    {MPI_CXX_BOOL, "MPI_CXX_BOOL", c_bool},
+    {MPI_CXX_FLOAT_COMPLEX, "MPI_CXX_FLOAT_COMPLEX", c_float_complex},
+    {MPI_CXX_DOUBLE_COMPLEX, "MPI_CXX_DOUBLE_COMPLEX", c_double_complex},
+    {MPI_CXX_LONG_DOUBLE_COMPLEX, "MPI_CXX_LONG_DOUBLE_COMPLEX", c_long_double_complex},
+};
+
+// The low byte tells predefined handles apart, but for the pairs that have the top bit set.
+constexpr std::size_t slot_of(MPI_Datatype handle) {
+  const auto bits = static_cast<std::uint32_t>(handle);
+  return (bits & 0x7f) | (bits >> 31 << 7);
+}
+
+class NamedTypes {
+ public:
+  NamedTypes() {
+    for (const auto& [handle, name, type] : named_types) {
+      const messaging::Datatype& layout = messaging::predefined(type);
+      auto recipe =
+          std::make_shared<Recipe>(Recipe{.layout = layout.share(), .permanent_handle = handle});
+      slots_[slot_of(handle)] = {handle,
+                                 std::make_unique<TypeObject>(TypeObject{recipe, true, name})};
+    }
+  }
+
+  [[nodiscard]] TypeObject* find(MPI_Datatype handle) const {
+    const auto& [expected, object] = slots_[slot_of(handle)];
+    return expected == handle ? object.get() : nullptr;
+  }
+
+ private:
+  std::array<std::pair<MPI_Datatype, std::unique_ptr<TypeObject>>, 256> slots_;
+};
+
+constinit HandleTable<std::unique_ptr<TypeObject>> derived(MPI_DATATYPE_NULL, MPI_ERR_TYPE,
+                                                           "a datatype");
+
+}  // namespace
+
+TypeObject& to_type_object(MPI_Datatype handle, const char* argument) {
+  // Never destroyed: exit handlers may still call MPI.
+  static const NamedTypes& named = *new NamedTypes;
+  TypeObject* const found = named.find(handle);
+  return found != nullptr ? *found : *derived.at(handle, argument);
+}
+
+const messaging::Datatype& to_datatype(MPI_Datatype handle, const char* argument) {
+  const TypeObject& object = to_type_object(handle, argument);
+  if (!object.committed) {
+    reject(MPI_ERR_TYPE, "{} has not been committed; call MPI_Type_commit first", argument);
+  }
+  return object.layout();
+}
+
+MPI_Datatype add_datatype(std::shared_ptr<const Recipe> recipe, bool committed) {
+  return derived.add(std::make_unique<TypeObject>(TypeObject{std::move(recipe), committed}));
+}
+
+Result remove_datatype(MPI_Datatype& handle) {
+  TypeObject& object = to_type_object(handle, "datatype");
+  if (object.recipe->permanent_handle != MPI_DATATYPE_NULL) {
+    reject(MPI_ERR_TYPE, "datatype is predefined, and cannot be freed");
+  }
+  if (Result deleted = object.attributes.clear(handle); deleted.failed()) return deleted;
+  derived.remove(handle, "datatype");
+  return {};
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,85 @@
+#include <climits>
+
+#include "messaging/datatypes/external32.hpp"
+#include "mpi/calls/datatypes.hpp"
+#include "mpi/datatypes/handles.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Buffer;
+using messaging::Communicator;
+using messaging::ConstBuffer;
+using messaging::Datatype;
+
+// The next `size` bytes of a packing buffer, which `position` is moved past.
+template <typename Byte, typename Position>
+std::span<Byte> advance(Byte* packed, Position capacity, Position& position, std::size_t size,
+                        const char* argument) {
+  if (position < 0) reject(MPI_ERR_ARG, "position is {}, but must not be negative", position);
+  if (size == 0) return {};
+  if (position > capacity || size > static_cast<std::size_t>(capacity - position)) {
+    reject(MPI_ERR_TRUNCATE, "{} has {} bytes, too few for {} more at position {}", argument,
+           capacity, size, position);
+  }
+  if (packed == nullptr) reject(MPI_ERR_BUFFER, "{} is a null pointer", argument);
+  position += static_cast<Position>(size);
+  return {packed + position - size, size};
+}
+
+std::size_t external_size(std::string_view representation, int count, const Datatype& type) {
+  if (representation != "external32") {
+    reject(MPI_ERR_UNSUPPORTED_DATAREP, "datarep is \"{}\", but only \"external32\" is known",
+           representation);
+  }
+  return count * messaging::external32_size(type);
+}
+
+}  // namespace
+
+Result pack(const void* inbuf, int count, const Datatype& type, void* outbuf, int outsize,
+            int& position, Communicator&) {
+  const ConstBuffer from{inbuf, static_cast<std::size_t>(count), &type};
+  messaging::pack(
+      from, advance(static_cast<std::byte*>(outbuf), outsize, position, from.size(), "outbuf"));
+  return {};
+}
+
+Result unpack(const void* inbuf, int insize, int& position, void* outbuf, int count,
+              const Datatype& type, Communicator&) {
+  const Buffer to{outbuf, static_cast<std::size_t>(count), &type};
+  messaging::unpack(
+      advance(static_cast<const std::byte*>(inbuf), insize, position, to.size(), "inbuf"), to);
+  return {};
+}
+
+Result pack_size(int count, MPI_Datatype datatype, Communicator&, int& size) {
+  const std::size_t bytes = count * to_type_object(datatype, "datatype").layout().size();
+  size = bytes <= INT_MAX ? static_cast<int>(bytes) : MPI_UNDEFINED;
+  return {};
+}
+
+Result pack_external(std::string_view representation, const void* inbuf, int count,
+                     const Datatype& type, void* outbuf, MPI_Aint outsize, MPI_Aint& position) {
+  const auto to = advance(static_cast<std::byte*>(outbuf), outsize, position,
+                          external_size(representation, count, type), "outbuf");
+  messaging::pack_external32({inbuf, static_cast<std::size_t>(count), &type}, to.data());
+  return {};
+}
+
+Result unpack_external(std::string_view representation, const void* inbuf, MPI_Aint insize,
+                       MPI_Aint& position, void* outbuf, int count, const Datatype& type) {
+  const auto from = advance(static_cast<const std::byte*>(inbuf), insize, position,
+                            external_size(representation, count, type), "inbuf");
+  messaging::unpack_external32(from.data(), {outbuf, static_cast<std::size_t>(count), &type});
+  return {};
+}
+
+Result pack_external_size(std::string_view representation, int count, MPI_Datatype datatype,
+                          MPI_Aint& size) {
+  const Datatype& type = to_type_object(datatype, "datatype").layout();
+  size = static_cast<MPI_Aint>(external_size(representation, count, type));
+  return {};
+}
+
+}  // namespace tocsin::mpi
