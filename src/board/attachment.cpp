@@ -12,9 +12,11 @@
 namespace tocsin::board {
 namespace {
 
+constexpr const char* agent_gone = "this node's agent is gone, so the process has left the job";
+
 std::optional<Parcel<Reply>> receive_reply(Channel& channel) {
   std::optional<Parcel<Bytes>> parcel = channel.receive();
-  if (channel.closed()) throw Error("this node's agent is gone, so the process has left the job");
+  if (channel.closed()) throw Error(agent_gone);
   if (!parcel) return std::nullopt;
   std::optional<Reply> reply = wire::decode<Reply>(parcel->message);
   if (!reply) throw Error("the program's libmpi and this mpiexec are from different versions");
@@ -89,6 +91,11 @@ std::optional<Parcel<Reply>> Attachment::receive() {
   std::optional<Parcel<Reply>> parcel = receive_reply(channel_);
   if (!parcel) mail_seen_ = mail;
   return parcel;
+}
+
+void Attachment::check_agent() const {
+  pollfd channel{.fd = channel_.descriptor()};
+  if (poll(&channel, 1, 0) > 0) throw Error(agent_gone);
 }
 
 void Attachment::revoke(GroupKey group) {

@@ -35,6 +35,8 @@ class Attachment {
   }
   // Call it until it is empty. Throws if the agent is gone.
   [[nodiscard]] std::optional<Parcel<Reply>> receive();
+  // Throws if the agent is gone, and leaves the mail alone.
+  void check_agent() const;
 
   // Tells the job, and then the ranks of this node. In the other order, a kill in between would
   // leave the group revoked on this node alone.

@@ -47,6 +47,10 @@ class Context {
     return local_offset_ == 0 ? static_cast<int>(local_->size()) : 0;
   }
 
+  [[nodiscard]] ProcessId process_at(Address address) const {
+    return (address.lane == Lane::point_to_point ? peers() : members())[address.rank];
+  }
+
   // Drops the messages of `lane` that no receive has matched, and all that are still to come.
   void close(Lane lane);
 
@@ -77,6 +81,8 @@ class Context {
     IntrusiveList<Message> unexpected;
     bool closed = false;
   };
+
+  [[nodiscard]] Queues& queues(Lane lane) { return lanes_[static_cast<std::size_t>(lane)]; }
 
   Engine& engine_;
   GroupKey key_;

@@ -1,16 +1,24 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
-#include <vector>
+#include <unordered_map>
 
+#include "base/coarse_clock.hpp"
 #include "base/death.hpp"
 #include "base/intrusive_list.hpp"
 #include "board/attachment.hpp"
 #include "messaging/engine/context.hpp"
+#include "messaging/engine/matcher.hpp"
+#include "messaging/engine/obituary.hpp"
+#include "messaging/engine/patience.hpp"
+#include "messaging/engine/peer.hpp"
 #include "messaging/engine/request.hpp"
+#include "messaging/engine/thread_gate.hpp"
+#include "transport/network.hpp"
 
 namespace tocsin::messaging {
 
@@ -36,35 +44,40 @@ class Engine {
   explicit Engine(board::Attachment& attachment);
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
-  ~Engine();
 
   [[nodiscard]] ProcessId self() const { return attachment_.welcome().self; }
   // For the welcome, the seat, and requests to the agent. Replies come through `Observer`.
   [[nodiscard]] board::Attachment& attachment() const { return attachment_; }
 
-  void add(Observer& observer);
+  void add(Observer& observer) { observers_.push_back(observer); }
 
   // Does whatever can be done without waiting for a peer.
-  void progress();
+  void progress() { make_progress(); }
   // The same, for a program that tests in a loop: if nothing moved, others may have the core.
   void poll();
-  // Reads the board, and waits while the lease is lapsed. Cheap if there is no news. Every transfer
-  // begins with this; so should any call that reports what is revoked or who is dead.
-  void catch_up();
+  // Reads the board, and waits while the lease is lapsed. Cheap if there is no news. Point-to-point
+  // transfers begin with this; so should collectives, and calls that report revokes or deaths.
+  void catch_up() {
+    if (calling_out_) return;
+    if (lease_lapsed()) await_lease();
+    if (has_news()) read_news();
+  }
 
   // Makes progress, and sleeps when there is none to make, until `condition()` holds.
   template <typename Condition>
   void wait_until(Condition condition) {
-    for (std::uint32_t idle_rounds = 0; !condition();) wait_step(idle_rounds);
+    if (!condition()) block(std::ref(condition));
   }
   const Status& wait(const Request& request) {
     wait_until([&] { return request.done(); });
     return request.status();
   }
 
-  [[nodiscard]] bool is_dead(ProcessId process) const;
+  [[nodiscard]] bool is_dead(ProcessId process) const { return obituary_.contains(process); }
   // All empty if it is alive, went with its node, or had them withdrawn.
-  [[nodiscard]] LastWords last_words(ProcessId process) const;
+  [[nodiscard]] LastWords last_words(ProcessId process) const {
+    return obituary_.last_words(process);
+  }
   // Call this when the program is told of a death. Until then, the messages that had wholly arrived
   // from that process can still be received.
   void fence(ProcessId process);
@@ -79,14 +92,74 @@ class Engine {
 
   // One recursive lock guards everything, and waiting releases it. Before `allow_threads`, which
   // is to be called without it, it does nothing.
-  void allow_threads();
-  void lock();
-  void unlock();
+  void allow_threads() { gate_.enable(); }
+  void lock() { gate_.lock(); }
+  void unlock() { gate_.unlock(); }
 
  private:
-  void wait_step(std::uint32_t& idle_rounds);
+  friend class Context;
+  friend class Send;
+  friend class Receive;
+  friend std::unique_ptr<Message> claim(Context& context, Address from);
+
+  [[nodiscard]] Matcher& matcher() { return matcher_; }
+  // Null if the process is dead.
+  [[nodiscard]] Peer* peer(ProcessId process);
+
+  // engine.cpp
+  bool make_progress();
+  bool finish_round();
+  void read_mail();
+  void enter(Context& context);
+  void leave(Context& context);
+  template <typename Call>
+  void tell_observers(Call call);
+
+  // news.cpp
+  [[nodiscard]] bool has_news() const { return attachment_.board().news() != news_seen_; }
+  [[nodiscard]] bool lease_lapsed() const { return coarse_now() > attachment_.board().lease(); }
+  void await_lease();
+  void read_news();
+  void read_losses(std::span<const board::Loss> losses);
+  void bury(ProcessId process);
+  [[nodiscard]] bool is_revoked_on_board(GroupKey key) const;
+  void revoke(Context& context);
+  void mark_revoked(Context& context);
+
+  // waiting.cpp
+  void block(const std::function<bool()>& condition);
+  bool spin_on_memory();
+  bool sleep_unless(const std::function<bool()>& condition);
 
   board::Attachment& attachment_;
+  transport::Network network_;
+  Matcher matcher_;
+  IntrusiveList<Peer> busy_peers_;
+  std::unordered_map<ProcessId, Peer> peers_;
+  IntrusiveList<Observer> observers_;
+  bool calling_out_ = false;  // An observer or a context is being told something.
+
+  Obituary obituary_;
+  std::uint64_t news_seen_ = 0;
+  std::size_t losses_seen_ = 0;
+  std::uint64_t last_ticket_ = 0;
+  bool finalized_ = false;
+
+  ThreadGate gate_;
+  Patience patience_;
 };
+
+template <typename Call>
+void Engine::tell_observers(Call call) {
+  // An observer may add or remove any other, so those still to be told are set apart.
+  IntrusiveList<Observer> untold;
+  untold.swap(observers_);
+  while (!untold.empty()) {
+    Observer& observer = untold.front();
+    untold.pop_front();
+    observers_.push_back(observer);
+    call(observer);
+  }
+}
 
 }  // namespace tocsin::messaging

@@ -1,10 +1,21 @@
 #pragma once
 
+#include <cstdint>
+
+#include "base/ids.hpp"
 #include "base/intrusive_list.hpp"
+#include "base/wire.hpp"
+#include "messaging/engine/frame.hpp"
 
 namespace tocsin::messaging {
 
-// A message that arrived before its receive.
-class Message : public Listed<Message> {};
+// A message, or the offer of one, that arrived before its receive.
+struct Message : Listed<Message> {
+  Frame envelope;
+  ProcessId sender;
+  Bytes payload;
+  // If its group is not known yet: the last creation to begin before it arrived.
+  std::uint64_t newest_creation = 0;
+};
 
 }  // namespace tocsin::messaging

@@ -1,25 +1,24 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <memory>
 #include <optional>
 #include <span>
 
 #include "base/intrusive_list.hpp"
 #include "messaging/engine/address.hpp"
+#include "messaging/engine/frame.hpp"
 #include "messaging/engine/request.hpp"
 
 namespace tocsin::messaging {
 
 class Context;
-class Message;
+struct Message;
 
 // Receives contiguous bytes.
 class Receive : public Request, public Listed<Receive> {
  public:
-  Receive() = default;
-  ~Receive() override;
-
   // It may be done on return, and may be started again whenever it is done.
   void start(Context& context, Address from, std::span<std::byte> buffer);
   // Receives what `claim` took.
@@ -30,6 +29,26 @@ class Receive : public Request, public Listed<Receive> {
  protected:
   // Called when the buffer holds the message, just before the request is done: a time to unpack.
   virtual void on_received(std::size_t /*size*/) {}
+
+ private:
+  friend class Matcher;
+  friend class Peer;
+
+  void prepare(Context& context, Address from, std::span<std::byte> buffer);
+  void take(std::unique_ptr<Message> message);
+  void take_whole(const Frame& envelope, ByteView payload);
+  // Notes which message this is for, and cuts the buffer to the part that will be written.
+  void match(const Frame& envelope);
+  void finish();
+  void fail(Status why);
+
+  Context* context_ = nullptr;
+  Address from_;  // Once it is matched, the message's.
+  std::span<std::byte> buffer_;
+  bool matched_ = false;
+  bool truncated_ = false;
+  std::uint32_t transfer_ = 0;
+  std::size_t landed_ = 0;
 };
 
 // What a receive would match now, or why it would fail; nothing if it would wait. No progress.

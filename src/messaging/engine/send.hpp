@@ -5,11 +5,13 @@
 #include "base/intrusive_list.hpp"
 #include "base/wire.hpp"
 #include "messaging/engine/address.hpp"
+#include "messaging/engine/frame.hpp"
 #include "messaging/engine/request.hpp"
 
 namespace tocsin::messaging {
 
 class Context;
+class Peer;
 
 enum class SendMode : std::uint8_t {
   standard,
@@ -26,6 +28,17 @@ class Send : public Request, public Listed<Send> {
   // It may be done on return, and may be started again whenever it is done.
   void start(Context& context, Address to, ByteView data, SendMode mode = SendMode::standard);
   void cancel() override;
+  // Whether it is held up because the agents have yet to link this process with the receiver.
+  [[nodiscard]] bool awaits_first_contact() const;
+
+ private:
+  friend class Peer;
+
+  Peer* peer_ = nullptr;  // Set while it is under way.
+  Frame envelope_;
+  ByteView unsent_;
+  transport::Link::Mark mark_ = 0;  // Of the last frame that the link took.
+  bool lent_ = false;
 };
 
 }  // namespace tocsin::messaging

@@ -88,6 +88,9 @@ KINDS = {
     "comm_delete_function": callback("Comm_delete_attr"),
     "type_copy_function": callback("Type_copy_attr"),
     "type_delete_function": callback("Type_delete_attr"),
+    "grequest_query_function": callback("Grequest_query"),
+    "grequest_free_function": callback("Grequest_free"),
+    "grequest_cancel_function": callback("Grequest_cancel"),
     "copy_function": callback("Copy"),
     "delete_function": callback("Delete"),
 }

@@ -1,0 +1,51 @@
+#include "messaging/engine/context.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging {
+namespace {
+
+Members joined(const Members& first, const Members& second) {
+  auto both = std::make_shared<std::vector<ProcessId>>(*first);
+  both->insert(both->end(), second->begin(), second->end());
+  return both;
+}
+
+}  // namespace
+
+Context::Context(Engine& engine, GroupKey key, Members local, int rank, Members remote)
+    : engine_(engine),
+      key_(key),
+      local_(std::move(local)),
+      remote_(std::move(remote)),
+      members_(local_),
+      rank_(rank) {
+  if (remote_) {
+    const bool local_first = *local_ < *remote_;
+    members_ = local_first ? joined(local_, remote_) : joined(remote_, local_);
+    local_offset_ = local_first ? 0 : static_cast<int>(remote_->size());
+  }
+  engine_.enter(*this);
+}
+
+Context::~Context() { engine_.leave(*this); }
+
+void Context::close(Lane lane) { engine_.matcher().close(*this, lane); }
+
+void Context::revoke() { engine_.revoke(*this); }
+
+void Context::acknowledge(std::size_t count) {
+  acknowledged_ = std::clamp(count, acknowledged_, failed_.size());
+}
+
+std::optional<ProcessId> Context::unacknowledged_peer() const {
+  for (const ProcessId process : failed().subspan(acknowledged_)) {
+    if (!remote_ || std::ranges::find(*remote_, process) != remote_->end()) return process;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin::messaging

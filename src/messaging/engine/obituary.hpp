@@ -1,0 +1,39 @@
+#pragma once
+
+#include <cstddef>
+#include <map>
+#include <optional>
+#include <span>
+#include <vector>
+
+#include "base/death.hpp"
+#include "board/board.hpp"
+
+namespace tocsin::messaging {
+
+// The deaths that this process knows of, and the order in which it learned them.
+class Obituary {
+ public:
+  void add(const board::Loss& loss);
+
+  [[nodiscard]] bool contains(ProcessId process) const { return place_of(process).has_value(); }
+  [[nodiscard]] LastWords last_words(ProcessId process) const;
+  // In order of death, and then of rank, so a later answer only ever extends an earlier one.
+  [[nodiscard]] std::vector<ProcessId> dead_among(std::span<const ProcessId> members) const;
+
+ private:
+  struct Entry {
+    std::size_t place;
+    LastWords last_words;
+  };
+
+  [[nodiscard]] std::optional<std::size_t> place_of(ProcessId process) const;
+
+  std::map<ProcessId, Entry> processes_;
+  std::map<NodeId, std::size_t> nodes_;
+  // By node: whether it has lost anything. Most members of a large group get no further than this.
+  std::vector<bool> bereaved_;
+  std::size_t count_ = 0;
+};
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <memory>
+#include <optional>
+#include <vector>
+
+#include "base/intrusive_list.hpp"
+#include "messaging/engine/frame.hpp"
+#include "messaging/engine/matcher.hpp"
+#include "messaging/engine/receive.hpp"
+#include "messaging/engine/send.hpp"
+#include "transport/link.hpp"
+
+namespace tocsin::messaging {
+
+// The transfers between this process and one other, and the link that carries them.
+//
+// A transfer that fails at one end says nothing to the other, which hears of the same revoke or
+// death from its own agent. Until then its frames are dropped for want of a matching transfer.
+class Peer final : public Listed<Peer>, public transport::Inbox {
+ public:
+  // The peer joins `busy` whenever it has work for `flush`.
+  Peer(ProcessId process, Matcher& matcher, IntrusiveList<Peer>& busy);
+
+  void attach(std::unique_ptr<transport::Link> link) { link_ = std::move(link); }
+  [[nodiscard]] transport::Link& link() const { return *link_; }
+
+  void send(Send& send);
+  void cancel(Send& send);
+  // Lets go of the send and its buffer, without completing it.
+  void abandon(Send& send);
+  // Asks for the bytes of an offered message.
+  void accept(Receive& receive, const Frame& offer);
+
+  // Gives the link what it has room for. Returns whether anything moved.
+  bool flush();
+  // Completes the sends that the link is done with. Returns whether there were any.
+  bool finish_departed();
+  // Lets a throttled peer send whole messages again.
+  void release();
+
+  // Ends every transfer on `group`, or on any group.
+  void fail(const Status& why, std::optional<GroupKey> group = std::nullopt);
+
+ private:
+  void on_frame(const transport::Header& header, ByteView payload) override;
+  std::byte* landing(const transport::Header& header, std::size_t size) override;
+  void on_landed(const transport::Header& header, std::size_t size) override;
+
+  void on_message(const Frame& envelope, ByteView payload);
+  void on_accepted(const Frame& acceptance);
+  [[nodiscard]] Send* find_offered(std::uint32_t transfer);
+  [[nodiscard]] Receive* find_landing(const transport::Header& piece, std::size_t size);
+
+  bool flush_answers();
+  bool post(Send& send);
+  bool stream(Send& send);
+  void answer(const Frame& frame);
+  void become_busy();
+  static void move_to(IntrusiveList<Send>& stage, Send& send);
+  static void finish(Send& send, const Status& status = {});
+
+  ProcessId process_;
+  Matcher& matcher_;
+  IntrusiveList<Peer>& busy_;
+  std::unique_ptr<transport::Link> link_;
+
+  // The stages of a send. A whole message goes from `queued_` to `leaving_`, and any other on down.
+  IntrusiveList<Send> queued_;
+  IntrusiveList<Send> leaving_;
+  IntrusiveList<Send> offered_;
+  IntrusiveList<Send> streaming_;
+  IntrusiveList<Send> returning_;
+  IntrusiveList<Receive> landing_;
+  std::vector<Frame> answers_;  // Frames without a message, waiting for room.
+
+  std::uint32_t next_transfer_ = 0;
+  std::size_t bytes_since_listening_ = 0;
+  bool throttled_by_peer_ = false;
+  bool throttling_peer_ = false;
+};
+
+}  // namespace tocsin::messaging

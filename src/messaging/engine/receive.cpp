@@ -1,0 +1,118 @@
+#include "messaging/engine/receive.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging {
+namespace {
+
+// The sender that a receive names, if it is dead.
+std::optional<ProcessId> dead_sender(const Context& context, Address from) {
+  if (context.failed().empty() || from.rank == any_source) return std::nullopt;
+  const ProcessId sender = context.process_at(from);
+  return context.engine().is_dead(sender) ? std::optional(sender) : std::nullopt;
+}
+
+}  // namespace
+
+void Receive::start(Context& context, Address from, std::span<std::byte> buffer) {
+  if (from.lane == Lane::point_to_point) context.engine().catch_up();
+  prepare(context, from, buffer);
+  if (context.revoked()) return fail(Status::revocation());
+  if (std::unique_ptr<Message> message = claim(context, from)) return take(std::move(message));
+  if (const auto sender = dead_sender(context, from)) return fail(Status::death_of(*sender));
+  Matcher::post(*this);
+}
+
+void Receive::start(Context& context, std::unique_ptr<Message> message,
+                    std::span<std::byte> buffer) {
+  context.engine().catch_up();
+  prepare(context, {message->envelope.source, message->envelope.tag}, buffer);
+  if (context.revoked()) return fail(Status::revocation());
+  take(std::move(message));
+}
+
+void Receive::prepare(Context& context, Address from, std::span<std::byte> buffer) {
+  reopen();
+  context_ = &context;
+  from_ = from;
+  buffer_ = buffer;
+  matched_ = false;
+}
+
+void Receive::take(std::unique_ptr<Message> message) {
+  Engine& engine = context_->engine();
+  if (message->envelope.kind == FrameKind::whole) {
+    take_whole(message->envelope, message->payload);
+  } else if (Peer* peer = engine.peer(message->sender)) {
+    peer->accept(*this, message->envelope);
+    peer->flush();  // At once, so that the bytes can travel while the program computes.
+  } else {
+    match(message->envelope);
+    fail(Status::death_of(message->sender));
+  }
+  engine.matcher().recycle(std::move(message));
+}
+
+void Receive::take_whole(const Frame& envelope, ByteView payload) {
+  match(envelope);
+  std::ranges::copy(payload.first(buffer_.size()), buffer_.begin());
+  finish();
+}
+
+void Receive::match(const Frame& envelope) {
+  matched_ = true;
+  from_.rank = envelope.source;
+  from_.tag = envelope.tag;
+  truncated_ = envelope.size > buffer_.size();
+  if (!truncated_) buffer_ = buffer_.first(envelope.size);
+  transfer_ = envelope.transfer;
+  landed_ = 0;
+}
+
+void Receive::finish() {
+  unlink();
+  on_received(buffer_.size());
+  complete({.failure = truncated_ ? Failure::truncated : Failure::none,
+            .source = from_.rank,
+            .tag = from_.tag,
+            .size = buffer_.size()});
+}
+
+void Receive::fail(Status why) {
+  unlink();
+  why.source = from_.rank;
+  why.tag = from_.tag;
+  complete(why);
+}
+
+void Receive::cancel() {
+  if (!is_linked() || matched_) return;
+  unlink();
+  complete({.cancelled = true});
+}
+
+std::optional<ProcessId> Receive::stalled_by() const {
+  if (done() || from_.rank != any_source) return std::nullopt;
+  return context_->unacknowledged_peer();
+}
+
+std::optional<Status> probe(Context& context, Address from) {
+  if (context.revoked()) return Status::revocation();
+  if (const Message* message = Matcher::find(context, from)) {
+    const Frame& envelope = message->envelope;
+    return Status{.source = envelope.source, .tag = envelope.tag, .size = envelope.size};
+  }
+  const std::optional<ProcessId> dead =
+      from.rank == any_source ? context.unacknowledged_peer() : dead_sender(context, from);
+  return dead ? std::optional(Status::death_of(*dead)) : std::nullopt;
+}
+
+std::unique_ptr<Message> claim(Context& context, Address from) {
+  Message* message = Matcher::find(context, from);
+  return message != nullptr ? context.engine().matcher().remove(*message) : nullptr;
+}
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,38 @@
+#include "messaging/engine/send.hpp"
+
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging {
+
+Send::~Send() {
+  if (peer_ != nullptr) peer_->abandon(*this);
+}
+
+void Send::start(Context& context, Address to, ByteView data, SendMode mode) {
+  Engine& engine = context.engine();
+  const bool point_to_point = to.lane == Lane::point_to_point;
+  if (point_to_point) engine.catch_up();
+  if (context.revoked()) return complete(Status::revocation());
+  const ProcessId receiver = context.process_at(to);
+  Peer* peer = engine.peer(receiver);
+  if (peer == nullptr) return complete(Status::death_of(receiver));
+
+  reopen();
+  envelope_ = {.kind = mode == SendMode::synchronous ? FrameKind::offer : FrameKind::whole,
+               .lane = to.lane,
+               .group = context.key(),
+               .source = context.rank() + (point_to_point ? 0 : context.local_offset()),
+               .tag = to.tag,
+               .size = data.size()};
+  unsent_ = data;
+  lent_ = false;
+  peer->send(*this);
+}
+
+bool Send::awaits_first_contact() const { return peer_ != nullptr && !peer_->link().was_opened(); }
+
+void Send::cancel() {
+  if (peer_ != nullptr) peer_->cancel(*this);
+}
+
+}  // namespace tocsin::messaging

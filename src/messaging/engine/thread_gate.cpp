@@ -1,0 +1,38 @@
+#include "messaging/engine/thread_gate.hpp"
+
+namespace tocsin::messaging {
+namespace {
+
+// How often the calling thread holds the lock. Callbacks of the program's may call MPI again.
+thread_local int depth = 0;
+
+}  // namespace
+
+void ThreadGate::enter() {
+  if (depth++ == 0) mutex_.lock();
+}
+
+void ThreadGate::leave() {
+  // The call that enabled the lock began without it.
+  if (depth == 0 || --depth > 0) return;
+  wake_sleeper();
+  mutex_.unlock();
+}
+
+void ThreadGate::step_aside(const std::function<void()>& pause) {
+  const bool held = enabled_ && depth > 0;
+  if (held) mutex_.unlock();
+  pause();
+  if (held) mutex_.lock();
+}
+
+void ThreadGate::be_sleeper(const std::function<void()>& sleep) {
+  has_sleeper_ = true;
+  step_aside(sleep);
+  has_sleeper_ = false;
+  if (enabled_) sleeper_woke_.notify_all();
+}
+
+void ThreadGate::await_sleeper() { sleeper_woke_.wait(mutex_); }
+
+}  // namespace tocsin::messaging

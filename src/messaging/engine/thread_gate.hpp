@@ -1,0 +1,51 @@
+#pragma once
+
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <utility>
+
+namespace tocsin::messaging {
+
+// The one lock of a process with several threads in the library, and their turns at sleeping.
+//
+// Only one thread can sleep on the process's doorbell. The others that must wait queue behind it,
+// and look again whenever it wakes. A thread that may have ended another's wait wakes the sleeper.
+class ThreadGate {
+ public:
+  explicit ThreadGate(std::function<void()> wake_sleeper)
+      : wake_sleeper_(std::move(wake_sleeper)) {}
+
+  // Until this is called there is one thread, and the lock costs nothing.
+  void enable() { enabled_ = true; }
+  [[nodiscard]] bool enabled() const { return enabled_; }
+
+  void lock() {
+    if (enabled_) enter();
+  }
+  void unlock() {
+    if (enabled_) leave();
+  }
+
+  [[nodiscard]] bool has_sleeper() const { return has_sleeper_; }
+  void wake_sleeper() const {
+    if (has_sleeper_) wake_sleeper_();
+  }
+
+  // Each of these gives up the lock, however often it is held, for as long as it takes.
+  void step_aside(const std::function<void()>& pause);
+  void be_sleeper(const std::function<void()>& sleep);
+  void await_sleeper();
+
+ private:
+  void enter();
+  void leave();
+
+  std::function<void()> wake_sleeper_;
+  bool enabled_ = false;
+  bool has_sleeper_ = false;
+  std::mutex mutex_;
+  std::condition_variable_any sleeper_woke_;
+};
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,85 @@
+// How the engine passes the time until something happens.
+#include <sched.h>
+
+#include <optional>
+
+#include "base/error.hpp"
+#include "base/scoped_value.hpp"
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging {
+namespace {
+
+void yield() { sched_yield(); }
+
+void relax_core() {
+#if defined(__x86_64__)
+  __builtin_ia32_pause();
+#endif
+}
+
+}  // namespace
+
+void Engine::poll() {
+  if (make_progress() || calling_out_) return;
+  if (gate_.enabled() || attachment_.board().crowded()) gate_.step_aside(yield);
+}
+
+void Engine::block(const std::function<bool()>& condition) {
+  TOCSIN_ASSERT(!calling_out_);
+  gate_.wake_sleeper();  // For what this thread did before it came to wait.
+  const bool crowded = gate_.enabled() || attachment_.board().crowded();
+  std::optional<Instant> idle_since;
+  for (bool moved = make_progress(); !condition();) {
+    if (moved) {
+      gate_.wake_sleeper();
+      idle_since.reset();
+      moved = make_progress();
+      continue;
+    }
+    const Instant now = Clock::now();
+    if (!idle_since) idle_since = now;
+    switch (patience_.next_step(now, now - *idle_since, crowded)) {
+      case Patience::Step::spin:
+        moved = spin_on_memory() || make_progress();
+        break;
+      case Patience::Step::yield:
+        gate_.step_aside(yield);
+        patience_.on_yielded(now, Clock::now());
+        moved = make_progress();
+        break;
+      case Patience::Step::sleep:
+        moved = sleep_unless(condition) || make_progress();
+        break;
+    }
+  }
+}
+
+// Polls only the rings for a moment, so that their latency does not include a whole round's.
+bool Engine::spin_on_memory() {
+  if (!network_.has_memory_links() || !busy_peers_.empty()) return false;
+  for (int round = 0; round < 16; ++round) {
+    if (network_.poll_memory()) {
+      const ScopedValue scope(calling_out_, true);
+      finish_round();
+      return true;
+    }
+    relax_core();
+  }
+  return false;
+}
+
+// Returns true if it found a reason not to sleep.
+bool Engine::sleep_unless(const std::function<bool()>& condition) {
+  if (gate_.has_sleeper()) {
+    gate_.await_sleeper();
+    return false;
+  }
+  network_.prepare_to_sleep();
+  const bool has_work = make_progress() || condition();
+  if (!has_work) gate_.be_sleeper([this] { network_.sleep(); });
+  network_.finish_sleep();
+  return has_work;
+}
+
+}  // namespace tocsin::messaging

@@ -1,0 +1,79 @@
+// Buffered sends. The attached buffer sets how much may be under way, but the copies are made on
+// the heap: its pages are then never touched, and no message is refused because of fragmentation.
+#include "mpi/point_to_point/buffered.hpp"
+
+#include <optional>
+
+#include "mpi/calls/point_to_point.hpp"
+#include "mpi/environment/process.hpp"
+#include "mpi/point_to_point/transfers.hpp"
+#include "mpi/requests/handles.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+constinit std::optional<std::span<std::byte>> attached;
+constinit std::size_t bytes_in_use = 0;
+
+std::size_t charge_for(std::size_t size) { return size + MPI_BSEND_OVERHEAD; }
+std::size_t room() { return attached ? attached->size() - bytes_in_use : 0; }
+
+class BufferedSend final : public RequestObject {
+ public:
+  BufferedSend(messaging::Communicator& comm, int dest, int tag, messaging::ConstBuffer buffer)
+      : RequestObject(comm.share()), copy_(buffer.size()) {
+    messaging::pack(buffer, copy_);
+    transfer_.start(comm, {dest, tag}, copy_);
+    activate(transfer_);
+    bytes_in_use += charge_for(copy_.size());
+  }
+  ~BufferedSend() override { bytes_in_use -= charge_for(copy_.size()); }
+
+  [[nodiscard]] const messaging::Send& transfer() const { return transfer_; }
+
+ private:
+  Bytes copy_;
+  messaging::Send transfer_;
+};
+
+}  // namespace
+
+messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag,
+                                messaging::ConstBuffer buffer) {
+  if (dest == MPI_PROC_NULL) return {};
+  const std::size_t charge = charge_for(buffer.size());
+  if (charge > room()) engine().progress();
+  if (charge > room()) {
+    reject(MPI_ERR_BUFFER, "the message needs {} bytes of MPI_Buffer_attach's, and {} are free",
+           charge, room());
+  }
+
+  auto request = std::make_unique<BufferedSend>(comm, dest, tag, buffer);
+  const messaging::Send& transfer = request->transfer();
+  // The program may compute for long after this. Only the agents are needed to open a link.
+  engine().wait_until([&] { return !transfer.awaits_first_contact(); });
+  if (transfer.done()) return transfer.status();
+  see_through(std::move(request));
+  return {};
+}
+
+Result bsend(const void* buf, int count, const messaging::Datatype& datatype, int dest, int tag,
+             messaging::Communicator& comm) {
+  return outcome(comm, send_buffered(comm, dest, tag, typed(buf, count, datatype)), dest, tag);
+}
+
+Result buffer_attach(void* buffer, int size) {
+  if (attached) reject(MPI_ERR_BUFFER, "a buffer is attached already; detach it first");
+  attached.emplace(static_cast<std::byte*>(buffer), size);
+  return {};
+}
+
+Result buffer_detach(void*& buffer_addr, int& size) {
+  engine().wait_until([] { return bytes_in_use == 0; });
+  const auto detached = std::exchange(attached, std::nullopt).value_or(std::span<std::byte>());
+  buffer_addr = detached.data();
+  size = static_cast<int>(detached.size());
+  return {};
+}
+
+}  // namespace tocsin::mpi

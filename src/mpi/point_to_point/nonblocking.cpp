@@ -1,0 +1,135 @@
+// Sends and receives with a request. A nonblocking one is a persistent one that is used once.
+#include "mpi/calls/point_to_point.hpp"
+#include "mpi/point_to_point/buffered.hpp"
+#include "mpi/point_to_point/transfers.hpp"
+#include "mpi/requests/handles.hpp"
+#include "mpi/requests/recycled.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Communicator;
+using messaging::Datatype;
+
+enum class Mode { standard, synchronous, buffered };
+enum class Use { once, persistent };
+
+class SendRequest final : public RequestObject, public Recycled<SendRequest> {
+ public:
+  SendRequest(Communicator& comm, Use use, messaging::ConstBuffer buffer, int dest, int tag,
+              Mode mode)
+      : RequestObject(comm.share(), use == Use::persistent),
+        buffer_(buffer),
+        type_(buffer.type->share()),
+        dest_(dest),
+        tag_(tag),
+        mode_(mode) {}
+
+  void start() override {
+    using messaging::SendMode;
+    if (mode_ == Mode::buffered) {
+      transfer_.complete(send_buffered(comm(), dest_, tag_, buffer_));
+    } else {
+      transfer_.start(comm(), dest_, tag_, buffer_,
+                      mode_ == Mode::synchronous ? SendMode::synchronous : SendMode::standard);
+    }
+    activate(transfer_);
+  }
+
+  Result report(MPI_Status* status) override {
+    describe(status, transfer_.status());
+    return outcome(comm(), transfer_.status(), dest_, tag_);
+  }
+
+ private:
+  messaging::ConstBuffer buffer_;
+  messaging::DatatypeRef type_;
+  int dest_;
+  int tag_;
+  Mode mode_;
+  TypedSend transfer_;
+};
+
+class ReceiveRequest final : public RequestObject, public Recycled<ReceiveRequest> {
+ public:
+  ReceiveRequest(Communicator& comm, Use use, messaging::Buffer buffer, int source, int tag)
+      : RequestObject(comm.share(), use == Use::persistent),
+        buffer_(buffer),
+        type_(buffer.type->share()),
+        source_(source),
+        tag_(tag) {}
+
+  void start() override {
+    transfer_.start(comm(), source_, tag_, buffer_);
+    activate(transfer_);
+  }
+
+  Result report(MPI_Status* status) override { return transfer_.report(comm(), status); }
+
+ private:
+  messaging::Buffer buffer_;
+  messaging::DatatypeRef type_;
+  int source_;
+  int tag_;
+  TypedReceive transfer_;
+};
+
+// A death or a revoke is reported when the request is completed, never when it is made.
+template <typename Request, typename... Arguments>
+Result make(MPI_Request& handle, Communicator& comm, Use use, Arguments... arguments) {
+  auto request = std::make_unique<Request>(comm, use, arguments...);
+  if (use == Use::once) request->start();
+  handle = requests.add(std::move(request));
+  return {};
+}
+
+}  // namespace
+
+Result isend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+             Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
+                           Mode::standard);
+}
+
+Result issend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+              Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
+                           Mode::synchronous);
+}
+
+Result ibsend(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+              Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::once, typed(buf, count, datatype), dest, tag,
+                           Mode::buffered);
+}
+
+Result irecv(void* buf, int count, const Datatype& datatype, int source, int tag,
+             Communicator& comm, MPI_Request& request) {
+  return make<ReceiveRequest>(request, comm, Use::once, typed(buf, count, datatype), source, tag);
+}
+
+Result send_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+                 Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
+                           Mode::standard);
+}
+
+Result ssend_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+                  Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
+                           Mode::synchronous);
+}
+
+Result bsend_init(const void* buf, int count, const Datatype& datatype, int dest, int tag,
+                  Communicator& comm, MPI_Request& request) {
+  return make<SendRequest>(request, comm, Use::persistent, typed(buf, count, datatype), dest, tag,
+                           Mode::buffered);
+}
+
+Result recv_init(void* buf, int count, const Datatype& datatype, int source, int tag,
+                 Communicator& comm, MPI_Request& request) {
+  return make<ReceiveRequest>(request, comm, Use::persistent, typed(buf, count, datatype), source,
+                              tag);
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,106 @@
+// Probes, and the receives of the messages that matched probes have taken.
+#include "mpi/calls/point_to_point.hpp"
+#include "mpi/communicators/handles.hpp"
+#include "mpi/point_to_point/transfers.hpp"
+#include "mpi/requests/handles.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Communicator;
+
+// What an MPI_Message stands for. That of MPI_MESSAGE_NO_PROC has no message.
+struct Claimed {
+  messaging::CommunicatorRef comm;
+  std::unique_ptr<messaging::Message> message;
+};
+
+constinit HandleTable<std::unique_ptr<Claimed>> messages(MPI_MESSAGE_NULL, MPI_ERR_REQUEST,
+                                                         "a message");
+
+class MatchedRequest final : public RequestObject {
+ public:
+  MatchedRequest(Claimed claimed, messaging::Buffer buffer) : RequestObject(claimed.comm) {
+    transfer_.start(comm(), std::move(claimed.message), buffer);
+    activate(transfer_);
+  }
+
+  Result report(MPI_Status* status) override { return transfer_.report(comm(), status); }
+
+ private:
+  TypedReceive transfer_;
+};
+
+enum class Wait { no, yes };
+
+// Claims the message that it finds if `message` is not null.
+Result look(Communicator& comm, int source, int tag, Wait wait, int& flag, MPI_Message* message,
+            MPI_Status* status) {
+  flag = source == MPI_PROC_NULL;
+  if (message != nullptr) *message = flag ? MPI_MESSAGE_NO_PROC : MPI_MESSAGE_NULL;
+  if (flag) {
+    describe_nobody(status);
+    return {};
+  }
+
+  const messaging::Address from = pattern(source, tag);
+  std::optional<messaging::Status> found;
+  const auto search = [&] { return (found = messaging::probe(comm, from)).has_value(); };
+  comm.engine().catch_up();
+  if (!search() || !found->ok()) {
+    comm.engine().poll();
+    if (!search() && wait == Wait::no) return {};
+    comm.engine().wait_until(search);
+  }
+
+  flag = found->ok();
+  if (flag && message != nullptr) {
+    *message = messages.add(
+        std::make_unique<Claimed>(Claimed{comm.share(), messaging::claim(comm, from)}));
+  }
+  return report_arrival(comm, *found, status);
+}
+
+Claimed take(MPI_Message& handle) {
+  if (handle != MPI_MESSAGE_NO_PROC) return std::move(*messages.remove(handle, "message"));
+  handle = MPI_MESSAGE_NULL;
+  return {.comm = to_comm(MPI_COMM_WORLD, "MPI_COMM_WORLD").share()};
+}
+
+}  // namespace
+
+Result probe(int source, int tag, Communicator& comm, MPI_Status* status) {
+  int flag = 0;
+  return look(comm, source, tag, Wait::yes, flag, nullptr, status);
+}
+
+Result iprobe(int source, int tag, Communicator& comm, int& flag, MPI_Status* status) {
+  return look(comm, source, tag, Wait::no, flag, nullptr, status);
+}
+
+Result mprobe(int source, int tag, Communicator& comm, MPI_Message& message, MPI_Status* status) {
+  int flag = 0;
+  return look(comm, source, tag, Wait::yes, flag, &message, status);
+}
+
+Result improbe(int source, int tag, Communicator& comm, int& flag, MPI_Message& message,
+               MPI_Status* status) {
+  return look(comm, source, tag, Wait::no, flag, &message, status);
+}
+
+Result mrecv(void* buf, int count, const messaging::Datatype& datatype, MPI_Message& message,
+             MPI_Status* status) {
+  Claimed claimed = take(message);
+  TypedReceive transfer;
+  transfer.start(*claimed.comm, std::move(claimed.message), typed(buf, count, datatype));
+  return transfer.finish(*claimed.comm, status);
+}
+
+Result imrecv(void* buf, int count, const messaging::Datatype& datatype, MPI_Message& message,
+              MPI_Request& request) {
+  request =
+      requests.add(std::make_unique<MatchedRequest>(take(message), typed(buf, count, datatype)));
+  return {};
+}
+
+}  // namespace tocsin::mpi

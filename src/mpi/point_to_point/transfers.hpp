@@ -1,0 +1,92 @@
+// The engine's transfers as MPI has them: with datatypes, MPI's wildcards and MPI_PROC_NULL.
+#pragma once
+
+#include <mpi.h>
+
+#include <memory>
+#include <utility>
+
+#include "messaging/datatypes/buffer.hpp"
+#include "messaging/engine/receive.hpp"
+#include "messaging/engine/send.hpp"
+#include "messaging/groups/communicator.hpp"
+#include "mpi/errors/outcome.hpp"
+#include "mpi/requests/status.hpp"
+
+namespace tocsin::mpi {
+
+template <typename Memory>
+[[nodiscard]] messaging::TypedMemory<Memory> typed(Memory* base, int count,
+                                                   const messaging::Datatype& type) {
+  return {base, static_cast<std::size_t>(count), &type};
+}
+
+[[nodiscard]] inline messaging::Address pattern(int source, int tag) {
+  return {source == MPI_ANY_SOURCE ? messaging::any_source : source,
+          tag == MPI_ANY_TAG ? messaging::any_tag : tag};
+}
+
+// The result of a receive or a probe.
+inline Result report_arrival(messaging::Communicator& comm, const messaging::Status& status,
+                             MPI_Status* out) {
+  describe(out, status);
+  Result result = outcome(comm, status, status.source, status.tag);
+  if (result.failed()) set_error(out, result.code());
+  return result;
+}
+
+// The packed copy is a base, and the first, so that it outlives the transfer that reads it.
+class TypedSend final : private messaging::SendBytes, public messaging::Send {
+ public:
+  void start(messaging::Communicator& comm, int destination, int tag, messaging::ConstBuffer buffer,
+             messaging::SendMode mode = messaging::SendMode::standard) {
+    if (destination == MPI_PROC_NULL) return complete();
+    static_cast<SendBytes&>(*this) = SendBytes(buffer);
+    Send::start(comm, {destination, tag}, bytes(), mode);
+  }
+  // For a send whose work was done elsewhere.
+  using Send::complete;
+};
+
+class TypedReceive final : public messaging::Receive {
+ public:
+  void start(messaging::Communicator& comm, int source, int tag, messaging::Buffer buffer) {
+    if (source == MPI_PROC_NULL) return start_from_nobody();
+    bytes_ = messaging::ReceiveBytes(buffer);
+    Receive::start(comm, pattern(source, tag), bytes_.bytes());
+  }
+  void start(messaging::Communicator& comm, std::unique_ptr<messaging::Message> message,
+             messaging::Buffer buffer) {
+    if (!message) return start_from_nobody();
+    bytes_ = messaging::ReceiveBytes(buffer);
+    Receive::start(comm, std::move(message), bytes_.bytes());
+  }
+
+  Result report(messaging::Communicator& comm, MPI_Status* out) const {
+    if (!from_nobody_) return report_arrival(comm, status(), out);
+    describe_nobody(out);
+    return {};
+  }
+  // Waits as a blocking receive does, for which a stall is a failure.
+  Result finish(messaging::Communicator& comm, MPI_Status* out) {
+    if (stalled_by()) comm.engine().progress();
+    comm.engine().wait_until([this] { return done() || stalled_by(); });
+    if (const auto dead = stalled_by()) [[unlikely]] {
+      cancel();
+      return report_arrival(comm, messaging::Status::death_of(*dead), out);
+    }
+    return report(comm, out);
+  }
+
+ private:
+  void start_from_nobody() {
+    from_nobody_ = true;
+    complete();
+  }
+  void on_received(std::size_t size) override { bytes_.deliver(size); }
+
+  messaging::ReceiveBytes bytes_;
+  bool from_nobody_ = false;
+};
+
+}  // namespace tocsin::mpi

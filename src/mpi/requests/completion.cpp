@@ -1,0 +1,216 @@
+// The wait and test families.
+//
+// Besides a request that is done, they report one that is stalled: a receive from any source with
+// an unacknowledged death among the senders. That gives MPIX_ERR_PROC_FAILED_PENDING and stays
+// posted.
+#include <algorithm>
+
+#include "mpi/calls/requests.hpp"
+#include "mpi/environment/process.hpp"
+#include "mpi/errors/outcome.hpp"
+#include "mpi/requests/handles.hpp"
+#include "mpi/requests/status.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using Handles = std::span<MPI_Request>;
+
+// Null if the request is null or inactive.
+const messaging::Request* operation_of(MPI_Request handle) {
+  return handle == MPI_REQUEST_NULL ? nullptr : requests.at(handle, "request")->operation();
+}
+
+bool is_active(MPI_Request handle) { return operation_of(handle) != nullptr; }
+
+bool is_done(MPI_Request handle) {
+  const messaging::Request* operation = operation_of(handle);
+  return operation != nullptr && operation->done();
+}
+
+bool is_unfinished(MPI_Request handle) {
+  const messaging::Request* operation = operation_of(handle);
+  return operation != nullptr && !operation->done();
+}
+
+bool has_report(MPI_Request handle) {
+  const messaging::Request* operation = operation_of(handle);
+  return operation != nullptr && (operation->done() || operation->stalled_by());
+}
+
+// Whether a death or a revoke has struck it. The program must then get control back even if other
+// requests are unfinished, for those may be waiting on ranks that only its revoke will unblock.
+bool is_struck(MPI_Request handle) {
+  const messaging::Request* operation = operation_of(handle);
+  if (operation == nullptr) return false;
+  if (!operation->done()) return operation->stalled_by().has_value();
+  const messaging::Failure failure = operation->status().failure;
+  return failure == messaging::Failure::process_failed || failure == messaging::Failure::revoked;
+}
+
+Result report_stall(RequestObject& request, MPI_Status* status) {
+  describe(status, {});
+  Failure failure =
+      failure_of(request.comm(), messaging::Status::death_of(*request.operation()->stalled_by()));
+  failure.code = MPIX_ERR_PROC_FAILED_PENDING;
+  return failure;
+}
+
+// Gives the report of a request that has one, and lets go of the request if it is done.
+Result conclude(MPI_Request& handle, MPI_Status* status) {
+  RequestObject& request = *requests.at(handle, "request");
+  const bool done = request.operation()->done();
+  Result result = done ? request.report(status) : report_stall(request, status);
+  if (done) {
+    Result retired = request.retire();
+    if (!request.is_persistent()) requests.remove(handle, "request");
+    if (!result.failed()) result = std::move(retired);
+  }
+  if (result.failed()) set_error(status, result.code());
+  return result;
+}
+
+// The outcome of a call that concludes several requests.
+class Tally {
+ public:
+  explicit Tally(MPI_Status* statuses) : statuses_(statuses) {}
+
+  [[nodiscard]] MPI_Status* status(std::size_t index) const {
+    return statuses_ == nullptr ? nullptr : &statuses_[index];
+  }
+  void add(MPI_Request& handle, std::size_t status_index) {
+    Result result = conclude(handle, status(status_index));
+    set_error(status(status_index), result.code());
+    if (!first_failure_.failed()) first_failure_ = std::move(result);
+  }
+  Result result() && {
+    if (first_failure_.failed()) {
+      Failure& failure = first_failure_.failure();
+      failure.cause = std::exchange(failure.code, MPI_ERR_IN_STATUS);
+    }
+    return std::move(first_failure_);
+  }
+
+ private:
+  MPI_Status* statuses_;
+  Result first_failure_;
+};
+
+Result conclude_all(Handles handles, MPI_Status* statuses) {
+  Tally tally(statuses);
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    if (has_report(handles[index])) {
+      tally.add(handles[index], index);
+    } else if (is_active(handles[index])) {
+      set_error(tally.status(index), MPI_ERR_PENDING);
+    } else {
+      describe_nothing(tally.status(index));
+    }
+  }
+  return std::move(tally).result();
+}
+
+Result conclude_some(Handles handles, int& count, std::span<int> indices, MPI_Status* statuses) {
+  count = std::ranges::any_of(handles, is_active) ? 0 : MPI_UNDEFINED;
+  Tally tally(statuses);
+  for (std::size_t index = 0; index < handles.size(); ++index) {
+    if (!has_report(handles[index])) continue;
+    indices[count] = static_cast<int>(index);
+    tally.add(handles[index], count++);
+  }
+  return std::move(tally).result();
+}
+
+// Prefers a request that is done, or else a stalled one could hide it for ever.
+Result conclude_any(Handles handles, int& index, int& flag, MPI_Status* status) {
+  auto chosen = std::ranges::find_if(handles, is_done);
+  flag = chosen != handles.end() || std::ranges::none_of(handles, is_active);
+  if (!flag) chosen = std::ranges::find_if(handles, has_report);
+  if (chosen == handles.end()) {
+    index = MPI_UNDEFINED;
+    if (flag) describe_nothing(status);
+    return {};
+  }
+  index = static_cast<int>(chosen - handles.begin());
+  return conclude(*chosen, status);
+}
+
+// A message that has arrived ends a stall, so these look at the links before they believe in one.
+void await_any(Handles handles) {
+  if (std::ranges::any_of(handles, is_done) || std::ranges::none_of(handles, is_active)) return;
+  engine().progress();
+  engine().wait_until([&] { return std::ranges::any_of(handles, has_report); });
+}
+
+void await_all(Handles handles) {
+  auto first = std::ranges::find_if(handles, is_unfinished);
+  if (first == handles.end()) return;
+  engine().progress();
+  engine().wait_until([&] {
+    const auto before = std::exchange(first, std::find_if(first, handles.end(), is_unfinished));
+    // Searching them all is left to rounds that finished nothing, to keep a long wait linear.
+    return first == handles.end() || (first == before && std::ranges::any_of(handles, is_struck));
+  });
+}
+
+}  // namespace
+
+Result wait(MPI_Request& request, MPI_Status* status) {
+  if (!is_active(request)) {
+    describe_nothing(status);
+    return {};
+  }
+  await_any({&request, 1});
+  return conclude(request, status);
+}
+
+Result test(MPI_Request& request, int& flag, MPI_Status* status) {
+  int index = 0;
+  return testany({&request, 1}, index, flag, status);
+}
+
+Result waitany(Handles array_of_requests, int& index, MPI_Status* status) {
+  await_any(array_of_requests);
+  int flag = 0;
+  return conclude_any(array_of_requests, index, flag, status);
+}
+
+Result testany(Handles array_of_requests, int& index, int& flag, MPI_Status* status) {
+  if (std::ranges::none_of(array_of_requests, is_done)) engine().poll();
+  return conclude_any(array_of_requests, index, flag, status);
+}
+
+Result waitall(Handles array_of_requests, MPI_Status* array_of_statuses) {
+  await_all(array_of_requests);
+  return conclude_all(array_of_requests, array_of_statuses);
+}
+
+Result testall(Handles array_of_requests, int& flag, MPI_Status* array_of_statuses) {
+  if (std::ranges::any_of(array_of_requests, is_unfinished)) engine().poll();
+  flag = std::ranges::none_of(array_of_requests, is_unfinished);
+  if (!flag && std::ranges::none_of(array_of_requests, is_struck)) return {};
+  return conclude_all(array_of_requests, array_of_statuses);
+}
+
+Result waitsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
+                MPI_Status* array_of_statuses) {
+  await_any(array_of_requests);
+  return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
+}
+
+Result testsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
+                MPI_Status* array_of_statuses) {
+  engine().poll();
+  return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
+}
+
+Result request_get_status(MPI_Request request, int& flag, MPI_Status* status) {
+  if (is_unfinished(request)) engine().poll();
+  flag = !is_unfinished(request);
+  if (!is_active(request)) describe_nothing(status);
+  if (!has_report(request)) return {};
+  RequestObject& object = *requests.at(request, "request");
+  return flag ? object.report(status) : report_stall(object, status);
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,87 @@
+#include "mpi/requests/handles.hpp"
+
+#include "mpi/calls/requests.hpp"
+#include "mpi/environment/process.hpp"
+#include "mpi/errors/outcome.hpp"
+#include "mpi/requests/status.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+class CollectiveRequest final : public RequestObject {
+ public:
+  CollectiveRequest(std::unique_ptr<messaging::Request> operation, messaging::Communicator& comm)
+      : RequestObject(comm.share()), owned_(std::move(operation)) {
+    activate(*owned_);
+  }
+
+ private:
+  std::unique_ptr<messaging::Request> owned_;
+};
+
+// Owns itself.
+class Orphan final : public messaging::Observer {
+ public:
+  explicit Orphan(std::unique_ptr<RequestObject> request) : request_(std::move(request)) {}
+
+ private:
+  void advance() override {
+    if (request_->operation()->done()) delete this;
+  }
+
+  std::unique_ptr<RequestObject> request_;
+};
+
+}  // namespace
+
+Result RequestObject::report(MPI_Status* status) {
+  describe(status, {});
+  return outcome(comm(), operation_->status());
+}
+
+Result RequestObject::retire() {
+  operation_ = nullptr;
+  return {};
+}
+
+Result RequestObject::cancel() {
+  if (operation_ == nullptr) reject(MPI_ERR_REQUEST, "the request has not been started");
+  operation_->cancel();
+  return {};
+}
+
+Result RequestObject::free(MPI_Request& handle) {
+  see_through(requests.remove(handle, "request"));
+  return {};
+}
+
+MPI_Request add_request(std::unique_ptr<messaging::Request> operation,
+                        messaging::Communicator& comm) {
+  return requests.add(std::make_unique<CollectiveRequest>(std::move(operation), comm));
+}
+
+void see_through(std::unique_ptr<RequestObject> request) {
+  if (request->operation() == nullptr || request->operation()->done()) return;
+  engine().add(*new Orphan(std::move(request)));
+}
+
+Result start(MPI_Request& request) {
+  RequestObject& object = *requests.at(request, "request");
+  if (!object.is_persistent()) reject(MPI_ERR_REQUEST, "the request is not persistent");
+  if (object.operation() != nullptr) {
+    reject(MPI_ERR_REQUEST, "the request is still active; complete it with MPI_Wait first");
+  }
+  object.start();
+  return {};
+}
+
+Result startall(std::span<MPI_Request> array_of_requests) {
+  for (MPI_Request& request : array_of_requests) static_cast<void>(start(request));
+  return {};
+}
+
+Result cancel(MPI_Request& request) { return requests.at(request, "request")->cancel(); }
+
+Result request_free(MPI_Request& request) { return requests.at(request, "request")->free(request); }
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <mpi.h>
+
+#include <memory>
+#include <utility>
+
+#include "messaging/groups/communicator.hpp"
+#include "mpi/entry/handle_table.hpp"
+#include "mpi/entry/result.hpp"
+
+namespace tocsin::mpi {
+
+// What an MPI_Request stands for.
+class RequestObject {
+ public:
+  RequestObject(const RequestObject&) = delete;
+  RequestObject& operator=(const RequestObject&) = delete;
+  virtual ~RequestObject() = default;
+
+  // Null while a persistent request is inactive.
+  [[nodiscard]] messaging::Request* operation() const { return operation_; }
+  [[nodiscard]] bool is_persistent() const { return persistent_; }
+  [[nodiscard]] messaging::Communicator& comm() const { return *comm_; }
+
+  // Says how the operation ended, which it must have. It may be asked more than once.
+  virtual Result report(MPI_Status* status);
+  // Called when the program has had that report, before the request is freed or made inactive.
+  virtual Result retire();
+
+  // Begins the operation of a persistent request.
+  virtual void start() {}
+  virtual Result cancel();
+  // The program gives up its handle, which this sets to null. The operation goes on to its end.
+  virtual Result free(MPI_Request& handle);
+
+ protected:
+  explicit RequestObject(messaging::CommunicatorRef comm, bool persistent = false)
+      : comm_(std::move(comm)), persistent_(persistent) {}
+
+  void activate(messaging::Request& operation) { operation_ = &operation; }
+
+ private:
+  messaging::CommunicatorRef comm_;
+  messaging::Request* operation_ = nullptr;
+  bool persistent_;
+};
+
+inline constinit HandleTable<std::unique_ptr<RequestObject>> requests(MPI_REQUEST_NULL,
+                                                                      MPI_ERR_REQUEST, "a request");
+
+// A handle for a collective operation that has been started, and whose errors are those of `comm`.
+[[nodiscard]] MPI_Request add_request(std::unique_ptr<messaging::Request> operation,
+                                      messaging::Communicator& comm);
+
+// Keeps a request that has no handle until its operation is done.
+void see_through(std::unique_ptr<RequestObject> request);
+
+}  // namespace tocsin::mpi

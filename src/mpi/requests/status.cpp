@@ -1,0 +1,73 @@
+#include "mpi/requests/status.hpp"
+
+#include <cstdint>
+#include <optional>
+#include <utility>
+
+#include "mpi/calls/requests.hpp"
+#include "mpi/datatypes/handles.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+std::size_t size_of(const MPI_Status& status) {
+  const std::size_t high = static_cast<std::uint32_t>(status.count_hi_and_cancelled) >> 1;
+  return high << 32 | static_cast<std::uint32_t>(status.count_lo);
+}
+
+bool was_cancelled(const MPI_Status& status) { return (status.count_hi_and_cancelled & 1) != 0; }
+
+// Nothing is communicated, so the type need not have been committed.
+const messaging::Datatype& layout_of(MPI_Datatype handle) {
+  return to_type_object(handle, "datatype").layout();
+}
+
+template <typename Count>
+Count or_undefined(std::optional<std::size_t> count) {
+  return count && std::in_range<Count>(*count) ? static_cast<Count>(*count) : MPI_UNDEFINED;
+}
+
+}  // namespace
+
+Result get_count(const MPI_Status& status, MPI_Datatype datatype, int& count) {
+  const std::size_t item = layout_of(datatype).size();
+  const std::size_t size = size_of(status);
+  if (size == 0) {
+    count = 0;
+  } else {
+    count = item == 0 || size % item != 0 ? MPI_UNDEFINED : or_undefined<int>(size / item);
+  }
+  return {};
+}
+
+Result get_elements(const MPI_Status& status, MPI_Datatype datatype, int& count) {
+  count = or_undefined<int>(layout_of(datatype).scalars_in(size_of(status)));
+  return {};
+}
+
+Result get_elements_x(const MPI_Status& status, MPI_Datatype datatype, MPI_Count& count) {
+  count = or_undefined<MPI_Count>(layout_of(datatype).scalars_in(size_of(status)));
+  return {};
+}
+
+Result test_cancelled(const MPI_Status& status, int& flag) {
+  flag = was_cancelled(status);
+  return {};
+}
+
+Result status_set_elements(MPI_Status& status, MPI_Datatype datatype, int count) {
+  return status_set_elements_x(status, datatype, count);
+}
+
+Result status_set_elements_x(MPI_Status& status, MPI_Datatype datatype, MPI_Count count) {
+  if (count < 0) reject(MPI_ERR_COUNT, "count is {}, but must not be negative", count);
+  set_size(status, layout_of(datatype).bytes_in(count), was_cancelled(status));
+  return {};
+}
+
+Result status_set_cancelled(MPI_Status& status, int flag) {
+  set_size(status, size_of(status), flag != 0);
+  return {};
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,1 @@
+tocsin_layer(transport tocsin_board)

@@ -1,0 +1,71 @@
+// What the messaging layer asks of a transport: frames between two processes, each delivered once
+// and in order for as long as both live.
+#pragma once
+
+#include <array>
+#include <cstddef>
+#include <cstdint>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/wire.hpp"
+#include "board/messages.hpp"
+
+namespace tocsin::transport {
+
+// The part of a frame that says what it is. It means nothing to a link.
+using Header = std::array<std::byte, 32>;
+
+// The most that `Link::send` takes.
+inline constexpr std::size_t payload_max = std::size_t{64} << 10;
+
+// Where a link delivers. None of these may call the link.
+class Inbox {
+ public:
+  // A frame from `Link::send`. The payload lasts only as long as the call.
+  virtual void on_frame(const Header& header, ByteView payload) = 0;
+
+  // Where a frame from `Link::lend` is to go, or null to drop it. The link asks again before each
+  // write, so a receiver can take its buffer back at any time.
+  virtual std::byte* landing(const Header& header, std::size_t size) = 0;
+  virtual void on_landed(const Header& header, std::size_t size) = 0;
+
+ protected:
+  ~Inbox() = default;
+};
+
+// No call waits. A link dials when it first has something to send, and refuses frames until it is
+// open. Whatever lets it take a frame that it refused also ends the process's sleep.
+class Link {
+ public:
+  // Counts the frames that a link has taken.
+  using Mark = std::uint64_t;
+
+  Link() = default;
+  Link(const Link&) = delete;
+  Link& operator=(const Link&) = delete;
+  virtual ~Link() = default;
+
+  // Takes what the agent made of a dial from either end.
+  virtual void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) = 0;
+  [[nodiscard]] virtual bool was_opened() const = 0;
+
+  // Takes a copy of a frame, or returns false.
+  [[nodiscard]] virtual bool send(const Header& header, ByteView payload) = 0;
+  // Makes a frame of the beginning of `payload`, and returns how many bytes that took: maybe none.
+  // The link may go on reading them until `has_returned` or `recall`.
+  [[nodiscard]] virtual std::size_t lend(const Header& header, ByteView payload) = 0;
+
+  // These defaults suit a link that is done with a frame as soon as it has taken it.
+  [[nodiscard]] virtual Mark mark() const { return 0; }
+  // Whether the frames before `mark` will arrive even if this process makes no further call.
+  [[nodiscard]] virtual bool has_left(Mark /*mark*/) const { return true; }
+  [[nodiscard]] virtual bool has_returned(Mark /*mark*/) const { return true; }
+  // Lets go of all lent memory at once. The frames are still delivered.
+  virtual void recall() {}
+
+  // Delivers all that has arrived. Returns whether there was anything.
+  virtual bool receive() = 0;
+};
+
+}  // namespace tocsin::transport

@@ -1,0 +1,87 @@
+#include "transport/network.hpp"
+
+#include <algorithm>
+#include <bit>
+
+#include "base/coarse_clock.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+using Sleep = board::Doorbell::Sleep;
+
+constexpr Duration tending_interval = 200ms;
+
+// Larger areas move long messages with fewer waits. They shrink as a node gets more ranks, to bound
+// the memory of a rank that sends long messages to all the others.
+std::size_t area_size_for(const board::Welcome& welcome) {
+  constexpr std::size_t total = std::size_t{8} << 20;
+  constexpr std::size_t largest = std::size_t{256} << 10;
+  std::size_t ranks_per_node = 1;
+  for (const board::RankBlock& block : welcome.world) {
+    ranks_per_node = std::max<std::size_t>(ranks_per_node, block.count);
+  }
+  return std::clamp(std::bit_floor(total / ranks_per_node), payload_max, largest);
+}
+
+}  // namespace
+
+Network::Network(board::Attachment& attachment)
+    : attachment_(attachment), area_size_(area_size_for(attachment.welcome())) {
+  poller_.add_bell(attachment.doorbell_descriptor());
+  poller_.add_bell(attachment.board().bell_descriptor());
+}
+
+std::unique_ptr<Link> Network::make_link(ProcessId peer, Inbox& inbox) {
+  const ProcessId self = attachment_.welcome().self;
+  const auto dial = [this, peer](std::uint32_t number = 0) {
+    attachment_.send(board::Dial{peer, number});
+  };
+  if (peer.node != self.node) {
+    auto link = std::make_unique<TcpLink>(inbox, poller_, self < peer, dial);
+    tcp_links_.push_back(*link);
+    return link;
+  }
+  using End = SharedMemoryLink::End;
+  const End end = peer == self ? End::both : self < peer ? End::first : End::second;
+  auto link = std::make_unique<SharedMemoryLink>(inbox, attachment_.board(), end, area_size_, dial);
+  memory_links_.push_back(*link);
+  return link;
+}
+
+bool Network::poll_memory() {
+  bool any = false;
+  for (SharedMemoryLink& link : memory_links_) any |= link.receive();
+  return any;
+}
+
+bool Network::poll_sockets() {
+  if (tcp_links_.empty()) return false;
+  const bool any = poller_.dispatch();
+  if (const Instant now = coarse_now(); now >= next_tending_) {
+    next_tending_ = now + tending_interval;
+    for (TcpLink& link : tcp_links_) link.tend();
+  }
+  return any;
+}
+
+void Network::prepare_to_sleep() {
+  way_to_sleep_ = tcp_links_.empty() ? Sleep::on_futex : Sleep::on_descriptor;
+  attachment_.seat().doorbell.prepare(way_to_sleep_);
+}
+
+void Network::sleep() {
+  if (way_to_sleep_ == Sleep::on_descriptor) {
+    poller_.wait(tending_interval);
+  } else {
+    attachment_.seat().doorbell.sleep_on_futex(1s);  // Waking now and then finds a lapsed lease.
+  }
+}
+
+void Network::finish_sleep() { attachment_.seat().doorbell.finish(); }
+
+void Network::interrupt_sleep() {
+  attachment_.seat().doorbell.ring(attachment_.doorbell_descriptor());
+}
+
+}  // namespace tocsin::transport

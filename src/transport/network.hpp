@@ -1,0 +1,50 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <vector>
+
+#include "base/intrusive_list.hpp"
+#include "base/time.hpp"
+#include "board/attachment.hpp"
+#include "transport/link.hpp"
+#include "transport/shared_memory/shared_memory_link.hpp"
+#include "transport/tcp/poller.hpp"
+#include "transport/tcp/tcp_link.hpp"
+
+namespace tocsin::transport {
+
+// All the links of one process: it picks the transport for each, polls them, and sleeps on them.
+class Network {
+ public:
+  explicit Network(board::Attachment& attachment);
+
+  // The link is polled for as long as it exists, which must not be longer than this does.
+  [[nodiscard]] std::unique_ptr<Link> make_link(ProcessId peer, Inbox& inbox);
+
+  [[nodiscard]] bool has_memory_links() const { return !memory_links_.empty(); }
+
+  // Each delivers what has arrived, and returns whether anything happened.
+  bool poll_memory();
+  bool poll_sockets();  // A system call, if there are any.
+
+  // To sleep: prepare, look for work once more, sleep if there is none, and finish. Whatever a peer
+  // or the agent does after `prepare_to_sleep` ends the sleep. During `sleep`, other threads may
+  // make any call but these and `poll_sockets`.
+  void prepare_to_sleep();
+  void sleep();
+  void finish_sleep();
+  // Ends another thread's sleep.
+  void interrupt_sleep();
+
+ private:
+  board::Attachment& attachment_;
+  std::size_t area_size_;
+  IntrusiveList<SharedMemoryLink> memory_links_;
+  IntrusiveList<TcpLink> tcp_links_;
+  Poller poller_;
+  Instant next_tending_;
+  board::Doorbell::Sleep way_to_sleep_ = board::Doorbell::Sleep::awake;
+};
+
+}  // namespace tocsin::transport

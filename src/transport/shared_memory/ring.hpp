@@ -1,0 +1,90 @@
+// A queue of frames from one process to another, in memory that starts as zeros.
+//
+// Each word has one writer, and a frame appears by a single store that follows all its bytes. So a
+// writer killed at any instruction leaves a whole frame or none, and nothing is ever locked.
+//
+// A frame has a slot of one cache line, which the reader polls: a small message costs one transfer
+// between cores. A longer payload lies in an area behind the slots.
+#pragma once
+
+#include <array>
+#include <atomic>
+#include <cstddef>
+#include <cstdint>
+
+#include "transport/link.hpp"
+
+namespace tocsin::transport {
+
+struct alignas(64) Slot {
+  static constexpr std::size_t inline_max = 24;
+
+  std::atomic<std::uint32_t> turn;  // One more than the number of the frame that it holds.
+  std::uint32_t size : 31;
+  std::uint32_t lent : 1;
+  Header header;
+  union {
+    std::array<std::byte, inline_max> bytes;
+    std::uint64_t position;  // In the area, counting every lap.
+  };
+};
+static_assert(sizeof(Slot) == 64);
+
+struct Ring {
+  static constexpr std::uint32_t slot_count = 128;
+
+  // The reader's progress. Aligned to two lines because processors fetch them in pairs.
+  alignas(128) std::atomic<std::uint32_t> frames_read;
+  std::atomic<std::uint64_t> position_read;
+  // Raised by a writer that found no room, and lowered by the reader that wakes it.
+  std::atomic<bool> wants_room;
+
+  alignas(128) std::array<Slot, slot_count> slots;
+};
+
+class RingWriter {
+ public:
+  RingWriter() = default;
+  // The size of the area is a power of two, and at least `payload_max`.
+  RingWriter(Ring& ring, std::span<std::byte> area) : ring_(&ring), area_(area) {}
+
+  // Returns false if there is no room.
+  [[nodiscard]] bool write(const Header& header, ByteView payload, bool lent);
+
+ private:
+  [[nodiscard]] bool has_slot() const { return frames_written_ - frames_read_ < Ring::slot_count; }
+  bool find_room(std::size_t size);
+  bool make_room(std::size_t size);
+  void look_at_reader();
+
+  Ring* ring_ = nullptr;
+  std::span<std::byte> area_;
+  std::uint32_t frames_written_ = 0;
+  std::uint64_t position_ = 0;
+  // The reader's progress as last seen. Looking costs a cache miss, so it is done only when needed.
+  std::uint32_t frames_read_ = 0;
+  std::uint64_t position_read_ = 0;
+};
+
+class RingReader {
+ public:
+  RingReader() = default;
+  RingReader(Ring& ring, ByteView area) : ring_(&ring), area_(area) {}
+
+  [[nodiscard]] bool has_frame() const {
+    return next_slot().turn.load(std::memory_order_acquire) == frames_read_ + 1;
+  }
+  // Delivers the next frame, which must be there. Returns whether the writer needs waking.
+  [[nodiscard]] bool read(Inbox& inbox);
+
+ private:
+  [[nodiscard]] const Slot& next_slot() const {
+    return ring_->slots[frames_read_ % Ring::slot_count];
+  }
+
+  Ring* ring_ = nullptr;
+  ByteView area_;
+  std::uint32_t frames_read_ = 0;
+};
+
+}  // namespace tocsin::transport

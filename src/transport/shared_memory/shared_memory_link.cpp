@@ -1,0 +1,88 @@
+#include "transport/shared_memory/shared_memory_link.hpp"
+
+#include <sys/mman.h>
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+// A long payload goes in pieces, so that the reader copies one out while the next is copied in.
+constexpr std::size_t piece_max = std::size_t{32} << 10;
+
+}  // namespace
+
+SharedMemoryLink::SharedMemoryLink(Inbox& inbox, board::Board& board, End end,
+                                   std::size_t area_size, std::function<void()> dial)
+    : inbox_(inbox), board_(board), end_(end), area_size_(area_size), dial_(std::move(dial)) {
+  if (end == End::both) {
+    map(Descriptor(checked(memfd_create("tocsin-link", MFD_CLOEXEC), "make shared memory")).get());
+  }
+}
+
+SharedMemoryLink::~SharedMemoryLink() {
+  if (was_opened()) munmap(memory_.data(), memory_.size());
+}
+
+void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) {
+  // If both ends dialled, one agent answered both, so both see the same answer first.
+  if (was_opened()) return;
+  TOCSIN_ASSERT(opened.peer_seat && descriptors.size() == 2);
+  map(descriptors[0].get());
+  doorbell_ = &board_.seat(*opened.peer_seat).doorbell;
+  doorbell_descriptor_ = std::move(descriptors[1]);
+}
+
+void SharedMemoryLink::map(int descriptor) {
+  const std::size_t size = 2 * (sizeof(Ring) + area_size_);
+  checked(ftruncate(descriptor, static_cast<off_t>(size)), "size the memory shared with a peer");
+  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
+  if (address == MAP_FAILED) throw_system_error("map the memory shared with a peer");
+  memory_ = {static_cast<std::byte*>(address), size};
+
+  auto* rings = static_cast<Ring*>(address);
+  const auto area = [&](std::size_t index) {
+    return memory_.subspan(2 * sizeof(Ring) + index * area_size_, area_size_);
+  };
+  const std::size_t out = end_ == End::second ? 1 : 0;
+  const std::size_t in = end_ == End::first ? 1 : 0;
+  writer_ = RingWriter(rings[out], area(out));
+  reader_ = RingReader(rings[in], area(in));
+}
+
+bool SharedMemoryLink::send(const Header& header, ByteView payload) {
+  return write(header, payload, false);
+}
+
+std::size_t SharedMemoryLink::lend(const Header& header, ByteView payload) {
+  const ByteView piece = payload.first(std::min(payload.size(), piece_max));
+  return write(header, piece, true) ? piece.size() : 0;
+}
+
+bool SharedMemoryLink::write(const Header& header, ByteView payload, bool lent) {
+  if (!was_opened()) [[unlikely]] {
+    if (dial_) std::exchange(dial_, nullptr)();
+    return false;
+  }
+  if (!writer_.write(header, payload, lent)) return false;
+  wake_peer();
+  return true;
+}
+
+bool SharedMemoryLink::drain() {
+  // One lap takes all that had arrived, and keeps a fast writer from holding this process here.
+  std::uint32_t count = 0;
+  do {
+    if (reader_.read(inbox_)) wake_peer();
+  } while (++count < Ring::slot_count && reader_.has_frame());
+  return true;
+}
+
+void SharedMemoryLink::wake_peer() {
+  if (doorbell_ != nullptr) doorbell_->ring(doorbell_descriptor_.get());
+}
+
+}  // namespace tocsin::transport

@@ -1,0 +1,93 @@
+#include "transport/tcp/backlog.hpp"
+
+#include <sys/socket.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+
+namespace tocsin::transport {
+
+void Backlog::Record::copy_payload() {
+  if (!copy.empty()) return;
+  copy.assign(payload.begin(), payload.end());
+  payload = copy;
+}
+
+void Backlog::push(Preamble preamble, ByteView payload) {
+  preamble.number = static_cast<std::uint32_t>(pushed());
+  preamble.size = static_cast<std::uint32_t>(payload.size());
+  weight_ += weight_of(preamble);
+  records_.push_back({preamble, payload});
+}
+
+void Backlog::copy_newest() { records_.back().copy_payload(); }
+
+void Backlog::copy_all() {
+  for (Record& record : records_) record.copy_payload();
+}
+
+bool Backlog::write_to(int socket) {
+  while (!all_written()) {
+    std::array<iovec, 64> parts;
+    msghdr message{.msg_iov = parts.data()};
+    std::size_t offered = 0;
+    std::size_t skip = written_of_next_;
+    for (std::size_t index = written_ - forgotten_;
+         index < records_.size() && message.msg_iovlen + 2 <= parts.size(); ++index) {
+      const Record& record = records_[index];
+      for (ByteView part :
+           {ByteView(std::as_bytes(std::span(&record.preamble, 1))), record.payload}) {
+        const std::size_t skipped = std::min(skip, part.size());
+        skip -= skipped;
+        part = part.subspan(skipped);
+        if (part.empty()) continue;
+        parts[message.msg_iovlen++] = {const_cast<std::byte*>(part.data()), part.size()};
+        offered += part.size();
+      }
+    }
+
+    const ssize_t taken = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    if (taken < 0) return errno == EAGAIN;
+    count_written(taken);
+    if (static_cast<std::size_t>(taken) < offered) break;
+  }
+  return true;
+}
+
+void Backlog::count_written(std::size_t bytes) {
+  written_of_next_ += bytes;
+  while (!all_written()) {
+    const std::size_t size = sizeof(Preamble) + records_[written_ - forgotten_].payload.size();
+    if (written_of_next_ < size) break;
+    written_of_next_ -= size;
+    ++written_;
+  }
+  forget_received();
+}
+
+void Backlog::rewind() {
+  written_ = forgotten_;
+  written_of_next_ = 0;
+  forget_received();
+}
+
+void Backlog::on_receipt(std::uint32_t received) {
+  const std::uint32_t more = received - static_cast<std::uint32_t>(received_);
+  if (more > pushed() - received_) return;
+  received_ += more;
+  forget_received();
+}
+
+void Backlog::forget_received() {
+  // The peer may have had, over an earlier connection, the record that is half written to this one.
+  // That must be finished all the same, or the stream would lose its place.
+  const std::uint64_t limit = written_of_next_ > 0 ? std::min(received_, written_) : received_;
+  for (; forgotten_ < limit; ++forgotten_) {
+    weight_ -= weight_of(records_.front().preamble);
+    records_.pop_front();
+  }
+  written_ = std::max(written_, forgotten_);
+}
+
+}  // namespace tocsin::transport

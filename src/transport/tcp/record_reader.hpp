@@ -1,0 +1,52 @@
+#pragma once
+
+#include <cstddef>
+#include <span>
+
+#include "transport/tcp/record.hpp"
+
+namespace tocsin::transport {
+
+// Cuts the bytes of one connection into records. Between records it holds no buffer, so a process
+// with thousands of connections needs only the one scratch space that they all share.
+class RecordReader {
+ public:
+  class Sink {
+   public:
+    // Where the payload of a lent record goes, or null to drop it. Asked before each write.
+    virtual std::byte* landing(const Preamble& preamble) = 0;
+    // The payload is empty for a lent record. Returns false if the record makes no sense.
+    virtual bool on_record(const Preamble& preamble, ByteView payload) = 0;
+
+   protected:
+    ~Sink() = default;
+  };
+
+  enum class Outcome {
+    nothing,  // No byte was waiting.
+    drained,  // It read all that was, though the end of the stream may be waiting behind.
+    more,
+    ended,  // Closed, reset or malformed.
+  };
+
+  // Makes one system call.
+  [[nodiscard]] Outcome read(int socket, std::span<std::byte> scratch, Sink& sink);
+
+  // Takes the next bytes of the stream. Returns false if they are malformed.
+  [[nodiscard]] bool consume(ByteView bytes, Sink& sink);
+
+ private:
+  [[nodiscard]] bool has_preamble() const { return preamble_read_ == sizeof(Preamble); }
+  [[nodiscard]] bool is_lent() const { return preamble_.kind >= RecordKind::lent; }
+  // Where the rest of the payload goes. Empty if it is to be dropped.
+  std::span<std::byte> rest_of_payload(Sink& sink);
+  bool count_payload(std::size_t size, Sink& sink);
+  bool finish(ByteView payload, Sink& sink);
+
+  Preamble preamble_;
+  std::size_t preamble_read_ = 0;
+  std::size_t payload_read_ = 0;
+  Bytes gathered_;  // A sent payload that did not come in one read.
+};
+
+}  // namespace tocsin::transport

@@ -1,0 +1,47 @@
+#include "transport/tcp/socket_health.hpp"
+
+#include <linux/sockios.h>
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+
+#include "base/time.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+// Being wrong costs only a new connection, so this need not follow the job's pause tolerance.
+constexpr Duration silence_max = 5s;
+// A connection that was idle has heard nothing for long, so it must also have asked several times.
+constexpr int unanswered_max = 4;
+
+void set_option(int socket, int level, int name, int value) {
+  setsockopt(socket, level, name, &value, sizeof value);
+}
+
+}  // namespace
+
+void tune_socket(int socket) {
+  set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
+  set_option(socket, IPPROTO_TCP, TCP_KEEPCNT, 5);
+  // The user timeout would also end a connection whose reader is computing with its window shut.
+  set_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, 0);
+}
+
+SocketHealth health_of(int socket) {
+  int unconfirmed = 0;
+  if (ioctl(socket, SIOCOUTQ, &unconfirmed) < 0 || unconfirmed == 0) return SocketHealth::settled;
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0) return SocketHealth::under_way;
+  // A kernel whose window is shut still answers probes, which resets their count.
+  const bool ignored = info.tcpi_retransmits + info.tcpi_probes >= unanswered_max;
+  const bool quiet = std::chrono::milliseconds(info.tcpi_last_ack_recv) > silence_max;
+  return ignored && quiet ? SocketHealth::silent : SocketHealth::under_way;
+}
+
+}  // namespace tocsin::transport

@@ -1,0 +1,163 @@
+#include "transport/tcp/tcp_link.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "base/error.hpp"
+#include "transport/tcp/socket_health.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+// How much may be awaiting a receipt. It is the most that Linux lets one connection have in flight.
+constexpr std::size_t lent_window = std::size_t{4} << 20;
+// Copies take memory of our own, so they get less.
+constexpr std::size_t sent_window = std::size_t{1} << 20;
+// Receipts usually ride on traffic the other way. One is sent by itself before a window can fill.
+constexpr std::size_t unreported_max = sent_window / 2;
+
+}  // namespace
+
+TcpLink::TcpLink(Inbox& inbox, Poller& poller, bool dials_odd,
+                 std::function<void(std::uint32_t)> dial)
+    : inbox_(inbox), poller_(poller), dials_odd_(dials_odd), dial_(std::move(dial)) {}
+
+TcpLink::~TcpLink() {
+  for (const Connection& connection : connections_) poller_.remove(connection.socket.get());
+}
+
+void TcpLink::open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) {
+  TOCSIN_ASSERT(descriptors.size() == 1);
+  const int socket = descriptors[0].get();
+  tune_socket(socket);
+  poller_.add(socket, *this);
+  connections_.insert(
+      std::ranges::upper_bound(connections_, opened.dial_number, {}, &Connection::number),
+      {std::move(descriptors[0]), opened.dial_number});
+  if (opened.dial_number < highest_opened_) return;
+
+  const bool replaces_another = highest_opened_ != 0;
+  highest_opened_ = opened.dial_number;
+  socket_ = socket;
+  backlog_.rewind();
+  // The last receipt may have been lost, and hearing this lets the peer close the old connection.
+  if (replaces_another) push(RecordKind::receipt);
+}
+
+bool TcpLink::send(const Header& header, ByteView payload) {
+  if (!has_room(sent_window)) return false;
+  push(RecordKind::sent, header, payload);
+  backlog_.copy_newest();  // After the write, so that the peer does not wait for it.
+  return true;
+}
+
+std::size_t TcpLink::lend(const Header& header, ByteView payload) {
+  if (!has_room(lent_window)) return 0;
+  const std::size_t size = std::min(payload.size(), lent_record_max);
+  push(size == payload.size() ? RecordKind::last_lent : RecordKind::lent, header,
+       payload.first(size));
+  return size;
+}
+
+bool TcpLink::has_room(std::size_t window) {
+  if (highest_opened_ == 0) dial();
+  return socket_ >= 0 && backlog_.all_written() && backlog_.weight() < window;
+}
+
+void TcpLink::push(RecordKind kind, const Header& header, ByteView payload) {
+  backlog_.push({.kind = kind, .received = received_, .header = header}, payload);
+  weight_unreported_ = 0;
+  receipt_wanted_ = false;
+  receipt_overdue_ = false;
+  write();
+}
+
+void TcpLink::write() {
+  if (socket_ < 0 || backlog_.all_written()) return;
+  settled_ = false;
+  // A broken connection stays open until what had arrived on it has been read.
+  if (!backlog_.write_to(socket_)) socket_ = -1;
+}
+
+void TcpLink::dial() {
+  if (highest_dialled_ > highest_opened_) return;
+  highest_dialled_ = highest_opened_ + 1;
+  if ((highest_dialled_ % 2 == 1) != dials_odd_) ++highest_dialled_;
+  dial_(highest_dialled_);
+}
+
+void TcpLink::tend() {
+  if (socket_ < 0) {
+    // Not dialling the moment that it broke gives news of the peer's death time to come first.
+    if (highest_opened_ != 0) dial();
+    return;
+  }
+  if (!settled_) {
+    const SocketHealth health = health_of(socket_);
+    settled_ = health == SocketHealth::settled;
+    if (health == SocketHealth::silent) dial();
+  }
+  if (receipt_overdue_) push(RecordKind::receipt);
+  receipt_overdue_ = weight_unreported_ > 0;
+}
+
+void TcpLink::on_ready(bool hung_up) {
+  read_connections(hung_up);
+  write();
+}
+
+bool TcpLink::read_connections(bool to_the_end) {
+  using Outcome = RecordReader::Outcome;
+  bool any = false;
+  for (Connection& connection : connections_) {
+    Outcome outcome = Outcome::more;
+    while (outcome == Outcome::more || (outcome == Outcome::drained && to_the_end)) {
+      outcome = connection.reader.read(connection.socket.get(), poller_.scratch(), *this);
+      any |= outcome != Outcome::nothing;
+      connection.heard |= outcome == Outcome::more || outcome == Outcome::drained;
+    }
+    connection.ended = outcome == Outcome::ended;
+  }
+  close_finished_connections();
+  if (receipt_wanted_) push(RecordKind::receipt);
+  return any;
+}
+
+void TcpLink::close_finished_connections() {
+  std::uint32_t highest_heard = 0;
+  for (const Connection& connection : connections_) {
+    if (connection.heard) highest_heard = connection.number;
+  }
+  for (auto connection = connections_.begin(); connection != connections_.end();) {
+    if (!connection->ended && connection->number >= highest_heard) {
+      ++connection;
+      continue;
+    }
+    if (connection->socket.get() == socket_) socket_ = -1;
+    poller_.remove(connection->socket.get());
+    connection = connections_.erase(connection);
+  }
+}
+
+std::byte* TcpLink::landing(const Preamble& preamble) {
+  return preamble.number == received_ ? inbox_.landing(preamble.header, preamble.size) : nullptr;
+}
+
+bool TcpLink::on_record(const Preamble& preamble, ByteView payload) {
+  const auto ahead = static_cast<std::int32_t>(preamble.number - received_);
+  if (ahead != 0) return ahead < 0;  // A repeat is skipped. A connection never starts with a gap.
+  ++received_;
+  backlog_.on_receipt(preamble.received);
+  if (preamble.kind == RecordKind::receipt) return true;
+
+  weight_unreported_ += weight_of(preamble);
+  receipt_wanted_ |= preamble.kind == RecordKind::last_lent || weight_unreported_ >= unreported_max;
+  if (preamble.kind == RecordKind::sent) {
+    inbox_.on_frame(preamble.header, payload);
+  } else {
+    inbox_.on_landed(preamble.header, preamble.size);
+  }
+  return true;
+}
+
+}  // namespace tocsin::transport

@@ -1,0 +1,85 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <vector>
+
+#include "base/intrusive_list.hpp"
+#include "transport/link.hpp"
+#include "transport/tcp/backlog.hpp"
+#include "transport/tcp/poller.hpp"
+#include "transport/tcp/record_reader.hpp"
+
+namespace tocsin::transport {
+
+// A link between nodes, which outlives the connections that carry it.
+//
+// Records are numbered, and kept until the peer's receipt. A new connection starts with all that
+// are kept, and the peer skips those that it has, so there is no handshake: a first message can
+// leave while its receiver is still computing.
+//
+// Dials are numbered too, odd at one end and even at the other. Each end writes to the highest
+// connection that it has been given, and reads all of them until it hears the peer on a higher one.
+// So crossed and repeated dials settle on one connection, in whatever order they are answered.
+class TcpLink final : public Link,
+                      public Listed<TcpLink>,
+                      private Poller::Handler,
+                      private RecordReader::Sink {
+ public:
+  // The two ends must differ in `dials_odd`.
+  TcpLink(Inbox& inbox, Poller& poller, bool dials_odd, std::function<void(std::uint32_t)> dial);
+  ~TcpLink() override;
+
+  void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
+  [[nodiscard]] bool was_opened() const override { return highest_opened_ != 0; }
+  bool send(const Header& header, ByteView payload) override;
+  std::size_t lend(const Header& header, ByteView payload) override;
+  [[nodiscard]] Mark mark() const override { return backlog_.pushed(); }
+  [[nodiscard]] bool has_left(Mark mark) const override { return backlog_.written() >= mark; }
+  [[nodiscard]] bool has_returned(Mark mark) const override { return backlog_.forgotten() >= mark; }
+  void recall() override { backlog_.copy_all(); }
+  bool receive() override { return read_connections(true); }
+
+  // Call a few times a second: replaces a broken or silent connection, and sends overdue receipts.
+  void tend();
+
+ private:
+  struct Connection {
+    Descriptor socket;
+    std::uint32_t number = 0;
+    RecordReader reader;
+    bool heard = false;
+    bool ended = false;
+  };
+
+  void on_ready(bool hung_up) override;
+  std::byte* landing(const Preamble& preamble) override;
+  bool on_record(const Preamble& preamble, ByteView payload) override;
+
+  bool has_room(std::size_t window);
+  void push(RecordKind kind, const Header& header = {}, ByteView payload = {});
+  void write();
+  void dial();
+  bool read_connections(bool to_the_end);
+  void close_finished_connections();
+
+  Inbox& inbox_;
+  Poller& poller_;
+  bool dials_odd_;
+  std::function<void(std::uint32_t)> dial_;
+
+  std::vector<Connection> connections_;  // In rising order. Nearly always one.
+  int socket_ = -1;                      // The one to write to, if it has not broken.
+  std::uint32_t highest_opened_ = 0;
+  std::uint32_t highest_dialled_ = 0;
+
+  Backlog backlog_;
+  bool settled_ = true;  // Nothing has been written since the connection was last found healthy.
+
+  std::uint32_t received_ = 0;
+  std::size_t weight_unreported_ = 0;
+  bool receipt_wanted_ = false;
+  bool receipt_overdue_ = false;
+};
+
+}  // namespace tocsin::transport
