@@ -3,6 +3,8 @@ include(GoogleTest)
 tocsin_unit_tests(base tocsin_base)
 tocsin_unit_tests(protocol tocsin_sim)
 tocsin_unit_tests(board tocsin_board)
+tocsin_unit_tests(agent tocsin_agent)
+tocsin_unit_tests(cli tocsin_cli)
 
 if(TARGET mpi AND TARGET tocsin)
   add_subdirectory(programs)

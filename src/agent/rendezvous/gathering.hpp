@@ -26,6 +26,8 @@ namespace tocsin::agent {
 class Gathering {
  public:
   static constexpr std::size_t fan_out = 32;
+  // The start is announced only once, as the agent takes over. Whoever misses every copy will ask.
+  static constexpr int start_copies = 3;
 
   struct Settings {
     NodeId self{};

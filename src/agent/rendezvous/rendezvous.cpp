@@ -17,8 +17,6 @@ namespace {
 constexpr Duration first_report_delay = 2s;
 constexpr Duration report_interval_max = 60s;
 constexpr Duration failure_linger = 500ms;  // Long enough to tell the relatives, despite loss.
-// The start is announced only once, as the agent takes over. Whoever misses every copy will ask.
-constexpr int start_copies = 3;
 constexpr int batch_max = 256;
 
 std::uint64_t random_number() {
@@ -140,7 +138,7 @@ void Rendezvous::take_hint(const Address& sender, ByteView datagram) {
 void Rendezvous::send_due(int socket) {
   std::vector<Gathering::Envelope> due;
   gathering_.flush(Clock::now(), due);
-  for (int copy = gathering_.started() != nullptr ? start_copies : 1; copy > 0; --copy) {
+  for (int copy = gathering_.started() != nullptr ? Gathering::start_copies : 1; copy > 0; --copy) {
     for (const auto& [to, greeting] : due) {
       send_to(socket, settings_.nodes[index_of(to)].address, seal_.seal(greeting));
     }
