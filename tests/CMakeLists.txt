@@ -6,7 +6,7 @@ tocsin_unit_tests(board tocsin_board)
 tocsin_unit_tests(agent tocsin_agent)
 tocsin_unit_tests(cli tocsin_cli)
 
-if(TARGET mpi AND TARGET tocsin)
+if(EXISTS ${PROJECT_SOURCE_DIR}/src/mpi/api/collectives.api)
   add_subdirectory(programs)
 endif()
 tocsin_unit_tests(store tocsin_store)

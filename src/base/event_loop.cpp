@@ -12,10 +12,12 @@
 namespace tocsin {
 
 Watch::Watch(EventLoop& loop, Descriptor descriptor, std::uint32_t events, Handler handler)
-    : loop_(&loop),
-      descriptor_(std::move(descriptor)),
-      token_(++loop.last_token_),
-      events_(events) {
+    : Watch(loop, descriptor.get(), events, std::move(handler)) {
+  owned_ = std::move(descriptor);
+}
+
+Watch::Watch(EventLoop& loop, int borrowed, std::uint32_t events, Handler handler)
+    : loop_(&loop), number_(borrowed), token_(++loop.last_token_), events_(events) {
   epoll_event event{.events = events, .data = {.u64 = token_}};
   checked(::epoll_ctl(loop.epoll_.get(), EPOLL_CTL_ADD, get(), &event), "watch a descriptor");
   loop.handlers_.emplace(token_, std::make_shared<Handler>(std::move(handler)));
@@ -24,7 +26,8 @@ Watch::Watch(EventLoop& loop, Descriptor descriptor, std::uint32_t events, Handl
 Watch& Watch::operator=(Watch&& other) noexcept {
   reset();
   loop_ = other.loop_;
-  descriptor_ = std::move(other.descriptor_);
+  number_ = std::exchange(other.number_, -1);
+  owned_ = std::move(other.owned_);
   token_ = other.token_;
   events_ = other.events_;
   return *this;
@@ -37,12 +40,12 @@ void Watch::set_events(std::uint32_t events) {
 }
 
 Descriptor Watch::release() {
-  if (descriptor_) {
+  if (number_ >= 0) {
     // Closing would not do: the kernel goes on watching while any process has a copy.
-    ::epoll_ctl(loop_->epoll_.get(), EPOLL_CTL_DEL, get(), nullptr);
+    ::epoll_ctl(loop_->epoll_.get(), EPOLL_CTL_DEL, std::exchange(number_, -1), nullptr);
     loop_->handlers_.erase(token_);
   }
-  return std::move(descriptor_);
+  return std::move(owned_);
 }
 
 Timer::Timer(EventLoop& loop, std::function<void()> handler)

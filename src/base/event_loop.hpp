@@ -19,19 +19,21 @@ namespace tocsin {
 
 class EventLoop;
 
-// Owns a descriptor, and calls a handler for as long as that is ready (EPOLLIN, EPOLLOUT, ...).
+// Calls a handler for as long as a descriptor is ready (EPOLLIN, EPOLLOUT, ...).
 class Watch {
  public:
   using Handler = std::function<void(std::uint32_t events)>;
 
   Watch() = default;
   Watch(EventLoop& loop, Descriptor descriptor, std::uint32_t events, Handler handler);
-  Watch(Watch&&) noexcept = default;
+  // For a descriptor that something else owns, and keeps open for as long as it is watched.
+  Watch(EventLoop& loop, int borrowed, std::uint32_t events, Handler handler);
+  Watch(Watch&& other) noexcept { *this = std::move(other); }
   Watch& operator=(Watch&& other) noexcept;
   ~Watch() { reset(); }
 
-  [[nodiscard]] int get() const { return descriptor_.get(); }
-  explicit operator bool() const { return static_cast<bool>(descriptor_); }
+  [[nodiscard]] int get() const { return number_; }
+  explicit operator bool() const { return number_ >= 0; }
 
   void set_events(std::uint32_t events);
   // Stops watching, and leaves the descriptor open.
@@ -40,7 +42,8 @@ class Watch {
 
  private:
   EventLoop* loop_ = nullptr;
-  Descriptor descriptor_;
+  int number_ = -1;
+  Descriptor owned_;
   std::uint64_t token_ = 0;
   std::uint32_t events_ = 0;
 };

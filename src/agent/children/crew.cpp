@@ -1,0 +1,243 @@
+#include "agent/children/crew.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sched.h>
+
+#include <algorithm>
+#include <array>
+
+#include "agent/limits.hpp"
+#include "base/error.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+// A channel, a doorbell, two for output and two for each tether.
+constexpr std::size_t descriptors_per_process = 8;
+constexpr std::size_t descriptors_for_the_rest = 64;
+
+// What a rank left running, such as a `tee`, gets a moment to finish.
+constexpr Duration leftover_grace = 500ms;
+constexpr Duration sweep_interval = 20ms;
+
+struct Pipe {
+  Descriptor reading;
+  Descriptor writing;
+};
+
+Pipe make_pipe() {
+  std::array<int, 2> ends{};
+  checked(::pipe2(ends.data(), O_CLOEXEC), "make a pipe for a rank's output");
+  return {Descriptor(ends[0]), Descriptor(ends[1])};
+}
+
+void check_descriptor_limit(std::size_t rank_count) {
+  const std::size_t needed = rank_count * descriptors_per_process + descriptors_for_the_rest;
+  if (descriptor_limit() >= needed) return;
+  throw Error(
+      fmt::format("too few file descriptors: {} ranks on a node need {}, and the limit is {}\n"
+                  "  Raise it with `ulimit -n`, or put fewer ranks on each node.",
+                  rank_count, needed, descriptor_limit()));
+}
+
+}  // namespace
+
+Crew::Crew(const Context& context, Resources& resources, Program& program,
+           const Placement& placement, std::uint16_t attempt, Process::Observer& observer,
+           std::function<void(const std::string&)> on_start_failure)
+    : context_(context),
+      resources_(resources),
+      program_(program),
+      placement_(placement),
+      attempt_(attempt),
+      observer_(observer),
+      on_start_failure_(std::move(on_start_failure)),
+      board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
+      starter_(context.loop, [this] { start_next_rank(); }),
+      sweeper_(context.loop, [this] { sweep(); }) {}
+
+void Crew::start_ranks() {
+  if (resources_.singleton) {
+    add(std::move(resources_.singleton->channel), 0, {}).on_adopted(resources_.singleton->pid);
+    return;
+  }
+  const Placement::Range ranks = placement_.ranks_on(context_.settings.self);
+  try {
+    check_descriptor_limit(ranks.count);
+    for (std::uint32_t index = 0; index < ranks.count; ++index) {
+      auto [ours, theirs] = board::Channel::make_pair();
+      unstarted_.push_back({&add(std::move(ours), ranks.first + index, {}), std::move(theirs)});
+    }
+  } catch (const Error& error) {
+    on_start_failure_(error.what());
+  }
+  update_crowded();
+  starter_.start(Duration::zero());
+}
+
+void Crew::start_next_rank() {
+  if (unstarted_.empty()) return;
+  const Unstarted next = std::move(unstarted_.front());
+  unstarted_.pop_front();
+  try {
+    start(*next.process, next.channel.get(), std::nullopt);
+  } catch (const Error& error) {
+    on_start_failure_(error.what());
+  }
+  starter_.start(Duration::zero());
+}
+
+ProcessId Crew::spawn(ProcessId sponsor, const board::Spawn& request) {
+  auto [ours, theirs] = board::Channel::make_pair();
+  Process& process = add(std::move(ours), request.rank, sponsor);
+  try {
+    start(process, theirs.get(), request.arguments);
+  } catch (const Error&) {
+    process.dismiss();
+    throw;
+  }
+  if (released_) process.release();
+  update_crowded();
+  return process.id();
+}
+
+Process& Crew::add(Descriptor channel, std::optional<std::uint32_t> rank,
+                   std::optional<ProcessId> sponsor) {
+  // Seats are reused as late as possible: a peer may still be ringing a dead process's doorbell.
+  while (processes_.contains(next_serial_ % board::Board::seat_count)) ++next_serial_;
+  const std::uint32_t serial = next_serial_++;
+  const Settings& settings = context_.settings;
+  const board::Welcome welcome{.self = {settings.self, attempt_, serial},
+                               .seat = serial % board::Board::seat_count,
+                               .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
+                               .world = placement_.blocks(),
+                               .sponsor = sponsor,
+                               .node_name = context_.name_of(settings.self)};
+  return processes_
+      .try_emplace(welcome.seat, context_, observer_, board_, welcome, rank, std::move(channel))
+      .first->second;
+}
+
+void Crew::start(Process& process, int channel,
+                 const std::optional<std::vector<std::string>>& arguments) {
+  const std::optional<std::uint32_t> first_rank = placement_.rank_of(process.id());
+  std::vector<std::string> variables = {
+      fmt::format("{}={}", board::channel_variable, channel),
+      fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
+      fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
+      fmt::format("TOCSIN_LOCAL_RANK={}", process.id().serial),
+      fmt::format("TOCSIN_ATTEMPT={}", attempt_),
+      "TOCSIN_RANK=" + (process.rank() ? std::to_string(*process.rank()) : ""),
+  };
+  const Descriptor nothing(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+  Pipe output = resources_.forward_output ? make_pipe() : Pipe();
+  Pipe errors = resources_.forward_output ? make_pipe() : Pipe();
+  const Program::Streams streams{
+      .input = first_rank == 0 && resources_.input ? resources_.input.get() : nothing.get(),
+      .output = output.writing.get(),
+      .errors = errors.writing.get(),
+      .channel = channel};
+
+  const pid_t child = program_.start(streams, variables, arguments);
+  children_.emplace(child, &process);
+  process.on_started(child);
+  if (resources_.forward_output) {
+    resources_.forward_output(first_rank, std::move(output.reading), std::move(errors.reading));
+  }
+
+  Event event{"start", first_rank ? "launched" : "spawned", {{"pid", child}}};
+  describe(process.id(), process.rank(), event);
+  context_.log.record(std::move(event));
+}
+
+void Crew::update_crowded() {
+  cpu_set_t allowed;
+  if (::sched_getaffinity(0, sizeof allowed, &allowed) < 0) return;
+  // The other nodes of this machine are taken to be as full as any was at the start.
+  const Settings& settings = context_.settings;
+  const std::size_t working = std::ranges::count_if(
+      processes_, [](const auto& entry) { return !entry.second.has_ended(); });
+  const std::size_t on_machine =
+      std::min<std::size_t>(settings.rank_count, std::size_t{placement_.blocks().front().count} *
+                                                     settings.nodes_on_machine);
+  board_->set_crowded(std::max(working, on_machine) >
+                      static_cast<std::size_t>(CPU_COUNT(&allowed)));
+}
+
+void Crew::on_child_change(const ChildChange& change) {
+  const auto found = children_.find(change.pid);
+  if (found == children_.end()) return;  // An orphan that we adopted.
+  Process& process = *found->second;
+  if (!change.exit) {
+    process.on_child_stopped();
+    return;
+  }
+  children_.erase(found);
+  process.on_child_reaped(*change.exit);
+}
+
+void Crew::tidy() {
+  for (auto entry = processes_.begin(); entry != processes_.end();) {
+    if (!entry->second.is_gone()) {
+      ++entry;
+      continue;
+    }
+    if (entry->second.stage() != Fate::Stage::attached && !dismissed_) {
+      leftover_groups_.push_back(entry->second.take_group());
+    }
+    entry = processes_.erase(entry);
+  }
+  if (!processes_.empty()) {
+    sweeper_.stop();
+  } else if (!sweeper_.running() && has_children()) {
+    sweeper_.start(dismissed_ ? sweep_interval : leftover_grace);
+  }
+}
+
+void Crew::sweep() {
+  if (!processes_.empty() || !has_children()) return;
+  leftover_groups_.clear();
+  kill_children();
+  sweeper_.start(sweep_interval);
+}
+
+Process* Crew::find(ProcessId process) {
+  const auto found = processes_.find(process.serial % board::Board::seat_count);
+  if (found == processes_.end()) return nullptr;
+  return found->second.id() == process && !found->second.has_ended() ? &found->second : nullptr;
+}
+
+void Crew::drain() {
+  for (auto& [seat, process] : processes_) process.drain();
+}
+
+void Crew::release() {
+  released_ = true;
+  for (auto& [seat, process] : processes_) process.release();
+}
+
+void Crew::dismiss() {
+  if (std::exchange(dismissed_, true)) return;
+  unstarted_.clear();
+  for (auto& [seat, process] : processes_) process.dismiss();
+  leftover_groups_.clear();
+}
+
+bool Crew::all_finalizing_or_ended() const {
+  return std::ranges::all_of(processes_, [](const auto& entry) {
+    return entry.second.has_ended() || entry.second.stage() >= Fate::Stage::finalizing;
+  });
+}
+
+bool Crew::is_gone() const { return processes_.empty() && !has_children(); }
+
+bool Crew::any_working_since(Instant time) const {
+  return std::ranges::any_of(processes_, [&](const auto& entry) {
+    const Process& process = entry.second;
+    return !process.has_ended() && process.stage() == Fate::Stage::attached &&
+           process.attached_at() <= time;
+  });
+}
+
+}  // namespace tocsin::agent

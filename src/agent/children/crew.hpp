@@ -1,0 +1,83 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+#include <memory>
+#include <unordered_map>
+
+#include "agent/children/process.hpp"
+#include "agent/children/program.hpp"
+#include "agent/job/placement.hpp"
+
+namespace tocsin::agent {
+
+// The processes of one attempt on this node, and their board.
+class Crew {
+ public:
+  // `on_start_failure` is told why a rank could not be started.
+  Crew(const Context& context, Resources& resources, Program& program, const Placement& placement,
+       std::uint16_t attempt, Process::Observer& observer,
+       std::function<void(const std::string& error)> on_start_failure);
+
+  // Every rank can be sent mail at once. They start one in each turn of the loop, which stays
+  // alert.
+  void start_ranks();
+  // Throws Error if it cannot.
+  ProcessId spawn(ProcessId sponsor, const board::Spawn& request);
+
+  void on_child_change(const ChildChange& change);
+  // Forgets the processes that are gone. Call it between events, when nobody holds one.
+  void tidy();
+
+  // Null unless it is a process of this attempt and node that has not ended.
+  [[nodiscard]] Process* find(ProcessId process);
+  [[nodiscard]] board::Board& board() { return *board_; }
+
+  void drain();
+  void release();
+  void dismiss();
+
+  [[nodiscard]] bool is_dismissed() const { return dismissed_; }
+  [[nodiscard]] bool all_finalizing_or_ended() const;
+  // Nothing that was started for this attempt still exists, not even a grandchild.
+  [[nodiscard]] bool is_gone() const;
+  // Whether some process has been between MPI_Init and MPI_Finalize ever since that time.
+  [[nodiscard]] bool any_working_since(Instant time) const;
+
+ private:
+  struct Unstarted {
+    Process* process = nullptr;
+    Descriptor channel;  // The process's own end.
+  };
+
+  Process& add(Descriptor channel, std::optional<std::uint32_t> rank,
+               std::optional<ProcessId> sponsor);
+  void start(Process& process, int channel,
+             const std::optional<std::vector<std::string>>& arguments);
+  void start_next_rank();
+  void update_crowded();
+  void sweep();
+
+  const Context& context_;
+  Resources& resources_;
+  Program& program_;
+  const Placement& placement_;
+  std::uint16_t attempt_;
+  Process::Observer& observer_;
+  std::function<void(const std::string&)> on_start_failure_;
+
+  std::shared_ptr<board::Board> board_;
+  std::map<std::uint32_t, Process> processes_;  // By seat.
+  std::unordered_map<pid_t, Process*> children_;
+  std::uint32_t next_serial_ = 0;
+  std::deque<Unstarted> unstarted_;
+  Timer starter_;
+  bool released_ = false;
+  bool dismissed_ = false;
+
+  std::vector<Tether> leftover_groups_;
+  Timer sweeper_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,37 @@
+#include "agent/children/fate.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+
+namespace tocsin::agent {
+
+int Fate::signal() const {
+  if (!status) return 0;
+  // A shell passes a signal on as 128 and its number.
+  const bool passed_on = wrapped && status->code > 128 && status->code < 128 + NSIG;
+  return passed_on ? status->code - 128 : status->signal;
+}
+
+Fate::Kind Fate::kind() const {
+  if (signal() != 0 || stalled) return Kind::died;
+  const int code = status ? status->code : 0;
+  if (stage == Stage::finalized) return code == 0 ? Kind::succeeded : Kind::exited_badly;
+  return stage == Stage::started && code == 0 ? Kind::never_joined : Kind::died;
+}
+
+std::uint8_t Fate::job_status() const {
+  return status && status->as_number() != 0 ? static_cast<std::uint8_t>(status->as_number()) : 1;
+}
+
+std::string Fate::cause() const {
+  if (stalled) return "stayed stopped for longer than --stall-timeout, and was killed";
+  if (signal() != 0) return "was killed by " + signal_name(signal());
+  if (!status || (wrapped && status->code == 0)) return "ended without calling MPI_Finalize";
+  const char* when = stage == Stage::started     ? " before MPI_Init"
+                     : stage == Stage::finalized ? ""
+                                                 : " without calling MPI_Finalize";
+  return fmt::format("exited with status {}{}", status->code, when);
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,202 @@
+#include "agent/children/process.hpp"
+
+#include <array>
+#include <csignal>
+
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+using Stage = Fate::Stage;
+
+constexpr std::size_t requests_per_turn = 64;
+constexpr std::size_t requests_per_drain = 1 << 14;  // More than a socket holds.
+// A timer rather than EPOLLOUT: the limit on descriptors in flight leaves the socket writable.
+constexpr Duration backlog_interval = 2ms;
+// How long a wrapper has to pass on its program's status, when the job is waiting to end.
+constexpr Duration wrapper_grace = 500ms;
+
+}  // namespace
+
+Process::Process(const Context& context, Observer& observer, std::shared_ptr<board::Board> board,
+                 const board::Welcome& welcome, std::optional<std::uint32_t> rank,
+                 Descriptor channel)
+    : context_(context),
+      observer_(observer),
+      board_(std::move(board)),
+      seat_index_(welcome.seat),
+      seat_(board_->open_seat(welcome.seat)),
+      doorbell_(board::make_bell()),
+      channel_(std::move(channel)),
+      channel_watch_(context.loop, channel_->descriptor(), EPOLLIN,
+                     [this](std::uint32_t) { read(requests_per_turn); }),
+      backlog_timer_(context.loop,
+                     [this] {
+                       channel_->flush();
+                       ring();
+                     }),
+      fate_{.process = welcome.self, .rank = rank},
+      stall_watch_(context.loop, context.settings.stall_timeout,
+                   [this] {
+                     fate_.stalled = true;
+                     kill();
+                   }),
+      wrapper_grace_(context.loop, [this] {
+        report_fate();
+        kill();
+      }) {
+  send(welcome, std::array{board_->memory_descriptor(), doorbell(), board_->bell_descriptor()});
+}
+
+void Process::on_started(pid_t child) {
+  fate_.pid = child_ = child;
+  group_ = Tether::to_group(child);
+}
+
+void Process::on_adopted(pid_t pid) {
+  fate_.pid = pid;
+  adopted_ = true;
+}
+
+void Process::on_child_stopped() {
+  if (!fate_.wrapped || has_ended()) stall_watch_.watch(child_);
+}
+
+void Process::on_child_reaped(ExitStatus status) {
+  drain();
+  child_ = 0;
+  stall_watch_.stop();
+  wrapper_grace_.stop();
+  if (!fate_.status) fate_.status = status;
+  if (status.as_number() != 0 && !dumping_core_) group_.kill();
+
+  if (has_ended()) {
+    report_fate();
+  } else if (fate_.wrapped && !dismissed_) {
+    // The program has outlived its wrapper. It is not dead until its life lock says so.
+    wrapped_program_.kill();
+  } else {
+    end();
+  }
+}
+
+void Process::send(const board::Reply& reply, std::span<const int> descriptors) {
+  if (has_ended()) return;
+  channel_->send(wire::encode(reply), descriptors);
+  ring();
+}
+
+void Process::ring() {
+  ++seat_.mail;
+  seat_.doorbell.ring(doorbell());
+  if (channel_->has_backlog() && !backlog_timer_.running()) backlog_timer_.start(backlog_interval);
+}
+
+void Process::drain() { read(requests_per_drain); }
+
+void Process::read(std::size_t requests_max) {
+  for (std::size_t count = 0; count < requests_max && !has_ended(); ++count) {
+    const std::optional<board::Parcel<Bytes>> parcel = channel_->receive();
+    if (!parcel) break;
+    if (auto request = wire::decode<board::Request>(parcel->message)) {
+      on_request(std::move(*request));
+    }
+  }
+  if (has_ended() || !channel_->closed()) return;
+  // A program that does not use MPI is free to close what it inherited.
+  if (stage() == Stage::started && !adopted_) {
+    channel_watch_.reset();
+  } else {
+    end();
+  }
+}
+
+void Process::on_request(board::Request request) {
+  std::visit(Overloaded{
+                 [&](const board::Attached& attached) { on_attached(attached.pid); },
+                 [&](const board::Dying& dying) {
+                   dumping_core_ = true;
+                   fate_.status = ExitStatus{.signal = dying.signal};
+                   end();
+                 },
+                 [&](const board::Finalizing&) {
+                   fate_.stage = Stage::finalizing;
+                   if (released_) release();
+                 },
+                 [&](const auto&) {
+                   if (!dismissed_) observer_.on_request(*this, std::move(request));
+                 },
+             },
+             request);
+}
+
+void Process::on_attached(pid_t pid) {
+  if (stage() != Stage::started) return;
+  fate_.stage = Stage::attached;
+  attached_at_ = Clock::now();
+  life_watch_.emplace(context_.loop, std::shared_ptr<board::LifeLock>(board_, &seat_.life),
+                      [this] { on_life_over(); });
+  if (adopted_ || pid == fate_.pid) return;
+
+  fate_.wrapped = true;
+  // In a container the number means some other process to us; then the group has to do.
+  if (!descends_from_us(pid)) return;
+  fate_.pid = pid;
+  wrapped_program_ = Tether::to_process(pid);
+  stall_watch_.watch(pid);
+}
+
+void Process::on_life_over() {
+  drain();
+  dumping_core_ = false;
+  end();
+  if (dismissed_) hurry_wrapper();
+}
+
+void Process::hurry_wrapper() {
+  if (fate_.wrapped && child_ != 0 && !dumping_core_) wrapper_grace_.start(wrapper_grace);
+}
+
+void Process::end() {
+  if (has_ended()) return;
+  fate_.time_ns = wall_clock_ns();
+  channel_watch_.reset();
+  backlog_timer_.stop();
+  stall_watch_.stop();
+  channel_.reset();
+  seat_.doorbell.finish();  // Or each wake_all would go on waking it.
+
+  observer_.on_ended(*this);
+  if (fate_.status || child_ == 0) report_fate();
+}
+
+void Process::report_fate() {
+  if (!std::exchange(fate_settled_, true)) observer_.on_fate(fate_);
+}
+
+void Process::release() {
+  released_ = true;
+  if (stage() != Stage::finalizing || has_ended()) return;
+  fate_.stage = Stage::finalized;
+  send(board::Finalized{});
+}
+
+void Process::dismiss() {
+  if (std::exchange(dismissed_, true)) return;
+  if (!has_ended()) {
+    fate_settled_ = true;
+    kill();
+    if (child_ == 0) end();
+  } else {
+    hurry_wrapper();
+  }
+}
+
+void Process::kill() {
+  if (child_ != 0) ::kill(child_, SIGKILL);  // It may have moved to another group.
+  wrapped_program_.kill();
+  group_.kill();
+}
+
+}  // namespace tocsin::agent

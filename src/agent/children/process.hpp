@@ -1,0 +1,105 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <span>
+
+#include "agent/children/fate.hpp"
+#include "agent/children/life_watch.hpp"
+#include "agent/children/stall_watch.hpp"
+#include "agent/children/tether.hpp"
+#include "agent/context.hpp"
+#include "board/board.hpp"
+#include "board/channel.hpp"
+#include "board/messages.hpp"
+
+namespace tocsin::agent {
+
+// One process of the job on this node, from before it starts until the kernel is done with it.
+//
+// It *ends* at the first sign that it will do no more work: it announces a fatal signal, lets go of
+// its life lock, closes its channel or is reaped. It is *gone* only when the agent's child has been
+// reaped, which takes as long as freeing its memory, dumping its core and the rest of its wrapper.
+class Process {
+ public:
+  class Observer {
+   public:
+    virtual void on_request(Process& process, board::Request request) = 0;
+    // All its requests have been passed on, and no more will be.
+    virtual void on_ended(Process& process) = 0;
+    // Follows `on_ended`, once the cause is known. Not called if the cause is `dismiss`.
+    virtual void on_fate(const Fate& fate) = 0;
+
+   protected:
+    ~Observer() = default;
+  };
+
+  Process(const Context& context, Observer& observer, std::shared_ptr<board::Board> board,
+          const board::Welcome& welcome, std::optional<std::uint32_t> rank, Descriptor channel);
+  Process(const Process&) = delete;
+
+  void on_started(pid_t child);
+  // It is not the agent's child but its parent, so it is never killed and never reaped.
+  void on_adopted(pid_t pid);
+  void on_child_stopped();
+  void on_child_reaped(ExitStatus status);
+
+  void send(const board::Reply& reply, std::span<const int> descriptors = {});
+  // Passes on every request that it has sent so far.
+  void drain();
+  // Lets its MPI_Finalize return, now or whenever it is called.
+  void release();
+  // Kills it because the attempt is over; but lets one that has already ended finish its core.
+  void dismiss();
+
+  [[nodiscard]] ProcessId id() const { return fate_.process; }
+  [[nodiscard]] std::optional<std::uint32_t> rank() const { return fate_.rank; }
+  [[nodiscard]] std::uint32_t seat_index() const { return seat_index_; }
+  [[nodiscard]] const board::Seat& seat() const { return seat_; }
+  [[nodiscard]] int doorbell() const { return doorbell_.get(); }
+  [[nodiscard]] Fate::Stage stage() const { return fate_.stage; }
+  [[nodiscard]] Instant attached_at() const { return attached_at_; }
+  [[nodiscard]] bool is_dismissed() const { return dismissed_; }
+  [[nodiscard]] bool has_ended() const { return !channel_; }
+  [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
+  // The rest of its process group dies with the result.
+  [[nodiscard]] Tether take_group() { return std::move(group_); }
+
+ private:
+  void read(std::size_t requests_max);
+  void on_request(board::Request request);
+  void on_attached(pid_t pid);
+  void on_life_over();
+  void hurry_wrapper();
+  void end();
+  void report_fate();
+  void ring();
+  void kill();
+
+  const Context& context_;
+  Observer& observer_;
+  std::shared_ptr<board::Board> board_;
+  std::uint32_t seat_index_;
+  board::Seat& seat_;
+  Descriptor doorbell_;
+  std::optional<board::Channel> channel_;
+  Watch channel_watch_;
+  Timer backlog_timer_;
+
+  Fate fate_;
+  pid_t child_ = 0;  // Zero before it starts and after it is reaped.
+  Instant attached_at_;
+  bool adopted_ = false;
+  bool released_ = false;
+  bool dismissed_ = false;
+  bool dumping_core_ = false;
+  bool fate_settled_ = false;
+
+  Tether group_;
+  Tether wrapped_program_;  // It may have left the wrapper's group.
+  std::optional<LifeWatch> life_watch_;
+  StallWatch stall_watch_;
+  Timer wrapper_grace_;
+};
+
+}  // namespace tocsin::agent

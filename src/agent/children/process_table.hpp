@@ -1,0 +1,42 @@
+// What the kernel says of processes, through wait and /proc. None of it blocks.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+namespace tocsin::agent {
+
+struct ExitStatus {
+  int signal = 0;  // Zero if it exited.
+  int code = 0;
+
+  // As a shell would report it.
+  [[nodiscard]] int as_number() const { return signal != 0 ? 128 + signal : code; }
+};
+
+struct ChildChange {
+  pid_t pid = 0;
+  std::optional<ExitStatus> exit;  // Empty if it was only stopped.
+};
+
+// Makes this process the parent of any descendant that loses its own.
+void adopt_orphans();
+// Reaps a child that has ended, or reports one that has stopped.
+[[nodiscard]] std::optional<ChildChange> next_child_change();
+[[nodiscard]] bool has_children();
+// Their children then become ours, so repeating this until there are none ends every descendant.
+void kill_children();
+
+[[nodiscard]] bool descends_from_us(pid_t pid);
+
+// Empty unless the process is stopped by a signal; one that a debugger holds does not count. Two
+// calls give the same number only if it has not run in between.
+[[nodiscard]] std::optional<std::uint64_t> stop_mark(pid_t pid);
+
+// "SIGSEGV" for 11.
+[[nodiscard]] std::string signal_name(int signal);
+
+}  // namespace tocsin::agent

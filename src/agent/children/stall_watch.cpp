@@ -1,0 +1,32 @@
+#include "agent/children/stall_watch.hpp"
+
+#include <algorithm>
+
+#include "agent/children/process_table.hpp"
+
+namespace tocsin::agent {
+
+StallWatch::StallWatch(EventLoop& loop, std::optional<Duration> timeout,
+                       std::function<void()> on_stalled)
+    : timeout_(timeout), on_stalled_(std::move(on_stalled)), timer_(loop, [this] { look(); }) {}
+
+void StallWatch::watch(pid_t pid) {
+  pid_ = pid;
+  mark_.reset();
+  if (timeout_) timer_.start(Duration::zero());
+}
+
+Duration StallWatch::interval() const { return std::min<Duration>(1s, *timeout_ / 4); }
+
+void StallWatch::look() {
+  const std::optional<std::uint64_t> before = std::exchange(mark_, stop_mark(pid_));
+  // Counting looks, not time, spares a process that was stopped together with its agent.
+  stopped_for_ = mark_ && mark_ == before ? stopped_for_ + interval() : Duration::zero();
+  if (mark_ && stopped_for_ >= *timeout_) {
+    on_stalled_();
+  } else {
+    timer_.start(interval());
+  }
+}
+
+}  // namespace tocsin::agent

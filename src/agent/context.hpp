@@ -1,0 +1,23 @@
+#pragma once
+
+#include "agent/agent.hpp"
+#include "agent/event_log.hpp"
+#include "base/event_loop.hpp"
+#include "protocol/node.hpp"
+
+namespace tocsin::agent {
+
+// What the parts of an agent share. All of it outlives them.
+struct Context {
+  const Settings& settings;
+  EventLoop& loop;
+  protocol::Node& node;
+  EventLog& log;
+  Instant started;
+
+  [[nodiscard]] const std::string& name_of(NodeId other) const {
+    return settings.nodes[index_of(other)].name;
+  }
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,165 @@
+#include "agent/job/attempt.hpp"
+
+#include <sys/mman.h>
+
+#include <array>
+
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::uint8_t cannot_run_status = 127;  // As a shell has it.
+
+}  // namespace
+
+Attempt::Attempt(const Context& context, Facilities facilities, std::uint16_t number,
+                 const std::set<NodeId>& evicted)
+    : context_(context),
+      facilities_(facilities),
+      number_(number),
+      placement_(context.settings, evicted),
+      crew_(context, facilities.resources, facilities.program, placement_, number, *this,
+            [this](const std::string& error) {
+              inquest_.stop({cannot_run_status,
+                             "on " + context_.name_of(context_.settings.self) + ", " + error});
+              crew_.dismiss();
+            }),
+      spawner_(context, crew_, number),
+      inquest_(context, placement_, number),
+      ending_(context, number, evicted, crew_, spawner_, inquest_) {
+  for (const NodeId node : evicted) {
+    crew_.board().post_loss({.whole_node = true, .death = {{node, number, 0}}});
+  }
+}
+
+void Attempt::on_revoked(GroupKey group) {
+  crew_.board().post_revoke(group);
+  has_news_ = true;
+}
+
+void Attempt::on_died(const Death& death) {
+  if (death.process.attempt != number_) return;
+  crew_.board().post_loss({.death = death});
+  has_news_ = true;
+  ending_.on_loss(death.process);
+}
+
+void Attempt::on_eviction(const protocol::Eviction& eviction) {
+  const ProcessId first{eviction.node, number_, 0};
+  crew_.board().post_loss({.whole_node = true, .death = {first}});
+  has_news_ = true;
+  spawner_.on_eviction(eviction.node);
+  inquest_.on_eviction(eviction);
+  if (placement_.rank_of(first)) ending_.on_loss(first);
+}
+
+void Attempt::on_lease(Instant until) {
+  const Instant before = crew_.board().lease();
+  crew_.board().set_lease(until);
+  if (before <= Clock::now()) has_news_ = true;  // Ranks may be waiting for it.
+}
+
+void Attempt::on_decided(const protocol::Decided& decided) {
+  if (decided.process == ending_.voter(context_.settings.self)) {
+    ending_.on_decided(decided.decision);
+  } else if (Process* process = crew_.find(decided.process)) {
+    process->send(board::Decided{decided.key, decided.decision});
+  }
+}
+
+void Attempt::wake() {
+  if (std::exchange(has_news_, false)) crew_.board().wake_all();
+}
+
+Answer Attempt::judge(ProcessId local) {
+  if (local.attempt > number_) return Answer::later;
+  return crew_.find(local) != nullptr ? Answer::accepted : Answer::gone;
+}
+
+void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_here) {
+  if (Process* process = crew_.find(dialled_here ? link.from : link.to)) {
+    process->send(board::LinkOpened{dialled_here ? link.to : link.from, dialled_here, link.number},
+                  std::array{socket.get()});
+  }
+}
+
+void Attempt::on_request(Process& process, board::Request request) {
+  protocol::Node& node = context_.node;
+  const ProcessId id = process.id();
+  std::visit(
+      Overloaded{
+          [&](const board::Revoke& revoke) { node.revoke(revoke.group); },
+          [&](const board::WithdrawLastWords& words) { node.withdraw_last_words(words.process); },
+          [&](const board::Dial& wanted) { dial(process, wanted); },
+          [&](const board::CreationBegan& began) { node.on_creation_began(id, began.ticket); },
+          [&](const board::CreationEnded& ended) {
+            node.on_creation_ended(id, ended.ticket, ended.group);
+          },
+          [&](const board::BorrowGroup& wanted) { lend_group(process, wanted); },
+          [&](const board::ReleaseGroup& release) { node.release_key(id, release.group); },
+          [&](const board::Agree& agree) {
+            node.agree(Clock::now(), id, agree.key, agree.members, agree.vote);
+          },
+          [&](const board::HandlesErrors&) { inquest_.on_handles_errors(); },
+          [&](board::Spawn& spawn) { spawner_.request(id, std::move(spawn)); },
+          [&](const board::Abort& abort) {
+            inquest_.abort(abort);
+            crew_.dismiss();  // At once, so that the sender's own exit counts as no death.
+          },
+          [&](const board::OpenStore&) {
+            const Descriptor socket = facilities_.keeper.open_for(id);
+            process.send(board::StoreOpened{}, std::array{socket.get()});
+          },
+          [&](Event& event) {
+            describe(id, process.rank(), event);
+            context_.log.record(std::move(event));
+          },
+          // The process itself deals with the steps of its life.
+          [](const board::Attached&) {},
+          [](const board::Dying&) {},
+          [](const board::Finalizing&) {},
+      },
+      request);
+}
+
+void Attempt::dial(Process& process, const board::Dial& request) {
+  if (request.peer.node != context_.settings.self) {
+    if (index_of(request.peer.node) >= context_.settings.nodes.size()) return;
+    facilities_.switchboard.dial(request.peer.node,
+                                 ProcessLink{process.id(), request.peer, request.number});
+  } else if (Process* peer = crew_.find(request.peer)) {
+    const Descriptor memory(
+        checked(::memfd_create("tocsin-link", MFD_CLOEXEC), "make memory for two ranks to share"));
+    peer->send(board::LinkOpened{process.id(), false, request.number, process.seat_index()},
+               std::array{memory.get(), process.doorbell()});
+    process.send(board::LinkOpened{peer->id(), true, request.number, peer->seat_index()},
+                 std::array{memory.get(), peer->doorbell()});
+  }
+}
+
+void Attempt::lend_group(Process& process, const board::BorrowGroup& request) {
+  std::vector<ProcessId> members;  // Only their nodes matter.
+  for (const NodeId node : request.nodes) members.push_back({.node = node});
+  process.send(board::GroupLent{request.ticket, context_.node.lend_key(members)});
+}
+
+void Attempt::on_ended(Process& process) {
+  if (process.is_dismissed() || process.stage() == Fate::Stage::finalized) {
+    context_.node.on_process_gone(process.id());
+  } else {
+    context_.node.report_death(Clock::now(), {process.id(), process.seat().last_words()});
+  }
+}
+
+void Attempt::on_fate(const Fate& fate) {
+  inquest_.on_fate(fate);
+  if (fate.kind() == Fate::Kind::succeeded) return;
+  Event event{
+      fate.kind() == Fate::Kind::died ? "death" : "exit", fate.cause(), {{"pid", fate.pid}}};
+  describe(fate.process, fate.rank, event);
+  context_.log.record(std::move(event), fate.time_ns);
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,26 @@
+#include "agent/job/farewell.hpp"
+
+#include <algorithm>
+
+namespace tocsin::agent {
+
+Farewell::Farewell(const Context& context, Verdict verdict)
+    : context_(context), verdict_(std::move(verdict)), timeout_(context.loop, [] {}) {
+  timeout_.start(context.settings.pause_tolerance + 1s);
+}
+
+void Farewell::advance() {
+  for (const NodeId neighbor : context_.node.neighbors()) {
+    if (told_.insert(neighbor).second) {
+      context_.node.send(neighbor, wire::encode(Message{verdict_}));
+    }
+  }
+}
+
+bool Farewell::is_done() const {
+  return !timeout_.running() || std::ranges::all_of(context_.node.neighbors(), [&](NodeId node) {
+    return told_.contains(node) && excused_.contains(node);
+  });
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <set>
+
+#include "agent/context.hpp"
+#include "agent/messages.hpp"
+
+namespace tocsin::agent {
+
+// Keeps a node that knows the verdict in the job until its neighbours know it too. One that left
+// sooner could strand a slow node, which would find no majority and wait out a minute.
+//
+// Each node sends the verdict to its neighbours, so hearing it back is the proof. The last goodbye
+// can always be lost; then a closed port, or the longest harmless pause, ends the wait.
+class Farewell {
+ public:
+  Farewell(const Context& context, Verdict verdict);
+
+  // That node knows the verdict, or its agent is gone.
+  void excuse(NodeId node) { excused_.insert(node); }
+  // Tells any neighbour that has not been told, since evictions bring new ones.
+  void advance();
+
+  [[nodiscard]] bool is_done() const;
+  [[nodiscard]] const Verdict& verdict() const { return verdict_; }
+
+ private:
+  const Context& context_;
+  Verdict verdict_;
+  std::set<NodeId> told_;
+  std::set<NodeId> excused_;
+  Timer timeout_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,86 @@
+#pragma once
+
+#include <array>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "agent/children/fate.hpp"
+#include "agent/context.hpp"
+#include "agent/job/findings.hpp"
+#include "agent/job/placement.hpp"
+#include "board/messages.hpp"
+
+namespace tocsin::agent {
+
+// Gathers the evidence of what went wrong in an attempt, so that the job can say it once.
+//
+// Evidence travels as announcements, of which the earliest on each topic prevails; so when
+// thousands of ranks abort together, the job hears of one. How a process died is known only at its
+// own node, which tells the others if it is the attempt's first death or the one that an abort
+// blames.
+class Inquest {
+ public:
+  struct Account {
+    std::uint8_t status = 0;
+    std::string text;
+  };
+
+  Inquest(const Context& context, const Placement& placement, std::uint16_t attempt);
+
+  // What happens here.
+  void on_fate(const Fate& fate);
+  void on_handles_errors();
+  void abort(const board::Abort& request);
+  // Ends the job for good, whatever restarts are left.
+  void stop(const Account& why);
+
+  // What happens anywhere.
+  void on_announced(const protocol::Announcement& announcement);
+  void on_eviction(const protocol::Eviction& eviction);
+  // A stop outlasts the attempt in which it was announced.
+  void inherit_stop(const Inquest& earlier);
+
+  [[nodiscard]] Findings findings() const;
+  // The node whose abort or stop prevails, as far as is known here.
+  [[nodiscard]] std::optional<NodeId> complainant() const;
+  // Why the job found as it did. Empty if some of the evidence has yet to arrive.
+  [[nodiscard]] std::optional<Account> account(Findings found) const;
+  // One line on the crash that ended the attempt.
+  [[nodiscard]] std::string crash() const;
+
+ private:
+  enum class Topic : std::uint8_t { stop, abort, handles_errors, first_death, bad_exit, obituary };
+
+  struct Evidence {
+    std::array<std::byte, 8> time{};  // Most significant byte first, so the earliest is least.
+    NodeId origin{};
+    std::uint8_t status = 0;
+    std::string text;
+    std::optional<ProcessId> victim;
+
+    static auto fields(auto& self) {
+      return std::tie(self.time, self.origin, self.status, self.text, self.victim);
+    }
+  };
+
+  [[nodiscard]] protocol::AnnouncementKey key_of(Topic topic, ProcessId subject = {}) const;
+  [[nodiscard]] Evidence make_evidence(std::int64_t time_ns, std::uint8_t status,
+                                       std::string text) const;
+  void publish(protocol::AnnouncementKey key, const Evidence& evidence);
+  void answer_for_victim();
+
+  [[nodiscard]] const Evidence* known(Topic topic, ProcessId subject = {}) const;
+  [[nodiscard]] const Evidence* death_of(ProcessId victim) const;
+  [[nodiscard]] const Evidence* first_death() const;
+
+  const Context& context_;
+  const Placement& placement_;
+  std::uint16_t attempt_;
+  std::map<protocol::AnnouncementKey, Evidence> announced_;
+  std::map<ProcessId, Evidence> local_ends_;
+  std::map<NodeId, Evidence> evictions_;
+  Findings seen_here_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <utility>
+
+#include "agent/children/crew.hpp"
+#include "agent/messages.hpp"
+
+namespace tocsin::agent {
+
+// Both ends of a spawn: asks a node on a local sponsor's behalf, and starts what others ask for.
+class Spawner {
+ public:
+  Spawner(const Context& context, Crew& crew, std::uint16_t attempt);
+
+  void request(ProcessId sponsor, board::Spawn request);
+  void on_wanted(const SpawnWanted& wanted);
+  void on_done(const SpawnDone& done);
+  void on_eviction(NodeId node);
+
+  // Some node has yet to say whether it started a process.
+  [[nodiscard]] bool is_waiting() const { return !pending_.empty(); }
+  // Whether a local process has asked for a spawn since the last call.
+  [[nodiscard]] bool take_sponsored() { return std::exchange(sponsored_, false); }
+
+ private:
+  const Context& context_;
+  Crew& crew_;
+  std::uint16_t attempt_;
+  std::map<std::pair<ProcessId, std::uint64_t>, NodeId> pending_;  // By sponsor and ticket.
+  bool sponsored_ = false;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,53 @@
+#include "agent/job/wording.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+
+namespace tocsin::agent {
+
+std::string as_message(std::string_view speaker, const std::string& text) {
+  std::string message;
+  std::istringstream lines(text);
+  for (std::string line; std::getline(lines >> std::ws, line);) {
+    message += message.empty() ? fmt::format("{}: {}\n", speaker, line) : "  " + line + '\n';
+  }
+  return message;
+}
+
+std::string in_words(Duration duration) {
+  if (duration >= 1h) return fmt::format("{}h{:02}m", duration / 1h, duration % 1h / 1min);
+  if (duration >= 1min) return fmt::format("{}m{:02}s", duration / 1min, duration % 1min / 1s);
+  return fmt::format("{:.2f}s", std::chrono::duration<double>(duration).count());
+}
+
+std::string_view in_words(protocol::EvictionCause cause) {
+  using enum protocol::EvictionCause;
+  switch (cause) {
+    case left:
+      return "it left the job";
+    case refused:
+      return "its agent is gone";
+    case silent:
+      return "it fell silent";
+    case frozen:
+      return "it stayed frozen for longer than --stall-timeout";
+    case unreachable:
+      return "a data link to it could not be mended";
+  }
+  return "of an unknown cause";
+}
+
+std::string in_words(const protocol::MustExit& exit) {
+  if (exit.reason == protocol::ExitReason::no_majority) {
+    return "is fenced off: it could not reach a majority of the job's nodes for a minute\n"
+           "Either they have failed, or the network is cut and they may be going on without it.";
+  }
+  return fmt::format(
+      "was evicted because {}, and is fenced off from the job\n"
+      "Its ranks have been killed. If it was only slow, raise --pause-tolerance or "
+      "--stall-timeout.",
+      in_words(exit.cause));
+}
+
+}  // namespace tocsin::agent

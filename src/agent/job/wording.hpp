@@ -1,0 +1,22 @@
+// Phrases for messages and for the event log.
+#pragma once
+
+#include <string>
+#include <string_view>
+
+#include "base/time.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::agent {
+
+// Names the speaker on the first line, and indents the others.
+[[nodiscard]] std::string as_message(std::string_view speaker, const std::string& text);
+// Such as "0.35s" or "2h14m".
+[[nodiscard]] std::string in_words(Duration duration);
+// Completes "It was evicted because ...".
+[[nodiscard]] std::string_view in_words(protocol::EvictionCause cause);
+
+// Completes "This node ...".
+[[nodiscard]] std::string in_words(const protocol::MustExit& exit);
+
+}  // namespace tocsin::agent

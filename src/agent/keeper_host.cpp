@@ -1,0 +1,40 @@
+#include "agent/keeper_host.hpp"
+
+#include "board/channel.hpp"
+#include "store/keeper.hpp"
+
+namespace tocsin::agent {
+
+KeeperHost::KeeperHost(const Context& context, Switchboard& switchboard)
+    : context_(context), switchboard_(switchboard) {}
+
+Descriptor KeeperHost::open_for(ProcessId process) {
+  auto [keepers, processes] = board::Channel::make_pair();
+  keeper().adopt_process(process, std::move(keepers));
+  return std::move(processes);
+}
+
+void KeeperHost::on_link(NodeId peer, Descriptor socket, bool dialled_here) {
+  keeper().adopt_connection(peer, std::move(socket), dialled_here);
+}
+
+void KeeperHost::on_eviction(NodeId node) {
+  evicted_.push_back(node);
+  if (keeper_) keeper_->on_eviction(node);
+}
+
+void KeeperHost::dial_keeper(NodeId node) {
+  context_.loop.post([this, node] { switchboard_.dial(node, KeeperLink{}); });
+}
+
+void KeeperHost::log(Event event) { context_.log.record(std::move(event)); }
+
+store::Guest& KeeperHost::keeper() {
+  if (!keeper_) {
+    keeper_ = store::start_keeper(*this, context_.settings.self, context_.settings.nodes.size());
+    for (const NodeId node : evicted_) keeper_->on_eviction(node);
+  }
+  return *keeper_;
+}
+
+}  // namespace tocsin::agent

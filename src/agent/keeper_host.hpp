@@ -1,0 +1,34 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/context.hpp"
+#include "agent/network/switchboard.hpp"
+#include "store/host.hpp"
+
+namespace tocsin::agent {
+
+// Lodges the checkpoint keeper. That starts on first use, so a job without checkpoints pays
+// nothing.
+class KeeperHost final : store::Host {
+ public:
+  KeeperHost(const Context& context, Switchboard& switchboard);
+
+  // The process's end of a new socket to the keeper.
+  [[nodiscard]] Descriptor open_for(ProcessId process);
+  void on_link(NodeId peer, Descriptor socket, bool dialled_here);
+  void on_eviction(NodeId node);
+
+ private:
+  void dial_keeper(NodeId node) override;
+  void log(Event event) override;
+  store::Guest& keeper();
+
+  const Context& context_;
+  Switchboard& switchboard_;
+  std::vector<NodeId> evicted_;  // In the order of the views.
+  std::unique_ptr<store::Guest> keeper_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,18 @@
+// What the agent asks of the operating system for itself.
+#pragma once
+
+#include <cstddef>
+
+namespace tocsin::agent {
+
+// Lets the calling thread run ahead of computing ranks, as far as this user may. Threads and
+// processes that it starts afterwards have ordinary priority.
+void raise_priority();
+
+[[nodiscard]] std::size_t descriptor_limit();
+
+// Sizes the descriptor table once. Each time that it grows in a process with threads, the kernel
+// waits for milliseconds, and it would grow just when the ranks reconnect after a crash.
+void reserve_descriptors(std::size_t count);
+
+}  // namespace tocsin::agent

@@ -1,0 +1,63 @@
+#include "agent/network/connector.hpp"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+
+#include <algorithm>
+#include <cerrno>
+
+namespace tocsin::agent {
+namespace {
+
+constexpr Duration patience_first = 20ms;
+constexpr Duration patience_max = 500ms;
+constexpr std::size_t attempts_max = 4;
+
+}  // namespace
+
+Connector::Connector(EventLoop& loop, const Address& address, Handler handler)
+    : loop_(loop),
+      address_(address),
+      handler_(std::move(handler)),
+      patience_(patience_first),
+      next_attempt_(loop, [this] { start_attempt(); }) {
+  start_attempt();
+}
+
+void Connector::start_attempt() {
+  next_attempt_.start(patience_);
+  patience_ = std::min(patience_ * 2, patience_max);
+  if (attempts_.size() == attempts_max) attempts_.pop_front();
+
+  Descriptor socket(
+      ::socket(address_.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+  if (!socket) return;
+  const int on = 1;
+  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  if (::connect(socket.get(), address_.get(), address_.length) < 0 && errno != EINPROGRESS) return;
+
+  const auto attempt = attempts_.emplace(attempts_.end());
+  *attempt = Watch(loop_, std::move(socket), EPOLLOUT,
+                   [this, attempt](std::uint32_t) { on_ready(attempt); });
+}
+
+void Connector::on_ready(std::list<Watch>::iterator attempt) {
+  Descriptor socket = attempt->release();
+  attempts_.erase(attempt);
+  int error = 0;
+  socklen_t size = sizeof error;
+  ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
+  if (error != 0 && error != ECONNREFUSED) return;
+
+  attempts_.clear();
+  next_attempt_.stop();
+  const Handler handler = std::move(handler_);
+  handler(error == 0 ? std::move(socket) : Descriptor());
+}
+
+void abandon(Descriptor socket) {
+  const linger at_once{.l_onoff = 1, .l_linger = 0};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_LINGER, &at_once, sizeof at_once);
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <span>
+#include <vector>
+
+#include "agent/agent.hpp"
+#include "base/event_loop.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::agent {
+
+// The node's UDP socket. It moves datagrams in batches, and never waits: what does not fit is lost,
+// as it could be anywhere on the way.
+class DatagramSocket {
+ public:
+  struct Handlers {
+    std::function<void(const Address& sender, ByteView datagram)> on_datagram;
+    // That node's kernel, or a firewall, says that nothing is bound to the port.
+    std::function<void(NodeId node)> on_port_unreachable;
+  };
+
+  DatagramSocket(EventLoop& loop, Descriptor socket, std::span<const NodeAddress> nodes,
+                 Handlers handlers);
+
+  void send(std::span<const protocol::Datagram> datagrams);
+  [[nodiscard]] int get() const { return socket_.get(); }
+
+ private:
+  static constexpr std::size_t batch_size = 64;
+  using Buffer = std::array<std::byte, 1500>;
+
+  void receive();
+  void receive_errors();
+
+  std::span<const NodeAddress> nodes_;
+  Handlers handlers_;
+  Watch socket_;
+  std::vector<Buffer> buffers_{batch_size};
+  std::vector<Address> senders_{batch_size};
+};
+
+}  // namespace tocsin::agent

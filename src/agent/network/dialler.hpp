@@ -1,0 +1,68 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <list>
+#include <map>
+#include <optional>
+#include <span>
+
+#include "agent/network/connector.hpp"
+#include "agent/network/handshake.hpp"
+
+namespace tocsin::agent {
+
+// Opens authenticated connections to other nodes, and keeps trying for as long as they are wanted.
+class Dialler {
+ public:
+  struct Handlers {
+    std::function<bool(NodeId node, const Purpose& purpose)> is_wanted;
+    std::function<void(const Call& call, Descriptor socket)> on_connected;
+    // Once for each second in which that node answered no call. It may be merely paused.
+    std::function<void(NodeId node)> on_unreachable;
+  };
+
+  Dialler(EventLoop& loop, std::span<const NodeAddress> nodes, Handshake& handshake,
+          std::size_t dials_max, Handlers handlers);
+
+  void dial(NodeId node, const Purpose& purpose);
+  // Gives up every dial to that node.
+  void forget(NodeId node);
+
+ private:
+  struct Dial {
+    Dial(Dialler& owner, NodeId to, const Purpose& purpose);
+
+    Call call;
+    std::optional<Connector> connector;
+    Watch socket;
+    FrameReader reader;
+    Duration backoff;
+    Timer retry;
+  };
+  // Exists while there is something to dial there.
+  struct Destination {
+    std::list<Dial> active;
+    std::deque<Purpose> waiting;
+    bool answered_lately = true;
+  };
+
+  void start_waiting();
+  void connect(Dial& dial);
+  void send_call(Dial& dial, Descriptor socket);
+  void read_answer(Dial& dial);
+  void retry_soon(Dial& dial);
+  void finish(Dial& dial);
+  void examine_destinations();
+
+  EventLoop& loop_;
+  std::span<const NodeAddress> nodes_;
+  Handshake& handshake_;
+  std::size_t dials_max_;
+  Handlers handlers_;
+  std::map<NodeId, Destination> destinations_;
+  std::size_t active_count_ = 0;
+  Timer examination_;
+};
+
+}  // namespace tocsin::agent

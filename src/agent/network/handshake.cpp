@@ -1,0 +1,100 @@
+#include "agent/network/handshake.hpp"
+
+#include <sys/socket.h>
+
+#include <cerrno>
+#include <string>
+
+#include "base/error.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::size_t content_size = Handshake::frame_size - protocol::Authenticator::tag_size;
+
+struct Content {
+  Call call;
+  std::optional<Answer> answer;
+
+  static auto fields(auto& self) { return std::tie(self.call, self.answer); }
+};
+
+// A key apart from that of datagrams, so that neither can pass for the other.
+Bytes stream_secret(ByteView secret) {
+  Bytes labelled = wire::encode(std::string("tocsin streams 1"));
+  labelled.insert(labelled.end(), secret.begin(), secret.end());
+  return labelled;
+}
+
+Bytes seal_content(const protocol::Authenticator& authenticator, const Content& content) {
+  Bytes frame = wire::encode(content);
+  TOCSIN_ASSERT(frame.size() <= content_size);
+  frame.resize(content_size);
+  authenticator.seal(frame);
+  return frame;
+}
+
+std::optional<Content> open_content(const protocol::Authenticator& authenticator, ByteView frame) {
+  const std::optional<ByteView> bytes = authenticator.open(frame);
+  Content content;
+  if (!bytes || !wire::Reader(*bytes).get(content)) return std::nullopt;
+  return content;
+}
+
+}  // namespace
+
+Handshake::Handshake(ByteView secret, JobId job, NodeId self, std::size_t node_count)
+    : authenticator_(stream_secret(secret), job), self_(self), peers_(node_count) {}
+
+Call Handshake::next_call(NodeId to, const Purpose& purpose) {
+  return {self_, to, ++peers_[index_of(to)].last_sent, purpose};
+}
+
+Bytes Handshake::seal(const Call& call) const { return seal_content(authenticator_, {call, {}}); }
+
+Bytes Handshake::seal(const Call& call, Answer answer) const {
+  return seal_content(authenticator_, {call, answer});
+}
+
+std::optional<Call> Handshake::open_call(ByteView frame) {
+  const std::optional<Content> content = open_content(authenticator_, frame);
+  if (!content || content->answer) return std::nullopt;
+  const Call& call = content->call;
+  if (call.to != self_ || index_of(call.from) >= peers_.size()) return std::nullopt;
+  if (!peers_[index_of(call.from)].take(call.serial)) return std::nullopt;
+  return call;
+}
+
+std::optional<Answer> Handshake::open_answer(const Call& call, ByteView frame) const {
+  const std::optional<Content> content = open_content(authenticator_, frame);
+  if (!content) return std::nullopt;
+  const Call& answered = content->call;
+  const bool fits =
+      answered.from == call.from && answered.to == call.to && answered.serial == call.serial;
+  return fits ? content->answer : std::nullopt;
+}
+
+bool Handshake::Peer::take(std::uint64_t serial) {
+  if (serial > highest_seen) {
+    seen <<= serial - highest_seen;
+    highest_seen = serial;
+  }
+  const std::uint64_t age = highest_seen - serial;
+  if (age >= seen.size() || seen[age]) return false;
+  seen.set(age);
+  return true;
+}
+
+FrameReader::Progress FrameReader::read(int socket) {
+  const ssize_t count = ::recv(socket, frame_.data() + filled_, frame_.size() - filled_, 0);
+  if (count < 0 && errno == EAGAIN) return Progress::incomplete;
+  if (count <= 0) return Progress::broken;
+  filled_ += count;
+  return filled_ == frame_.size() ? Progress::complete : Progress::incomplete;
+}
+
+bool write_frame(int socket, ByteView frame) {
+  return ::send(socket, frame.data(), frame.size(), MSG_NOSIGNAL) == std::ssize(frame);
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,44 @@
+#pragma once
+
+#include <functional>
+#include <list>
+
+#include "agent/network/handshake.hpp"
+#include "base/event_loop.hpp"
+
+namespace tocsin::agent {
+
+// The node's one TCP port. Until it has shown the key, a connection costs a descriptor for a few
+// seconds at most, and there is a limit to how many may.
+class Listener {
+ public:
+  struct Handlers {
+    // Empty to hang up without a word, as on a node that has been evicted.
+    std::function<std::optional<Answer>(const Call& call)> judge;
+    std::function<void(const Call& call, Descriptor socket)> on_accepted;
+  };
+
+  Listener(EventLoop& loop, Descriptor socket, Handshake& handshake, Handlers handlers);
+
+ private:
+  struct Stranger {
+    Watch socket;
+    FrameReader reader;
+    Instant deadline;
+  };
+
+  void accept_some();
+  void read_from(std::list<Stranger>::iterator stranger);
+  void answer(ByteView frame, Descriptor socket);
+  void expire();
+
+  EventLoop& loop_;
+  Handshake& handshake_;
+  Handlers handlers_;
+  Watch socket_;
+  std::list<Stranger> strangers_;  // Oldest first.
+  Timer expiry_;
+  Timer resume_;
+};
+
+}  // namespace tocsin::agent

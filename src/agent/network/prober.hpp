@@ -1,0 +1,39 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <span>
+
+#include "agent/network/connector.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::agent {
+
+// Asks a quiet node's kernel whether its agent is still there. The kernel completes a connection
+// for an agent that is frozen, and refuses it for one that has gone.
+class Prober {
+ public:
+  using Handler = std::function<void(NodeId node, protocol::ProbeResult result)>;
+
+  Prober(EventLoop& loop, std::span<const NodeAddress> nodes, Handler handler);
+
+  // One result answers all the requests that were made while the probe was under way.
+  void probe(NodeId node);
+
+ private:
+  struct Probe {
+    Probe(Prober& owner, NodeId node);
+
+    Connector connector;
+    Timer timeout;
+  };
+
+  void finish(NodeId node, protocol::ProbeResult result);
+
+  EventLoop& loop_;
+  std::span<const NodeAddress> nodes_;
+  Handler handler_;
+  std::map<NodeId, Probe> probes_;
+};
+
+}  // namespace tocsin::agent

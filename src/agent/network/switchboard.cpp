@@ -1,0 +1,50 @@
+#include "agent/network/switchboard.hpp"
+
+#include <algorithm>
+
+#include "agent/limits.hpp"
+
+namespace tocsin::agent {
+
+Switchboard::Switchboard(const Context& context, Descriptor socket, Handlers handlers)
+    : context_(context),
+      handlers_(std::move(handlers)),
+      handshake_(context.settings.key, context.settings.job, context.settings.self,
+                 context.settings.nodes.size()),
+      listener_(context.loop, std::move(socket), handshake_,
+                {.judge = std::bind_front(&Switchboard::judge, this),
+                 .on_accepted = std::bind_front(&Switchboard::hand_over, this)}),
+      dialler_(context.loop, context.settings.nodes, handshake_,
+               std::min<std::size_t>(descriptor_limit() / 16, 512),
+               {.is_wanted = std::bind_front(&Switchboard::is_wanted, this),
+                .on_connected = std::bind_front(&Switchboard::hand_over, this),
+                .on_unreachable = [this](NodeId node) {
+                  context_.node.report_unreachable(Clock::now(), node);
+                }}) {}
+
+bool Switchboard::is_wanted(NodeId node, const Purpose& purpose) const {
+  if (context_.node.is_evicted(node)) return false;
+  const auto* link = std::get_if<ProcessLink>(&purpose);
+  return link == nullptr ||
+         (handlers_.judge(link->from) == Answer::accepted && !context_.node.is_dead(link->to));
+}
+
+std::optional<Answer> Switchboard::judge(const Call& call) const {
+  if (context_.node.is_evicted(call.from)) return std::nullopt;
+  const auto* link = std::get_if<ProcessLink>(&call.purpose);
+  if (link == nullptr) return Answer::accepted;
+  if (link->from.node != call.from) return std::nullopt;
+  return context_.node.is_dead(link->from) ? Answer::gone : handlers_.judge(link->to);
+}
+
+void Switchboard::hand_over(const Call& call, Descriptor socket) const {
+  const bool dialled_here = call.from == context_.settings.self;
+  if (dialled_here) context_.node.report_reachable(call.to);
+  if (const auto* link = std::get_if<ProcessLink>(&call.purpose)) {
+    handlers_.on_link(*link, std::move(socket), dialled_here);
+  } else {
+    handlers_.on_keeper_link(dialled_here ? call.to : call.from, std::move(socket), dialled_here);
+  }
+}
+
+}  // namespace tocsin::agent

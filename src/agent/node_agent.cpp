@@ -1,0 +1,262 @@
+#include "agent/node_agent.hpp"
+
+#include <fmt/format.h>
+
+#include <csignal>
+#include <cstdio>
+
+#include "agent/job/wording.hpp"
+#include "agent/protocol_events.hpp"
+#include "agent/signals.hpp"
+#include "base/error.hpp"
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+// How long a node that leaves waits to hear that the others have taken note.
+constexpr Duration leave_timeout = 1s;
+
+protocol::Settings protocol_settings(const Settings& settings) {
+  return {.job = settings.job,
+          .self = settings.self,
+          .node_count = settings.nodes.size(),
+          .pause_tolerance = settings.pause_tolerance,
+          .stall_timeout = settings.stall_timeout};
+}
+
+}  // namespace
+
+NodeAgent::NodeAgent(const Settings& settings, Resources resources)
+    : resources_(std::move(resources)),
+      log_(settings.events_path, settings.self),
+      node_(protocol_settings(settings), settings.key, Clock::now()),
+      context_{settings, loop_, node_, log_, Clock::now()},
+      protocol_deadline_(loop_, [] {}),
+      program_(settings.command, settings.environment),
+      datagrams_(loop_, std::move(resources_.datagram_socket), settings.nodes,
+                 {.on_datagram =
+                      [this](const Address& sender, ByteView datagram) {
+                        const auto& rendezvous = resources_.answer_rendezvous;
+                        if (rendezvous && rendezvous(datagrams_.get(), sender, datagram)) return;
+                        node_.on_datagram(Clock::now(), datagram);
+                      },
+                  .on_port_unreachable =
+                      [this](NodeId node) {
+                        node_.on_port_unreachable(Clock::now(), node);
+                        if (farewell_) farewell_->excuse(node);
+                      }}),
+      switchboard_(context_, std::move(resources_.stream_socket),
+                   {.judge = [this](ProcessId local) { return attempt_->judge(local); },
+                    .on_link =
+                        [this](const ProcessLink& link, Descriptor socket, bool dialled_here) {
+                          attempt_->on_link(link, std::move(socket), dialled_here);
+                        },
+                    .on_keeper_link = std::bind_front(&KeeperHost::on_link, &keeper_)}),
+      prober_(loop_, settings.nodes,
+              [this](NodeId node, protocol::ProbeResult result) {
+                node_.on_probe_result(Clock::now(), node, result);
+                if (farewell_ && result == protocol::ProbeResult::refused) farewell_->excuse(node);
+              }),
+      keeper_(context_, switchboard_),
+      signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
+      leave_timeout_(loop_, [] {}) {}
+
+int NodeAgent::run() {
+  const Settings& settings = context_.settings;
+  log_.record({"agent_start",
+               "the job formed",
+               {{"pid", ::getpid()},
+                {"name", context_.name_of(settings.self)},
+                {"node_count", std::ssize(settings.nodes)},
+                {"rank_count", settings.rank_count}}});
+  begin_attempt(0);
+  attempt_->crew().start_ranks();
+  protocol_deadline_.start(Duration::zero());
+
+  while (!may_exit()) {
+    try {
+      turn();
+    } catch (const Error& error) {
+      if (is_over()) throw;
+      leave({1, fmt::format("{} has left the job: {}", context_.name_of(settings.self),
+                            error.what())});
+    }
+  }
+
+  const int status = farewell_ ? farewell_->verdict().status : departure_->status;
+  log_.record({"agent_end",
+               farewell_ ? farewell_->verdict().explanation : departure_->explanation,
+               {{"status", status}}});
+  log_counters(context_);
+  return status;
+}
+
+void NodeAgent::turn() {
+  loop_.run_once();
+  flush();
+  if (!is_over()) {
+    attempt_->ending().advance();
+    if (const std::optional<Verdict>& verdict = attempt_->ending().verdict()) conclude(*verdict);
+  }
+  if (is_over()) attempt_->crew().tidy();
+  if (farewell_) {
+    farewell_->advance();
+    flush();  // This turn may be the last.
+  }
+  protocol_deadline_.start(node_.next_deadline());
+}
+
+void NodeAgent::flush() {
+  effects_.datagrams.clear();
+  effects_.events.clear();
+  node_.flush(Clock::now(), effects_);
+  datagrams_.send(effects_.datagrams);
+  if (effects_.events.empty()) return;
+
+  const std::int64_t time_ns = wall_clock_ns();
+  // Once the job is over, nodes that exit look like nodes that fail.
+  const bool worth_logging = !context_.settings.events_path.empty() && !farewell_;
+  for (const protocol::Event& event : effects_.events) act_on(event);
+  attempt_->wake();
+  if (!worth_logging) return;
+  for (const protocol::Event& event : effects_.events) {
+    log_event(context_, attempt_->placement(), event, time_ns);
+  }
+}
+
+void NodeAgent::act_on(const protocol::Event& event) {
+  std::visit(
+      Overloaded{
+          [&](const protocol::Revoked& revoked) { attempt_->on_revoked(revoked.group); },
+          [&](const protocol::Died& died) { attempt_->on_died(died.death); },
+          [&](const protocol::Decided& decided) { attempt_->on_decided(decided); },
+          [&](const protocol::Announced& news) {
+            attempt_->inquest().on_announced(news.announcement);
+          },
+          [&](const protocol::Received& received) { on_message(received.from, received.payload); },
+          [&](const protocol::ViewChanged& change) { on_view(change); },
+          [&](const protocol::LeaseExtended& lease) { attempt_->on_lease(lease_ = lease.until); },
+          [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
+          [&](const protocol::DrainWanted&) {
+            attempt_->crew().drain();
+            node_.on_channels_drained();
+          },
+          [&](const protocol::MustExit& exit) { on_must_exit(exit); },
+          [](const protocol::SuspicionChanged&) {},
+      },
+      event);
+}
+
+void NodeAgent::on_message(NodeId from, ByteView payload) {
+  const std::optional<Message> message = wire::decode<Message>(payload);
+  if (!message) return;
+  std::visit(Overloaded{
+                 [&](const SpawnWanted& wanted) { attempt_->spawner().on_wanted(wanted); },
+                 [&](const SpawnDone& done) { attempt_->spawner().on_done(done); },
+                 [&](const Verdict& verdict) {
+                   conclude(verdict);
+                   if (farewell_) farewell_->excuse(from);
+                 },
+             },
+             *message);
+}
+
+void NodeAgent::on_view(const protocol::ViewChanged& change) {
+  for (const protocol::Eviction& eviction : change.evictions) {
+    evicted_.insert(eviction.node);
+    if (eviction.node == context_.settings.self) continue;  // MustExit follows.
+    attempt_->on_eviction(eviction);
+    switchboard_.on_eviction(eviction.node);
+    keeper_.on_eviction(eviction.node);
+  }
+  if (change.attempt > attempt_->number() && !is_over()) restart(change.attempt);
+}
+
+void NodeAgent::begin_attempt(std::uint16_t number) {
+  attempt_ = std::make_unique<Attempt>(
+      context_, Attempt::Facilities{resources_, program_, switchboard_, keeper_}, number, evicted_);
+  attempt_->on_lease(lease_);
+}
+
+void NodeAgent::restart(std::uint16_t number) {
+  const std::unique_ptr<Attempt> earlier = std::move(attempt_);
+  earlier->crew().dismiss();
+  begin_attempt(number);
+  attempt_->inquest().inherit_stop(earlier->inquest());
+  if (attempt_->inquest().findings().cut_short()) return;
+
+  const Settings& settings = context_.settings;
+  const std::string crash = earlier->inquest().crash();
+  log_.record({"restart", crash, {{"attempt", number}}});
+  if (settings.always_explains || attempt_->placement().blocks().front().node == settings.self) {
+    say(fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.", crash, number,
+                    settings.max_restarts));
+  }
+  attempt_->crew().start_ranks();
+}
+
+void NodeAgent::conclude(const Verdict& verdict) {
+  if (is_over()) return;
+  farewell_.emplace(context_, verdict);
+  // Without a launcher, the shell has seen the program's status already.
+  const bool is_news = !resources_.singleton || attempt_->crew().is_dismissed();
+  const Settings& settings = context_.settings;
+  if (!verdict.explanation.empty() && is_news &&
+      (settings.always_explains || verdict.speaker == settings.self)) {
+    say(verdict.explanation);
+  }
+  attempt_->crew().dismiss();
+}
+
+void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
+  protocols_stopped_ = true;
+  const NodeId self = context_.settings.self;
+  leave({fenced_status,
+         fmt::format("node {} ({}) {}", index_of(self), context_.name_of(self), in_words(exit))});
+}
+
+void NodeAgent::leave(Departure departure) {
+  if (is_over()) return;
+  attempt_->crew().dismiss();
+  say(departure.explanation);
+  departure_ = std::move(departure);
+  if (protocols_stopped_) return;
+  node_.leave(Clock::now());
+  leave_timeout_.start(leave_timeout);
+  protocol_deadline_.start(Duration::zero());
+}
+
+void NodeAgent::on_signal(int signal) {
+  const NodeId self = context_.settings.self;
+  const auto status = static_cast<std::uint8_t>(128 + signal);
+  if (signal == SIGCHLD) {
+    while (const auto change = next_child_change()) attempt_->crew().on_child_change(*change);
+  } else if (is_over()) {
+    hurried_ = true;
+  } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
+    leave({status, fmt::format("node {} ({}) got {}, and has left the job", index_of(self),
+                               context_.name_of(self), signal_name(signal))});
+  } else {
+    attempt_->inquest().stop({status, "the job was stopped by " + signal_name(signal)});
+  }
+}
+
+bool NodeAgent::may_exit() {
+  if (!is_over()) return false;
+  if (hurried_) return true;
+  const bool others_know =
+      protocols_stopped_ || (farewell_ ? farewell_->is_done() : !leave_timeout_.running());
+  return others_know && attempt_->crew().is_gone();
+}
+
+void NodeAgent::say(const std::string& text) const {
+  const std::string lines = as_message(resources_.singleton ? "tocsin" : "mpiexec", text);
+  if (resources_.print) {
+    resources_.print(lines);
+  } else {
+    std::fputs(lines.c_str(), stderr);
+  }
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+#include <set>
+
+#include "agent/job/attempt.hpp"
+#include "agent/job/farewell.hpp"
+#include "agent/network/datagram_socket.hpp"
+#include "agent/network/prober.hpp"
+
+namespace tocsin::agent {
+
+// Joins the protocols to the sockets and to the current attempt. Each turn of its loop takes in all
+// that has arrived, and then acts in order of urgency: other nodes, local ranks, the log.
+class NodeAgent {
+ public:
+  NodeAgent(const Settings& settings, Resources resources);
+
+  [[nodiscard]] int run();
+
+ private:
+  // This node's own end, while the job may go on.
+  struct Departure {
+    int status = 0;
+    std::string explanation;
+  };
+
+  void turn();
+  void flush();
+  void act_on(const protocol::Event& event);
+  void on_message(NodeId from, ByteView payload);
+  void on_view(const protocol::ViewChanged& change);
+  void on_must_exit(const protocol::MustExit& exit);
+  void on_signal(int signal);
+
+  void begin_attempt(std::uint16_t number);
+  void restart(std::uint16_t number);
+  void conclude(const Verdict& verdict);
+  void leave(Departure departure);
+  [[nodiscard]] bool is_over() const { return farewell_ || departure_; }
+  [[nodiscard]] bool may_exit();
+  void say(const std::string& text) const;
+
+  Resources resources_;
+  EventLoop loop_;
+  EventLog log_;
+  protocol::Node node_;
+  const Context context_;
+  protocol::Effects effects_;
+  Timer protocol_deadline_;
+
+  Program program_;
+  DatagramSocket datagrams_;
+  Switchboard switchboard_;
+  Prober prober_;
+  KeeperHost keeper_;
+  Watch signals_;
+
+  // The view that has been acted on, which the protocols' own may be ahead of.
+  std::set<NodeId> evicted_;
+  Instant lease_;
+  std::unique_ptr<Attempt> attempt_;
+
+  std::optional<Farewell> farewell_;
+  std::optional<Departure> departure_;
+  Timer leave_timeout_;
+  bool protocols_stopped_ = false;
+  bool hurried_ = false;  // By a signal, after the job was over.
+};
+
+}  // namespace tocsin::agent

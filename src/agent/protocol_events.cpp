@@ -1,0 +1,87 @@
+#include "agent/protocol_events.hpp"
+
+#include <numeric>
+
+#include "agent/job/wording.hpp"
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+std::int64_t number(std::uint64_t value) { return static_cast<std::int64_t>(value); }
+
+Event eviction_event(const Placement& placement, const protocol::Eviction& eviction,
+                     std::uint32_t view) {
+  const Placement::Range range = placement.ranks_on(eviction.node);
+  std::vector<std::int64_t> ranks(range.count);
+  std::iota(ranks.begin(), ranks.end(), range.first);
+  return {"eviction",
+          std::string(in_words(eviction.cause)),
+          {{"subject", number(index_of(eviction.node))}, {"view", view}, {"ranks", ranks}}};
+}
+
+Event agreement_event(const protocol::Decided& decided) {
+  return {"agreement",
+          decided.decision.new_group ? "shrink" : "agree",
+          {{"group", decided.key.group.id},
+           {"epoch", decided.key.group.epoch},
+           {"sequence", number(decided.key.sequence)},
+           {"dead", number(decided.decision.dead.size())}}};
+}
+
+}  // namespace
+
+void log_event(const Context& context, const Placement& placement, const protocol::Event& event,
+               std::int64_t time_ns) {
+  const auto record = [&](Event line) { context.log.record(std::move(line), time_ns); };
+  std::visit(
+      Overloaded{
+          [&](const protocol::Revoked& revoked) {
+            record({"revoke",
+                    "a member revoked the group",
+                    {{"group", revoked.group.id}, {"epoch", revoked.group.epoch}}});
+          },
+          [&](const protocol::Died& died) {
+            Event line{"death_notice", "its agent reported it"};
+            describe(died.death.process, placement.rank_of(died.death.process), line);
+            record(std::move(line));
+          },
+          [&](const protocol::ViewChanged& change) {
+            for (const protocol::Eviction& eviction : change.evictions) {
+              record(eviction_event(placement, eviction, change.view));
+            }
+          },
+          [&](const protocol::SuspicionChanged& change) {
+            record({change.suspected ? "suspicion" : "suspicion_cleared",
+                    change.suspected ? "it has not been heard from" : "it was heard from again",
+                    {{"subject", number(index_of(change.node))}}});
+          },
+          [&](const protocol::Decided& decided) {
+            if (decided.key.group.id == agents_group(0).id) return;
+            Event line = agreement_event(decided);
+            describe(decided.process, placement.rank_of(decided.process), line);
+            record(std::move(line));
+          },
+          [](const auto&) {},
+      },
+      event);
+}
+
+void log_counters(const Context& context) {
+  const protocol::Counters& counters = context.node.counters();
+  context.log.record({"counters",
+                      "the agent is exiting",
+                      {{"datagrams_sent", number(counters.datagrams_sent)},
+                       {"bytes_sent", number(counters.bytes_sent)},
+                       {"datagrams_received", number(counters.datagrams_received)},
+                       {"datagrams_rejected", number(counters.datagrams_rejected)},
+                       {"datagrams_repeated", number(counters.datagrams_repeated)},
+                       {"datagrams_fenced", number(counters.datagrams_fenced)},
+                       {"revoke_notices_sent", number(counters.revoke_notices_sent)},
+                       {"death_notices_sent", number(counters.death_notices_sent)},
+                       {"notice_datagrams", number(counters.notice_datagrams)},
+                       {"resends", number(counters.resends)},
+                       {"acknowledgements", number(counters.acknowledgements)}}});
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,16 @@
+// What the protocols do, as lines for the event log.
+#pragma once
+
+#include <cstdint>
+
+#include "agent/context.hpp"
+#include "agent/job/placement.hpp"
+#include "protocol/effects.hpp"
+
+namespace tocsin::agent {
+
+void log_event(const Context& context, const Placement& placement, const protocol::Event& event,
+               std::int64_t time_ns);
+void log_counters(const Context& context);
+
+}  // namespace tocsin::agent

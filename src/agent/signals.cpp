@@ -1,0 +1,43 @@
+#include "agent/signals.hpp"
+
+#include <sys/signalfd.h>
+
+#include <csignal>
+
+#include "agent/agent.hpp"
+#include "base/error.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+sigset_t watched_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) ::sigaddset(&signals, signal);
+  // Under nohup it is ignored, and blocking it would undo that.
+  struct sigaction hangup {};
+  ::sigaction(SIGHUP, nullptr, &hangup);
+  if (hangup.sa_handler != SIG_IGN) ::sigaddset(&signals, SIGHUP);
+  return signals;
+}
+
+}  // namespace
+
+void block_signals() {
+  std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, exit statuses would be thrown away.
+  const sigset_t signals = watched_signals();
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+}
+
+Watch watch_signals(EventLoop& loop, std::function<void(int signal)> handler) {
+  const sigset_t signals = watched_signals();
+  Descriptor source(
+      checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
+  const int number = source.get();
+  return {loop, std::move(source), EPOLLIN, [number, handler = std::move(handler)](std::uint32_t) {
+            signalfd_siginfo info{};
+            if (::read(number, &info, sizeof info) > 0) handler(static_cast<int>(info.ssi_signo));
+          }};
+}
+
+}  // namespace tocsin::agent

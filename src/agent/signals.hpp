@@ -1,0 +1,12 @@
+#pragma once
+
+#include <functional>
+
+#include "base/event_loop.hpp"
+
+namespace tocsin::agent {
+
+// Delivers, on the loop, the signals that `block_signals` has blocked.
+[[nodiscard]] Watch watch_signals(EventLoop& loop, std::function<void(int signal)> handler);
+
+}  // namespace tocsin::agent
