@@ -1,5 +1,7 @@
 #include "sim/network.hpp"
 
+#include <fmt/format.h>
+
 #include <utility>
 
 namespace tocsin::sim {
@@ -80,6 +82,19 @@ Network::CutId Network::cut_off(const Nodes& side, double loss) {
   Cut cut{.from = as_set(side), .to = as_set(side), .both_ways = true, .loss = loss};
   cut.to.flip();
   return add(std::move(cut));
+}
+
+std::string Network::describe_cut(CutId id) const {
+  const auto list = [](const std::vector<bool>& set) {
+    std::string text;
+    for (std::size_t index = 0; index < set.size(); ++index) {
+      if (set[index]) text += fmt::format(" {}", index);
+    }
+    return text;
+  };
+  const Cut& cut = cuts_.at(id);
+  return fmt::format("loss {} from{} to{}{}", cut.loss, list(cut.from), list(cut.to),
+                     cut.both_ways ? " and back" : "");
 }
 
 std::vector<bool> Network::as_set(const Nodes& nodes) const {

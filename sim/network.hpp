@@ -5,6 +5,7 @@
 #include <functional>
 #include <map>
 #include <optional>
+#include <string>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -69,6 +70,7 @@ class Network {
   CutId cut_off(const Nodes& side, double loss = 1);
   void mend(CutId cut) { cuts_.erase(cut); }
   void mend_all() { cuts_.clear(); }
+  [[nodiscard]] std::string describe_cut(CutId id) const;
 
  private:
   struct Cut {

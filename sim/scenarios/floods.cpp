@@ -1,0 +1,135 @@
+#include "sim/scenarios/floods.hpp"
+
+#include <algorithm>
+#include <optional>
+#include <set>
+#include <vector>
+
+#include "sim/cluster.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+using protocol::Counters;
+
+constexpr GroupKey world = world_group(0);
+
+// Lets the links learn their round trips, and puts the flood at a random point between heartbeats.
+void warm_up(Cluster& cluster) { cluster.run_for(500ms + cluster.random().up_to(200ms)); }
+
+void await(Cluster& cluster, const Cluster::Condition& condition) {
+  if (cluster.run_until(condition, 60s)) return;
+  cluster.fail(NodeId{}, "a revoke has not reached every survivor");
+}
+
+FloodCost cost_so_far(const Cluster& cluster, Duration time_to_last) {
+  return {.time_to_last = time_to_last,
+          .notices = cluster.total(&Counters::revoke_notices_sent),
+          .datagrams = cluster.total(&Counters::notice_datagrams),
+          .resends = cluster.total(&Counters::resends),
+          .acknowledgements = cluster.total(&Counters::acknowledgements)};
+}
+
+// Revokes a key that no group has, past the rank's own checks.
+void flood_spare_key(Cluster& cluster, NodeId origin, std::size_t number) {
+  const GroupKey key{.id = static_cast<std::uint32_t>(first_lent_group_id + number), .epoch = 1};
+  cluster.checker().on_revoke_called(key);
+  cluster.machine(origin).submit([key](protocol::Node& node, Instant) { node.revoke(key); });
+}
+
+}  // namespace
+
+FloodCost run_storm(const Options& options, Revokers revokers) {
+  Cluster cluster(options);
+  warm_up(cluster);
+  Rank& victim = cluster.rank(cluster.random().below(cluster.ranks().size()));
+
+  std::size_t revokes = 0;
+  cluster.observe([&](NodeId node, const protocol::Event& event) {
+    if (!std::holds_alternative<protocol::Died>(event)) return;
+    for (Rank& rank : cluster.ranks_on(node)) {
+      if (!rank.is_alive() || (revokers == Revokers::one && revokes > 0)) continue;
+      if (revokers == Revokers::all_naively) {
+        flood_spare_key(cluster, node, revokes);
+        cluster.machine(node).mark_revoked(world);
+      } else {
+        rank.revoke(world);
+      }
+      ++revokes;
+    }
+  });
+
+  const Instant crash = cluster.now();
+  victim.kill();
+  await(cluster, revoked_everywhere(world));
+  const Duration time_to_last = cluster.now() - crash;
+  cluster.settle();
+  return cost_so_far(cluster, time_to_last);
+}
+
+FloodCost run_flood(const Options& options, std::size_t silent_nodes, std::size_t groups) {
+  Cluster cluster(options);
+  warm_up(cluster);
+  for (std::size_t dead = 0; dead < silent_nodes; ++dead) {
+    cluster.machine(cluster.random().pick(cluster.live_nodes())).power_off();
+  }
+
+  const Instant start = cluster.now();
+  const NodeId origin = cluster.random().pick(cluster.live_nodes());
+  for (std::size_t group = 1; group < groups; ++group) flood_spare_key(cluster, origin, group);
+  cluster.ranks_on(origin).front().revoke(world);
+  await(cluster, revoked_everywhere(world));
+  const Duration time_to_last = cluster.now() - start;
+  cluster.run_for(50ms);
+  return cost_so_far(cluster, time_to_last);
+}
+
+void run_dying_forwarders(std::uint64_t seed, bool trace) {
+  constexpr std::size_t forwarders_dying = 16;
+  Cluster cluster({.nodes = 512, .seed = seed, .trace = trace});
+  Random& random = cluster.random();
+  cluster.run_for(1ms);
+
+  // The first send is spared from loss: without it there would be no flood to check.
+  const NodeId origin = random.pick(cluster.all_nodes());
+  std::optional<NodeId> first_hop;
+  cluster.machine(origin).submit([&](protocol::Node&, Instant) {
+    cluster.machine(origin).power_off_after_sends(1);
+    cluster.network().intercept([&](NodeId from, const protocol::Datagram& sent) {
+      if (from == origin) first_hop = sent.to;
+      return false;
+    });
+  });
+  cluster.ranks_on(origin).front().revoke(world);
+  while (!first_hop) cluster.scheduler().step(Instant::max());
+  cluster.network().set_conditions({.loss = 0.1});
+
+  // Half of the victims are neighbors of the one node that has been told.
+  std::set<NodeId> victims{origin, *first_hop};
+  while (victims.size() < 2 + forwarders_dying) {
+    const NodeId victim = victims.size() % 2 == 0
+                              ? random.pick(cluster.machine(*first_hop).node().neighbors())
+                              : random.pick(cluster.all_nodes());
+    victims.insert(victim);
+  }
+  victims.erase(origin);
+  victims.erase(*first_hop);
+  std::set<NodeId> forwarding;
+  cluster.network().intercept([&](NodeId from, const protocol::Datagram&) {
+    Machine& machine = cluster.machine(from);
+    if (victims.contains(from) && machine.node().is_revoked(world) &&
+        forwarding.insert(from).second) {
+      machine.power_off_after_sends(random.between(1, 8));
+    }
+    return false;
+  });
+
+  await(cluster, revoked_everywhere(world));
+  const auto have_all_died = [&](const Cluster&) {
+    return std::ranges::none_of(victims,
+                                [&](NodeId node) { return cluster.machine(node).is_alive(); });
+  };
+  if (!cluster.run_until(have_all_died, 1s)) cluster.fail(origin, "too few forwarders have died");
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,38 @@
+// Experiments on a single flood.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+
+#include "base/time.hpp"
+#include "sim/options.hpp"
+
+namespace tocsin::sim {
+
+struct FloodCost {
+  Duration time_to_last{};
+  std::uint64_t notices = 0;    // Of revokes, resends aside.
+  std::uint64_t datagrams = 0;  // That carried any notice for the first time.
+  std::uint64_t resends = 0;
+  std::uint64_t acknowledgements = 0;
+};
+
+enum class Revokers : std::uint8_t {
+  one,          // On the victim's node, so as early as anyone can be.
+  all,          // Each as soon as it hears of the death.
+  all_naively,  // The same, but a notice is named by its origin, so each makes a flood of its own.
+};
+
+// A rank is killed, and survivors revoke the world. The time runs from the crash.
+[[nodiscard]] FloodCost run_storm(const Options& options, Revokers revokers);
+
+// `silent_nodes` lose power, and at once, long before their eviction, a rank revokes `groups`
+// groups.
+[[nodiscard]] FloodCost run_flood(const Options& options, std::size_t silent_nodes = 0,
+                                  std::size_t groups = 1);
+
+// On 512 nodes, the origin of a revoke dies after its first send. Then 16 others die partway
+// through forwarding, under 10% loss. Throws Violation if a survivor is missed.
+void run_dying_forwarders(std::uint64_t seed, bool trace = false);
+
+}  // namespace tocsin::sim

@@ -1,0 +1,178 @@
+#include "sim/scenarios/troublemaker.hpp"
+
+#include <algorithm>
+
+#include "sim/describe.hpp"
+
+namespace tocsin::sim {
+
+using protocol::Node;
+
+Troublemaker::Troublemaker(Cluster& cluster, Temper temper)
+    : cluster_(cluster),
+      random_(cluster.random()),
+      temper_(temper),
+      gap_max_(random_.pick<Duration>({300ms, 2s, 6s})) {
+  using T = Troublemaker;
+  std::vector<Fault> allowed{&T::kill_rank, &T::request_restart};
+  if (temper == Temper::gentle) {
+    allowed.push_back(&T::hiccup);
+  } else {
+    allowed.insert(allowed.end(), {&T::crash_node, &T::power_off_node, &T::make_node_leave,
+                                   &T::freeze_node, &T::isolate_node});
+  }
+  if (temper == Temper::wild) {
+    allowed.insert(allowed.end(), {&T::pause_nodes, &T::partition, &T::cut_one_way,
+                                   &T::report_unreachable, &T::change_weather});
+  }
+  faults_.push_back(random_.pick(allowed));
+  for (const Fault fault : allowed) {
+    if (random_.chance(0.4)) faults_.push_back(fault);
+  }
+
+  cluster.observe([this](NodeId node, const protocol::Event& event) {
+    if (const auto* change = std::get_if<protocol::ViewChanged>(&event)) {
+      check_evictions(node, *change);
+    }
+  });
+}
+
+void Troublemaker::check_evictions(NodeId node, const protocol::ViewChanged& change) {
+  if (temper_ == Temper::wild) return;
+  for (const protocol::Eviction& eviction : change.evictions) {
+    if (!victims_.contains(eviction.node)) {
+      cluster_.fail(node, "it evicts the healthy " + describe(eviction.node));
+    }
+  }
+}
+
+void Troublemaker::start(Duration duration) {
+  end_ = cluster_.now() + duration;
+  cluster_.scheduler().after(random_.up_to(gap_max_), [this] { strike(); });
+}
+
+void Troublemaker::strike() {
+  if (cluster_.now() >= end_) return;
+  (this->*random_.pick(faults_))();
+  // Half of the faults come so soon that they hit the recovery from the one before.
+  const Duration gap = random_.up_to(random_.chance(0.5) ? 10ms : gap_max_);
+  cluster_.scheduler().after(gap, [this] { strike(); });
+}
+
+void Troublemaker::kill_rank() {
+  Rank& rank = cluster_.rank(random_.below(cluster_.ranks().size()));
+  rank.kill({CollectivesDone{world_group(0), 1}});
+  const NodeId witness = node_at(random_.below(cluster_.options().nodes));
+  cluster_.scheduler().after(random_.up_to(10ms), [this, witness, dead = rank.id()] {
+    cluster_.machine(witness).submit(
+        [dead](Node& node, Instant) { node.withdraw_last_words(dead); });
+  });
+}
+
+void Troublemaker::hiccup() {
+  if (cluster_.now() < next_hiccup_) return;
+  const Duration tolerance = cluster_.options().protocol.pause_tolerance;
+  const Duration length = random_.chance(0.5) ? tolerance : random_.up_to(tolerance);
+  next_hiccup_ = cluster_.now() + length + 1s;
+  if (random_.chance(0.5)) {
+    pause_for(draw_nodes(), length);
+  } else {
+    mend_after(cluster_.network().cut_off(draw_nodes()), length);
+  }
+}
+
+void Troublemaker::crash_node() { cluster_.machine(draw_victim()).crash(); }
+
+void Troublemaker::power_off_node() {
+  cluster_.machine(draw_victim()).power_off_after_sends(random_.between(1, 10));
+}
+
+void Troublemaker::make_node_leave() {
+  Machine& machine = cluster_.machine(draw_victim());
+  cluster_.trace(machine.id(), "leaves");
+  machine.submit([](Node& node, Instant now) { node.leave(now); });
+  cluster_.scheduler().after(random_.up_to(1s), [&machine] { machine.crash(); });
+}
+
+void Troublemaker::freeze_node() { pause_for({draw_victim()}, draw_length()); }
+
+void Troublemaker::isolate_node() {
+  mend_after(cluster_.network().cut_off({draw_victim()}), draw_length());
+}
+
+void Troublemaker::request_restart() {
+  const std::uint16_t attempt = ++attempt_;
+  for (const NodeId asker : draw_nodes()) {
+    cluster_.machine(asker).submit(
+        [attempt](Node& node, Instant now) { node.request_restart(now, attempt); });
+  }
+}
+
+void Troublemaker::pause_nodes() { pause_for(draw_nodes(), draw_length()); }
+
+void Troublemaker::partition() {
+  mend_after(cluster_.network().cut_off(draw_nodes(), random_.pick({0.8, 1.0})), draw_length());
+}
+
+void Troublemaker::cut_one_way() {
+  const Nodes from = draw_nodes();
+  const Nodes to = draw_nodes();
+  mend_after(cluster_.network().cut_one_way(from, to), draw_length());
+}
+
+void Troublemaker::report_unreachable() {
+  Machine& reporter = cluster_.machine(draw_victim());
+  const NodeId other = draw_victim();
+  if (other == reporter.id()) return;
+  const Duration length = std::min(draw_length(), end_ - cluster_.now());
+  for (Duration delay = 0s; delay < length; delay += 1s) {
+    cluster_.scheduler().after(delay, [&reporter, other] {
+      reporter.submit([other](Node& node, Instant now) { node.report_unreachable(now, other); });
+    });
+  }
+}
+
+void Troublemaker::change_weather() {
+  cluster_.trace(NodeId{}, "the network's conditions change");
+  cluster_.network().set_conditions({.jitter = random_.pick<Duration>({0ms, 5ms, 300ms}),
+                                     .loss = random_.pick({0.0, 0.1, 0.5}),
+                                     .duplication = random_.pick({0.0, 0.3}),
+                                     .straggling = random_.pick({0.0, 0.05}),
+                                     .straggle_max = 8s});
+}
+
+NodeId Troublemaker::draw_victim() {
+  // Coordinators are taken from the low indices.
+  const std::size_t nodes = cluster_.options().nodes;
+  const NodeId victim = node_at(random_.below(random_.chance(0.4) ? (nodes + 3) / 4 : nodes));
+  victims_.insert(victim);
+  return victim;
+}
+
+Nodes Troublemaker::draw_nodes() {
+  const double share = random_.pick({0.0, 0.1, 0.5, 1.0});
+  const NodeId certain = node_at(random_.below(cluster_.options().nodes));
+  Nodes nodes = cluster_.all_nodes();
+  std::erase_if(nodes, [&](NodeId node) { return node != certain && !random_.chance(share); });
+  return nodes;
+}
+
+// The middle range is where a verdict and a return race each other.
+Duration Troublemaker::draw_length() {
+  return random_.up_to(random_.pick<Duration>({1s, 6s, 45s}));
+}
+
+void Troublemaker::pause_for(const Nodes& nodes, Duration length) {
+  for (const NodeId node : nodes) cluster_.machine(node).pause();
+  cluster_.scheduler().after(length, [this, nodes] {
+    for (const NodeId node : nodes) cluster_.machine(node).resume();
+  });
+}
+
+void Troublemaker::mend_after(Network::CutId cut, Duration length) {
+  cluster_.trace(NodeId{}, cluster_.network().describe_cut(cut) + " until " +
+                               describe(cluster_.now() + length));
+  cluster_.scheduler().after(length, [this, cut] { cluster_.network().mend(cut); });
+}
+
+}  // namespace tocsin::sim

@@ -1,0 +1,11 @@
+// The subcommands of tocsin-sim. Each adds itself to the command line.
+#pragma once
+
+#include <CLI/CLI.hpp>
+
+namespace tocsin::sim {
+
+void add_sweep_command(CLI::App& app);
+void add_flood_commands(CLI::App& app);
+
+}  // namespace tocsin::sim

@@ -1,0 +1,128 @@
+#include "sim/scenarios/floods.hpp"
+
+#include <fmt/format.h>
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <chrono>
+#include <functional>
+#include <memory>
+#include <string_view>
+#include <thread>
+#include <vector>
+
+#include "sim/scenarios/stale_notices.hpp"
+#include "sim/tool/commands.hpp"
+#include "sim/tool/parallel.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+using Milliseconds = std::chrono::duration<double, std::milli>;
+
+struct Trials {
+  Options options{.nodes = 512, .ranks_per_node = 8};
+  std::uint64_t runs = 20;
+  unsigned jobs = std::thread::hardware_concurrency();
+  std::size_t silent_nodes = 0;
+  std::size_t groups = 1;
+  bool is_naive = false;
+};
+
+void add_milliseconds(CLI::App& command, const char* name, Duration& value, const char* help) {
+  const auto set = [&value](double number) {
+    value = std::chrono::duration_cast<Duration>(Milliseconds(number));
+  };
+  command.add_option_function<double>(name, set, help)->default_val(Milliseconds(value).count());
+}
+
+std::shared_ptr<Trials> add_trial_options(CLI::App& command) {
+  auto trials = std::make_shared<Trials>();
+  Options& options = trials->options;
+  command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 65'535));
+  command.add_option("--runs", trials->runs, "Each has the next seed")->check(CLI::PositiveNumber);
+  command.add_option("--jobs", trials->jobs, "How many threads")->check(CLI::PositiveNumber);
+  command.add_option("--degree-limit", options.protocol.degree_limit);
+  command.add_option("--loss", options.network.loss)->check(CLI::Range(0.0, 1.0));
+  add_milliseconds(command, "--delay-ms", options.network.delay, "One way");
+  add_milliseconds(command, "--jitter-ms", options.network.jitter, "Up to this much more");
+  add_milliseconds(command, "--send-ms", options.costs.send, "An agent's time per datagram");
+  add_milliseconds(command, "--receive-ms", options.costs.receive, "Likewise");
+  return trials;
+}
+
+void measure(std::string_view label, const Trials& trials,
+             const std::function<FloodCost(const Options&)>& experiment) {
+  std::vector<FloodCost> costs(trials.runs);
+  for_each_in_parallel(trials.runs, trials.jobs, [&](std::uint64_t run) {
+    Options options = trials.options;
+    options.seed += run;
+    costs[run] = experiment(options);
+  });
+
+  const auto percentile = [&](auto FloodCost::*field, std::size_t percent) {
+    std::ranges::sort(costs, {}, field);
+    return costs[std::min(costs.size() * percent / 100, costs.size() - 1)].*field;
+  };
+  const auto time = [&](std::size_t percent) {
+    return Milliseconds(percentile(&FloodCost::time_to_last, percent)).count();
+  };
+  fmt::print(
+      "{}: ms to the last: median {:.2f}, p99 {:.2f}, worst {:.2f}; notices: median {}, most {}; "
+      "medians: {} datagrams, {} resends, {} acknowledgements\n",
+      label, time(50), time(99), time(100), percentile(&FloodCost::notices, 50),
+      percentile(&FloodCost::notices, 100), percentile(&FloodCost::datagrams, 50),
+      percentile(&FloodCost::resends, 50), percentile(&FloodCost::acknowledgements, 50));
+}
+
+void add_flood(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("flood", "Measure one rank's revoke");
+  const auto trials = add_trial_options(command);
+  command.add_option("--silent", trials->silent_nodes, "Nodes that have just lost power");
+  command.add_option("--groups", trials->groups, "Groups revoked at once");
+  command.callback([trials] {
+    measure("flood", *trials, [&](const Options& options) {
+      return run_flood(options, trials->silent_nodes, trials->groups);
+    });
+  });
+}
+
+void add_storm(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("storm", "Measure the revokes that follow a crash");
+  const auto trials = add_trial_options(command);
+  command.add_flag("--naive", trials->is_naive, "Give each revoker a flood of its own; slow");
+  command.callback([trials] {
+    const auto storm = [&](std::string_view label, Revokers revokers) {
+      measure(label, *trials, [&](const Options& options) { return run_storm(options, revokers); });
+    };
+    storm("one revokes", Revokers::one);
+    storm("all revoke", Revokers::all);
+    if (trials->is_naive) storm("all revoke naively", Revokers::all_naively);
+  });
+}
+
+void add_stale(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("stale", "Reuse ids under late and replayed notices");
+  const auto cycles = std::make_shared<std::size_t>(100'000);
+  const auto seed = std::make_shared<std::uint64_t>(1);
+  command.add_option("--cycles", *cycles, "Groups to create and free");
+  command.add_option("--seed", *seed);
+  command.callback([cycles, seed] {
+    const StaleNoticeReport report = run_stale_notices(*seed, *cycles);
+    fmt::print(
+        "no wrong or lost revoke; an id was lent {} times; {} revokes overtook a creation, {} "
+        "followed a free; {} datagrams came late or again\nmost records on a node, by tenth: {}\n",
+        report.highest_epoch, report.early_revokes, report.late_revokes, report.datagrams_repeated,
+        fmt::join(report.records_held, " "));
+  });
+}
+
+}  // namespace
+
+void add_flood_commands(CLI::App& app) {
+  add_flood(app);
+  add_storm(app);
+  add_stale(app);
+}
+
+}  // namespace tocsin::sim
