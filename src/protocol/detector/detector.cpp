@@ -37,7 +37,7 @@ void Detector::on_neighbors_changed(Instant now, std::span<const NodeId> neighbo
   std::vector<Neighbor> next;
   for (const NodeId node : neighbors) {
     const Neighbor* known = find(node);
-    next.push_back(known ? *known : Neighbor{Watch(node, now + timing::tick)});
+    next.push_back(known ? *known : Neighbor{Watch(node, now)});
     next.back().ticks_to_heartbeat = static_cast<int>(next.size()) % ticks_per_heartbeat_;
   }
   neighbors_ = std::move(next);

@@ -35,6 +35,7 @@ bool Watch::on_heartbeat(const Heartbeat& heartbeat) {
 
 void Watch::vindicate(Instant due) {
   due_ = due;
+  has_answered_ = true;
   refused_ = false;
   kernel_vouches_until_ = {};
   kernel_probe_allowed_ = {};
@@ -86,7 +87,8 @@ std::optional<Accusation> Watch::accusation(Instant now, const Settings& setting
   if (refused_) return Accusation{node_, EvictionCause::refused, true};
 
   const Duration silence = now - std::max(due_, kernel_vouches_until_);
-  if (silence >= settings.pause_tolerance) {
+  // A new witness has no history of its own, and must not hold back those who have.
+  if (silence >= (has_answered_ ? settings.pause_tolerance : timing::first_answer_within)) {
     return Accusation{node_, EvictionCause::silent, silence >= timing::silence_limit(settings)};
   }
   if (!settings.stall_timeout) return std::nullopt;

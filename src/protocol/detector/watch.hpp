@@ -52,6 +52,7 @@ class Watch {
   Instant kernel_probe_allowed_{};
   Instant kernel_vouches_until_{};
   bool refused_ = false;
+  bool has_answered_ = false;
 
   std::uint64_t sent_count_ = 0;
   std::uint64_t heard_number_ = 0;

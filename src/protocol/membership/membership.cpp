@@ -61,7 +61,7 @@ void Membership::on_testimony(Instant now, const Testimony& testimony, bool isol
   if (testimony == testimony_) return;
   const bool matters = testimony.is_pressing() || testimony_.is_pressing();
   testimony_ = testimony;
-  if (matters && now < session_->defer_until && !own_farewell_) answer();
+  if (matters && now < session_->defer_until && !own_farewell_) session_->owes_answer = true;
 }
 
 void Membership::leave() {
@@ -69,6 +69,7 @@ void Membership::leave() {
   own_farewell_ = Farewell{self_, log_.view(), session_->record};
   session_->roll.reset();
   session_->turn.reset();
+  session_->owes_answer = false;
   session_->next_reminder = {};
 }
 
@@ -82,6 +83,8 @@ void Membership::advance(Instant now, std::vector<std::pair<NodeId, Message>>& o
     if (own_farewell_) {
       say_farewell(now);
     } else {
+      // Not on arrival: after a stall, the testimony is out of date until the detector has run.
+      if (std::exchange(session_->owes_answer, false)) answer();
       seek_judge(now);
       run_roll(now);
     }
@@ -91,7 +94,7 @@ void Membership::advance(Instant now, std::vector<std::pair<NodeId, Message>>& o
 }
 
 Instant Membership::next_deadline() const {
-  if (!outbox_.empty() || !to_self_.empty()) return {};
+  if (!outbox_.empty() || !to_self_.empty() || session_->owes_answer) return {};
   if (session_->roll) return session_->roll->next_deadline();
   Instant deadline = session_->turn.value_or(Instant::max());
   if (own_farewell_ || has_business()) deadline = std::min(deadline, session_->next_reminder);
@@ -134,7 +137,7 @@ void Membership::on_roll_call(Instant now, const RollCall& call) {
     return;
   }
   if (!promise(now, call.ballot)) return;
-  if (!call.heard_you || testimony_.is_pressing() || has_business()) answer();
+  if (!call.heard_you || testimony_.is_pressing() || has_business()) session_->owes_answer = true;
   // A judge that cannot hear us must not keep us waiting, nor make us give up.
   if (!call.heard_you) return;
   session_->defer_until = now + deference;
@@ -175,9 +178,9 @@ bool Membership::promise(Instant now, Ballot ballot) {
 void Membership::on_rival(Instant now, Ballot ballot) {
   session_->highest_round = std::max(session_->highest_round, ballot.round);
   if (!session_->roll || ballot <= session_->roll->ballot()) return;
-  // A rival that interrupts a working roll could not hear it, and probably cannot be heard. Letting
-  // its roll run out keeps the two from interrupting each other for ever.
-  if (session_->roll->has_majority()) {
+  // A rival that keeps interrupting working rolls cannot hear them, nor probably be heard. Letting
+  // its roll run out keeps the two from outbidding each other for ever.
+  if (session_->roll->has_majority() && std::exchange(session_->was_interrupted, true)) {
     session_->barred_until = now + roll_max + deference;
     session_->rest_until = now + rest;
   }

@@ -74,7 +74,9 @@ class Membership {
     std::size_t place_in_line = 0;
     Instant defer_until{};   // Another judge is at work.
     Instant rest_until{};    // Our own roll came to nothing.
-    Instant barred_until{};  // Our own roll was interrupted.
+    Instant barred_until{};  // Our own roll was interrupted, and not for the first time.
+    bool was_interrupted = false;
+    bool owes_answer = false;
     Instant alarmed_until{};
     Instant next_reminder{};
     std::optional<Instant> turn;  // When we call the roll, if nobody else has.

@@ -14,7 +14,7 @@ constexpr Duration deliberation_interval = 20ms;
 // The accused get at least this long to answer, and twice what the majority took.
 constexpr Duration hearing_min = 40ms;
 // Nodes that fail together are convicted within a tick of each other, and should go in one view.
-constexpr Duration batching_max = 400ms;
+constexpr Duration batching_max = 300ms;
 // A witness repeats itself on every sweep, so testimony this old has been withdrawn.
 constexpr Duration testimony_life = 3 * sweep_interval + 50ms;
 // Whoever has not answered by then cannot be reached.
