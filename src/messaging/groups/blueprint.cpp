@@ -8,10 +8,10 @@
 namespace tocsin::messaging {
 namespace {
 
-// Creations by all members count their tags up from 0, and those by a subset hash theirs above.
-constexpr std::uint32_t first_subset_tag = 1U << 30;
+// Creations by all members count their tags up from 0, and stay below this.
+constexpr std::uint32_t first_private_tag = 1U << 30;
 
-int tag_for(std::size_t number) { return static_cast<int>(2 * number % first_subset_tag); }
+int tag_for(std::size_t number) { return static_cast<int>(2 * number % first_private_tag); }
 
 Blueprint among_all(Communicator& parent) {
   Blueprint blueprint{.places = std::vector<int>(parent.members().size()),
@@ -30,6 +30,10 @@ std::vector<int> ranking(std::span<const Assignment> table, std::int32_t color) 
 }
 
 }  // namespace
+
+int private_creation_tag(std::size_t name) {
+  return static_cast<int>(first_private_tag) + tag_for(name);
+}
 
 Blueprint Blueprint::duplicate(Communicator& parent) {
   Blueprint blueprint = among_all(parent);
@@ -60,9 +64,9 @@ Blueprint Blueprint::subset(Communicator& parent, GroupRef group, int tag) {
   // on the members too, what is left of the failed attempt matches nothing in the new one.
   const std::string_view bytes(reinterpret_cast<const char*>(places.data()),
                                places.size() * sizeof(int));
-  const int hashed = tag_for(std::hash<std::string_view>{}(bytes) + tag);
+  const int hashed = private_creation_tag(std::hash<std::string_view>{}(bytes) + tag);
   return {.places = std::move(places),
-          .tag = static_cast<int>(first_subset_tag) + hashed,
+          .tag = hashed,
           .group = std::move(group)};
 }
 

@@ -18,6 +18,9 @@ struct Choice {
   std::int32_t order = 0;
 };
 
+// A tag for a creation that not all members know of, which therefore cannot be counted.
+[[nodiscard]] int private_creation_tag(std::size_t name);
+
 struct Blueprint {
   // The same groups as the parent's.
   [[nodiscard]] static Blueprint duplicate(Communicator& parent);

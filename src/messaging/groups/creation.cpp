@@ -7,9 +7,6 @@
 namespace tocsin::messaging {
 namespace {
 
-// A request for a key names the creation in its high bits, and the group in these low ones.
-constexpr int group_bits = 24;
-
 bool lacks_key(const Assignment& entry) {
   return entry.choice.color != Choice::no_color && entry.key == GroupKey{};
 }
@@ -38,7 +35,7 @@ void Creation::advance() {
 bool Creation::step() {
   // Until this process has reported ready nobody can have finished, so any death dooms them all.
   if (stage_ < Stage::awaiting_verdict && obstacle()) announce(false);
-  if (!tree_.settled() || keys_awaited_ > 0) return false;
+  if (!tree_.settled() || (loan_ && !loan_->done())) return false;
 
   switch (stage_) {
     case Stage::gathering:
@@ -51,6 +48,8 @@ bool Creation::step() {
       }
       return true;
     case Stage::borrowing:
+      enter_keys();
+      [[fallthrough]];
     case Stage::awaiting_table:
       share_table();
       return true;
@@ -74,30 +73,27 @@ bool Creation::step() {
 
 void Creation::borrow_keys() {
   stage_ = Stage::borrowing;
-  std::map<std::int32_t, std::vector<int>> by_color;
-  for (int position = 0; position < static_cast<int>(tree_.size()); ++position) {
-    by_color[blueprint_.choice ? table_[position].choice.color : 0].push_back(position);
+  std::map<std::int32_t, std::vector<ProcessId>> by_color;
+  for (std::size_t position = 0; position < tree_.size(); ++position) {
+    const Assignment& entry = table_[blueprint_.choice ? position : 0];
+    by_color[entry.choice.color].push_back(tree_.process_at(position));
   }
   by_color.erase(Choice::no_color);
 
-  for (auto& [color, positions] : by_color) {
-    std::vector<ProcessId> members;
-    for (const int position : positions) members.push_back(tree_.process_at(position));
-    parent_->engine().attachment().send(board::BorrowGroup{
-        ticket_ << group_bits | positions_by_group_.size(), Group(std::move(members)).nodes()});
-    positions.resize(std::min(positions.size(), table_.size()));
-    positions_by_group_.push_back(std::move(positions));
+  std::vector<Group> groups;
+  for (auto& [color, members] : by_color) {
+    colors_.push_back(color);
+    groups.emplace_back(std::move(members));
   }
-  keys_awaited_ = positions_by_group_.size();
+  loan_.emplace(parent_->engine(), ticket_, groups);
 }
 
-void Creation::on_reply(const board::Reply& reply) {
-  const auto* lent = std::get_if<board::GroupLent>(&reply);
-  if (lent == nullptr || lent->ticket >> group_bits != ticket_ || keys_awaited_ == 0) return;
-  for (const int position : positions_by_group_[lent->ticket % (1U << group_bits)]) {
-    table_[position].key = lent->group.value_or(GroupKey{});
+void Creation::enter_keys() {
+  for (Assignment& entry : table_) {
+    if (entry.choice.color == Choice::no_color) continue;
+    const auto group = std::ranges::lower_bound(colors_, entry.choice.color) - colors_.begin();
+    entry.key = loan_->key(group).value_or(GroupKey{});
   }
-  --keys_awaited_;
 }
 
 void Creation::share_table() {
@@ -111,7 +107,7 @@ void Creation::announce(bool success) {
   // A child that has no table yet is not waiting for a verdict, and will meet the obstacle itself.
   const bool children_may_wait = stage_ >= Stage::awaiting_children;
   stage_ = Stage::announcing;
-  keys_awaited_ = 0;
+  loan_.reset();
   tree_.forget();
   success_ = success;
   if (children_may_wait) tree_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));

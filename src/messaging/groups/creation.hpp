@@ -17,6 +17,7 @@
 
 #include "messaging/groups/blueprint.hpp"
 #include "messaging/groups/communicator.hpp"
+#include "messaging/groups/keys.hpp"
 #include "messaging/groups/tree.hpp"
 
 namespace tocsin::messaging {
@@ -40,11 +41,11 @@ class Creation : public Request, private Observer {
   };
 
   void advance() override;
-  void on_reply(const board::Reply& reply) override;
 
   // Moves on by one stage, or returns false.
   bool step();
   void borrow_keys();
+  void enter_keys();
   void share_table();
   void announce(bool success);
   bool finish();
@@ -62,8 +63,8 @@ class Creation : public Request, private Observer {
   std::uint64_t ticket_;
   Stage stage_ = Stage::gathering;
   std::vector<Assignment> table_;
-  std::vector<std::vector<int>> positions_by_group_;  // At the root.
-  std::size_t keys_awaited_ = 0;
+  std::vector<std::int32_t> colors_;  // At the root: those of the new groups, sorted.
+  std::optional<KeyLoan> loan_;
   CommunicatorRef built_;
   bool success_ = false;
   Tree tree_;  // Last, so that its transfers end before their buffers do.

@@ -2,9 +2,11 @@
 
 #include <utility>
 
+#include "messaging/groups/bridge.hpp"
 #include "messaging/groups/creation.hpp"
 #include "mpi/calls/communicators.hpp"
 #include "mpi/communicators/hints.hpp"
+#include "mpi/entry/arguments.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/faults/uniform.hpp"
 
@@ -100,6 +102,23 @@ Result comm_create_group(Communicator& comm, const messaging::Group& group, int 
   }
   newcomm = add_comm(std::move(made), comm);
   return outcome(comm, status);
+}
+
+Result intercomm_create(Communicator& local_comm, int local_leader, MPI_Comm peer_comm,
+                        int remote_leader, int tag, MPI_Comm& newintercomm) {
+  require_intra(local_comm, "local_comm");
+  messaging::Bridge bridge;
+  if (local_comm.rank() == local_leader) {
+    Communicator& peer = to_comm(peer_comm, "peer_comm");
+    bridge = {&peer, checked_rank(remote_leader, peer, "remote_leader"), checked_tag(tag, "tag")};
+    if (local_comm.group()->contains(peer.peers()[remote_leader])) {
+      reject(MPI_ERR_RANK, "remote_leader is a member of local_comm");
+    }
+  }
+  CommunicatorRef made;
+  const messaging::Status status = join_groups(local_comm, local_leader, bridge, made);
+  newintercomm = add_comm(std::move(made), local_comm);
+  return outcome(local_comm, status);
 }
 
 Result intercomm_merge(Communicator& intercomm, int high, MPI_Comm& newintracomm) {

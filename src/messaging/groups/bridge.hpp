@@ -1,0 +1,23 @@
+// Joins two groups that share no communicator, through their leaders.
+//
+// It keeps the rule of creation.hpp: the result exists at every living member, or is revoked. Each
+// side makes sure that all of its own know the key before anyone waits on the new communicator, and
+// whoever fails while knowing the key revokes it.
+#pragma once
+
+#include "messaging/groups/communicator.hpp"
+
+namespace tocsin::messaging {
+
+// How a leader reaches the other. Only leaders have one.
+struct Bridge {
+  Communicator* comm = nullptr;
+  int other_leader = 0;  // A rank in `comm`.
+  int tag = 0;           // The program's.
+};
+
+// Called by every member of both groups, each with its own as `local`. Makes an intercommunicator.
+[[nodiscard]] Status join_groups(Communicator& local, int leader, const Bridge& bridge,
+                                 CommunicatorRef& result);
+
+}  // namespace tocsin::messaging

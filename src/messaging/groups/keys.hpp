@@ -1,0 +1,35 @@
+// Asking the agent for the key of a new group. Every member must be inside its creation by then.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <optional>
+#include <vector>
+
+#include "messaging/engine/engine.hpp"
+#include "messaging/groups/group.hpp"
+
+namespace tocsin::messaging {
+
+// Borrows a key for each of several groups at once. `creation` is the ticket of the creation.
+class KeyLoan : private Observer {
+ public:
+  KeyLoan(Engine& engine, std::uint64_t creation, const std::vector<Group>& groups);
+
+  [[nodiscard]] bool done() const { return awaited_ == 0; }
+  // Empty if the node had no id left.
+  [[nodiscard]] std::optional<GroupKey> key(std::size_t group) const { return keys_[group]; }
+
+ private:
+  void on_reply(const board::Reply& reply) override;
+
+  std::uint64_t first_ticket_;
+  std::vector<std::optional<GroupKey>> keys_;
+  std::size_t awaited_;
+};
+
+// The same for one group, and a caller that waits.
+[[nodiscard]] std::optional<GroupKey> borrow_key(Engine& engine, std::uint64_t creation,
+                                                 const Group& group);
+
+}  // namespace tocsin::messaging
