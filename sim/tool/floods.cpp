@@ -12,13 +12,12 @@
 #include <vector>
 
 #include "sim/scenarios/stale_notices.hpp"
+#include "sim/tool/cluster_options.hpp"
 #include "sim/tool/commands.hpp"
 #include "sim/tool/parallel.hpp"
 
 namespace tocsin::sim {
 namespace {
-
-using Milliseconds = std::chrono::duration<double, std::milli>;
 
 struct Trials {
   Options options{.nodes = 512, .ranks_per_node = 8};
@@ -29,25 +28,11 @@ struct Trials {
   bool is_naive = false;
 };
 
-void add_milliseconds(CLI::App& command, const char* name, Duration& value, const char* help) {
-  const auto set = [&value](double number) {
-    value = std::chrono::duration_cast<Duration>(Milliseconds(number));
-  };
-  command.add_option_function<double>(name, set, help)->default_val(Milliseconds(value).count());
-}
-
 std::shared_ptr<Trials> add_trial_options(CLI::App& command) {
   auto trials = std::make_shared<Trials>();
-  Options& options = trials->options;
-  command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 65'535));
+  add_cluster_options(command, trials->options);
   command.add_option("--runs", trials->runs, "Each has the next seed")->check(CLI::PositiveNumber);
   command.add_option("--jobs", trials->jobs, "How many threads")->check(CLI::PositiveNumber);
-  command.add_option("--degree-limit", options.protocol.degree_limit);
-  command.add_option("--loss", options.network.loss)->check(CLI::Range(0.0, 1.0));
-  add_milliseconds(command, "--delay-ms", options.network.delay, "One way");
-  add_milliseconds(command, "--jitter-ms", options.network.jitter, "Up to this much more");
-  add_milliseconds(command, "--send-ms", options.costs.send, "An agent's time per datagram");
-  add_milliseconds(command, "--receive-ms", options.costs.receive, "Likewise");
   return trials;
 }
 

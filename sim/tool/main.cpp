@@ -11,6 +11,7 @@ int main(int argc, char** argv) {
   app.option_defaults()->always_capture_default();
   tocsin::sim::add_sweep_command(app);
   tocsin::sim::add_flood_commands(app);
+  tocsin::sim::add_eviction_commands(app);
   try {
     CLI11_PARSE(app, argc, argv);
   } catch (const tocsin::sim::Violation& violation) {
