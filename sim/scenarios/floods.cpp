@@ -67,6 +67,28 @@ FloodCost run_storm(const Options& options, Revokers revokers) {
   return cost_so_far(cluster, time_to_last);
 }
 
+FloodCost run_shrink(const Options& options) {
+  Cluster cluster(options);
+  warm_up(cluster);
+  const Members members = cluster.all_ranks();
+
+  std::size_t waiting = members.size() - 1;
+  cluster.observe([&](NodeId node, const protocol::Event& event) {
+    if (!std::holds_alternative<protocol::Died>(event)) return;
+    for (Rank& rank : cluster.ranks_on(node)) {
+      rank.agree({.group = world}, members, {.wants_group = true},
+                 [&](const Decision&) { --waiting; });
+    }
+  });
+
+  const Instant crash = cluster.now();
+  cluster.rank(cluster.random().below(members.size())).kill();
+  if (!cluster.run_until([&](const Cluster&) { return waiting == 0; }, 60s)) {
+    cluster.fail(NodeId{}, "a shrink has not ended");
+  }
+  return cost_so_far(cluster, cluster.now() - crash);
+}
+
 FloodCost run_flood(const Options& options, std::size_t silent_nodes, std::size_t groups) {
   Cluster cluster(options);
   warm_up(cluster);

@@ -26,6 +26,10 @@ enum class Revokers : std::uint8_t {
 // A rank is killed, and survivors revoke the world. The time runs from the crash.
 [[nodiscard]] FloodCost run_storm(const Options& options, Revokers revokers);
 
+// A rank is killed, and each survivor shrinks the world as soon as it hears. The time runs from the
+// crash until the last survivor has the new group.
+[[nodiscard]] FloodCost run_shrink(const Options& options);
+
 // `silent_nodes` lose power, and at once, long before their eviction, a rank revokes `groups`
 // groups.
 [[nodiscard]] FloodCost run_flood(const Options& options, std::size_t silent_nodes = 0,

@@ -86,6 +86,12 @@ void add_storm(CLI::App& app) {
   });
 }
 
+void add_shrink(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("shrink", "Measure the shrink that follows a crash");
+  const auto trials = add_trial_options(command);
+  command.callback([trials] { measure("shrink", *trials, run_shrink); });
+}
+
 void add_stale(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("stale", "Reuse ids under late and replayed notices");
   const auto cycles = std::make_shared<std::size_t>(100'000);
@@ -107,6 +113,7 @@ void add_stale(CLI::App& app) {
 void add_flood_commands(CLI::App& app) {
   add_flood(app);
   add_storm(app);
+  add_shrink(app);
   add_stale(app);
 }
 
