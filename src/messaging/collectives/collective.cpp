@@ -122,13 +122,13 @@ void Collective::take(const Step& step) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
       send.data = SendBytes(step.from);
-      return send.transfer.start(series_.context(), series_.address(number_, step.peer),
+      return send.transfer.start(series_.context(), Series::address(number_, step.peer),
                                  send.data.bytes());
     }
     case Step::Kind::receive: {
       Incoming& receive = workspace_->receives.push();
       receive.data = ReceiveBytes(step.to);
-      return receive.transfer.start(series_.context(), series_.address(number_, step.peer),
+      return receive.transfer.start(series_.context(), Series::address(number_, step.peer),
                                     receive.data.bytes());
     }
     case Step::Kind::copy:

@@ -2,7 +2,6 @@
 
 #include <algorithm>
 #include <numeric>
-#include <utility>
 
 #include "messaging/engine/engine.hpp"
 
@@ -20,34 +19,20 @@ bool before(std::uint32_t one, std::uint32_t other) {
   return static_cast<std::int32_t>(one - other) < 0;
 }
 
-// A program may try again with the same tag once it has left the dead out. Mixing in who takes part
-// keeps the leftovers of the first try from matching the second.
-int tag_for(std::span<const int> peers, int tag) {
-  std::uint64_t mixed = static_cast<std::uint64_t>(tag);
-  for (const int peer : peers) mixed = (mixed ^ mixed >> 29) * 0x9e3779b97f4a7c15 + peer + 1;
-  return static_cast<int>((mixed * 0x9e3779b97f4a7c15) >> 33);
-}
-
 }  // namespace
 
-Series::Series(Context& context, std::vector<int> peers, int tag)
-    : context_(context), own_tag_(tag_for(peers, tag)) {
-  local_.emplace(among(std::move(peers)));
-}
-
-Layout Series::among(std::vector<int> peers) const {
-  const int place = context_.local_offset() + context_.rank();
-  const auto self = static_cast<int>(std::ranges::find(peers, place) - peers.begin());
-  return {context_.members(), std::move(peers), self};
+Layout Series::lay_out(int first, std::size_t count) const {
+  return {context_.members(), places(first, count),
+          context_.local_offset() + context_.rank() - first};
 }
 
 const Layout& Series::make_local() {
-  return local_.emplace(among(places(context_.local_offset(), context_.local()->size())));
+  return local_.emplace(lay_out(context_.local_offset(), context_.local()->size()));
 }
 
 const Layout& Series::everyone() {
   if (!context_.remote()) return local();
-  if (!everyone_) everyone_.emplace(among(places(0, context_.members().size())));
+  if (!everyone_) everyone_.emplace(lay_out(0, context_.members().size()));
   return *everyone_;
 }
 
@@ -65,23 +50,20 @@ std::optional<Status> Series::find_obstacle(Number number) const {
   if (context_.revoked()) return Status::revocation();
   if (breach_ && !before(number, breach_->number)) return Status::death_of(breach_->process);
   for (const ProcessId dead : context_.failed()) {
-    const auto is_dead = [&](int peer) { return context_.members()[peer] == dead; };
-    const bool takes_part = !own_tag_ || std::ranges::any_of(local_->all().peers, is_dead);
-    if (takes_part && !had_finished(dead, number)) return Status::death_of(dead);
+    if (!had_finished(dead, number)) return Status::death_of(dead);
   }
   return std::nullopt;
 }
 
 bool Series::had_finished(ProcessId dead, Number number) const {
-  return !own_tag_ &&
-         std::ranges::any_of(context_.engine().last_words(dead), [&](CollectivesDone done) {
-           return done.group == context_.key() && done.count != 0 && before(number, done.count);
-         });
+  return std::ranges::any_of(context_.engine().last_words(dead), [&](CollectivesDone done) {
+    return done.group == context_.key() && done.count != 0 && before(number, done.count);
+  });
 }
 
 void Series::close(Number number, const Status& status) {
   open_.erase(std::ranges::find(open_, number));
-  if (own_tag_ || status.failure == Failure::revoked) return;
+  if (status.failure == Failure::revoked) return;
   board::Attachment& attachment = context_.engine().attachment();
 
   if (status.failure == Failure::process_failed && (!breach_ || before(number, breach_->number))) {

@@ -10,7 +10,6 @@
 
 #include <cstdint>
 #include <optional>
-#include <span>
 #include <vector>
 
 #include "messaging/collectives/layout.hpp"
@@ -24,10 +23,6 @@ namespace tocsin::messaging::collectives {
 class Series {
  public:
   explicit Series(Context& context) : context_(context) {}
-  // A passing series among `peers` alone (places in the context's members), of which the other
-  // members know nothing, and which their deaths do not disturb. Run one collective at a time on
-  // it, with `local()`, in which `peers[r]` has rank r.
-  Series(Context& context, std::vector<int> peers, int tag);
 
   [[nodiscard]] Context& context() const { return context_; }
 
@@ -37,19 +32,16 @@ class Series {
   [[nodiscard]] const Layout& everyone();
   // The other group of an intercommunicator; `self` is this process's rank in its own.
   [[nodiscard]] Team remote();
-  // For a collective in which only `peers` exchange messages, this process being one of them. Every
-  // other member must start one at that point too, be it among others or with an empty schedule.
-  [[nodiscard]] Layout among(std::vector<int> peers) const;
 
  private:
   friend class Collective;
   using Number = std::uint32_t;
 
+  [[nodiscard]] Layout lay_out(int first, std::size_t count) const;
   const Layout& make_local();
 
   [[nodiscard]] Number open();
-  [[nodiscard]] Address address(Number number, int peer) const {
-    if (own_tag_) return {peer, *own_tag_, Lane::creation};
+  [[nodiscard]] static Address address(Number number, int peer) {
     return {peer, static_cast<int>(number & INT32_MAX), Lane::collective};
   }
   // Why that collective cannot finish, if it cannot.
@@ -67,7 +59,6 @@ class Series {
   std::optional<Layout> local_;
   std::optional<Layout> everyone_;
   std::vector<int> remote_;
-  std::optional<int> own_tag_;
 
   Number next_ = 0;
   std::vector<Number> open_;  // Oldest first.

@@ -89,8 +89,19 @@ def error_owner(call):
     return value if owner.direction == "in" else f"{value} ? *{value} : MPI_COMM_WORLD"
 
 
+def invocation_of(call):
+    names = [p.name for p in passed(call)]
+    if "scheduled" not in call.flags:
+        return f"mpi::{call.function}({', '.join(names)})"
+    written = ", ".join(["schedule", *(name for name in names if name != "request")])
+    write = f"[&](Schedule& schedule) {{ mpi::{call.function}({written}); }}"
+    if "request" in names:
+        return f"start_collective(comm, request, {write})"
+    return f"run_collective(comm, {write})"
+
+
 def entry_point(call):
-    invocation = f"mpi::{call.function}({', '.join(p.name for p in passed(call))})"
+    invocation = invocation_of(call)
     if "collective" in call.flags:
         invocation = f"conclude_collective({first_named(call, 'comm').name}, {invocation})"
     body = [
@@ -132,6 +143,9 @@ def prototypes(chapter):
         headers |= {p.kind.header for p in call.parameters if p.kind.header and not p.raw}
         listed = ", ".join(f"{each.cpp} {name}" for name, each in arguments.items())
         returns = call.returns.c if call.returns else "Result"
+        if "scheduled" in call.flags:
+            headers.add("mpi/collectives/launch.hpp")
+            returns, listed = "void", f"Schedule& schedule, {listed}"
         # Rows that share a function share its prototype.
         declared.setdefault(call.function, f"{returns} {call.function}({listed});\n")
     includes = "".join(f'#include "{header}"\n' for header in sorted(headers))

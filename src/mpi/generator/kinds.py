@@ -77,7 +77,7 @@ KINDS = {
     ),
     "errhandler": handle("Errhandler"),
     "datatype": handle("Datatype", "const messaging::Datatype&", "mpi/datatypes/handles.hpp"),
-    "op": handle("Op", "const Operation&", "mpi/datatypes/handles.hpp"),
+    "op": handle("Op"),
     "request": handle("Request"),
     "message": handle("Message"),
     "win": handle("Win", "Window&", "mpi/windows/window.hpp"),

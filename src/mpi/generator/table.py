@@ -1,12 +1,12 @@
 """Reads the API table. src/mpi/README.md describes its syntax."""
 
 import re
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 from pathlib import Path
 
 from kinds import KINDS, Kind
 
-FLAGS = {"anytime", "extension", "c_only", "deprecated", "collective", "variadic"}
+FLAGS = {"anytime", "extension", "c_only", "deprecated", "collective", "scheduled", "variadic"}
 
 ROW = re.compile(
     r"(?P<name>\w+)\((?P<parameters>.*)\)"
@@ -111,13 +111,24 @@ def parse_call(place, text):
     )
 
 
+def forms(call):
+    """A scheduled row stands for a blocking collective and its nonblocking twin."""
+    if "scheduled" not in call.flags:
+        return [call]
+    request = Parameter("request", "request", "out", raw=False, length=None)
+    return [
+        replace(call, flags=call.flags | {"collective"}),
+        replace(call, name=f"I{call.name.lower()}", parameters=(*call.parameters, request)),
+    ]
+
+
 def read_chapters(folder: Path):
     """A chapter's first line is a comment that holds its title."""
     return [
         Chapter(
             name=path.stem,
             title=path.read_text().partition("\n")[0].lstrip("# "),
-            calls=tuple(parse_call(place, text) for place, text in rows(path)),
+            calls=tuple(form for row in rows(path) for form in forms(parse_call(*row))),
         )
         for path in sorted(folder.glob("*.api"))
     ]

@@ -1,0 +1,94 @@
+// Checks the arguments that describe a collective's buffers, in each of the forms that MPI has.
+#pragma once
+
+#include <mpi.h>
+
+#include <cstddef>
+#include <type_traits>
+#include <vector>
+
+#include "messaging/collectives/between_groups.hpp"
+#include "messaging/groups/communicator.hpp"
+#include "mpi/datatypes/handles.hpp"
+#include "mpi/entry/arguments.hpp"
+
+namespace tocsin::mpi {
+
+// What the standard calls the arguments, for messages.
+struct BufferNames {
+  const char* buffer;
+  const char* count;
+  const char* type;
+};
+template <typename Memory>
+inline constexpr BufferNames usual_names =
+    std::is_const_v<Memory> ? BufferNames{"sendbuf", "sendcount", "sendtype"}
+                            : BufferNames{"recvbuf", "recvcount", "recvtype"};
+
+template <typename Memory>
+messaging::TypedMemory<Memory> to_buffer(Memory* base, int count, MPI_Datatype type,
+                                         const BufferNames& names = usual_names<Memory>) {
+  checked_count(count, names.count);
+  if (count == 0 && type == MPI_DATATYPE_NULL) type = MPI_BYTE;
+  if (base == MPI_IN_PLACE && count > 0) {
+    reject(MPI_ERR_BUFFER, "{} cannot be MPI_IN_PLACE in this call, at this rank", names.buffer);
+  }
+  const messaging::Datatype& layout = to_datatype(type, names.type);
+  return {checked_buffer(base, count, type, names.buffer), static_cast<std::size_t>(count),
+          &layout};
+}
+
+template <typename Memory>
+messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, int count, MPI_Datatype type) {
+  return messaging::collectives::BlocksOf<Memory>(to_buffer(base, count, type));
+}
+
+template <typename Memory>
+void check_arrays(const int* counts, const void* displacements, int ranks) {
+  if (ranks == 0) return;
+  not_null(counts, std::is_const_v<Memory> ? "sendcounts" : "recvcounts");
+  not_null(displacements, "the array of displacements");
+}
+
+template <typename Memory>
+messaging::collectives::BlocksOf<Memory> to_blocks(Memory* base, const int* counts,
+                                                   const int* displacements, MPI_Datatype type,
+                                                   int ranks) {
+  check_arrays<Memory>(counts, displacements, ranks);
+  int largest = 0;
+  for (int rank = 0; rank < ranks; ++rank) {
+    largest = std::max(largest, checked_count(counts[rank], usual_names<Memory>.count));
+  }
+  return {base, counts, displacements, *to_buffer(base, largest, type).type};
+}
+
+// With a type for each rank, displacements are in bytes.
+template <typename Memory, typename Displacement>
+std::vector<messaging::TypedMemory<Memory>> to_block_list(Memory* base, const int* counts,
+                                                          const Displacement* displacements,
+                                                          const MPI_Datatype* types, int ranks) {
+  check_arrays<Memory>(counts, displacements, ranks);
+  std::vector<messaging::TypedMemory<Memory>> blocks;
+  for (int rank = 0; rank < ranks; ++rank) {
+    Memory* start = base == MPI_IN_PLACE ? base : messaging::displaced(base, displacements[rank]);
+    blocks.push_back(to_buffer(start, counts[rank], not_null(types, "the array of types")[rank]));
+  }
+  return blocks;
+}
+
+// An intercommunicator has no such thing, so there it goes on to be rejected as a buffer.
+[[nodiscard]] inline bool in_place(const void* buffer, const messaging::Communicator& comm) {
+  return buffer == MPI_IN_PLACE && !comm.is_inter();
+}
+
+[[nodiscard]] inline const messaging::collectives::Layout& layout_of(
+    messaging::Communicator& comm) {
+  return comm.collectives().local();
+}
+
+[[nodiscard]] inline messaging::collectives::BetweenGroups between_groups(
+    messaging::collectives::Schedule& schedule, messaging::Communicator& comm) {
+  return {schedule, layout_of(comm), comm.collectives().remote()};
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,75 @@
+// The collectives in which every rank hears from every other.
+#include "mpi/calls/collectives.hpp"
+#include "mpi/collectives/buffers.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using collectives::Blocks;
+using collectives::ConstBlocks;
+using messaging::Communicator;
+
+void allgather_into(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+                    const Blocks& all, Communicator& comm) {
+  const messaging::ConstBuffer mine =
+      in_place(sendbuf, comm) ? all[comm.rank()] : to_buffer(sendbuf, sendcount, sendtype);
+  if (comm.is_inter()) return between_groups(schedule, comm).allgather(mine, all);
+  collectives::allgather(schedule, layout_of(comm), mine, all);
+}
+
+// `describe_sent` is not called in place, where its arguments mean nothing.
+void alltoall_into(Schedule& schedule, const void* sendbuf, auto describe_sent,
+                   const Blocks& from_each, Communicator& comm) {
+  if (in_place(sendbuf, comm)) {
+    return collectives::alltoall(schedule, layout_of(comm), nullptr, from_each);
+  }
+  const auto sent = describe_sent();
+  const ConstBlocks to_each(sent);
+  if (comm.is_inter()) return between_groups(schedule, comm).alltoall(to_each, from_each);
+  collectives::alltoall(schedule, layout_of(comm), &to_each, from_each);
+}
+
+}  // namespace
+
+void barrier(Schedule& schedule, Communicator& comm) {
+  collectives::barrier(schedule, comm.collectives().everyone());
+}
+
+void allgather(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+               void* recvbuf, int recvcount, MPI_Datatype recvtype, Communicator& comm) {
+  allgather_into(schedule, sendbuf, sendcount, sendtype, to_blocks(recvbuf, recvcount, recvtype),
+                 comm);
+}
+
+void allgatherv(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+                void* recvbuf, const int* counts, const int* displs, MPI_Datatype recvtype,
+                Communicator& comm) {
+  allgather_into(schedule, sendbuf, sendcount, sendtype,
+                 to_blocks(recvbuf, counts, displs, recvtype, comm.peer_count()), comm);
+}
+
+void alltoall(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+              void* recvbuf, int recvcount, MPI_Datatype recvtype, Communicator& comm) {
+  const auto sent = [&] { return to_blocks(sendbuf, sendcount, sendtype); };
+  alltoall_into(schedule, sendbuf, sent, to_blocks(recvbuf, recvcount, recvtype), comm);
+}
+
+void alltoallv(Schedule& schedule, const void* sendbuf, const int* sendcounts, const int* sdispls,
+               MPI_Datatype sendtype, void* recvbuf, const int* recvcounts, const int* rdispls,
+               MPI_Datatype recvtype, Communicator& comm) {
+  const int ranks = comm.peer_count();
+  const auto sent = [&] { return to_blocks(sendbuf, sendcounts, sdispls, sendtype, ranks); };
+  alltoall_into(schedule, sendbuf, sent, to_blocks(recvbuf, recvcounts, rdispls, recvtype, ranks),
+                comm);
+}
+
+void alltoallw(Schedule& schedule, const void* sendbuf, const int* sendcounts, const int* sdispls,
+               const MPI_Datatype* sendtypes, void* recvbuf, const int* recvcounts,
+               const int* rdispls, const MPI_Datatype* recvtypes, Communicator& comm) {
+  const int ranks = comm.peer_count();
+  const auto sent = [&] { return to_block_list(sendbuf, sendcounts, sdispls, sendtypes, ranks); };
+  const auto received = to_block_list(recvbuf, recvcounts, rdispls, recvtypes, ranks);
+  alltoall_into(schedule, sendbuf, sent, Blocks(received), comm);
+}
+
+}  // namespace tocsin::mpi

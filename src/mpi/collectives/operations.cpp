@@ -1,0 +1,104 @@
+#include "mpi/collectives/operations.hpp"
+
+#include <algorithm>
+#include <climits>
+#include <memory>
+
+#include "mpi/calls/collectives.hpp"
+#include "mpi/datatypes/handles.hpp"
+#include "mpi/entry/arguments.hpp"
+#include "mpi/entry/handle_table.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Operator;
+using messaging::Reduction;
+
+struct Named {
+  MPI_Op handle;
+  const char* name;
+  Operator op;
+};
+
+constexpr Named named_operations[] = {
+    {MPI_SUM, "MPI_SUM", Operator::sum},
+    {MPI_MAX, "MPI_MAX", Operator::maximum},
+    {MPI_MIN, "MPI_MIN", Operator::minimum},
+    {MPI_PROD, "MPI_PROD", Operator::product},
+    {MPI_LAND, "MPI_LAND", Operator::logical_and},
+    {MPI_LOR, "MPI_LOR", Operator::logical_or},
+    {MPI_LXOR, "MPI_LXOR", Operator::logical_xor},
+    {MPI_BAND, "MPI_BAND", Operator::bitwise_and},
+    {MPI_BOR, "MPI_BOR", Operator::bitwise_or},
+    {MPI_BXOR, "MPI_BXOR", Operator::bitwise_xor},
+    {MPI_MAXLOC, "MPI_MAXLOC", Operator::maximum_location},
+    {MPI_MINLOC, "MPI_MINLOC", Operator::minimum_location},
+};
+
+const Named* find_named(MPI_Op op) {
+  const auto* found = std::ranges::find(named_operations, op, &Named::handle);
+  return found == std::end(named_operations) ? nullptr : found;
+}
+
+bool is_one_sided(MPI_Op op) { return op == MPI_REPLACE || op == MPI_NO_OP; }
+
+struct UserOperation {
+  MPI_User_function* function;
+  bool commutative;
+};
+
+constinit HandleTable<std::unique_ptr<UserOperation>> user_operations(MPI_OP_NULL, MPI_ERR_OP,
+                                                                      "an operation");
+
+Reduction bind(const UserOperation& operation, MPI_Datatype datatype, std::ptrdiff_t extent) {
+  const auto call = [function = operation.function, datatype, extent](const void* left, void* right,
+                                                                      std::size_t count) {
+    // Only the sum of a reduce-scatter's counts can be too large for one call.
+    while (count > 0) {
+      const int items = static_cast<int>(std::min<std::size_t>(count, INT_MAX));
+      int told_items = items;
+      MPI_Datatype told_type = datatype;
+      function(const_cast<void*>(left), right, &told_items, &told_type);
+      left = messaging::displaced(left, items * extent);
+      right = messaging::displaced(right, items * extent);
+      count -= items;
+    }
+  };
+  return {call, operation.commutative};
+}
+
+}  // namespace
+
+Reduction to_reduction(MPI_Op op, MPI_Datatype datatype) {
+  const messaging::Datatype& type = to_datatype(datatype, "datatype");
+  if (const Named* named = find_named(op)) {
+    if (auto reduction = Reduction::of(named->op, type)) return *std::move(reduction);
+    reject(MPI_ERR_OP, "op is {}, which is not defined for {}", named->name,
+           type.name() ? to_type_object(datatype, "datatype").name : "a derived datatype");
+  }
+  if (is_one_sided(op)) reject(MPI_ERR_OP, "op is only for one-sided communication");
+  return bind(*user_operations.at(op, "op"), datatype, type.extent());
+}
+
+Result op_create(MPI_User_function* function, int commute, MPI_Op& op) {
+  op = user_operations.add(
+      std::make_unique<UserOperation>(UserOperation{not_null(function, "user_fn"), commute != 0}));
+  return {};
+}
+
+Result op_free(MPI_Op& op) {
+  if (find_named(op) != nullptr || is_one_sided(op)) {
+    reject(MPI_ERR_OP, "op is predefined, and cannot be freed");
+  }
+  user_operations.remove(op, "op");
+  return {};
+}
+
+Result op_commutative(MPI_Op op, int& commute) {
+  commute =
+      find_named(op) != nullptr || (!is_one_sided(op) && user_operations.at(op, "op")->commutative);
+  return {};
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,109 @@
+#include <algorithm>
+#include <vector>
+
+#include "mpi/calls/collectives.hpp"
+#include "mpi/collectives/buffers.hpp"
+#include "mpi/collectives/operations.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Buffer;
+using messaging::Communicator;
+using messaging::ConstBuffer;
+
+ConstBuffer to_input(const void* sendbuf, int count, MPI_Datatype datatype) {
+  return to_buffer(sendbuf, count, datatype, {"sendbuf", "count", "datatype"});
+}
+
+Buffer to_result(void* recvbuf, int count, MPI_Datatype datatype) {
+  return to_buffer(recvbuf, count, datatype, {"recvbuf", "count", "datatype"});
+}
+
+// The input of a rank that also gets a result.
+ConstBuffer to_input(const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype,
+                     const Communicator& comm) {
+  if (in_place(sendbuf, comm)) return to_result(recvbuf, count, datatype);
+  if (sendbuf == recvbuf && sendbuf != MPI_BOTTOM && count > 0) {
+    reject(MPI_ERR_BUFFER, "sendbuf and recvbuf are the same; pass MPI_IN_PLACE as sendbuf");
+  }
+  return to_input(sendbuf, count, datatype);
+}
+
+void prefix(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+            MPI_Datatype datatype, MPI_Op op, Communicator& comm, collectives::Prefix kind) {
+  if (comm.is_inter()) reject(MPI_ERR_COMM, "comm is an intercommunicator, which has no scans");
+  schedule.reduce_with(to_reduction(op, datatype));
+  const ConstBuffer input = to_input(sendbuf, recvbuf, count, datatype, comm);
+  if (kind == collectives::Prefix::inclusive || comm.rank() > 0)
+    to_result(recvbuf, count, datatype);
+  collectives::scan(schedule, layout_of(comm), input.base, {recvbuf, input.count, input.type},
+                    kind);
+}
+
+}  // namespace
+
+void reduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+            MPI_Datatype datatype, MPI_Op op, int root, Communicator& comm) {
+  if (root == MPI_PROC_NULL) return;
+  if (root == MPI_ROOT) {
+    return between_groups(schedule, comm).reduce_from_others(to_result(recvbuf, count, datatype));
+  }
+  schedule.reduce_with(to_reduction(op, datatype));
+  if (comm.is_inter()) {
+    return between_groups(schedule, comm).reduce_to(root, to_input(sendbuf, count, datatype));
+  }
+  if (comm.rank() != root) {
+    return collectives::reduce(schedule, layout_of(comm), to_input(sendbuf, count, datatype),
+                               nullptr, root);
+  }
+  const Buffer result = to_result(recvbuf, count, datatype);
+  collectives::reduce(schedule, layout_of(comm), to_input(sendbuf, recvbuf, count, datatype, comm),
+                      result.base, root);
+}
+
+void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+               MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
+  schedule.reduce_with(to_reduction(op, datatype));
+  const Buffer result = to_result(recvbuf, count, datatype);
+  const void* input = to_input(sendbuf, recvbuf, count, datatype, comm).base;
+  if (comm.is_inter()) return between_groups(schedule, comm).allreduce(input, result);
+  collectives::allreduce(schedule, layout_of(comm), input, result);
+}
+
+void reduce_scatter(Schedule& schedule, const void* sendbuf, void* recvbuf,
+                    std::span<const int> counts, MPI_Datatype datatype, MPI_Op op,
+                    Communicator& comm) {
+  schedule.reduce_with(to_reduction(op, datatype));
+  const Buffer result = to_result(recvbuf, counts[comm.rank()], datatype);
+  const void* input = to_input(sendbuf, recvbuf, std::ranges::max(counts), datatype, comm).base;
+  if (comm.is_inter()) return between_groups(schedule, comm).reduce_scatter(input, counts, result);
+  collectives::reduce_scatter(schedule, layout_of(comm), input, counts, result);
+}
+
+void reduce_scatter_block(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+                          MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
+  reduce_scatter(schedule, sendbuf, recvbuf, std::vector(comm.size(), count), datatype, op, comm);
+}
+
+void scan(Schedule& schedule, const void* sendbuf, void* recvbuf, int count, MPI_Datatype datatype,
+          MPI_Op op, Communicator& comm) {
+  prefix(schedule, sendbuf, recvbuf, count, datatype, op, comm, collectives::Prefix::inclusive);
+}
+
+void exscan(Schedule& schedule, const void* sendbuf, void* recvbuf, int count,
+            MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
+  prefix(schedule, sendbuf, recvbuf, count, datatype, op, comm, collectives::Prefix::exclusive);
+}
+
+Result reduce_local(const void* inbuf, void* inoutbuf, int count, MPI_Datatype datatype,
+                    MPI_Op op) {
+  const messaging::Reduction reduction = to_reduction(op, datatype);
+  const ConstBuffer input = to_buffer(inbuf, count, datatype, {"inbuf", "count", "datatype"});
+  const Buffer result = to_buffer(inoutbuf, count, datatype, {"inoutbuf", "count", "datatype"});
+  if (inbuf == inoutbuf && count > 0) reject(MPI_ERR_BUFFER, "inbuf and inoutbuf are the same");
+  reduction.combine(input.base, result.base, result);
+  return {};
+}
+
+}  // namespace tocsin::mpi

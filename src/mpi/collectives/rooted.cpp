@@ -1,0 +1,83 @@
+// The collectives that move data to or from a root.
+#include "mpi/calls/collectives.hpp"
+#include "mpi/collectives/buffers.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using collectives::Sizes;
+using messaging::Communicator;
+
+// Each side is described on demand, because its arguments mean nothing at some ranks.
+void gather_with(Schedule& schedule, const void* sendbuf, auto mine, auto all, int root,
+                 Sizes sizes, Communicator& comm) {
+  if (comm.is_inter()) {
+    if (root == MPI_ROOT) between_groups(schedule, comm).gather_from_others(all());
+    if (root >= 0) between_groups(schedule, comm).gather_to(root, mine());
+    return;
+  }
+  const bool is_root = comm.rank() == root;
+  const auto blocks = is_root ? all() : collectives::Blocks();
+  const messaging::ConstBuffer own = is_root && in_place(sendbuf, comm) ? blocks[root] : mine();
+  collectives::gather(schedule, layout_of(comm), own, blocks, root, sizes);
+}
+
+void scatter_with(Schedule& schedule, const void* recvbuf, auto mine, auto all, int root,
+                  Sizes sizes, Communicator& comm) {
+  if (comm.is_inter()) {
+    if (root == MPI_ROOT) between_groups(schedule, comm).scatter_to_others(all());
+    if (root >= 0) between_groups(schedule, comm).scatter_from(root, mine());
+    return;
+  }
+  const bool is_root = comm.rank() == root;
+  const auto blocks = is_root ? all() : collectives::ConstBlocks();
+  // A copy onto itself is skipped, so the send buffer is not written.
+  const auto where_it_is = [](messaging::ConstBuffer block) {
+    return messaging::Buffer{const_cast<void*>(block.base), block.count, block.type};
+  };
+  const auto own = is_root && in_place(recvbuf, comm) ? where_it_is(blocks[root]) : mine();
+  collectives::scatter(schedule, layout_of(comm), blocks, own, root, sizes);
+}
+
+}  // namespace
+
+void bcast(Schedule& schedule, void* base, int count, MPI_Datatype type, int root,
+           Communicator& comm) {
+  if (root == MPI_PROC_NULL) return;
+  const auto buffer = to_buffer(base, count, type, {"buffer", "count", "datatype"});
+  if (!comm.is_inter()) return collectives::broadcast(schedule, layout_of(comm), buffer, root);
+  if (root == MPI_ROOT) return between_groups(schedule, comm).broadcast_to_others(buffer);
+  between_groups(schedule, comm).broadcast_from(root, buffer);
+}
+
+void gather(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+            void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, Communicator& comm) {
+  const auto mine = [&] { return to_buffer(sendbuf, sendcount, sendtype); };
+  const auto all = [&] { return to_blocks(recvbuf, recvcount, recvtype); };
+  gather_with(schedule, sendbuf, mine, all, root, Sizes::equal, comm);
+}
+
+void gatherv(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+             void* recvbuf, const int* counts, const int* displs, MPI_Datatype recvtype, int root,
+             Communicator& comm) {
+  const auto mine = [&] { return to_buffer(sendbuf, sendcount, sendtype); };
+  const auto all = [&] { return to_blocks(recvbuf, counts, displs, recvtype, comm.peer_count()); };
+  gather_with(schedule, sendbuf, mine, all, root, Sizes::varying, comm);
+}
+
+void scatter(Schedule& schedule, const void* sendbuf, int sendcount, MPI_Datatype sendtype,
+             void* recvbuf, int recvcount, MPI_Datatype recvtype, int root, Communicator& comm) {
+  const auto mine = [&] { return to_buffer(recvbuf, recvcount, recvtype); };
+  const auto all = [&] { return to_blocks(sendbuf, sendcount, sendtype); };
+  scatter_with(schedule, recvbuf, mine, all, root, Sizes::equal, comm);
+}
+
+void scatterv(Schedule& schedule, const void* sendbuf, const int* counts, const int* displs,
+              MPI_Datatype sendtype, void* recvbuf, int recvcount, MPI_Datatype recvtype, int root,
+              Communicator& comm) {
+  const auto mine = [&] { return to_buffer(recvbuf, recvcount, recvtype); };
+  const auto all = [&] { return to_blocks(sendbuf, counts, displs, sendtype, comm.peer_count()); };
+  scatter_with(schedule, recvbuf, mine, all, root, Sizes::varying, comm);
+}
+
+}  // namespace tocsin::mpi

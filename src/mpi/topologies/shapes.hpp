@@ -1,0 +1,39 @@
+// What the calls for the three kinds of topology share. Ranks are never reordered: they are placed
+// on nodes in consecutive blocks, which suits a row-major grid already.
+#pragma once
+
+#include <mpi.h>
+
+#include <algorithm>
+#include <span>
+#include <variant>
+
+#include "messaging/groups/communicator.hpp"
+#include "messaging/topologies/topology.hpp"
+#include "mpi/entry/result.hpp"
+
+namespace tocsin::mpi {
+
+static_assert(messaging::no_neighbor == MPI_PROC_NULL);
+
+// `noun` is for the message: "a Cartesian".
+template <typename Shape>
+const Shape& shape_of(const messaging::Communicator& comm, const char* noun) {
+  const Shape* shape = comm.topology ? std::get_if<Shape>(&comm.topology->shape) : nullptr;
+  if (shape == nullptr) reject(MPI_ERR_TOPOLOGY, "comm does not have {} topology", noun);
+  return *shape;
+}
+
+// Makes a communicator of the ranks that give the same colour, in their present order.
+Result create_with_topology(messaging::Communicator& parent, int color,
+                            messaging::Topology topology, MPI_Comm& newcomm);
+
+// Rejects a parent that cannot have a topology of `size` ranks.
+void check_parent(const messaging::Communicator& parent, long size);
+
+// Copies as many as there is room for.
+inline void copy_out(std::span<const int> values, std::span<int> room) {
+  std::copy_n(values.begin(), std::min(values.size(), room.size()), room.begin());
+}
+
+}  // namespace tocsin::mpi
