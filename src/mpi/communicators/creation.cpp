@@ -9,6 +9,7 @@
 #include "mpi/entry/arguments.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/faults/uniform.hpp"
+#include "mpi/requests/handles.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -64,6 +65,29 @@ Result comm_dup(Communicator& comm, MPI_Comm& newcomm) {
 
 Result comm_dup_with_info(Communicator& comm, const Info& info, MPI_Comm& newcomm) {
   return duplicate(comm, amended({}, info), newcomm);
+}
+
+Result comm_idup(Communicator& comm, MPI_Comm& newcomm, MPI_Request& request) {
+  // The duplicate is of the communicator as it is now.
+  Decorations inherited = inheritance(comm);
+  Result copied =
+      decorations(comm).attributes.copy_to(decorations(comm).handle, inherited.attributes);
+  if (copied.failed()) return copied;
+
+  inherited.handle = newcomm = reserve_comm();
+  const auto deliver = [&newcomm, inherited, policy = comm.policy(),
+                        topology = comm.topology](const CommunicatorRef& copy) {
+    settle_comm(copy, inherited);
+    if (!copy) {
+      newcomm = MPI_COMM_NULL;
+      return;
+    }
+    copy->topology = topology;
+    copy->set_policy(policy);
+  };
+  request = add_request(
+      std::make_unique<messaging::Creation>(comm, Blueprint::duplicate(comm), deliver), comm);
+  return {};
 }
 
 Result comm_split(Communicator& comm, int color, int key, MPI_Comm& newcomm) {

@@ -4,6 +4,7 @@
 
 #include "messaging/groups/agreement.hpp"
 #include "mpi/errors/outcome.hpp"
+#include "mpi/requests/handles.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -47,8 +48,18 @@ Result comm_agree(Communicator& comm, int& flag) {
   return outcome(comm, comm.engine().wait(*messaging::agree(comm, flag)));
 }
 
+Result comm_iagree(Communicator& comm, int& flag, MPI_Request& request) {
+  request = add_request(messaging::agree(comm, flag), comm);
+  return {};
+}
+
 Result comm_shrink(Communicator& comm, MPI_Comm& newcomm) {
   return outcome(comm, comm.engine().wait(*start_shrink(comm, newcomm)));
+}
+
+Result comm_ishrink(Communicator& comm, MPI_Comm& newcomm, MPI_Request& request) {
+  request = add_request(start_shrink(comm, newcomm), comm);
+  return {};
 }
 
 Result comm_get_failed(Communicator& comm, MPI_Group& failedgrp) {
