@@ -54,6 +54,8 @@ inline constexpr std::uint32_t first_lent_group_id = 8;
 inline constexpr GroupKey self_group{2, 1};
 // A new process and the one that asked for it, until they share a real group.
 inline constexpr GroupKey welcome_group{3, 1};
+// The MPI_COMM_WORLD of a replacement, which is alone in it. This key never leaves it either.
+inline constexpr GroupKey lone_world_group{4, 1};
 
 }  // namespace tocsin
 

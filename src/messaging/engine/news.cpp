@@ -9,7 +9,9 @@ namespace tocsin::messaging {
 namespace {
 
 // Every process uses these keys for groups of its own, so the board cannot speak for them.
-bool is_private(GroupKey key) { return key == self_group || key == welcome_group; }
+bool is_private(GroupKey key) {
+  return key == self_group || key == welcome_group || key == lone_world_group;
+}
 
 }  // namespace
 

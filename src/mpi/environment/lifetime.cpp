@@ -8,6 +8,7 @@
 #include "board/attachment.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
+#include "mpi/environment/arrival.hpp"
 #include "mpi/environment/process.hpp"
 
 namespace tocsin::mpi {
@@ -46,10 +47,12 @@ Result init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided)
   const auto alone = messaging::make_group({engine().self()});
   open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF",
                   std::make_shared<messaging::Communicator>(engine(), self_group, alone));
-  const auto everyone = messaging::make_group(attachment.first_processes());
+  const bool spawned = attachment.welcome().sponsor.has_value();
+  if (spawned) arrival() = messaging::await_welcome(engine());
+  const auto everyone = spawned ? alone : messaging::make_group(attachment.first_processes());
+  const GroupKey world_key = spawned ? lone_world_group : world_group(engine().self().attempt);
   open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD",
-                  std::make_shared<messaging::Communicator>(
-                      engine(), world_group(engine().self().attempt), everyone));
+                  std::make_shared<messaging::Communicator>(engine(), world_key, everyone));
   describe_environment(everyone->size());
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();

@@ -1,0 +1,55 @@
+// Starts more processes of the job's program. A newcomer waits inside MPI_Init for one message from
+// its sponsor, and exits if that is a dismissal or if the sponsor dies first. So a sponsor can
+// start processes at once, agree with its peers meanwhile, and welcome them only if all have
+// agreed; and whenever it dies, nobody is left waiting.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/wire.hpp"
+#include "messaging/engine/engine.hpp"
+#include "messaging/groups/communicator.hpp"
+
+namespace tocsin::messaging {
+
+// The group that a newcomer is to join.
+struct Greeting {
+  GroupKey key;
+  std::vector<ProcessId> members;
+  Bytes note;  // For whichever layer asked for the process.
+  static auto fields(auto& self) { return std::tie(self.key, self.members, self.note); }
+};
+
+// The sponsor's side.
+class Newcomers {
+ public:
+  explicit Newcomers(Engine& engine) : engine_(engine) {}
+
+  // Starts them side by side; the tickets are filled in here. An entry of the result is empty if
+  // that node is gone, or could not start the program.
+  [[nodiscard]] std::vector<std::optional<ProcessId>> start(std::vector<board::Spawn> orders);
+
+  // One of these must follow. They speak to all who have been started, and ignore the dead.
+  void welcome(const Greeting& greeting) { tell(wire::encode(greeting)); }
+  void dismiss() { tell({}); }
+
+ private:
+  void tell(ByteView message);
+
+  Engine& engine_;
+  std::vector<ProcessId> waiting_;
+};
+
+struct Arrival {
+  CommunicatorRef joined;
+  Bytes note;
+};
+
+// The newcomer's side, and its first use of the engine. Does not return unless it is welcomed.
+[[nodiscard]] Arrival await_welcome(Engine& engine);
+
+}  // namespace tocsin::messaging
