@@ -17,6 +17,7 @@ add_subdirectory(src/agent)
 add_subdirectory(src/transport)
 add_subdirectory(src/messaging)
 add_subdirectory(src/mpi)
+add_subdirectory(src/recovery)
 add_subdirectory(src/cli)
 
 if(TOCSIN_TESTS)

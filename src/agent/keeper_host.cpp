@@ -1,6 +1,5 @@
 #include "agent/keeper_host.hpp"
 
-#include "board/channel.hpp"
 #include "store/keeper.hpp"
 
 namespace tocsin::agent {
@@ -8,10 +7,8 @@ namespace tocsin::agent {
 KeeperHost::KeeperHost(const Context& context, Switchboard& switchboard)
     : context_(context), switchboard_(switchboard) {}
 
-Descriptor KeeperHost::open_for(ProcessId process) {
-  auto [keepers, processes] = board::Channel::make_pair();
-  keeper().adopt_process(process, std::move(keepers));
-  return std::move(processes);
+void KeeperHost::on_process(ProcessId process, Descriptor socket) {
+  keeper().adopt_process(process, std::move(socket));
 }
 
 void KeeperHost::on_link(NodeId peer, Descriptor socket, bool dialled_here) {

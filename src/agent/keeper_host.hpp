@@ -15,8 +15,7 @@ class KeeperHost final : store::Host {
  public:
   KeeperHost(const Context& context, Switchboard& switchboard);
 
-  // The process's end of a new socket to the keeper.
-  [[nodiscard]] Descriptor open_for(ProcessId process);
+  void on_process(ProcessId process, Descriptor socket);
   void on_link(NodeId peer, Descriptor socket, bool dialled_here);
   void on_eviction(NodeId node);
 

@@ -103,7 +103,7 @@ struct Abort {
   static auto fields(auto& self) { return std::tie(self.status, self.reason, self.victim); }
 };
 
-// Answered by StoreOpened.
+// Descriptors: a channel whose other end the process keeps, for the node's checkpoint keeper.
 struct OpenStore {};
 
 // The alternative Event is a line for the event log.
@@ -165,10 +165,6 @@ struct Spawned {
 
 struct Finalized {};
 
-// Descriptors: a socket to the node's checkpoint keeper.
-struct StoreOpened {};
-
-using Reply =
-    std::variant<Welcome, LinkOpened, GroupLent, Decided, Spawned, Finalized, StoreOpened>;
+using Reply = std::variant<Welcome, LinkOpened, GroupLent, Decided, Spawned, Finalized>;
 
 }  // namespace tocsin::board

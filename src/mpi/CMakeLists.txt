@@ -19,8 +19,7 @@ set_property(SOURCE environment/inquiries.cpp PROPERTY COMPILE_DEFINITIONS
 # What programs link with. They see its headers and its exports, and none of the layers behind it.
 add_library(mpi SHARED ${generated}/mpi/entry_points.cpp)
 target_include_directories(mpi PUBLIC ${PROJECT_BINARY_DIR}/include)
-target_link_libraries(mpi PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,tocsin_mpi>)
-set_property(TARGET mpi PROPERTY LINK_LIBRARY_OVERRIDE_tocsin_mpi WHOLE_ARCHIVE)
+target_link_libraries(mpi PRIVATE tocsin_mpi)
 target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
                                 LINKER:-z,now)
 set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)

@@ -97,10 +97,10 @@ void Process::drain() { read(requests_per_drain); }
 
 void Process::read(std::size_t requests_max) {
   for (std::size_t count = 0; count < requests_max && !has_ended(); ++count) {
-    const std::optional<board::Parcel<Bytes>> parcel = channel_->receive();
+    std::optional<board::Parcel<Bytes>> parcel = channel_->receive();
     if (!parcel) break;
     if (auto request = wire::decode<board::Request>(parcel->message)) {
-      on_request(std::move(*request));
+      on_request(std::move(*request), std::move(parcel->descriptors));
     }
   }
   if (has_ended() || !channel_->closed()) return;
@@ -112,7 +112,7 @@ void Process::read(std::size_t requests_max) {
   }
 }
 
-void Process::on_request(board::Request request) {
+void Process::on_request(board::Request request, std::vector<Descriptor> descriptors) {
   std::visit(Overloaded{
                  [&](const board::Attached& attached) { on_attached(attached.pid); },
                  [&](const board::Dying& dying) {
@@ -125,7 +125,8 @@ void Process::on_request(board::Request request) {
                    if (released_) release();
                  },
                  [&](const auto&) {
-                   if (!dismissed_) observer_.on_request(*this, std::move(request));
+                   if (dismissed_) return;
+                   observer_.on_request(*this, std::move(request), std::move(descriptors));
                  },
              },
              request);

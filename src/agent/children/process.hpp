@@ -24,7 +24,8 @@ class Process {
  public:
   class Observer {
    public:
-    virtual void on_request(Process& process, board::Request request) = 0;
+    virtual void on_request(Process& process, board::Request request,
+                            std::vector<Descriptor> descriptors) = 0;
     // All its requests have been passed on, and no more will be.
     virtual void on_ended(Process& process) = 0;
     // Follows `on_ended`, once the cause is known. Not called if the cause is `dismiss`.
@@ -67,7 +68,7 @@ class Process {
 
  private:
   void read(std::size_t requests_max);
-  void on_request(board::Request request);
+  void on_request(board::Request request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
   void on_life_over();
   void hurry_wrapper();

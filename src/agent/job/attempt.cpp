@@ -85,7 +85,8 @@ void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_h
   }
 }
 
-void Attempt::on_request(Process& process, board::Request request) {
+void Attempt::on_request(Process& process, board::Request request,
+                         std::vector<Descriptor> descriptors) {
   protocol::Node& node = context_.node;
   const ProcessId id = process.id();
   std::visit(
@@ -109,8 +110,7 @@ void Attempt::on_request(Process& process, board::Request request) {
             crew_.dismiss();  // At once, so that the sender's own exit counts as no death.
           },
           [&](const board::OpenStore&) {
-            const Descriptor socket = facilities_.keeper.open_for(id);
-            process.send(board::StoreOpened{}, std::array{socket.get()});
+            if (!descriptors.empty()) facilities_.keeper.on_process(id, std::move(descriptors[0]));
           },
           [&](Event& event) {
             describe(id, process.rank(), event);

@@ -44,7 +44,8 @@ class Attempt final : Process::Observer {
   [[nodiscard]] Ending& ending() { return ending_; }
 
  private:
-  void on_request(Process& process, board::Request request) override;
+  void on_request(Process& process, board::Request request,
+                  std::vector<Descriptor> descriptors) override;
   void on_ended(Process& process) override;
   void on_fate(const Fate& fate) override;
 

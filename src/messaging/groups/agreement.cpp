@@ -8,8 +8,9 @@ namespace {
 
 GroupRef survivors(const GroupRef& group, const Decision& decision) {
   if (!group || decision.dead.empty()) return group;
-  return make_group(members_if(
-      *group, [&](ProcessId member) { return !std::ranges::binary_search(decision.dead, member); }));
+  return make_group(members_if(*group, [&](ProcessId member) {
+    return !std::ranges::binary_search(decision.dead, member);
+  }));
 }
 
 }  // namespace
@@ -51,9 +52,10 @@ std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
                                      Vote{.flags = ~(cleared << own_half)}, conclude);
 }
 
-std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver) {
+std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver, std::uint64_t* flags) {
   const std::uint64_t ticket = comm.engine().begin_creation();
-  auto conclude = [&comm, ticket, deliver = std::move(deliver)](const Decision& decision) {
+  auto conclude = [&comm, ticket, flags, deliver = std::move(deliver)](const Decision& decision) {
+    if (flags != nullptr) *flags = decision.flags;
     const GroupRef remote = survivors(comm.remote_group(), decision);
     CommunicatorRef shrunk;
     if (decision.new_group && (!remote || remote->size() > 0)) {
@@ -64,7 +66,9 @@ std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver) {
     deliver(std::move(shrunk));
     return decision.new_group ? Status{} : Status{.failure = Failure::out_of_groups};
   };
-  return std::make_unique<Agreement>(comm, AgreementSeries::program, Vote{.wants_group = true},
+  Vote vote{.wants_group = true};
+  if (flags != nullptr) vote.flags = *flags;
+  return std::make_unique<Agreement>(comm, AgreementSeries::program, std::move(vote),
                                      std::move(conclude));
 }
 

@@ -37,6 +37,8 @@ class Agreement : public Request, private Observer {
 [[nodiscard]] std::unique_ptr<Request> agree(Communicator& comm, int& flags);
 
 // Makes a communicator of the survivors, in their old order; none if a whole side has died.
-[[nodiscard]] std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver);
+// Any `flags` are agreed on in the same round, and become the bitwise AND of the voters'.
+[[nodiscard]] std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver,
+                                              std::uint64_t* flags = nullptr);
 
 }  // namespace tocsin::messaging

@@ -1,0 +1,90 @@
+#include "recovery/checkpoints.hpp"
+
+#include <fmt/format.h>
+#include <tocsin/recovery.h>
+
+#include <array>
+
+#include "recovery/trouble.hpp"
+
+namespace tocsin::recovery {
+
+using store::Fate;
+using store::Level;
+
+std::int64_t Checkpoints::restore(Communicator& comm, Reach reach) {
+  const Instant began = Clock::now();
+  restored_on_.reset();
+  const Restored restored = recovery::restore(comm, keeper_, blocks_, reach);
+  restored_on_ = comm.key();
+  next_stamp_ = restored.fresh_stamp;
+  latest_ = restored.version;
+  saved_since_restore_ = false;
+
+  if (latest_ && comm.rank() == 0) {
+    Event event = store::checkpoint_event(latest_, "restored", "the program asked for it");
+    event.details.push_back({"microseconds", (Clock::now() - began) / 1us});
+    comm.engine().attachment().send(std::move(event));
+  }
+  return latest_.label;
+}
+
+void Checkpoints::save(Communicator& comm, std::int64_t label) {
+  if (restored_on_ != comm.key()) {
+    throw Trouble(TOCSIN_ERR_USAGE, "call tocsin_restore on this communicator first");
+  }
+  std::array<std::uint64_t, 2> extremes{static_cast<std::uint64_t>(label),
+                                        ~static_cast<std::uint64_t>(label)};
+  allreduce(comm, messaging::Operator::maximum, extremes);
+  if (label < 0 || extremes[0] != ~extremes[1]) {
+    throw Trouble(TOCSIN_ERR_USAGE, "the version must be the same at all ranks, and not negative");
+  }
+  // A program that outruns the network is held back, so that memory holds two versions at most.
+  if (saved_since_restore_) await_latest(comm, Level::memory);
+
+  const store::Version version{next_stamp_++, label, static_cast<std::uint32_t>(comm.size())};
+  const Descriptor part = store::encode_part({version, static_cast<std::uint32_t>(comm.rank())},
+                                             comm.engine().self().node, blocks_);
+  const store::Marks marks = keeper_.ask_here(store::Keep{}, std::array{part.get()}).marks;
+  latest_ = version;
+  saved_since_restore_ = true;
+  if (comm.rank() == 0) warn_of_disk(marks);
+}
+
+void Checkpoints::wait(Communicator& comm, Level level) {
+  if (!latest_ || restored_on_ != comm.key()) {
+    throw Trouble(TOCSIN_ERR_USAGE, "nothing has been saved or restored on this communicator");
+  }
+  if (level == Level::disk && keeper_.folder().empty()) {
+    throw Trouble(TOCSIN_ERR_USAGE, "tocsin_start was given no folder");
+  }
+  const store::Marks marks = await_latest(comm, level);
+  const Fate fate = marks.fate(latest_, level);
+  if (fate == Fate::confirmed) return;
+
+  const std::string preface = fmt::format("checkpoint {} is not confirmed: ", latest_.label);
+  if (fate == Fate::passed_over) {
+    throw Trouble(TOCSIN_ERR_LOST, preface + "it is older than one that was lost. Save a new one");
+  }
+  if (marks.committed < latest_) throw Trouble(TOCSIN_ERR_SYSTEM, preface + marks.uncopied.reason);
+  throw Trouble(TOCSIN_ERR_DISK, preface + marks.undrained.reason);
+}
+
+store::Marks Checkpoints::await_latest(Communicator& comm, Level level) {
+  const KeeperClient::Inquiry inquiry{comm.engine().self().node, store::Await{latest_, level}};
+  return keeper_.ask({inquiry}, comm).front().message.marks;
+}
+
+// The run goes on, so without this a full disk would be found out only after the power had failed.
+void Checkpoints::warn_of_disk(const store::Marks& marks) {
+  const bool failing = marks.undrained.drain > marks.on_disk;
+  if (!std::exchange(disk_was_failing_, failing) && failing) {
+    fmt::print(stderr,
+               "tocsin: checkpoint {} did not reach the disk: {}\n"
+               "  The run goes on with checkpoints in memory, and the last good one on disk stays."
+               " Later ones will be tried.\n",
+               marks.undrained.drain.version.label, marks.undrained.reason);
+  }
+}
+
+}  // namespace tocsin::recovery

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+
+#include "recovery/keeper_client.hpp"
+#include "recovery/restore.hpp"
+
+namespace tocsin::recovery {
+
+// A rank's side of its checkpoints. tocsin/recovery.h says what each call promises.
+class Checkpoints {
+ public:
+  Checkpoints(messaging::Engine& engine, std::string folder) : keeper_(engine, std::move(folder)) {}
+
+  [[nodiscard]] store::Blocks& blocks() { return blocks_; }
+  [[nodiscard]] store::Marks marks() { return keeper_.ask_here(store::GetMarks{}).marks; }
+
+  // Returns the label of the version.
+  [[nodiscard]] std::int64_t restore(Communicator& comm, Reach reach);
+  void save(Communicator& comm, std::int64_t label);
+  void wait(Communicator& comm, store::Level level);
+
+ private:
+  store::Marks await_latest(Communicator& comm, store::Level level);
+  void warn_of_disk(const store::Marks& marks);
+
+  KeeperClient keeper_;
+  store::Blocks blocks_;
+  std::optional<GroupKey> restored_on_;
+  store::Stamp next_stamp_ = 0;
+  store::Version latest_;  // Saved or restored.
+  bool saved_since_restore_ = false;
+  bool disk_was_failing_ = false;
+};
+
+}  // namespace tocsin::recovery

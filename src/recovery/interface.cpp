@@ -1,0 +1,212 @@
+// The functions of tocsin/recovery.h.
+#include <fmt/format.h>
+
+#include <filesystem>
+#include <mutex>
+
+#pragma GCC visibility push(default)
+#include <tocsin/recovery.h>
+#pragma GCC visibility pop
+
+#include "mpi/communicators/handles.hpp"
+#include "mpi/environment/arrival.hpp"
+#include "mpi/environment/process.hpp"
+#include "recovery/checkpoints.hpp"
+#include "recovery/repair.hpp"
+#include "recovery/trouble.hpp"
+
+namespace tocsin::recovery {
+namespace {
+
+struct State {
+  Policy policy;
+  Checkpoints checkpoints;
+  int role = TOCSIN_ORIGINAL;
+  int recoveries = 0;
+};
+
+// Never destroyed, like the engine: exit handlers may still call in.
+State* started = nullptr;
+std::string& error_text() {
+  static auto* const text = new std::string;
+  return *text;
+}
+
+void require(bool condition, const char* complaint) {
+  if (!condition) throw Trouble(TOCSIN_ERR_USAGE, complaint);
+}
+
+State& state() {
+  require(started != nullptr, "call tocsin_start first");
+  return *started;
+}
+
+Communicator& to_comm(MPI_Comm handle) {
+  Communicator* comm = mpi::find_comm(handle);
+  require(comm != nullptr && !comm->is_inter(), "comm is not an intracommunicator");
+  return *comm;
+}
+
+// Runs `body`, which may return a code, as the function named `call`.
+template <typename Body>
+int enter(const char* call, Body body) {
+  std::unique_lock<messaging::Engine> turn;
+  try {
+    require(mpi::phase == mpi::Phase::running, "call it between MPI_Init and MPI_Finalize");
+    turn = std::unique_lock(mpi::engine());
+    if constexpr (std::is_void_v<decltype(body())>) {
+      return body(), MPI_SUCCESS;
+    } else {
+      return body();
+    }
+  } catch (const Interrupted& interrupted) {
+    if (interrupted.status.failure == messaging::Failure::revoked) return MPIX_ERR_REVOKED;
+    mpi::engine().fence(interrupted.status.failed);
+    return MPIX_ERR_PROC_FAILED;
+  } catch (const std::exception& error) {
+    error_text() = fmt::format("{}: {}", call, error.what());
+    const auto* trouble = dynamic_cast<const Trouble*>(&error);
+    return trouble != nullptr ? trouble->code() : TOCSIN_ERR_SYSTEM;
+  }
+}
+
+// The keeper does not share the program's working directory.
+std::string resolve(const char* folder) {
+  if (folder == nullptr || *folder == '\0') return {};
+  const std::filesystem::path path = std::filesystem::absolute(folder);
+  return path.has_filename() ? path : path.parent_path();
+}
+
+void start(int policy, const char* folder, MPI_Comm* comm) {
+  require(started == nullptr, "it was called before");
+  require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
+          "policy is neither TOCSIN_REPAIR nor TOCSIN_SHRINK");
+  require(comm != nullptr, "comm is null");
+  started = new State{policy == TOCSIN_REPAIR ? Policy::repair : Policy::shrink,
+                      Checkpoints(mpi::engine(), resolve(folder))};
+
+  Communicator& world = to_comm(MPI_COMM_WORLD);
+  mpi::Errhandler& handler = mpi::decorations(world).errhandler;
+  if (handler.is_fatal()) handler = mpi::Errhandler(MPI_ERRORS_RETURN);
+  mpi::announce_error_handling();
+
+  *comm = MPI_COMM_WORLD;
+  if (const auto arrival = std::exchange(mpi::arrival(), std::nullopt)) {
+    started->role = TOCSIN_REPLACEMENT;
+    started->recoveries = wire::decode<int>(arrival->note).value();
+    *comm = mpi::add_comm(arrival->joined, world);
+  }
+}
+
+Outcome classify(Communicator& comm, int error) {
+  if (error == MPI_SUCCESS) return Outcome::finished;
+  comm.engine().catch_up();
+  const bool fault = error == MPIX_ERR_PROC_FAILED || error == MPIX_ERR_PROC_FAILED_PENDING ||
+                     error == MPIX_ERR_REVOKED || (error == MPI_ERR_IN_STATUS && comm.revoked());
+  return fault ? Outcome::interrupted : Outcome::gave_up;
+}
+
+void log_mending(const Mending& mending, Duration taken) {
+  const Communicator& comm = *mending.mended;
+  std::vector<std::int64_t> nodes;
+  if (state().policy == Policy::repair) {
+    for (const auto rank : mending.dead_ranks) nodes.push_back(index_of(comm.members()[rank].node));
+  }
+  comm.engine().attachment().send(
+      Event{.kind = "repair",
+            .cause = mending.dead_ranks.empty() ? "the communicator was revoked" : "ranks died",
+            .details = {{"number", std::int64_t{state().recoveries}},
+                        {"policy", state().policy == Policy::repair ? "repair" : "shrink"},
+                        {"ranks", mending.dead_ranks},
+                        {"new_nodes", std::move(nodes)},
+                        {"size", std::int64_t{comm.size()}},
+                        {"microseconds", taken / 1us}}});
+}
+
+int recover(MPI_Comm* handle, int error) {
+  require(handle != nullptr, "comm is null");
+  const Instant began = Clock::now();
+  Communicator& comm = to_comm(*handle);
+  const Outcome own = classify(comm, error);
+  const Mending mending = mend(comm, state().policy, own, wire::encode(state().recoveries + 1));
+  if (mending.outcome == Outcome::finished) return MPI_SUCCESS;
+  if (mending.outcome == Outcome::gave_up) {
+    if (own == Outcome::gave_up) return error;
+    throw Trouble(TOCSIN_ERR_PEER, "another rank met an error that recovery cannot cure");
+  }
+
+  state().role = TOCSIN_SURVIVOR;
+  ++state().recoveries;
+  if (mending.first_survivor) log_mending(mending, Clock::now() - began);
+  MPI_Comm old = std::exchange(*handle, mpi::add_comm(mending.mended, comm));
+  // An attribute that refuses to be deleted only keeps the old one from being freed.
+  if (old != MPI_COMM_WORLD && old != MPI_COMM_SELF) static_cast<void>(mpi::remove_comm(old));
+  return TOCSIN_AGAIN;
+}
+
+int restore(const char* call, MPI_Comm comm, int64_t* version, Reach reach) {
+  return enter(call, [&] {
+    require(version != nullptr, "version is null");
+    *version = TOCSIN_NO_VERSION;
+    *version = state().checkpoints.restore(to_comm(comm), reach);
+  });
+}
+
+}  // namespace
+}  // namespace tocsin::recovery
+
+using namespace tocsin;
+using namespace tocsin::recovery;
+
+const char* tocsin_error_text() { return error_text().c_str(); }
+
+int tocsin_start(int policy, const char* folder, MPI_Comm* comm) {
+  return enter(__func__, [&] { start(policy, folder, comm); });
+}
+
+int tocsin_recover(MPI_Comm* comm, int error) {
+  return enter(__func__, [&] { return recover(comm, error); });
+}
+
+int tocsin_protect(int64_t id, void* data, size_t size) {
+  return enter(__func__, [&] {
+    require(data != nullptr || size == 0, "data is null");
+    state().checkpoints.blocks()[id] = {static_cast<std::byte*>(data), size};
+  });
+}
+
+int tocsin_unprotect_all() {
+  return enter(__func__, [] { state().checkpoints.blocks().clear(); });
+}
+
+int tocsin_restore(MPI_Comm comm, int64_t* version) {
+  return restore(__func__, comm, version, Reach::confirmed);
+}
+
+int tocsin_restore_older(MPI_Comm comm, int64_t* version) {
+  return restore(__func__, comm, version, Reach::any);
+}
+
+int tocsin_checkpoint(MPI_Comm comm, int64_t version) {
+  return enter(__func__, [&] { state().checkpoints.save(to_comm(comm), version); });
+}
+
+int tocsin_wait(MPI_Comm comm, int level) {
+  return enter(__func__, [&] {
+    require(level == TOCSIN_IN_MEMORY || level == TOCSIN_ON_DISK,
+            "level is neither TOCSIN_IN_MEMORY nor TOCSIN_ON_DISK");
+    state().checkpoints.wait(to_comm(comm),
+                             level == TOCSIN_ON_DISK ? store::Level::disk : store::Level::memory);
+  });
+}
+
+int tocsin_get_status(tocsin_status* status) {
+  return enter(__func__, [&] {
+    require(status != nullptr, "status is null");
+    const store::Marks marks = state().checkpoints.marks();
+    *status = {.in_memory = marks.in_memory.label,
+               .on_disk = marks.on_disk.version.label,
+               .role = state().role,
+               .recoveries = state().recoveries};
+  });
+}

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <vector>
+
+#include "board/channel.hpp"
+#include "messaging/engine/engine.hpp"
+#include "store/messages.hpp"
+
+namespace tocsin::recovery {
+
+// A rank's line to its node's keeper, and through that to the others. While it waits for an
+// answer, the rank's messages keep moving.
+class KeeperClient {
+ public:
+  using Subject = decltype(store::Question::subject);
+  using Reply = board::Parcel<store::Answer>;
+  struct Inquiry {
+    NodeId node;
+    Subject subject;
+  };
+
+  KeeperClient(messaging::Engine& engine, std::string folder);
+
+  [[nodiscard]] const std::string& folder() const { return folder_; }
+
+  // Asks all at once, and returns the replies in the same order. Throws Interrupted if `watched`
+  // is revoked or loses a member, since an answer may then never come.
+  [[nodiscard]] std::vector<Reply> ask(std::vector<Inquiry> inquiries,
+                                       const messaging::Context& watched);
+  // For what this node's keeper answers without delay.
+  store::Answer ask_here(Subject subject, std::span<const int> descriptors = {});
+
+ private:
+  void send(Inquiry inquiry, std::span<const int> descriptors);
+  [[nodiscard]] std::vector<Reply> collect(std::size_t count, const messaging::Context* watched);
+  void pause();
+
+  messaging::Engine& engine_;
+  std::string folder_;
+  board::Channel channel_;
+  std::uint64_t next_ticket_ = 0;
+};
+
+}  // namespace tocsin::recovery

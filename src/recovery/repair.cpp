@@ -1,0 +1,193 @@
+#include "recovery/repair.hpp"
+
+#include <tocsin/recovery.h>
+
+#include <algorithm>
+#include <cstring>
+#include <map>
+
+#include "messaging/groups/agreement.hpp"
+#include "messaging/groups/keys.hpp"
+#include "messaging/spawn/newcomers.hpp"
+#include "recovery/placement.hpp"
+#include "recovery/trouble.hpp"
+
+namespace tocsin::recovery {
+namespace {
+
+using messaging::CommunicatorRef;
+using messaging::Engine;
+using messaging::Group;
+
+// Bits of a vote. Each survives the agreement only if every voter sets it.
+constexpr std::uint64_t finished = 1;
+constexpr std::uint64_t willing = 2;
+constexpr std::uint64_t informed = 4;
+
+constexpr const char* out_of_groups = "too many communicators are in use; free some";
+
+struct Shrunk {
+  std::uint64_t flags = 0;
+  CommunicatorRef survivors;
+};
+
+Shrunk shrink_with_vote(Communicator& comm, std::uint64_t flags) {
+  Shrunk result{flags};
+  const auto deliver = [&](CommunicatorRef survivors) { result.survivors = std::move(survivors); };
+  if (!comm.engine().wait(*messaging::shrink(comm, deliver, &result.flags)).ok()) {
+    throw Trouble(TOCSIN_ERR_SYSTEM, out_of_groups);
+  }
+  return result;
+}
+
+std::vector<bool> nodes_not_evicted(Engine& engine) {
+  std::vector<bool> live(engine.attachment().welcome().node_count, true);
+  for (const board::Loss& loss : engine.attachment().board().losses()) {
+    if (loss.whole_node) live[index_of(loss.death.process.node)] = false;
+  }
+  return live;
+}
+
+class Repair {
+ public:
+  // Survivors must be inside this creation before their first vote: the decision is how the sponsor
+  // knows that it may borrow a key.
+  explicit Repair(const Communicator& comm)
+      : engine_(comm.engine()), old_(comm.group()), ticket_(engine_.begin_creation()) {}
+  Repair(const Repair&) = delete;
+  Repair& operator=(const Repair&) = delete;
+  ~Repair() { engine_.end_creation(ticket_, built_); }
+
+  [[nodiscard]] CommunicatorRef run(CommunicatorRef survivors, const Bytes& note);
+
+ private:
+  // It lacks a key if the sponsor could not make one.
+  struct Plan {
+    GroupKey key;
+    std::vector<ProcessId> members;
+  };
+
+  [[nodiscard]] Plan draw_up(const Group& survivors);
+  [[nodiscard]] bool fill_vacancies(const Group& survivors);
+  [[nodiscard]] std::optional<Plan> share_plan(Communicator& survivors);
+
+  Engine& engine_;
+  messaging::GroupRef old_;
+  std::uint64_t ticket_;
+  std::optional<GroupKey> built_;
+  // A sponsor stays one while it lives, so those it has started serve in any later round too.
+  messaging::Newcomers newcomers_{engine_};
+  std::map<int, ProcessId> replacements_;
+};
+
+CommunicatorRef Repair::run(CommunicatorRef survivors, const Bytes& note) {
+  std::optional<Plan> plan;
+  for (std::uint64_t flags = 0; flags != informed;) {
+    plan = share_plan(*survivors);
+    Shrunk next = shrink_with_vote(*survivors, plan ? informed : 0);
+    flags = next.flags;
+    survivors = std::move(next.survivors);
+  }
+  if (plan->key == GroupKey{}) {
+    newcomers_.dismiss();
+    throw Trouble(TOCSIN_ERR_SYSTEM,
+                  "no node could start a replacement: has the program been moved or deleted?");
+  }
+  built_ = plan->key;
+  auto repaired =
+      std::make_shared<Communicator>(engine_, plan->key, messaging::make_group(plan->members));
+  newcomers_.welcome({plan->key, std::move(plan->members), note});
+  return repaired;
+}
+
+std::optional<Repair::Plan> Repair::share_plan(Communicator& survivors) {
+  Plan plan = survivors.rank() == 0 ? draw_up(*survivors.group()) : Plan{{}, old_->members()};
+  std::vector<ProcessId*> vacancies;
+  for (int rank = 0; rank < old_->size(); ++rank) {
+    if (!survivors.group()->contains((*old_)[rank])) vacancies.push_back(&plan.members[rank]);
+  }
+
+  // Only what is new travels. Every rank knows how long that is.
+  Bytes news(sizeof plan.key + vacancies.size() * sizeof(ProcessId));
+  const auto slot = [&](std::size_t index) {
+    return &news[sizeof plan.key + index * sizeof(ProcessId)];
+  };
+  std::memcpy(news.data(), &plan.key, sizeof plan.key);
+  for (std::size_t index = 0; index < vacancies.size(); ++index) {
+    std::memcpy(slot(index), vacancies[index], sizeof(ProcessId));
+  }
+  try {
+    broadcast(survivors, news, 0);
+  } catch (const Interrupted&) {
+    survivors.revoke();
+    return std::nullopt;
+  }
+  std::memcpy(&plan.key, news.data(), sizeof plan.key);
+  for (std::size_t index = 0; index < vacancies.size(); ++index) {
+    std::memcpy(vacancies[index], slot(index), sizeof(ProcessId));
+  }
+  return plan;
+}
+
+Repair::Plan Repair::draw_up(const Group& survivors) {
+  Plan plan{.members = old_->members()};
+  if (!fill_vacancies(survivors)) return plan;
+  for (const auto& [rank, process] : replacements_) plan.members[rank] = process;
+  plan.key = messaging::borrow_key(engine_, ticket_, Group(plan.members)).value_or(GroupKey{});
+  return plan;
+}
+
+bool Repair::fill_vacancies(const Group& survivors) {
+  std::vector<bool> usable = nodes_not_evicted(engine_);
+  while (std::ranges::count(usable, true) > 0) {
+    std::vector<ProcessId> alive = survivors.members();
+    for (const auto& [rank, process] : replacements_) alive.push_back(process);
+    std::vector<ProcessId> dead;
+    std::vector<board::Spawn> orders;
+    for (int rank = 0; rank < old_->size(); ++rank) {
+      if (survivors.contains((*old_)[rank]) || replacements_.contains(rank)) continue;
+      dead.push_back((*old_)[rank]);
+      orders.push_back({.rank = rank});
+    }
+    if (dead.empty()) return true;
+
+    const std::vector<NodeId> nodes = place_replacements(dead, alive, usable);
+    for (std::size_t index = 0; index < orders.size(); ++index) orders[index].node = nodes[index];
+    const auto started = newcomers_.start(orders);
+    for (std::size_t index = 0; index < orders.size(); ++index) {
+      if (started[index]) {
+        replacements_[static_cast<int>(*orders[index].rank)] = *started[index];
+      } else {
+        usable[index_of(nodes[index])] = false;
+      }
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+Mending mend(Communicator& comm, Policy policy, Outcome own, const Bytes& note) {
+  if (own != Outcome::finished) comm.revoke();
+  Repair repair(comm);
+  auto [flags, survivors] = shrink_with_vote(
+      comm, (own == Outcome::finished ? finished : 0) | (own != Outcome::gave_up ? willing : 0));
+
+  Mending mending{.outcome = Outcome::interrupted,
+                  .mended = survivors,
+                  .first_survivor = survivors->rank() == 0};
+  for (int rank = 0; rank < comm.size(); ++rank) {
+    if (survivors->group()->contains(comm.members()[rank])) continue;
+    comm.engine().fence(comm.members()[rank]);
+    mending.dead_ranks.push_back(rank);
+  }
+  if (mending.dead_ranks.empty()) {
+    if ((flags & finished) != 0) return {Outcome::finished};
+    if ((flags & willing) == 0) return {Outcome::gave_up};
+  } else if (policy == Policy::repair) {
+    mending.mended = repair.run(std::move(survivors), note);
+  }
+  return mending;
+}
+
+}  // namespace tocsin::recovery
