@@ -1,0 +1,45 @@
+"""Promise 14: no process, shared memory or temporary file outlives a job, however it ends."""
+
+import os
+import signal
+
+import pytest
+from harness import processes, program
+
+MISHAP = program("mishap")
+# One grandchild stays in the rank's process group; the other makes a session of its own.
+LITTER = 'sleep 1000 & setsid sleep 1000 & exec "$@"'
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("how, status", [("never", 0), ("kill", 137), ("abort", 7)])
+def test_grandchildren_end_with_the_job(run, nodes, how, status):
+    job = run("sh", "-c", LITTER, "wrapper", MISHAP, "wait", 1, "after_init", how, ranks=4, nodes=nodes)
+    assert job.status == status
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("wrapper", ['sleep 1000 & "$@"; true', 'setsid -w "$@"; true'])
+def test_killing_the_launcher_kills_wrapped_ranks_that_never_call_mpi_again(job, nodes, wrapper):
+    job.start("sh", "-c", wrapper, "wrapper", MISHAP, "compute", 0, "after_init", "never",
+              ranks=4, nodes=nodes)
+    job.wait_for_output("^running", count=4)
+    job.launchers[0].kill()
+    assert job.wait() == -signal.SIGKILL
+
+
+def test_a_job_makes_no_file_that_could_be_left(job, tmp_path):
+    job.start(program("restartable"), 0, ranks=4, nodes=2, env={"TMPDIR": str(tmp_path / "absent")})
+    job.wait_for_output("^running", count=4)
+    for pid in job.pids():
+        shared = [line for line in processes.read(pid, "maps").splitlines() if " rw-s " in line]
+        assert all(line.endswith("(deleted)") for line in shared)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+
+
+def test_ranks_inherit_neither_priority_nor_blocked_signals(run):
+    job = run("sh", "-c", "exec cat /proc/self/status /proc/self/stat")
+    assert "SigBlk:\t0000000000000000" in job.stdout
+    policy = int(job.stdout.splitlines()[-1].rpartition(")")[2].split()[38])
+    assert policy == os.sched_getscheduler(0)
