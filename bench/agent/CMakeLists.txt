@@ -1,0 +1,3 @@
+add_executable(death_signal death_signal.cpp)
+target_link_libraries(death_signal PRIVATE tocsin_agent)
+set_target_properties(death_signal PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/bench)
