@@ -50,8 +50,6 @@ struct Settings {
   std::string events_path;               // Appended to, so nodes can share it. Empty means none.
   std::uint32_t nodes_on_machine = 1;    // With it, ranks tell whether each has a core to itself.
   bool sigterm_leaves = false;           // SIGTERM takes this node out, and the job goes on.
-  // One node says why a job failed. So does any with this set, whose output is gathered nowhere.
-  bool always_explains = false;
 };
 
 struct Resources {

@@ -16,6 +16,8 @@ namespace {
 
 // How long a node that leaves waits to hear that the others have taken note.
 constexpr Duration leave_timeout = 1s;
+// How long a node that is already on its way out may still take, once a signal asks it to go.
+constexpr Duration last_moment = 1s;
 
 protocol::Settings protocol_settings(const Settings& settings) {
   return {.job = settings.job,
@@ -60,7 +62,8 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
               }),
       keeper_(context_, switchboard_),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
-      leave_timeout_(loop_, [] {}) {}
+      leave_timeout_(loop_, [] {}),
+      last_moment_(loop_, [this] { out_of_time_ = true; }) {}
 
 int NodeAgent::run() {
   const Settings& settings = context_.settings;
@@ -70,7 +73,7 @@ int NodeAgent::run() {
                 {"name", context_.name_of(settings.self)},
                 {"node_count", std::ssize(settings.nodes)},
                 {"rank_count", settings.rank_count}}});
-  begin_attempt(0);
+  attempt_ = make_attempt(0);
   attempt_->crew().start_ranks();
   protocol_deadline_.start(Duration::zero());
 
@@ -173,23 +176,23 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
   if (change.attempt > attempt_->number() && !is_over()) restart(change.attempt);
 }
 
-void NodeAgent::begin_attempt(std::uint16_t number) {
-  attempt_ = std::make_unique<Attempt>(
+std::unique_ptr<Attempt> NodeAgent::make_attempt(std::uint16_t number) {
+  auto attempt = std::make_unique<Attempt>(
       context_, Attempt::Facilities{resources_, program_, switchboard_, keeper_}, number, evicted_);
-  attempt_->on_lease(lease_);
+  attempt->on_lease(lease_);
+  return attempt;
 }
 
 void NodeAgent::restart(std::uint16_t number) {
-  const std::unique_ptr<Attempt> earlier = std::move(attempt_);
+  const std::unique_ptr<Attempt> earlier = std::exchange(attempt_, make_attempt(number));
   earlier->crew().dismiss();
-  begin_attempt(number);
   attempt_->inquest().inherit_stop(earlier->inquest());
   if (attempt_->inquest().findings().cut_short()) return;
 
   const Settings& settings = context_.settings;
   const std::string crash = earlier->inquest().crash();
   log_.record({"restart", crash, {{"attempt", number}}});
-  if (settings.always_explains || attempt_->placement().blocks().front().node == settings.self) {
+  if (attempt_->placement().blocks().front().node == settings.self) {
     say(fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.", crash, number,
                     settings.max_restarts));
   }
@@ -201,9 +204,7 @@ void NodeAgent::conclude(const Verdict& verdict) {
   farewell_.emplace(context_, verdict);
   // Without a launcher, the shell has seen the program's status already.
   const bool is_news = !resources_.singleton || attempt_->crew().is_dismissed();
-  const Settings& settings = context_.settings;
-  if (!verdict.explanation.empty() && is_news &&
-      (settings.always_explains || verdict.speaker == settings.self)) {
+  if (!verdict.explanation.empty() && is_news && verdict.speaker == context_.settings.self) {
     say(verdict.explanation);
   }
   attempt_->crew().dismiss();
@@ -233,7 +234,7 @@ void NodeAgent::on_signal(int signal) {
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change()) attempt_->crew().on_child_change(*change);
   } else if (is_over()) {
-    hurried_ = true;
+    if (!last_moment_.running()) last_moment_.start(last_moment);
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     leave({status, fmt::format("node {} ({}) got {}, and has left the job", index_of(self),
                                context_.name_of(self), signal_name(signal))});
@@ -244,7 +245,7 @@ void NodeAgent::on_signal(int signal) {
 
 bool NodeAgent::may_exit() {
   if (!is_over()) return false;
-  if (hurried_) return true;
+  if (out_of_time_) return true;
   const bool others_know =
       protocols_stopped_ || (farewell_ ? farewell_->is_done() : !leave_timeout_.running());
   return others_know && attempt_->crew().is_gone();

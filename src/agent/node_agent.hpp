@@ -34,7 +34,7 @@ class NodeAgent {
   void on_must_exit(const protocol::MustExit& exit);
   void on_signal(int signal);
 
-  void begin_attempt(std::uint16_t number);
+  [[nodiscard]] std::unique_ptr<Attempt> make_attempt(std::uint16_t number);
   void restart(std::uint16_t number);
   void conclude(const Verdict& verdict);
   void leave(Departure departure);
@@ -65,8 +65,9 @@ class NodeAgent {
   std::optional<Farewell> farewell_;
   std::optional<Departure> departure_;
   Timer leave_timeout_;
+  Timer last_moment_;
   bool protocols_stopped_ = false;
-  bool hurried_ = false;  // By a signal, after the job was over.
+  bool out_of_time_ = false;
 };
 
 }  // namespace tocsin::agent

@@ -123,7 +123,6 @@ int run_node(const RunOptions& options, std::size_t index, agent::Resources reso
   agent::Settings settings = options.job;
   settings.self = node_at(index);
   const bool first_on_host = index % options.local_nodes == 0;
-  settings.always_explains = options.host_index && first_on_host;
 
   std::optional<agent::Rendezvous> rendezvous;
   if (options.host_index) {

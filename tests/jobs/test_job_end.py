@@ -144,3 +144,10 @@ def test_a_program_run_alone_takes_its_agent_with_it(job, how, status, explained
     _, errors = alone.communicate(timeout=HANG_LIMIT)
     assert job.wait() == status
     assert ("MPI_Abort" in errors) if explained else errors == ""
+
+
+def test_machines_that_were_started_apart_share_one_message_and_one_status(job):
+    job.start_nodes(MISHAP, "wait", VICTIM, "after_init", "segv", **LAYOUT)
+    job.wait()
+    assert [launcher.returncode for launcher in job.launchers] == [139] * 4
+    assert f"rank {VICTIM} " in the_message(job)

@@ -1,9 +1,9 @@
 // A program with no fault tolerance but its own restart file, like most ocean models.
 //
 // Usage: restartable CRASHES
-// In each of the first CRASHES attempts, one rank kills itself with messages still on their way. The
-// program ends once it is past them and a file named `stop` exists. It aborts if it meets a message
-// or a process of an earlier attempt.
+// In each of the first CRASHES attempts, one rank kills itself with messages still on their way.
+// The program ends once it is past them and a file named `stop` exists. It aborts if it meets a
+// message or a process of an earlier attempt.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/file.h>
