@@ -1,0 +1,47 @@
+"""Collectives give the right answer, and nobody hangs in one (promises 1 to 3)."""
+
+import pytest
+from harness import program
+
+COLLECTIVES = 16  # That collective_faults goes through, with a fault in each.
+
+
+@pytest.mark.parametrize("ranks, nodes", [(1, 1), (2, 1), (2, 2), (5, 1), (7, 3), (13, 4), (19, 9)])
+def test_each_matches_its_definition(run, ranks, nodes):
+    job = run(program("collectives"), 0, 1, 300, 33001, ranks=ranks, nodes=nodes)
+    assert job.status == 0 and len(job.records("done")) == ranks
+
+
+def test_a_group_too_large_for_direct_exchanges(run):
+    job = run(program("collectives"), 2, ranks=67, nodes=9)
+    assert job.status == 0 and len(job.records("done")) == 67
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_more_than_2_gib(run, nodes):
+    assert run(program("huge_collectives"), ranks=2, nodes=nodes).status == 0
+
+
+@pytest.mark.parametrize("count", [1, 20000])
+@pytest.mark.parametrize("moment", ["first", "before", "started", "stuck", "random", "finished"])
+@pytest.mark.parametrize("fault", ["kill", "revoke"])
+def test_a_fault_in_each_unblocks_everyone(run, fault, moment, count):
+    ranks = 21 if fault == "kill" else 11
+    job = run(program("collective_faults"), fault, moment, count, count + len(moment),
+              ranks=ranks, nodes=4)
+    survivors = ranks - COLLECTIVES if fault == "kill" else ranks
+    assert job.status == 0 and job.records("done") == [{"size": survivors}] * survivors
+
+
+@pytest.mark.parametrize("name", ["barrier", "allreduce", "bcast"])
+def test_a_collective_that_the_dead_had_finished_succeeds_at_slow_ranks(run, name):
+    # On one node, because a socket may lose what a killed process had already sent.
+    job = run(program("last_words"), name, 8, ranks=24)
+    assert job.status == 0 and [each["failures"] for each in job.records("round")] == [0] * 8
+
+
+def test_nobody_hangs_if_such_a_collective_needs_the_dead_after_all(run):
+    # The held rank has fenced the root, whose message is then gone, and has ranks waiting below it.
+    job = run(program("last_words"), "bcast", 4, "held", ranks=24)
+    rounds = job.records("round")
+    assert job.status == 0 and len(rounds) == 4 and all(each["failures"] > 1 for each in rounds)
