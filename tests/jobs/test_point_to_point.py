@@ -1,0 +1,68 @@
+"""Transfers between ranks, over shared memory (one node) and over TCP (a node for each rank)."""
+
+import pytest
+from harness import SANITIZED, program
+
+pytestmark = pytest.mark.parametrize("transport", ["memory", "tcp"])
+
+
+@pytest.fixture
+def scenario(run, transport):
+    def run_scenario(name, story, ranks, survivors=None):
+        job = run(program(name), story, ranks=ranks, nodes=ranks if transport == "tcp" else 1)
+        assert job.status == 0
+        assert len(job.records("passed")) == (survivors or ranks)
+        return job
+
+    return run_scenario
+
+
+@pytest.mark.parametrize("story, ranks", [
+    ("sizes", 1),
+    ("sizes", 3),
+    ("beyond_four_gibibytes", 2),
+    ("wildcards_keep_order", 6),
+    ("everyone_sends_first", 1),
+    ("everyone_sends_first", 3),
+    ("first_contact_needs_one_side", 2),
+    ("synchronous_send_waits_for_its_receive", 2),
+    ("truncation_spares_the_rest", 2),
+])
+def test_transfers(scenario, story, ranks):
+    scenario("transfers", story, ranks)
+
+
+@pytest.mark.parametrize(
+    "story", ["cancel", "persistent", "buffered", "probes", "some_and_any", "replace", "generalized"])
+def test_requests(scenario, story):
+    scenario("requests", story, 2)
+
+
+@pytest.mark.parametrize(
+    "story", ["threads_exchange", "a_thread_sends_to_another", "a_thread_revokes_what_others_wait_on"])
+def test_threads(scenario, story):
+    scenario("transfer_threads", story, 2)
+
+
+@pytest.mark.parametrize("story, survivors", [
+    ("sender_dies_midway", 2),
+    ("receiver_dies_midway", 2),
+    ("sender_revokes_midway", 3),
+    ("receiver_revokes_midway", 3),
+    ("wildcard_waits_for_acknowledgement", 2),
+    ("waitall_returns_with_others_pending", 2),
+    ("last_messages_count_until_the_death_is_told", 2),
+])
+def test_faults(scenario, story, survivors):
+    scenario("transfer_faults", story, 3, survivors)
+
+
+def test_a_flood_of_unexpected_messages_takes_bounded_memory(scenario):
+    job = scenario("transfers", "flood_is_held_back", 4)
+    assert max(record["kibibytes"] for record in job.records("held")) < (128 if SANITIZED else 80) << 10
+
+
+def test_leftovers_of_freed_groups_take_no_memory(scenario):
+    job = scenario("transfers", "leftovers_do_not_pile_up", 3)
+    # Keeping them would take 30 MB. The sanitizer holds on to freed memory by design.
+    assert SANITIZED or max(record["kibibytes"] for record in job.records("grew")) < 2 << 10
