@@ -1,8 +1,8 @@
 #include "messaging/engine/receive.hpp"
 
-#include <algorithm>
 #include <utility>
 
+#include "base/copy_bytes.hpp"
 #include "messaging/engine/engine.hpp"
 
 namespace tocsin::messaging {
@@ -58,7 +58,7 @@ void Receive::take(std::unique_ptr<Message> message) {
 
 void Receive::take_whole(const Frame& envelope, ByteView payload) {
   match(envelope);
-  std::ranges::copy(payload.first(buffer_.size()), buffer_.begin());
+  copy_bytes(payload.first(buffer_.size()), buffer_.data());
   finish();
 }
 

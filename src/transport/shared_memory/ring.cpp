@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/copy_bytes.hpp"
+
 namespace tocsin::transport {
 namespace {
 
@@ -21,10 +23,10 @@ bool RingWriter::write(const Header& header, ByteView payload, bool lent) {
 
   Slot& slot = ring_->slots[frames_written_ % Ring::slot_count];
   if (in_slot) {
-    std::ranges::copy(payload, slot.bytes.begin());
+    copy_bytes(payload, slot.bytes.data());
   } else {
     // The slot comes last: the reader is polling it, and would take the line away between stores.
-    std::ranges::copy(payload, &area_[position_ & (area_.size() - 1)]);
+    copy_bytes(payload, &area_[position_ & (area_.size() - 1)]);
     slot.position = position_;
     position_ = round_up(position_ + payload.size(), 64);
   }
@@ -76,7 +78,7 @@ bool RingReader::read(Inbox& inbox) {
   if (!slot.lent) {
     inbox.on_frame(slot.header, payload);
   } else {
-    if (std::byte* landing = inbox.landing(slot.header, size)) std::ranges::copy(payload, landing);
+    if (std::byte* landing = inbox.landing(slot.header, size)) copy_bytes(payload, landing);
     inbox.on_landed(slot.header, size);
   }
 

@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <utility>
 
+#include "base/copy_bytes.hpp"
+
 namespace tocsin::transport {
 namespace {
 
@@ -60,12 +62,12 @@ bool RecordReader::consume(ByteView bytes, Sink& sink) {
     if (has_preamble()) {
       const ByteView part = take(bytes, preamble_.size - payload_read_);
       const std::span<std::byte> place = rest_of_payload(sink);
-      if (!place.empty()) std::ranges::copy(part, place.begin());
+      if (!place.empty()) copy_bytes(part, place.data());
       if (!count_payload(part.size(), sink)) return false;
       continue;
     }
     const ByteView part = take(bytes, sizeof(Preamble) - preamble_read_);
-    std::ranges::copy(part, reinterpret_cast<std::byte*>(&preamble_) + preamble_read_);
+    copy_bytes(part, reinterpret_cast<std::byte*>(&preamble_) + preamble_read_);
     preamble_read_ += part.size();
     if (!has_preamble()) break;
     if (!is_well_formed(preamble_)) return false;
