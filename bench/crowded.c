@@ -43,7 +43,8 @@ static void step(MPI_Comm comm, int number) {
 }
 
 static int ascending(const void* one, const void* other) {
-  return (*(const double*)one > *(const double*)other) - (*(const double*)one < *(const double*)other);
+  return (*(const double*)one > *(const double*)other) -
+         (*(const double*)one < *(const double*)other);
 }
 
 static void measure(const char* name, void (*action)(MPI_Comm, int), MPI_Comm comm, int count) {
@@ -56,7 +57,8 @@ static void measure(const char* name, void (*action)(MPI_Comm, int), MPI_Comm co
   }
   qsort(seconds, count, sizeof *seconds, ascending);
   if (rank == 0) {
-    printf("%-9s mean_us=%-9.1f median_us=%.1f\n", name, total / count * 1e6, seconds[count / 2] * 1e6);
+    printf("%-9s mean_us=%-9.1f median_us=%.1f\n", name, total / count * 1e6,
+           seconds[count / 2] * 1e6);
   }
   free(seconds);
 }

@@ -29,7 +29,8 @@ static void stream(int size) {
 }
 
 static int ascending(const void* one, const void* other) {
-  return (*(const double*)one > *(const double*)other) - (*(const double*)one < *(const double*)other);
+  return (*(const double*)one > *(const double*)other) -
+         (*(const double*)one < *(const double*)other);
 }
 
 static double median_seconds(void (*step)(int), int size, int repeats) {

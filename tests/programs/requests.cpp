@@ -72,7 +72,8 @@ void buffered() {
   std::vector<char> space(2 * (mebibyte + MPI_BSEND_OVERHEAD));
   MPI_Buffer_attach(space.data(), space.size());
   for (int seed = 0; seed < 3; ++seed) {
-    const int code = MPI_Bsend(message(mebibyte, seed).data(), mebibyte, MPI_BYTE, other(), 0, world);
+    const int code =
+        MPI_Bsend(message(mebibyte, seed).data(), mebibyte, MPI_BYTE, other(), 0, world);
     expect(class_of(code) == (seed < 2 ? MPI_SUCCESS : MPI_ERR_BUFFER));
   }
   MPI_Barrier(world);
@@ -146,7 +147,10 @@ void generalized() {
   const auto query = [](void*, MPI_Status* status) {
     return MPI_Status_set_elements(status, MPI_INT, 7);
   };
-  const auto release = [](void* count) { ++*static_cast<int*>(count); return MPI_SUCCESS; };
+  const auto release = [](void* count) {
+    ++*static_cast<int*>(count);
+    return MPI_SUCCESS;
+  };
   const auto ignore = [](void*, int) { return MPI_SUCCESS; };
   int released = 0;
   int flag = 0;

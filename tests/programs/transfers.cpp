@@ -29,8 +29,8 @@ void beyond_four_gibibytes() {
   MPI_Datatype block;
   MPI_Type_contiguous(mebibyte, MPI_BYTE, &block);
   MPI_Type_commit(&block);
-  auto* bytes = static_cast<std::uint8_t*>(mmap(nullptr, length, PROT_READ | PROT_WRITE,
-                                                MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
+  auto* bytes = static_cast<std::uint8_t*>(mmap(
+      nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
   const auto start_of = [&](std::size_t index) { return std::span(bytes + index * mebibyte, 64); };
   if (rank == 0) {
     for (int index = 0; index < blocks; ++index) fill(start_of(index), index);
@@ -150,8 +150,8 @@ void truncation_spares_the_rest() {
     for (const int room : {0, 3, length - 1}) {
       const auto outgoing = message(length, 5);
       std::vector<std::uint8_t> bytes(length);
-      const int code = MPI_Sendrecv(outgoing.data(), length, MPI_BYTE, next(), 0, bytes.data(), room,
-                                    MPI_BYTE, previous(), 0, world, MPI_STATUS_IGNORE);
+      const int code = MPI_Sendrecv(outgoing.data(), length, MPI_BYTE, next(), 0, bytes.data(),
+                                    room, MPI_BYTE, previous(), 0, world, MPI_STATUS_IGNORE);
       expect(class_of(code) == MPI_ERR_TRUNCATE && holds(std::span(bytes).first(room), 5));
       expect(std::count(bytes.begin() + room, bytes.end(), 0) == length - room);
     }
