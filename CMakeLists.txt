@@ -19,6 +19,7 @@ add_subdirectory(src/messaging)
 add_subdirectory(src/mpi)
 add_subdirectory(src/recovery)
 add_subdirectory(src/cli)
+add_subdirectory(examples)
 
 if(TOCSIN_TESTS)
   enable_testing()

@@ -9,6 +9,7 @@ tocsin_unit_tests(store tocsin_store)
 tocsin_unit_tests(agent tocsin_agent)
 tocsin_unit_tests(recovery tocsin_recovery)
 tocsin_unit_tests(cli tocsin_cli)
+tocsin_unit_tests(flood flood_physics)
 
 if(EXISTS ${PROJECT_SOURCE_DIR}/src/mpi/api/collectives.api)
   add_subdirectory(programs)

@@ -1,0 +1,21 @@
+#pragma once
+
+#include <netcdf.h>
+#include <netcdf_mem.h>
+
+#include <stdexcept>
+
+namespace flood {
+
+// The netCDF library brings in some forty others, and loading them would be most of the time that
+// a replacement needs to start. So it is loaded by the rank that uses it, when it does.
+[[nodiscard]] bool netcdf_is_installed();
+[[nodiscard]] void* find_in_netcdf(const char* name);
+
+#define NETCDF(function) reinterpret_cast<decltype(&(function))>(::flood::find_in_netcdf(#function))
+
+inline void check_netcdf(int status) {
+  if (status != NC_NOERR) throw std::runtime_error(NETCDF(nc_strerror)(status));
+}
+
+}  // namespace flood

@@ -1,0 +1,85 @@
+// A coastal flood model that ends with the same bits whatever crashes on the way. All its fault
+// tolerance is the loop below, and Run::restore and the checkpoint in Run::attempt.
+#include <fmt/format.h>
+#include <mpi.h>
+#include <tocsin/recovery.h>
+
+#include <array>
+#include <cstdio>
+#include <stdexcept>
+#include <string>
+
+#include "options.hpp"
+#include "run.hpp"
+
+namespace flood {
+namespace {
+
+// Rank 0 prints `text`; if it dies first, the next one does.
+void say_once(MPI_Comm comm, const std::string& text) {
+  int rank = 0;
+  MPI_Comm_rank(comm, &rank);
+  if (rank == 0) {
+    fmt::print("{}\n", text);
+    std::fflush(stdout);
+  }
+  int unsaid = rank != 0;
+  MPIX_Comm_agree(comm, &unsaid);
+  if (!unsaid) return;
+
+  MPI_Comm survivors = MPI_COMM_NULL;
+  MPIX_Comm_shrink(comm, &survivors);
+  say_once(survivors, text);
+  MPI_Comm_free(&survivors);
+}
+
+std::string describe(int error) {
+  if (error < 0) return tocsin_error_text();
+  std::array<char, MPI_MAX_ERROR_STRING> text{};
+  int length = 0;
+  MPI_Error_string(error, text.data(), &length);
+  return text.data();
+}
+
+int run_to_the_end(const Options& options) {
+  MPI_Comm comm = MPI_COMM_NULL;
+  int error = tocsin_start(options.shrink ? TOCSIN_SHRINK : TOCSIN_REPAIR,
+                           options.checkpoint_folder.c_str(), &comm);
+  if (error != MPI_SUCCESS) throw std::runtime_error(describe(error));
+
+  Run run(options);
+  do {
+    error = run.attempt(comm);
+    error = tocsin_recover(&comm, error);
+  } while (error == TOCSIN_AGAIN);
+  // The rank that gave up says why.
+  if (error == TOCSIN_ERR_PEER) return 1;
+  if (error != MPI_SUCCESS) throw std::runtime_error(describe(error));
+
+  tocsin_status status{};
+  tocsin_get_status(&status);
+  say_once(comm, fmt::format("checksum={:016x} steps={} recoveries={}", run.checksum(),
+                             options.steps, status.recoveries));
+  return 0;
+}
+
+}  // namespace
+}  // namespace flood
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  int status = 1;
+  try {
+    const auto parsed = flood::parse_options(argc, argv, rank == 0);
+    const auto* options = std::get_if<flood::Options>(&parsed);
+    status = options != nullptr ? flood::run_to_the_end(*options) : std::get<int>(parsed);
+  } catch (const std::exception& error) {
+    // To exit would look like a crash, and the replacement would only meet the same error.
+    fmt::print(stderr, "flood: {}\n", error.what());
+    MPI_Abort(MPI_COMM_WORLD, status);
+  }
+  MPI_Finalize();
+  return status;
+}
