@@ -1,8 +1,11 @@
-#include <gmock/gmock.h>
 #include <gtest/gtest.h>
+
+#include <algorithm>
 
 #include "sim/cluster.hpp"
 #include "sim/held.hpp"
+#include "sim/scenarios/floods.hpp"
+#include "sim/scenarios/stale_notices.hpp"
 
 namespace tocsin {
 namespace {
@@ -26,6 +29,130 @@ TEST(Revoke, ReachesEveryNodeAndNoOtherGroup) {
     EXPECT_FALSE(machine.is_revoked(world));
   }
   EXPECT_EQ(cluster.total(&Counters::resends), 0);
+}
+
+TEST(Revoke, AStormCostsOneFloodAndIsNoSlower) {
+  const sim::Options options{.nodes = 512, .ranks_per_node = 8, .seed = sim::test_seed()};
+  const sim::FloodCost one = run_storm(options, sim::Revokers::one);
+  const sim::FloodCost all = run_storm(options, sim::Revokers::all);
+  EXPECT_LE(one.notices, 8'704);
+  EXPECT_LE(all.notices, 8'704);
+  EXPECT_EQ(all.resends, 0);
+  EXPECT_LE(all.time_to_last, one.time_to_last);
+}
+
+TEST(Revoke, ManyGroupsAtOnceShareTheirDatagrams) {
+  const sim::FloodCost cost = sim::run_flood({.nodes = 64, .seed = sim::test_seed()}, 0, 128);
+  EXPECT_LE(cost.datagrams, 64 * 11);
+}
+
+TEST(Revoke, NobodyIsMissedWhenForwardersDie) {
+  for (std::uint64_t run = 0; run < 50; ++run) sim::run_dying_forwarders(sim::test_seed() + run);
+}
+
+TEST(Revoke, ReachesTenThousandNodes) {
+  sim::Cluster cluster({.nodes = 10'000, .seed = sim::test_seed()});
+  cluster.rank(0).revoke(world);
+  EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 20ms));
+}
+
+TEST(Revoke, CrossesAGapOnceTheOverlayIsMended) {
+  sim::Cluster cluster({.nodes = 24, .seed = sim::test_seed(), .protocol = {.degree_limit = 4}});
+  cluster.run_for(1s);
+  const NodeId origin{0};
+  // Its neighbors leave without ever hearing the notice, and nobody else is sent it.
+  const auto neighbors = cluster.machine(origin).node().neighbors();
+  const sim::Nodes deaf(neighbors.begin(), neighbors.end());
+  cluster.network().cut_one_way({origin}, deaf);
+  cluster.rank(0).revoke(world);
+  cluster.run_for(100ms);
+  for (const sim::Machine& machine : cluster.machines()) {
+    ASSERT_EQ(machine.is_revoked(world), machine.id() == origin);
+  }
+
+  for (const NodeId node : deaf) {
+    cluster.machine(node).submit([](protocol::Node& self, Instant now) { self.leave(now); });
+  }
+  EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 2s));
+  EXPECT_TRUE(cluster.machine(origin).is_alive());
+}
+
+TEST(Revoke, ANoticeThatOvertakesItsGroupsCreationIsKept) {
+  sim::Cluster cluster({.nodes = 4, .seed = sim::test_seed()});
+  sim::Rank& quick = cluster.rank(0);
+  sim::Rank& slow = cluster.rank(3);
+  const sim::Rank::Ticket quick_ticket = quick.begin_creation();
+  const sim::Rank::Ticket slow_ticket = slow.begin_creation();
+  GroupKey group;
+  quick.request_key({quick.id(), slow.id()}, [&](GroupKey lent) { group = lent; });
+  cluster.run_for(1ms);
+  quick.end_creation(quick_ticket, group);
+  quick.revoke(group);
+  quick.free(group);
+
+  // Meanwhile the lender's other ids go round many times.
+  for (int cycle = 0; cycle < 200; ++cycle) {
+    const GroupKey other = cluster.create_group({quick.id()});
+    ASSERT_NE(other.id, group.id);
+    quick.free(other);
+    cluster.run_for(1ms);
+  }
+  slow.end_creation(slow_ticket, group);
+  EXPECT_TRUE(slow.sees_revoked(group));
+}
+
+TEST(Revoke, LateNoticeSparesANewGroupWithTheSameId) {
+  sim::Cluster cluster({.nodes = 16, .ranks_per_node = 8, .seed = sim::test_seed()});
+  const sim::Members members = cluster.all_ranks();
+  const GroupKey first = cluster.create_group(members);
+
+  // Delay one link that the lender, node 0, has no part in. Its far end hears by other paths.
+  const NodeId origin{1};
+  sim::Held late(cluster.network(), origin, cluster.machine(origin).node().neighbors().back());
+  cluster.ranks_on(origin).front().revoke(first);
+  ASSERT_TRUE(cluster.run_until(sim::revoked_everywhere(first), 50ms));
+  ASSERT_FALSE(late.empty());
+
+  GroupKey second = first;
+  for (int cycle = 0; cycle < 100 && (second == first || second.id != first.id); ++cycle) {
+    cluster.free_group(second);
+    cluster.run_for(5ms);
+    second = cluster.create_group(members);
+  }
+  ASSERT_EQ(second, (GroupKey{first.id, 2})) << "this scenario needs the id to be reused";
+
+  late.release();
+  late.release();
+  cluster.settle();
+  for (const sim::Rank& rank : cluster.ranks()) EXPECT_FALSE(rank.sees_revoked(second));
+}
+
+TEST(Revoke, ReusedIdsCauseNoWrongOrLostRevokeAndNoGrowth) {
+  constexpr std::size_t cycles = 10'000;
+  const sim::StaleNoticeReport report = sim::run_stale_notices(sim::test_seed(), cycles);
+  EXPECT_GT(report.highest_epoch, 20);
+  EXPECT_GT(report.early_revokes, 0);
+  EXPECT_GT(report.late_revokes, 0);
+  EXPECT_GT(report.datagrams_repeated, 0);
+  EXPECT_LT(std::ranges::max(report.records_held), cycles / 10);
+}
+
+TEST(Revoke, AFrozenNodeIsOwedTheStateAndNotTheHistory) {
+  constexpr std::uint32_t revokes = 100'000;
+  sim::Cluster cluster({.nodes = 3, .seed = sim::test_seed()});
+  sim::Machine& frozen = cluster.machine(NodeId{2});
+  frozen.pause();
+  for (std::uint32_t epoch = 1; epoch <= revokes; ++epoch) {
+    const GroupKey group{first_lent_group_id, epoch};
+    cluster.checker().on_revoke_called(group);
+    cluster.machine(NodeId{0}).submit(
+        [group](protocol::Node& node, Instant) { node.revoke(group); });
+    if (epoch % 100 == 0) cluster.run_for(2ms);
+  }
+  cluster.settle();
+
+  EXPECT_TRUE(frozen.is_revoked({first_lent_group_id, revokes}));
+  EXPECT_LT(cluster.machine(NodeId{0}).node().counters().revoke_notices_sent, revokes * 5 / 4);
 }
 
 }  // namespace

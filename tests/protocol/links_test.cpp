@@ -1,0 +1,181 @@
+#include "protocol/links/links.hpp"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+
+#include <algorithm>
+#include <limits>
+#include <utility>
+#include <vector>
+
+#include "sim/options.hpp"
+#include "sim/random.hpp"
+
+namespace tocsin::protocol {
+namespace {
+
+using testing::ElementsAre;
+using testing::IsEmpty;
+
+constexpr NodeId near{0};
+constexpr NodeId far{1};
+
+Bytes message(std::size_t size, unsigned filler) {
+  return Bytes(size, static_cast<std::byte>(filler));
+}
+
+struct End {
+  explicit End(NodeId self, JobId job = JobId{7}, const Bytes& secret = message(32, 1))
+      : links({.job = job, .self = self, .node_count = 3}, secret, counters) {}
+
+  std::vector<Datagram> flush(Instant now) {
+    std::vector<Datagram> datagrams;
+    links.flush(now, 0, datagrams);
+    return datagrams;
+  }
+  void receive(Instant now, const std::vector<Datagram>& datagrams) {
+    for (const Datagram& datagram : datagrams) {
+      std::optional<Packet> packet = links.open(datagram.bytes);
+      if (!packet) continue;
+      const auto arrival = links.receive(now, packet->from, std::get<Traffic>(packet->body));
+      if (arrival)
+        received.insert(received.end(), arrival->messages.begin(), arrival->messages.end());
+    }
+  }
+
+  Counters counters;
+  Links links;
+  std::vector<Bytes> received;
+};
+
+class TwoEnds : public testing::Test {
+ protected:
+  // Until the sender has nothing left to deliver.
+  void exchange(double loss = 0) {
+    const auto spoil = [&](std::vector<Datagram> datagrams) {
+      for (const Datagram& datagram : datagrams)
+        EXPECT_LE(datagram.bytes.size(), datagram_size_max);
+      if (loss > 0) std::ranges::reverse(datagrams);
+      std::erase_if(datagrams, [&](const Datagram&) { return random.chance(loss); });
+      return datagrams;
+    };
+    for (const Instant end = now + 10min; !sender.links.is_settled() && now < end; now += 1ms) {
+      receiver.receive(now, spoil(sender.flush(now)));
+      sender.receive(now, spoil(receiver.flush(now)));
+    }
+  }
+
+  sim::Random random{sim::test_seed()};
+  Instant now = Instant() + 71min;  // The clock in the packets is about to wrap.
+  End sender{near};
+  End receiver{far};
+};
+
+TEST_F(TwoEnds, DeliversOnceAndInOrderThroughHeavyLoss) {
+  std::vector<Bytes> sent;
+  for (unsigned number = 0; number < 300; ++number) {
+    sent.push_back(message(random.below(random.pick({5, 2'000, 50'000})), number));
+    sender.links.send(far, Delivery::ordered, sent.back());
+  }
+  exchange(0.4);
+  EXPECT_TRUE(receiver.received == sent);
+}
+
+TEST_F(TwoEnds, CarriesEverySizeAroundTheLimitOfADatagram) {
+  for (std::size_t size = uncut_size_max - 20; size < datagram_size_max + 20; ++size) {
+    sender.links.send(far, Delivery::unreliable, message(size, 1));
+    sender.links.send(far, Delivery::unordered, message(size, 1));
+    exchange();
+    ASSERT_THAT(std::exchange(receiver.received, {}),
+                ElementsAre(message(size, 1), message(size, 1)));
+  }
+}
+
+TEST_F(TwoEnds, TheLongestHeaderLeavesTheRoomThatIsPromised) {
+  constexpr auto most = std::numeric_limits<std::uint64_t>::max();
+  constexpr auto half = std::numeric_limits<std::uint32_t>::max();
+  const Parcel parcel{most, message(200, 0), message(packet_room - parcel_overhead - 400, 0)};
+  const Traffic traffic{half, most, half, half, {most, most}, message(200, 0), {parcel}};
+  const Packet packet{.from = NodeId{0xffff}, .to = NodeId{0xffff}, .body = traffic};
+  EXPECT_LE(wire::encode(packet).size() + Authenticator::tag_size, datagram_size_max);
+}
+
+TEST_F(TwoEnds, BatchesNotices) {
+  for (unsigned number = 0; number < 128; ++number) {
+    sender.links.send(far, Delivery::unordered, message(8, number));
+  }
+  EXPECT_EQ(sender.flush(now).size(), 1);
+}
+
+TEST_F(TwoEnds, ANoticeOvertakesALongMessageWhoseDatagramsAreLost) {
+  sender.links.send(far, Delivery::ordered, message(1 << 20, 1));
+  ASSERT_FALSE(sender.flush(now).empty());
+
+  sender.links.send(far, Delivery::unordered, message(4, 2));
+  receiver.receive(now, sender.flush(now));
+  EXPECT_THAT(receiver.received, ElementsAre(message(4, 2)));
+}
+
+TEST_F(TwoEnds, ResendsALostNoticeWithinMilliseconds) {
+  for (int round = 0; round < 20; ++round) {
+    sender.links.send(far, Delivery::unordered, message(4, 1));
+    exchange();
+  }
+  receiver.received.clear();
+
+  sender.links.send(far, Delivery::unordered, message(4, 2));
+  ASSERT_EQ(sender.flush(now).size(), 1);
+  const Instant resend = sender.links.next_deadline();
+  EXPECT_LT(resend - now, acknowledgement_delay + 3ms);
+  receiver.receive(resend, sender.flush(resend));
+  EXPECT_THAT(receiver.received, ElementsAre(message(4, 2)));
+}
+
+TEST_F(TwoEnds, AnAcknowledgementWaitsForCompanyAndIsNotAcknowledged) {
+  sender.links.send(far, Delivery::unordered, message(4, 1));
+  receiver.receive(now, sender.flush(now));
+  EXPECT_THAT(receiver.flush(now), IsEmpty());
+
+  now += acknowledgement_delay;
+  sender.receive(now, receiver.flush(now));
+  EXPECT_EQ(sender.links.next_deadline(), Instant::max());
+  EXPECT_EQ(receiver.links.next_deadline(), Instant::max());
+}
+
+TEST_F(TwoEnds, DropsReplaysHoweverOld) {
+  std::vector<Datagram> recorded;
+  for (unsigned number = 0; number < 200; ++number) {
+    sender.links.send(far, Delivery::unreliable, message(1, number));
+    recorded.push_back(sender.flush(now).front());
+  }
+  receiver.receive(now, recorded);
+  receiver.receive(now, recorded);
+  EXPECT_EQ(receiver.received.size(), 200);
+  EXPECT_EQ(receiver.counters.datagrams_repeated, 200);
+}
+
+TEST_F(TwoEnds, RejectsWhatWasNotMadeForItWithTheKeyOfItsJob) {
+  sender.links.send(far, Delivery::unordered, message(4, 1));
+  const Bytes genuine = sender.flush(now).front().bytes;
+
+  EXPECT_FALSE(End(far, JobId{8}).links.open(genuine));
+  EXPECT_FALSE(End(far, JobId{7}, message(32, 2)).links.open(genuine));
+  EXPECT_FALSE(End(NodeId{2}).links.open(genuine));
+  EXPECT_FALSE(sender.links.open(genuine));
+  for (std::size_t position = 0; position < genuine.size(); ++position) {
+    Bytes altered = genuine;
+    altered[position] ^= std::byte{1};
+    EXPECT_FALSE(receiver.links.open(altered));
+    EXPECT_FALSE(receiver.links.open(ByteView(genuine).first(position)));
+  }
+  EXPECT_TRUE(receiver.links.open(genuine));
+}
+
+TEST_F(TwoEnds, RejectsAnotherVersion) {
+  Bytes bytes = wire::encode(Packet{.version = wire_version + 1, .from = near, .to = far});
+  Authenticator(message(32, 1), JobId{7}).seal(bytes);
+  EXPECT_FALSE(receiver.links.open(bytes));
+}
+
+}  // namespace
+}  // namespace tocsin::protocol
