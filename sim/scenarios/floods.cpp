@@ -15,7 +15,7 @@ using protocol::Counters;
 constexpr GroupKey world = world_group(0);
 
 // Lets the links learn their round trips, and puts the flood at a random point between heartbeats.
-void warm_up(Cluster& cluster) { cluster.run_for(500ms + cluster.random().up_to(200ms)); }
+void warm_up(Cluster& cluster) { cluster.run_for(5s + cluster.random().up_to(1s)); }
 
 void await(Cluster& cluster, const Cluster::Condition& condition) {
   if (cluster.run_until(condition, 60s)) return;

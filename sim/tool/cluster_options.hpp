@@ -23,6 +23,7 @@ inline void add_cluster_options(CLI::App& command, Options& options) {
   command.add_option("--seed", options.seed, "Of the first run");
   command.add_option("--degree-limit", options.protocol.degree_limit);
   command.add_option("--loss", options.network.loss)->check(CLI::Range(0.0, 1.0));
+  command.add_option("--straggling", options.network.straggling, "Share up to a second late");
   add_milliseconds(command, "--delay-ms", options.network.delay, "One way");
   add_milliseconds(command, "--jitter-ms", options.network.jitter, "Up to this much more");
   add_milliseconds(command, "--send-ms", options.costs.send, "An agent's time per datagram");
