@@ -1,7 +1,7 @@
 #pragma once
 
 #include <algorithm>
-#include <chrono>
+#include <array>
 
 #include "base/time.hpp"
 
@@ -11,29 +11,33 @@ namespace tocsin::protocol {
 // By then a flood has passed, and the ranks that it woke have had the processor.
 inline constexpr Duration acknowledgement_delay = 5ms;
 
-// Estimates a link's round trip as TCP does (RFC 6298), without TCP's floor of 200 ms.
+// Estimates a link's round trip by the median of the last few. TCP's mean and deviation would let
+// one late answer slow the next resends a hundredfold, and here a needless resend costs far less
+// than a late one.
 class RoundTrip {
  public:
+  RoundTrip() { samples_.fill(median_); }
+
   void add_sample(Duration sample) {
-    // A peer that wakes from a pause answers seconds late, which says nothing about the network.
-    sample = std::min(sample, 4 * timeout(0));
-    deviation_ += (std::chrono::abs(sample - mean_) - deviation_) / 4;
-    mean_ += (sample - mean_) / 8;
+    std::shift_left(samples_.begin(), samples_.end(), 1);
+    samples_.back() = sample;
+    auto sorted = samples_;
+    std::ranges::sort(sorted);
+    median_ = sorted[sorted.size() / 2];
   }
 
   // How long to wait for the acknowledgement of what has been resent `resends` times.
   [[nodiscard]] Duration timeout(unsigned resends) const {
-    constexpr Duration slack_min = 1ms;
+    constexpr Duration slack = 1ms;
     constexpr Duration backoff_max = 200ms;
     constexpr Duration timeout_max = 1s;
-    const Duration first =
-        std::min(mean_ + std::max(4 * deviation_, slack_min) + acknowledgement_delay, timeout_max);
+    const Duration first = std::min(median_ * 3 / 2 + slack + acknowledgement_delay, timeout_max);
     return std::max(first, std::min(first * (1 << std::min(resends, 8U)), backoff_max));
   }
 
  private:
-  Duration mean_ = 2ms;
-  Duration deviation_ = 2ms;
+  Duration median_ = 2ms;
+  std::array<Duration, 5> samples_;
 };
 
 }  // namespace tocsin::protocol
