@@ -7,7 +7,7 @@
 
 namespace tocsin::agent {
 
-int run(const Settings& settings, Resources resources) {
+Outcome run(const Settings& settings, Resources resources) {
   block_signals();
   adopt_orphans();
   reserve_descriptors(std::min<std::size_t>(descriptor_limit(), 4096));

@@ -74,13 +74,18 @@ struct Resources {
   std::optional<Singleton> singleton;
 };
 
+struct Outcome {
+  int status = 0;            // To exit with.
+  bool job_is_over = false;  // If not, this node left or was fenced off, and others may go on.
+};
+
 // Call before starting any thread: the agent reads SIGINT, SIGTERM, SIGHUP and SIGCHLD from a
 // descriptor, which needs them blocked in every thread.
 void block_signals();
 
-// Runs this node until its part in the job is over, and returns the exit status. By then every
+// Runs this node until its part in the job is over. By then every
 // process that it started has gone, and so have their descendants. Call it on the main thread, in
 // a process that has no other children. Throws Error if the node cannot be set up.
-[[nodiscard]] int run(const Settings& settings, Resources resources);
+[[nodiscard]] Outcome run(const Settings& settings, Resources resources);
 
 }  // namespace tocsin::agent

@@ -65,7 +65,7 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
       leave_timeout_(loop_, [] {}),
       last_moment_(loop_, [this] { out_of_time_ = true; }) {}
 
-int NodeAgent::run() {
+Outcome NodeAgent::run() {
   const Settings& settings = context_.settings;
   log_.record({"agent_start",
                "the job formed",
@@ -92,7 +92,7 @@ int NodeAgent::run() {
                farewell_ ? farewell_->verdict().explanation : departure_->explanation,
                {{"status", status}}});
   log_counters(context_);
-  return status;
+  return {status, farewell_.has_value()};
 }
 
 void NodeAgent::turn() {

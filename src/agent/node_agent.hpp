@@ -17,7 +17,7 @@ class NodeAgent {
  public:
   NodeAgent(const Settings& settings, Resources resources);
 
-  [[nodiscard]] int run();
+  [[nodiscard]] Outcome run();
 
  private:
   // This node's own end, while the job may go on.

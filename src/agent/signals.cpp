@@ -8,7 +8,6 @@
 #include "base/error.hpp"
 
 namespace tocsin::agent {
-namespace {
 
 sigset_t watched_signals() {
   sigset_t signals;
@@ -20,8 +19,6 @@ sigset_t watched_signals() {
   if (hangup.sa_handler != SIG_IGN) ::sigaddset(&signals, SIGHUP);
   return signals;
 }
-
-}  // namespace
 
 void block_signals() {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, exit statuses would be thrown away.

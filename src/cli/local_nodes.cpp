@@ -6,53 +6,56 @@
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <array>
 #include <atomic>
 #include <csignal>
-#include <cstring>
-#include <fstream>
 #include <map>
+#include <memory>
 #include <span>
 
+#include "agent/children/process_table.hpp"
+#include "agent/signals.hpp"
 #include "base/error.hpp"
 #include "cli/messages.hpp"
 
 namespace tocsin::cli {
 namespace {
 
-// The status with which each agent returned. A node's own exit says less and comes later: it may
-// have crashed, or be waiting for a slow reader of its output.
-class Verdicts {
+// What each agent returned. A node's own exit says less and comes later: it may be waiting for a
+// slow reader of its output.
+class Outcomes {
  public:
-  explicit Verdicts(std::size_t count) {
+  explicit Outcomes(std::size_t count) {
     void* memory = ::mmap(nullptr, count * sizeof(Slot), PROT_READ | PROT_WRITE,
                           MAP_SHARED | MAP_ANONYMOUS, -1, 0);
     if (memory == MAP_FAILED) throw_system_error("map memory");
     slots_ = {static_cast<Slot*>(memory), count};
-    std::uninitialized_fill(slots_.begin(), slots_.end(), none);
+    std::uninitialized_value_construct(slots_.begin(), slots_.end());
   }
-  Verdicts(const Verdicts&) = delete;
-  Verdicts& operator=(const Verdicts&) = delete;
-  ~Verdicts() { ::munmap(slots_.data(), slots_.size_bytes()); }
+  Outcomes(const Outcomes&) = delete;
+  Outcomes& operator=(const Outcomes&) = delete;
+  ~Outcomes() { ::munmap(slots_.data(), slots_.size_bytes()); }
 
-  void record(std::size_t node, int status) { slots_[node] = status; }
-  [[nodiscard]] bool recorded(std::size_t node) const { return slots_[node] != none; }
+  void record(std::size_t node, agent::Outcome outcome) {
+    slots_[node].outcome = outcome;
+    slots_[node].filled = true;
+  }
+  [[nodiscard]] bool recorded(std::size_t node) const { return slots_[node].filled; }
 
-  // What the nodes that stayed in the job until its end say of it.
-  [[nodiscard]] std::optional<int> of_job() const {
-    std::optional<int> verdict;
-    for (const int status : slots_) {
-      if (status != none && status != agent::fenced_status && verdict.value_or(0) == 0) {
-        verdict = status;
-      }
+  // That of a node which stayed until the job's end, or else of any.
+  [[nodiscard]] std::optional<agent::Outcome> best() const {
+    std::optional<agent::Outcome> best;
+    for (const Slot& slot : slots_) {
+      if (slot.filled && !(best && best->job_is_over)) best = slot.outcome;
     }
-    return verdict;
+    return best;
   }
 
  private:
-  using Slot = std::atomic<int>;
-  static constexpr int none = -1;
+  struct Slot {
+    std::atomic<bool> filled;
+    agent::Outcome outcome;
+  };
 
   std::span<Slot> slots_;
 };
@@ -69,25 +72,17 @@ struct Pipe {
   Descriptor writing;
 };
 
-sigset_t awaited_signals() {
-  sigset_t signals;
-  sigemptyset(&signals);
-  for (const int number : {SIGINT, SIGTERM, SIGHUP, SIGCHLD}) sigaddset(&signals, number);
-  return signals;
-}
-
 class Supervisor {
  public:
   Supervisor(std::vector<agent::Resources> nodes, Duration patience, const NodeRunner& run_node)
       : nodes_(std::move(nodes)),
-        verdicts_(nodes_.size()),
+        outcomes_(nodes_.size()),
         patience_(patience),
         run_node_(run_node) {}
 
   int run() {
-    checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphans");
-    const sigset_t signals = awaited_signals();
-    ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+    agent::adopt_orphans();
+    agent::block_signals();
     for (std::size_t node = 0; node < nodes_.size(); ++node) start(node);
 
     agent::OutputForwarder output;  // Its thread must not exist while we fork.
@@ -95,13 +90,15 @@ class Supervisor {
     while (!agents_.empty()) {
       await_signal();
       reap(output);
-      kill_orphans();
-      if (!deadline_ && (interruption_ || verdicts_.of_job())) deadline_ = Clock::now() + patience_;
+      const std::optional<agent::Outcome> outcome = outcomes_.best();
+      const bool ending = interruption_ || (outcome && outcome->job_is_over);
+      if (ending && !deadline_) deadline_ = Clock::now() + patience_;
       if (deadline_ && Clock::now() >= *deadline_) kill_stragglers();
     }
-    do {
-      kill_orphans();
-    } while (::wait(nullptr) > 0);
+    while (agent::has_children()) {
+      agent::kill_children();
+      ::wait(nullptr);
+    }
     return conclude(output);
   }
 
@@ -132,13 +129,13 @@ class Supervisor {
     nodes_.clear();
     pipes_.clear();
     agent::OutputForwarder output;
-    const int status = run_node_(node, std::move(own), output);
-    verdicts_.record(node, status);
-    return status;
+    const agent::Outcome outcome = run_node_(node, std::move(own), output);
+    outcomes_.record(node, outcome);
+    return outcome.status;
   }
 
   void await_signal() {
-    const sigset_t signals = awaited_signals();
+    const sigset_t signals = agent::watched_signals();
     const timespec tick{.tv_nsec = 100'000'000};
     const int number = ::sigtimedwait(&signals, nullptr, deadline_ ? &tick : nullptr);
     if (number < 0 || number == SIGCHLD) return;
@@ -147,54 +144,47 @@ class Supervisor {
   }
 
   void reap(agent::OutputForwarder& output) {
-    int status = 0;
-    for (pid_t pid = 0; (pid = ::waitpid(-1, &status, WNOHANG)) > 0;) {
-      const auto ended = agents_.extract(pid);
+    bool orphans_possible = false;
+    while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
+      if (!change->exit) continue;
+      const auto ended = agents_.extract(change->pid);
+      orphans_possible |= !ended || !outcomes_.recorded(ended.mapped());
       if (!ended) continue;
-      const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
-      last_exit_ = signal != 0 ? 128 + signal : WEXITSTATUS(status);
+      last_exit_ = *change->exit;
+      const int signal = last_exit_.signal;
       if (signal != 0 && signal != SIGKILL && signal != interruption_) {
         output.print(
-            as_message(fmt::format("the agent of local node {} (pid {}) was killed by SIG{}",
-                                   ended.mapped(), pid, ::sigabbrev_np(signal))));
+            as_message(fmt::format("the agent of local node {} (pid {}) was killed by {}",
+                                   ended.mapped(), change->pid, agent::signal_name(signal))));
       }
     }
-  }
-
-  // What a dead agent had started becomes ours, and dies as it would have with its machine.
-  void kill_orphans() const {
-    std::ifstream children(fmt::format("/proc/self/task/{}/children", ::getpid()));
-    for (pid_t pid = 0; children >> pid;) {
-      if (!agents_.contains(pid)) ::kill(pid, SIGKILL);
-    }
+    // What a dead agent had started becomes ours, and dies as it would have with its machine.
+    if (orphans_possible) agent::kill_children([this](pid_t pid) { return agents_.contains(pid); });
   }
 
   void kill_stragglers() const {
     for (const auto& [pid, node] : agents_) {
-      if (!verdicts_.recorded(node)) ::kill(pid, SIGKILL);
+      if (!outcomes_.recorded(node)) ::kill(pid, SIGKILL);
     }
   }
 
   int conclude(agent::OutputForwarder& output) const {
-    if (const std::optional<int> verdict = verdicts_.of_job()) return *verdict;
-    for (std::size_t node = 0; node < nodes_.size(); ++node) {
-      if (verdicts_.recorded(node)) return agent::fenced_status;
-    }
+    if (const std::optional<agent::Outcome> outcome = outcomes_.best()) return outcome->status;
     if (interruption_) return 128 + *interruption_;
-    if (last_exit_ > 128) output.print(as_message("every node on this machine was killed"));
-    return last_exit_;
+    if (last_exit_.signal != 0) output.print(as_message("every node on this machine was killed"));
+    return last_exit_.as_number();
   }
 
   std::vector<agent::Resources> nodes_;
   std::vector<std::pair<Descriptor, Descriptor>> pipes_;
-  Verdicts verdicts_;
+  Outcomes outcomes_;
   Duration patience_;
   const NodeRunner& run_node_;
 
   std::map<pid_t, std::size_t> agents_;
   std::optional<int> interruption_;
   std::optional<Instant> deadline_;
-  int last_exit_ = 0;
+  agent::ExitStatus last_exit_;
 };
 
 }  // namespace

@@ -8,9 +8,8 @@
 
 namespace tocsin::cli {
 
-// Runs one node, and returns the status that its agent gave.
-using NodeRunner = std::function<int(std::size_t local_index, agent::Resources resources,
-                                     agent::OutputForwarder& output)>;
+using NodeRunner = std::function<agent::Outcome(std::size_t local_index, agent::Resources resources,
+                                                agent::OutputForwarder& output)>;
 
 // Runs each node in a child process, so that none is special, and returns the job's exit status.
 // This process only merges their output, passes on signals, and takes them along if it dies.

@@ -118,8 +118,8 @@ void unblock_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
-int run_node(const RunOptions& options, std::size_t index, agent::Resources resources,
-             agent::OutputForwarder& output) {
+agent::Outcome run_node(const RunOptions& options, std::size_t index, agent::Resources resources,
+                        agent::OutputForwarder& output) {
   agent::Settings settings = options.job;
   settings.self = node_at(index);
   const bool first_on_host = index % options.local_nodes == 0;
@@ -177,7 +177,7 @@ int run_job(RunOptions options) {
 
   if (count == 1) {
     agent::OutputForwarder output;
-    return run_node(options, first, std::move(nodes.front()), output);
+    return run_node(options, first, std::move(nodes.front()), output).status;
   }
   return run_local_nodes(
       std::move(nodes), job.pause_tolerance + 2s,
@@ -199,7 +199,7 @@ int adopt_singleton(pid_t pid) {
   agent::Resources resources = bind_node(settings.nodes, NodeId{});
   resources.singleton = agent::Resources::Singleton{pid, std::move(channel)};
   agent::block_signals();
-  return agent::run(settings, std::move(resources));
+  return agent::run(settings, std::move(resources)).status;
 }
 
 }  // namespace tocsin::cli

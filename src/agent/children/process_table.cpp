@@ -51,13 +51,14 @@ bool has_children() {
   return ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
 }
 
-void kill_children() {
+void kill_children(const std::function<bool(pid_t)>& spared) {
   const pid_t self = ::getpid();
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
     // A child's pid cannot be reused before we reap it, so this hits nobody else.
-    if (pid > 0 && read_status(pid).parent == self) ::kill(pid, SIGKILL);
+    if (pid > 0 && !(spared && spared(pid)) && read_status(pid).parent == self)
+      ::kill(pid, SIGKILL);
   }
 }
 

@@ -4,6 +4,7 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 
@@ -28,7 +29,7 @@ void adopt_orphans();
 [[nodiscard]] std::optional<ChildChange> next_child_change();
 [[nodiscard]] bool has_children();
 // Their children then become ours, so repeating this until there are none ends every descendant.
-void kill_children();
+void kill_children(const std::function<bool(pid_t)>& spared = nullptr);
 
 [[nodiscard]] bool descends_from_us(pid_t pid);
 
