@@ -1,8 +1,8 @@
 // A load for fault tests, which checks every byte that it receives and outlives any deaths.
 //
-// Each step exchanges messages of uneven sizes with changing neighbours, then reduces; every fourth
-// also agrees. After an error the survivors revoke, shrink and go on. It ends when a file named
-// `stop` appears in the working directory, and aborts at the first wrong answer.
+// Each step exchanges messages of uneven sizes with changing neighbours, then reduces; each round
+// of four ends in an agreement. After an error the survivors revoke, shrink and go on. It ends when
+// a file named `stop` appears in the working directory, and aborts at the first wrong answer.
 //
 // Usage: load [MILLISECONDS_PER_STEP [TRAITOR]]
 // Once a file `hold` exists, rank TRAITOR waits outside MPI for a file `betray`. It then writes to
@@ -16,7 +16,9 @@
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
+#include <functional>
 #include <numeric>
+#include <utility>
 #include <vector>
 
 namespace {
@@ -63,36 +65,28 @@ class Team {
 
   [[nodiscard]] bool stopped() const { return stopped_; }
 
-  int take_step() {
-    const int stride = 1 + static_cast<int>(step_ % 4 == 0 ? step_ / 4 % 5 : 0);
-    if (const int error = exchange(stride % size())) return error;
-    if (const int error = reduce()) return error;
-    if (step_ % 4 == 3) {
-      int go_on = exists("stop") ? 0 : 1;
-      const int error = MPIX_Comm_agree(communicator_, &go_on);
-      stopped_ = go_on == 0;
-      if (error != MPI_SUCCESS && !stopped_) return error;
+  // Every member agrees exactly once in a round, however far it came: one that went straight to the
+  // shrink would meet the others' agreement there.
+  void play_round(const std::function<void()>& compute) {
+    int error = MPI_SUCCESS;
+    for (int count = 0; count < steps_per_round && error == MPI_SUCCESS; ++count, ++step_) {
+      compute();
+      error =
+          exchange(static_cast<int>(1 + (count == 0 ? step_ / steps_per_round % 5 : 0)) % size());
+      if (error == MPI_SUCCESS) error = reduce();
     }
-    if (++steps_together_ == 4) report("running");
-    if (rank_ == 0 && step_ % 4 == 0) report("progress");
-    ++step_;
-    return MPI_SUCCESS;
-  }
+    if (error != MPI_SUCCESS) give_up_on(error);
 
-  void recover(int error) {
-    report("error");
-    int kind = 0;
-    MPI_Error_class(error, &kind);
-    require(kind == MPIX_ERR_PROC_FAILED || kind == MPIX_ERR_REVOKED, "error_class");
-    MPIX_Comm_revoke(communicator_);
-    MPI_Comm survivors = MPI_COMM_NULL;
-    require(MPIX_Comm_shrink(communicator_, &survivors) == MPI_SUCCESS, "shrink");
-    if (communicator_ != MPI_COMM_WORLD) MPI_Comm_free(&communicator_);
-    communicator_ = survivors;
-    learn_members();
-    // Survivors may have been at different steps, so they resume at a number that is new to all.
-    step_ = ++generation_ << 32;
-    steps_together_ = 0;
+    int flags = (error == MPI_SUCCESS ? all_is_well : 0) | (exists("stop") ? 0 : go_on);
+    const int verdict = MPIX_Comm_agree(communicator_, &flags);
+    stopped_ = (flags & go_on) == 0;
+    if (verdict != MPI_SUCCESS || (flags & all_is_well) == 0) {
+      if (error == MPI_SUCCESS) give_up_on(verdict == MPI_SUCCESS ? MPIX_ERR_REVOKED : verdict);
+      shrink();
+      return;
+    }
+    if (!std::exchange(running_, true)) report("running");
+    if (rank_ == 0) report("progress");
   }
 
   void report(const char* word) const {
@@ -102,7 +96,30 @@ class Team {
   }
 
  private:
+  static constexpr int steps_per_round = 4;
+  static constexpr int all_is_well = 1;
+  static constexpr int go_on = 2;
+
   [[nodiscard]] int size() const { return static_cast<int>(members_.size()); }
+
+  void give_up_on(int error) {
+    report("error");
+    int kind = 0;
+    MPI_Error_class(error, &kind);
+    require(kind == MPIX_ERR_PROC_FAILED || kind == MPIX_ERR_REVOKED, "error_class");
+    MPIX_Comm_revoke(communicator_);
+  }
+
+  void shrink() {
+    MPI_Comm survivors = MPI_COMM_NULL;
+    require(MPIX_Comm_shrink(communicator_, &survivors) == MPI_SUCCESS, "shrink");
+    if (communicator_ != MPI_COMM_WORLD) MPI_Comm_free(&communicator_);
+    communicator_ = survivors;
+    learn_members();
+    // Survivors may have been at different steps, so they resume at a number that is new to all.
+    step_ = ++generation_ << 32;
+    running_ = false;
+  }
 
   int exchange(int stride) {
     const int from = (rank_ + size() - stride) % size();
@@ -155,7 +172,7 @@ class Team {
   std::uint64_t generation_ = 0;
   std::uint64_t lineage_ = 0;  // A digest of every membership so far, the same for all survivors.
   std::uint64_t step_ = 0;
-  int steps_together_ = 0;
+  bool running_ = false;  // A round has succeeded since the last shrink.
   bool stopped_ = false;
 };
 
@@ -192,12 +209,12 @@ int main(int count, char** arguments) {
   if (traitor >= 0) require(MPI_Comm_dup(MPI_COMM_WORLD, &idle) == MPI_SUCCESS, "dup");
 
   Team team;
-  for (bool loyal = true; !team.stopped(); usleep(rest * 1000)) {
-    if (world_rank == traitor && loyal && exists("hold")) {
-      betray(idle);
-      loyal = false;
-    }
-    if (const int error = team.take_step()) team.recover(error);
+  bool may_betray = world_rank == traitor;
+  while (!team.stopped()) {
+    team.play_round([&] {
+      usleep(rest * 1000);
+      if (may_betray && exists("hold") && std::exchange(may_betray, false)) betray(idle);
+    });
   }
   if (traitor >= 0) require_untouched(idle, traitor);
   team.report("done");
