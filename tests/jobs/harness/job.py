@@ -1,5 +1,6 @@
 """A running job, on local nodes or on one machine for each node."""
 
+import ipaddress
 import json
 import os
 import random
@@ -18,7 +19,7 @@ BUILD = ROOT / os.environ.get("TOCSIN_BUILD", "build")
 SANITIZED = "-fsanitize" in processes.text_of(BUILD / "bin" / "mpicc")
 FENCED_STATUS = 75
 # In seconds. It is there to tell a hang from a slow machine, and promises nothing about speed.
-HANG_LIMIT = 180
+HANG_LIMIT = int(os.environ.get("TOCSIN_HANG_LIMIT", 180))
 
 # Every process of a job inherits this variable, which is how leftovers are found.
 MARK = "TOCSIN_TEST_JOB"
@@ -60,8 +61,8 @@ class Job:
 
     def plan(self, *command, ranks, nodes, flags=(), network=None):
         """Prepares for `start_node`. Without a network, the hosts are loopback addresses."""
-        subnet = f"127.{random.SystemRandom().randint(1, 254)}.{random.SystemRandom().randint(0, 255)}"
-        self.hosts = network.addresses if network else [f"{subnet}.{n + 1}" for n in range(nodes)]
+        first = ipaddress.ip_address("127.1.0.0") + random.SystemRandom().randrange(250 << 16)
+        self.hosts = network.addresses if network else [str(first + node) for node in range(nodes)]
         self._plan = (network, ["-n", ranks, "--hosts", ",".join(self.hosts), *flags], command)
         self.make_key("key")
         return self
@@ -211,7 +212,7 @@ class Job:
 
     # Ending
 
-    def backtraces(self, most=24):
+    def backtraces(self, most=12):
         pids = self.pids()[:most]
         with ThreadPoolExecutor(4) as pool:
             traces = list(pool.map(processes.backtrace, pids))
@@ -221,13 +222,15 @@ class Job:
             for pid, trace in zip(pids, traces))
 
     def describe(self):
-        def tail(text, count):
-            return "\n".join(line[:300] for line in text.splitlines()[-count:])
+        def tail(text, count, unless="^$"):
+            lines = [line[:300] for line in text.splitlines() if not re.search(unless, line)]
+            return "\n".join(lines[-count:])
 
+        events = processes.text_of(self.folder / "events.jsonl")
         return (
             f"folder {self.folder}\nstatuses {[launcher.poll() for launcher in self.launchers]}\n"
             f"--- output\n{tail(self.stdout, 40)}\n--- errors\n{tail(self.stderr, 80)}\n"
-            f"--- events\n{tail(processes.text_of(self.folder / 'events.jsonl'), 40)}")
+            f"--- events\n{tail(events, 30, unless='agreement|counters')}")
 
     def close(self):
         while pids := self.pids():

@@ -59,7 +59,7 @@ def descriptor_count(pid):
 
 
 def backtrace(pid):
-    command = ["gdb", "-batch", "-nx", "-p", str(pid), "-ex", "thread apply all bt 14"]
+    command = ["gdb", "-batch", "-nx", "-p", str(pid), "-ex", "thread apply all bt 10"]
     try:
         lines = subprocess.run(command, capture_output=True, text=True, timeout=20).stdout
     except (OSError, subprocess.TimeoutExpired):

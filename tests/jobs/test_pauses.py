@@ -1,0 +1,66 @@
+"""A pause is not a death: none of these may cause an error, a revoke or an eviction."""
+
+import signal
+
+import pytest
+from harness import Load, processes
+
+SETS = {"one": [0], "half": range(0, 16, 2), "all": range(16)}
+
+
+@pytest.mark.parametrize("nodes", SETS.values(), ids=SETS)
+def test_nodes_pause_for_three_seconds_twice(job, nodes):
+    load = Load(job)
+    for _ in range(2):
+        job.pause_nodes(*nodes, seconds=3)
+        load.endure(1)
+    load.finish()
+
+
+@pytest.mark.parametrize("nodes", SETS.values(), ids=SETS)
+def test_nodes_are_cut_off_for_three_seconds_twice(job, new_network, nodes):
+    load = Load(job, new_network(16))
+    for _ in range(2):
+        load.network.isolate(*nodes, seconds=3)
+        load.endure(3 + 1)
+    assert load.network.packets_harmed() > 0
+    load.finish()
+
+
+def test_a_cable_is_out_for_a_moment(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.unplug(3)
+    load.endure(2.5)
+    load.network.plug_in(3)
+    load.finish()
+
+
+def test_ranks_pause_while_their_agents_run(job):
+    load = Load(job)
+    pids = [job.rank_pid(rank) for rank in range(0, 32, 3)]
+    processes.send(pids, signal.SIGSTOP)
+    load.endure(3)
+    processes.send(pids, signal.SIGCONT)
+    load.finish()
+
+
+def test_a_tenth_of_all_packets_are_lost(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.lose(10)
+    load.endure(15)
+    assert load.network.packets_harmed() > 100
+    load.finish()
+
+
+def test_every_packet_is_late_and_out_of_order(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.delay(100, jitter=100)
+    load.endure(10)
+    load.finish()
+
+
+def test_the_whole_network_is_out_for_twenty_seconds(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.isolate(*load.nodes, seconds=20)
+    load.endure(20)
+    load.finish()
