@@ -21,7 +21,7 @@ add_library(mpi SHARED ${generated}/mpi/entry_points.cpp)
 target_include_directories(mpi PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_link_libraries(mpi PRIVATE tocsin_mpi)
 target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
-                                LINKER:-z,now)
+                                LINKER:--no-undefined LINKER:-z,now)
 set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)
 
 # Binaries built against Debian's MPICH ask for it by this name.

@@ -7,6 +7,7 @@
 #include "mpi/environment/abort.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
+#include "mpi/windows/window.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -54,6 +55,7 @@ std::string call_with_address(const char* call, const Failure& failure) {
 messaging::Communicator* responsible(int owner, const Failure& failure) {
   if (phase != Phase::running) return nullptr;
   if (failure.comm) return failure.comm.get();
+  if (const Window* window = find_win(owner)) return window->comm.get();
   messaging::Communicator* comm = find_comm(owner);
   return comm != nullptr ? comm : find_comm(MPI_COMM_WORLD);
 }

@@ -1,0 +1,36 @@
+#include "messaging/groups/plain_collectives.hpp"
+
+#include "messaging/collectives/collective.hpp"
+
+namespace tocsin::messaging {
+
+using collectives::Collective;
+
+Status synchronize(Communicator& comm) {
+  Collective collective(comm.collectives());
+  barrier(collective.schedule(), comm.collectives().everyone());
+  return collective.run();
+}
+
+Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes) {
+  Collective collective(comm.collectives());
+  broadcast(collective.schedule(), comm.collectives().local(), writable_buffer_of(bytes), root);
+  return collective.run();
+}
+
+Status broadcast_any_length(Communicator& comm, int root, Bytes& bytes) {
+  std::size_t size = bytes.size();
+  const Status status = broadcast_bytes(comm, root, std::as_writable_bytes(std::span(&size, 1)));
+  if (!status.ok()) return status;
+  bytes.resize(size);
+  return broadcast_bytes(comm, root, bytes);
+}
+
+Status allgather_bytes(Communicator& comm, ByteView own, std::span<std::byte> all) {
+  Collective collective(comm.collectives());
+  allgather(collective.schedule(), comm.collectives().local(), buffer_of(own),
+            collectives::Blocks(writable_buffer_of(all.first(own.size()))));
+  return collective.run();
+}
+
+}  // namespace tocsin::messaging

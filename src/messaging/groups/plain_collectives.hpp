@@ -1,0 +1,28 @@
+// Blocking collectives on plain bytes, for the library's own use.
+#pragma once
+
+#include <cstddef>
+#include <span>
+#include <vector>
+
+#include "messaging/groups/communicator.hpp"
+
+namespace tocsin::messaging {
+
+// A barrier among all the members, of both sides if there are two.
+[[nodiscard]] Status synchronize(Communicator& comm);
+
+// These stay within this process's own side.
+[[nodiscard]] Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes);
+[[nodiscard]] Status broadcast_any_length(Communicator& comm, int root, Bytes& bytes);
+[[nodiscard]] Status allgather_bytes(Communicator& comm, ByteView own, std::span<std::byte> all);
+
+template <typename Plain>
+[[nodiscard]] Status gather_everywhere(Communicator& comm, const Plain& own,
+                                       std::vector<Plain>& all) {
+  all.resize(comm.size());
+  return allgather_bytes(comm, std::as_bytes(std::span(&own, 1)),
+                         std::as_writable_bytes(std::span(all)));
+}
+
+}  // namespace tocsin::messaging

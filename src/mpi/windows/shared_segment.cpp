@@ -1,0 +1,58 @@
+#include "mpi/windows/shared_segment.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+
+#include <array>
+#include <utility>
+
+namespace tocsin::mpi {
+namespace {
+
+ino_t inode_of(const Descriptor& file) {
+  struct stat status {};
+  return ::fstat(file.get(), &status) == 0 ? status.st_ino : 0;
+}
+
+std::unique_ptr<SharedSegment> map(Descriptor file, std::size_t size) {
+  void* memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
+  if (memory == MAP_FAILED) return nullptr;
+  return std::make_unique<SharedSegment>(std::move(file), memory, size);
+}
+
+}  // namespace
+
+std::unique_ptr<SharedSegment> SharedSegment::make(std::size_t size) {
+  Descriptor file(::memfd_create("tocsin-window", MFD_CLOEXEC));
+  if (!file || ::ftruncate(file.get(), static_cast<off_t>(size)) != 0) return nullptr;
+  return map(std::move(file), size);
+}
+
+std::unique_ptr<SharedSegment> SharedSegment::join(Invitation invitation, std::size_t size) {
+  const auto path = fmt::format("/proc/{}/fd/{}", invitation.maker, invitation.descriptor);
+  Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
+  if (!file || inode_of(file) != invitation.inode) return nullptr;
+  return map(std::move(file), size);
+}
+
+SharedSegment::SharedSegment(Descriptor file, void* memory, std::size_t size)
+    : file_(std::move(file)), memory_(memory), size_(size) {}
+
+SharedSegment::~SharedSegment() { ::munmap(memory_, size_); }
+
+SharedSegment::Invitation SharedSegment::invitation() const {
+  return {::getpid(), file_.get(), inode_of(file_)};
+}
+
+bool SharedSegment::try_lock(Lock lock, int first, int count) {
+  constexpr std::array<short, 3> types{F_UNLCK, F_RDLCK, F_WRLCK};
+  struct flock range {
+    .l_type = types.at(static_cast<std::size_t>(lock)), .l_whence = SEEK_SET, .l_start = first,
+    .l_len = count
+  };
+  return ::fcntl(file_.get(), F_OFD_SETLK, &range) == 0;
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,117 @@
+#include <atomic>
+#include <list>
+#include <utility>
+
+#include "messaging/engine/receive.hpp"
+#include "messaging/engine/send.hpp"
+#include "messaging/groups/plain_collectives.hpp"
+#include "mpi/calls/windows.hpp"
+#include "mpi/entry/arguments.hpp"
+#include "mpi/errors/outcome.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Communicator;
+using messaging::Status;
+using Lock = SharedSegment::Lock;
+
+enum Signal { posted, completed };
+
+std::vector<int> ranks_in(const Window& win, const messaging::Group& group) {
+  std::vector<int> ranks;
+  for (const ProcessId member : group.members()) {
+    const auto rank = win.comm->group()->rank_of(member);
+    if (!rank) reject(MPI_ERR_GROUP, "group has members that win lacks");
+    ranks.push_back(*rank);
+  }
+  return ranks;
+}
+
+// Sends or receives an empty message for each rank. The links between them order their stores.
+template <typename Transfer>
+Result pass(Signal signal, Communicator& comm, const std::vector<int>& ranks) {
+  std::list<Transfer> transfers;
+  for (const int rank : ranks) {
+    transfers.emplace_back().start(comm, {rank, signal}, std::span<std::byte>());
+  }
+  Status status;
+  for (const Transfer& transfer : transfers) {
+    if (!comm.engine().wait(transfer).ok()) status = transfer.status();
+  }
+  return outcome(comm, status);
+}
+
+// The kernel frees a dead process's locks, but what it was writing may be half done. So once a
+// member is dead, no lock is granted.
+Result acquire(Window& win, Lock lock, int first, int count) {
+  Communicator& comm = *win.comm;
+  for (;; comm.engine().poll()) {
+    const bool acquired = win.segment->try_lock(lock, first, count);
+    comm.engine().catch_up();
+    if (comm.revoked() || !comm.failed().empty()) {
+      win.segment->try_lock(Lock::none, first, count);
+      return outcome(
+          comm, comm.revoked() ? Status::revocation() : Status::death_of(comm.failed().front()));
+    }
+    if (acquired) return win_sync(win);
+  }
+}
+
+Result release(Window& win, int first, int count) {
+  Result result = win_sync(win);
+  win.segment->try_lock(Lock::none, first, count);
+  return result;
+}
+
+}  // namespace
+
+Result win_sync(Window& /*win*/) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  return {};
+}
+
+Result win_flush(int /*rank*/, Window& win) { return win_sync(win); }
+
+Result win_fence(int /*assertions*/, Window& win) {
+  return outcome(*win.comm, synchronize(*win.comm));
+}
+
+Result win_post(const messaging::Group& group, int /*assertions*/, Window& win) {
+  win.origins = ranks_in(win, group);
+  return pass<messaging::Send>(posted, *win.comm, win.origins);
+}
+
+Result win_start(const messaging::Group& group, int /*assertions*/, Window& win) {
+  win.targets = ranks_in(win, group);
+  return pass<messaging::Receive>(posted, *win.comm, win.targets);
+}
+
+Result win_complete(Window& win) {
+  return pass<messaging::Send>(completed, *win.comm, std::exchange(win.targets, {}));
+}
+
+Result win_wait(Window& win) {
+  return pass<messaging::Receive>(completed, *win.comm, std::exchange(win.origins, {}));
+}
+
+Result win_lock(int lock_type, int rank, int /*assertions*/, Window& win) {
+  if (lock_type != MPI_LOCK_SHARED && lock_type != MPI_LOCK_EXCLUSIVE) {
+    reject(MPI_ERR_LOCKTYPE, "lock_type is neither MPI_LOCK_SHARED nor MPI_LOCK_EXCLUSIVE");
+  }
+  if (checked_destination(rank, *win.comm, "rank") == MPI_PROC_NULL) return {};
+  return acquire(win, lock_type == MPI_LOCK_SHARED ? Lock::shared : Lock::exclusive, rank, 1);
+}
+
+Result win_unlock(int rank, Window& win) {
+  if (checked_destination(rank, *win.comm, "rank") == MPI_PROC_NULL) return {};
+  return release(win, rank, 1);
+}
+
+Result win_lock_all(int /*assertions*/, Window& win) {
+  return acquire(win, Lock::shared, 0, win.comm->size());
+}
+
+Result win_unlock_all(Window& win) { return release(win, 0, win.comm->size()); }
+
+}  // namespace tocsin::mpi

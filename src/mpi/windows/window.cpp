@@ -1,0 +1,127 @@
+#include "mpi/windows/window.hpp"
+
+#include <algorithm>
+#include <utility>
+
+#include "messaging/groups/creation.hpp"
+#include "messaging/groups/plain_collectives.hpp"
+#include "mpi/calls/errors.hpp"
+#include "mpi/calls/windows.hpp"
+#include "mpi/entry/arguments.hpp"
+#include "mpi/entry/handle_table.hpp"
+#include "mpi/errors/outcome.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using messaging::Communicator;
+using messaging::Status;
+
+constinit HandleTable<std::unique_ptr<Window>> windows(MPI_WIN_NULL, MPI_ERR_WIN, "a window");
+
+// Leaves the segment null, at every member, if any could not map it.
+Status share_memory(Window& window, const Window::Share& own) {
+  Communicator& comm = *window.comm;
+  Status status = gather_everywhere(comm, own, window.shares);
+  if (!status.ok()) return status;
+  std::size_t size = 1;  // No mapping can be empty.
+  for (const Window::Share& share : window.shares) size += share.size;
+
+  SharedSegment::Invitation invitation;
+  if (comm.rank() == 0) window.segment = SharedSegment::make(size);
+  if (window.segment) invitation = window.segment->invitation();
+  status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&invitation, 1)));
+  if (!status.ok()) return status;
+  if (comm.rank() != 0) window.segment = SharedSegment::join(invitation, size);
+
+  std::vector<int> mapped;
+  status = gather_everywhere(comm, window.segment ? 1 : 0, mapped);
+  if (std::ranges::count(mapped, 0) > 0) window.segment = nullptr;
+  return status;
+}
+
+}  // namespace
+
+Window* find_win(MPI_Win handle) {
+  const auto* found = windows.find(handle);
+  return found != nullptr ? found->get() : nullptr;
+}
+
+Window& to_win(MPI_Win handle, const char* argument) { return *windows.at(handle, argument); }
+
+Result win_allocate_shared(MPI_Aint size, int disp_unit, const Info& /*info*/, Communicator& comm,
+                           void*& baseptr, MPI_Win& win) {
+  require_intra(comm, "comm");
+  if (size < 0) reject(MPI_ERR_SIZE, "size is {}, but must not be negative", size);
+  if (disp_unit <= 0) reject(MPI_ERR_DISP, "disp_unit is {}, but must be positive", disp_unit);
+  if (comm.group()->nodes().size() > 1) {
+    reject(MPI_ERR_RMA_SHARED, "comm spans several nodes; split it by MPI_COMM_TYPE_SHARED");
+  }
+
+  win = MPI_WIN_NULL;
+  auto window = std::make_unique<Window>();
+  Status status = create(comm, messaging::Blueprint::duplicate(comm), window->comm);
+  if (status.ok()) status = share_memory(*window, {size, disp_unit});
+  if (!status.ok()) return outcome(comm, status);
+  if (!window->segment) reject(MPI_ERR_NO_MEM, "a member could not map the shared memory");
+
+  std::byte* next = window->segment->memory();
+  for (Window::Share& share : window->shares) share.base = std::exchange(next, next + share.size);
+  baseptr = window->shares[comm.rank()].base;
+
+  Communicator& own = *window->comm;
+  own.front_end = std::make_unique<Decorations>();
+  decorations(own).name = "MPI_Win";
+  decorations(own).handle = win = windows.add(std::move(window));
+  return {};
+}
+
+Result win_shared_query(Window& win, int rank, MPI_Aint& size, int& disp_unit, void*& baseptr) {
+  if (checked_destination(rank, *win.comm, "rank") == MPI_PROC_NULL) {
+    const auto first = std::ranges::find_if(win.shares, &Window::Share::size);
+    rank = first == win.shares.end() ? 0 : static_cast<int>(first - win.shares.begin());
+  }
+  size = win.shares[rank].size;
+  disp_unit = win.shares[rank].unit;
+  baseptr = win.shares[rank].base;
+  return {};
+}
+
+Result win_get_attr(Window& win, int win_keyval, void*& attribute_val, int& flag) {
+  static int flavor = MPI_WIN_FLAVOR_SHARED;
+  static int model = MPI_WIN_UNIFIED;
+  Window::Share& own = win.shares[win.comm->rank()];
+  const std::pair<int, void*> attributes[] = {{MPI_WIN_BASE, own.base},
+                                              {MPI_WIN_SIZE, &own.size},
+                                              {MPI_WIN_DISP_UNIT, &own.unit},
+                                              {MPI_WIN_CREATE_FLAVOR, &flavor},
+                                              {MPI_WIN_MODEL, &model}};
+  for (const auto& [keyval, value] : attributes) {
+    if (keyval != win_keyval) continue;
+    attribute_val = value;
+    flag = 1;
+    return {};
+  }
+  reject(MPI_ERR_KEYVAL, "win_keyval is none of a window's attributes");
+}
+
+Result win_get_group(Window& win, MPI_Group& group) {
+  group = add_group(win.comm->group());
+  return {};
+}
+
+Result win_set_errhandler(Window& win, MPI_Errhandler errhandler) {
+  return comm_set_errhandler(*win.comm, errhandler);
+}
+
+Result win_get_errhandler(Window& win, MPI_Errhandler& errhandler) {
+  return comm_get_errhandler(*win.comm, errhandler);
+}
+
+// It is freed even if a member has died. Each has its own mapping, so nobody's memory goes early.
+Result win_free(MPI_Win& win) {
+  const auto window = windows.remove(win, "win");
+  return outcome(*window->comm, synchronize(*window->comm));
+}
+
+}  // namespace tocsin::mpi

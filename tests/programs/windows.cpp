@@ -1,0 +1,71 @@
+// Windows of shared memory.
+#include <sched.h>
+
+#include "scenario.hpp"
+
+namespace {
+
+using namespace scenario;
+
+// Rank r has r integers, so the first has none. Returns the start of them all.
+int* allocate(MPI_Comm comm, MPI_Win& win) {
+  int* own = nullptr;
+  const int rank = rank_in(comm);
+  CHECK_OK(
+      MPI_Win_allocate_shared(rank * sizeof(int), sizeof(int), MPI_INFO_NULL, comm, &own, &win));
+  CHECK_OK(MPI_Win_set_errhandler(win, MPI_ERRORS_RETURN));
+  int* all = nullptr;
+  MPI_Aint size = 0;
+  int unit = 0;
+  CHECK_OK(MPI_Win_shared_query(win, MPI_PROC_NULL, &size, &unit, &all));
+  CHECK_EQ(own - all, rank * (rank - 1) / 2);
+  return all;
+}
+
+void loads_and_stores() {
+  MPI_Win win = MPI_WIN_NULL;
+  int* all = nullptr;
+  CHECK_EQ(MPI_Win_allocate_shared(4, 4, MPI_INFO_NULL, MPI_COMM_WORLD, &all, &win),
+           MPI_ERR_RMA_SHARED);
+  MPI_Comm node = MPI_COMM_NULL;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  all = allocate(node, win);
+
+  for (int round = 0; round < 200; ++round) {
+    CHECK_OK(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, win));
+    const int before = all[0];
+    sched_yield();
+    all[0] = before + 1;
+    CHECK_OK(MPI_Win_unlock(1, win));
+  }
+  CHECK_OK(MPI_Win_fence(0, win));
+  CHECK_EQ(all[0], 200 * size_of(node));
+
+  MPI_Group everyone = MPI_GROUP_NULL;
+  CHECK_OK(MPI_Win_get_group(win, &everyone));
+  CHECK_OK(MPI_Win_post(everyone, 0, win));
+  CHECK_OK(MPI_Win_start(everyone, 0, win));
+  all[1 + rank_in(node)] = 7;
+  CHECK_OK(MPI_Win_complete(win));
+  CHECK_OK(MPI_Win_wait(win));
+  for (int rank = 0; rank < size_of(node); ++rank) CHECK_EQ(all[1 + rank], 7);
+  CHECK_OK(MPI_Win_free(&win));
+}
+
+void holder_dies() {
+  MPI_Win win = MPI_WIN_NULL;
+  allocate(MPI_COMM_WORLD, win);
+  if (world_rank == 0) CHECK_OK(MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 1, 0, win));
+  line_up();
+  if (world_rank == 0) usleep(20'000);
+  die_if(world_rank == 0);
+  CHECK_EQ(MPI_Win_lock_all(0, win), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(MPI_Win_free(&win), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(win, MPI_WIN_NULL);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return act(argc, argv, {SCENARIO(loads_and_stores), SCENARIO(holder_dies)});
+}
