@@ -40,14 +40,6 @@ Shrunk shrink_with_vote(Communicator& comm, std::uint64_t flags) {
   return result;
 }
 
-std::vector<bool> nodes_not_evicted(Engine& engine) {
-  std::vector<bool> live(engine.attachment().welcome().node_count, true);
-  for (const board::Loss& loss : engine.attachment().board().losses()) {
-    if (loss.whole_node) live[index_of(loss.death.process.node)] = false;
-  }
-  return live;
-}
-
 class Repair {
  public:
   // Survivors must be inside this creation before their first vote: the decision is how the sponsor
@@ -133,7 +125,7 @@ Repair::Plan Repair::draw_up(const Group& survivors) {
   Plan plan{.members = old_->members()};
   if (!fill_vacancies(survivors)) return plan;
   for (const auto& [rank, process] : replacements_) plan.members[rank] = process;
-  plan.key = messaging::borrow_key(engine_, ticket_, Group(plan.members)).value_or(GroupKey{});
+  plan.key = messaging::borrow_key(engine_, Group(plan.members)).value_or(GroupKey{});
   return plan;
 }
 

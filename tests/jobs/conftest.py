@@ -16,7 +16,7 @@ A test that fails shows the end of each job's output and events, and a hang show
 import contextlib
 
 import pytest
-from harness import HANG_LIMIT, Job, Network
+from harness import HANG_LIMIT, Job, Network, program
 
 
 @pytest.fixture
@@ -65,3 +65,26 @@ def pytest_runtest_makereport(item):
     make = getattr(item, "funcargs", {}).get("new_job")
     if report.failed and make:
         report.sections += [("job", job.describe()) for job in make.jobs[-3:]]
+
+
+def pytest_addoption(parser):
+    parser.addoption("--full", action="store_true", help="run the long tests at their full size")
+
+
+@pytest.fixture
+def full(request):
+    return request.config.getoption("--full")
+
+
+@pytest.fixture
+def act(run):
+    """Runs a scenario of a program built on scenario.hpp, and checks that every survivor passed."""
+
+    def act_out(name, scenario, *numbers, ranks=8, nodes=4, deaths=0, **options):
+        ended = run(program(name), scenario, *numbers, ranks=ranks, nodes=nodes, **options)
+        assert ended.status == 0
+        assert len(ended.records("passed")) == ranks - deaths
+        assert len(ended.events("death")) == deaths
+        return ended
+
+    return act_out

@@ -22,7 +22,14 @@ Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conc
   vote.acknowledged.assign(acknowledged.begin(), acknowledged.end());
   std::ranges::sort(vote.acknowledged);
   comm.engine().add(*this);
-  comm.engine().attachment().send(board::Agree{key_, comm.members(), std::move(vote)});
+  if (comm.members().size() > 1) {
+    comm.engine().attachment().send(board::Agree{key_, comm.members(), std::move(vote)});
+    return;
+  }
+  // The agent could not tell one process's MPI_COMM_SELF from another's.
+  decision_ = Decision{.flags = vote.flags};
+  if (vote.wants_group) loan_.emplace(comm.engine(), std::vector{*comm.group()});
+  Agreement::advance();
 }
 
 void Agreement::on_reply(const board::Reply& reply) {
@@ -34,6 +41,8 @@ void Agreement::advance() {
   // A program that acknowledges the dead and agrees again must find all of them in its list.
   const auto is_known = [this](ProcessId dead) { return comm_->engine().is_dead(dead); };
   if (!decision_ || !std::ranges::all_of(decision_->dead, is_known)) return;
+  if (loan_ && !loan_->done()) return;
+  if (loan_) decision_->new_group = loan_->key(0);
   Observer::unlink();
   complete(conclude_(*decision_));
 }

@@ -10,6 +10,7 @@
 #include "base/agreement_terms.hpp"
 #include "messaging/groups/communicator.hpp"
 #include "messaging/groups/creation.hpp"
+#include "messaging/groups/keys.hpp"
 
 namespace tocsin::messaging {
 
@@ -30,6 +31,7 @@ class Agreement : public Request, private Observer {
   AgreementKey key_;
   Conclusion conclude_;
   std::optional<Decision> decision_;
+  std::optional<KeyLoan> loan_;  // For a process that decides alone.
 };
 
 // Sets `flags` to the bitwise AND of the survivors' (on an intercommunicator, the far side's). Ends

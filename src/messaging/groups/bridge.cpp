@@ -5,11 +5,11 @@
 #include <utility>
 
 #include "base/wire.hpp"
-#include "messaging/collectives/collective.hpp"
 #include "messaging/engine/receive.hpp"
 #include "messaging/engine/send.hpp"
 #include "messaging/groups/blueprint.hpp"
 #include "messaging/groups/keys.hpp"
+#include "messaging/groups/plain_collectives.hpp"
 
 namespace tocsin::messaging {
 namespace {
@@ -28,26 +28,10 @@ struct Terms {
   }
 };
 
-Status synchronize(Communicator& comm) {
-  collectives::Collective collective(comm.collectives());
-  barrier(collective.schedule(), comm.collectives().everyone());
-  return collective.run();
-}
-
-Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes) {
-  collectives::Collective collective(comm.collectives());
-  broadcast(collective.schedule(), comm.collectives().local(), writable_buffer_of(bytes), root);
-  return collective.run();
-}
-
 // The leader's terms, or why they did not come.
 Terms share(Communicator& comm, int leader, const Terms& terms) {
   Bytes bytes = wire::encode(terms);
-  std::size_t size = bytes.size();
-  Status status = broadcast_bytes(comm, leader, std::as_writable_bytes(std::span(&size, 1)));
-  if (!status.ok()) return Terms::from(status);
-  bytes.resize(size);
-  status = broadcast_bytes(comm, leader, bytes);
+  const Status status = broadcast_any_length(comm, leader, bytes);
   return status.ok() ? wire::decode<Terms>(bytes).value() : Terms::from(status);
 }
 
@@ -73,8 +57,7 @@ Terms exchange(const Bridge& bridge, const Terms& ours) {
 }
 
 // The leaders' part. Returns the other side's members and the key, or a failure.
-Terms negotiate(Communicator& local, const Bridge& bridge, const Status& entered,
-                std::uint64_t ticket) {
+Terms negotiate(Communicator& local, const Bridge& bridge, const Status& entered) {
   Terms ours = Terms::from(entered);
   ours.members = local.members();
   Terms theirs = exchange(bridge, ours);
@@ -85,7 +68,7 @@ Terms negotiate(Communicator& local, const Bridge& bridge, const Status& entered
   std::optional<GroupKey> key;
   if (borrows) {
     ours.members.insert(ours.members.end(), theirs.members.begin(), theirs.members.end());
-    key = borrow_key(local.engine(), ticket, Group(std::move(ours.members)));
+    key = borrow_key(local.engine(), Group(std::move(ours.members)));
   }
   // The second exchange carries the key, and the third shows that it arrived.
   Terms answer = exchange(bridge, {.key = key});
@@ -106,7 +89,7 @@ Status join_groups(Communicator& local, int leader, const Bridge& bridge, Commun
   const Status entered = synchronize(local);
 
   Terms terms;
-  if (local.rank() == leader) terms = negotiate(local, bridge, entered, ticket);
+  if (local.rank() == leader) terms = negotiate(local, bridge, entered);
   Status status = entered;
   if (status.ok()) {
     const Terms shared = share(local, leader, terms);

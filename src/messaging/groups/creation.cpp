@@ -85,7 +85,7 @@ void Creation::borrow_keys() {
     colors_.push_back(color);
     groups.emplace_back(std::move(members));
   }
-  loan_.emplace(parent_->engine(), ticket_, groups);
+  loan_.emplace(parent_->engine(), groups);
 }
 
 void Creation::enter_keys() {
@@ -110,7 +110,8 @@ void Creation::announce(bool success) {
   loan_.reset();
   tree_.forget();
   success_ = success;
-  if (children_may_wait) tree_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));
+  if (children_may_wait)
+    tree_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));
 }
 
 bool Creation::finish() {

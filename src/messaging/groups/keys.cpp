@@ -3,13 +3,13 @@
 namespace tocsin::messaging {
 namespace {
 
-// A request's ticket names the creation in its high bits, and the group in these low ones.
-constexpr int group_bits = 24;
+std::uint64_t next_ticket = 0;
 
 }  // namespace
 
-KeyLoan::KeyLoan(Engine& engine, std::uint64_t creation, const std::vector<Group>& groups)
-    : first_ticket_(creation << group_bits), keys_(groups.size()), awaited_(groups.size()) {
+KeyLoan::KeyLoan(Engine& engine, const std::vector<Group>& groups)
+    : first_ticket_(next_ticket), keys_(groups.size()), awaited_(groups.size()) {
+  next_ticket += groups.size();
   engine.add(*this);
   for (std::size_t index = 0; index < groups.size(); ++index) {
     engine.attachment().send(board::BorrowGroup{first_ticket_ + index, groups[index].nodes()});
@@ -23,8 +23,8 @@ void KeyLoan::on_reply(const board::Reply& reply) {
   --awaited_;
 }
 
-std::optional<GroupKey> borrow_key(Engine& engine, std::uint64_t creation, const Group& group) {
-  const KeyLoan loan(engine, creation, {group});
+std::optional<GroupKey> borrow_key(Engine& engine, const Group& group) {
+  const KeyLoan loan(engine, {group});
   engine.wait_until([&] { return loan.done(); });
   return loan.key(0);
 }

@@ -11,10 +11,10 @@
 
 namespace tocsin::messaging {
 
-// Borrows a key for each of several groups at once. `creation` is the ticket of the creation.
+// Borrows a key for each of several groups at once.
 class KeyLoan : private Observer {
  public:
-  KeyLoan(Engine& engine, std::uint64_t creation, const std::vector<Group>& groups);
+  KeyLoan(Engine& engine, const std::vector<Group>& groups);
 
   [[nodiscard]] bool done() const { return awaited_ == 0; }
   // Empty if the node had no id left.
@@ -29,7 +29,6 @@ class KeyLoan : private Observer {
 };
 
 // The same for one group, and a caller that waits.
-[[nodiscard]] std::optional<GroupKey> borrow_key(Engine& engine, std::uint64_t creation,
-                                                 const Group& group);
+[[nodiscard]] std::optional<GroupKey> borrow_key(Engine& engine, const Group& group);
 
 }  // namespace tocsin::messaging

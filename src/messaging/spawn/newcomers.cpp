@@ -37,6 +37,14 @@ Bytes hear_sponsor(Engine& engine) {
 
 }  // namespace
 
+std::vector<bool> nodes_not_evicted(Engine& engine) {
+  std::vector<bool> live(engine.attachment().welcome().node_count, true);
+  for (const board::Loss& loss : engine.attachment().board().losses()) {
+    if (loss.whole_node) live[index_of(loss.death.process.node)] = false;
+  }
+  return live;
+}
+
 std::vector<std::optional<ProcessId>> Newcomers::start(std::vector<board::Spawn> orders) {
   static std::uint64_t next_ticket = 0;
   const std::uint64_t first_ticket = next_ticket;
@@ -75,10 +83,18 @@ Arrival await_welcome(Engine& engine) {
 
   auto greeting = wire::decode<Greeting>(message);
   TOCSIN_ASSERT(greeting);
-  auto joined = std::make_shared<Communicator>(engine, greeting->key,
-                                               make_group(std::move(greeting->members)));
+  const GroupRef members = make_group(std::move(greeting->members));
+  Arrival arrival{.note = std::move(greeting->note)};
+  if (greeting->world_key) {
+    arrival.world = std::make_shared<Communicator>(engine, *greeting->world_key, members);
+    // The agent must hear of this key while creation 0 still keeps it from being lent again.
+    engine.end_creation(engine.begin_creation(), greeting->world_key);
+  }
+  arrival.joined = std::make_shared<Communicator>(
+      engine, greeting->key, members,
+      greeting->parents.empty() ? nullptr : make_group(std::move(greeting->parents)));
   engine.end_creation(0, greeting->key);
-  return {std::move(joined), std::move(greeting->note)};
+  return arrival;
 }
 
 }  // namespace tocsin::messaging

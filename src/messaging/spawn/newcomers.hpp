@@ -21,8 +21,17 @@ struct Greeting {
   GroupKey key;
   std::vector<ProcessId> members;
   Bytes note;  // For whichever layer asked for the process.
-  static auto fields(auto& self) { return std::tie(self.key, self.members, self.note); }
+  // For MPI's children: the far side of that group, and the key of one that has `members` alone.
+  std::vector<ProcessId> parents;
+  std::optional<GroupKey> world_key;
+
+  static auto fields(auto& self) {
+    return std::tie(self.key, self.members, self.note, self.parents, self.world_key);
+  }
 };
+
+// By node index.
+[[nodiscard]] std::vector<bool> nodes_not_evicted(Engine& engine);
 
 // The sponsor's side.
 class Newcomers {
@@ -46,6 +55,7 @@ class Newcomers {
 
 struct Arrival {
   CommunicatorRef joined;
+  CommunicatorRef world;  // For MPI's children.
   Bytes note;
 };
 

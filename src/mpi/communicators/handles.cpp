@@ -13,6 +13,7 @@ constinit HandleTable<messaging::CommunicatorRef> comms(MPI_COMM_NULL, MPI_ERR_C
 
 // MPI_COMM_WORLD and MPI_COMM_SELF, whose handles are consecutive. The table keeps them alive.
 constinit std::array<messaging::Communicator*, 2> predefined{};
+MPI_Comm to_parents = MPI_COMM_NULL;
 
 unsigned predefined_index(MPI_Comm handle) {
   return static_cast<unsigned>(handle) - static_cast<unsigned>(MPI_COMM_WORLD);
@@ -47,6 +48,13 @@ void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorR
   static_cast<void>(comms.add(std::move(comm)));
 }
 
+void open_parent(messaging::CommunicatorRef comm) {
+  to_parents = add_comm(std::move(comm), to_comm(MPI_COMM_SELF, "comm"));
+  decorations(to_comm(to_parents, "parent")).name = "MPI_COMM_PARENT";
+}
+
+MPI_Comm parent_handle() { return to_parents; }
+
 MPI_Comm add_comm(messaging::CommunicatorRef comm, const messaging::Communicator& parent) {
   if (!comm) return MPI_COMM_NULL;
   Decorations inherited = inheritance(parent);
@@ -76,6 +84,7 @@ Result remove_comm(MPI_Comm& handle) {
   Result result = freed.attributes.clear(handle);
   if (result.failed()) return result;
   freed.handle = MPI_COMM_NULL;
+  if (handle == to_parents) to_parents = MPI_COMM_NULL;
   comms.remove(handle, "comm");
   return {};
 }

@@ -30,6 +30,9 @@ void require_intra(const messaging::Communicator& comm, const char* argument);
 void require_inter(const messaging::Communicator& comm, const char* argument);
 
 void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorRef comm);
+// A spawned process's intercommunicator to its parents. The handle is null once that is freed.
+void open_parent(messaging::CommunicatorRef comm);
+[[nodiscard]] MPI_Comm parent_handle();
 
 // A handle for `comm`, which inherits the error handler of `parent`. MPI_COMM_NULL for nothing.
 [[nodiscard]] MPI_Comm add_comm(messaging::CommunicatorRef comm,

@@ -4,6 +4,7 @@
 #include <cerrno>
 #include <cstdio>
 #include <thread>
+#include <utility>
 
 #include "board/attachment.hpp"
 #include "mpi/calls/environment.hpp"
@@ -16,6 +17,28 @@ namespace {
 
 int thread_level = MPI_THREAD_SINGLE;
 std::thread::id main_thread;
+
+messaging::CommunicatorRef alone_in(GroupKey key) {
+  return std::make_shared<messaging::Communicator>(engine(), key,
+                                                   messaging::make_group({engine().self()}));
+}
+
+// That of the job's first processes, of a brood of MPI_Comm_spawn's, or of a replacement alone.
+messaging::CommunicatorRef find_world() {
+  const board::Attachment& attachment = engine().attachment();
+  if (!attachment.welcome().sponsor) {
+    return std::make_shared<messaging::Communicator>(
+        engine(), world_group(engine().self().attempt),
+        messaging::make_group(attachment.first_processes()));
+  }
+  messaging::Arrival arrived = messaging::await_welcome(engine());
+  if (arrived.world) {
+    open_parent(std::move(arrived.joined));
+    return arrived.world;
+  }
+  arrival() = std::move(arrived);
+  return alone_in(lone_world_group);
+}
 
 void describe_environment(int world_size) {
   constexpr std::array levels{"MPI_THREAD_SINGLE", "MPI_THREAD_FUNNELED", "MPI_THREAD_SERIALIZED",
@@ -44,16 +67,9 @@ Result init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided)
 
   board::Attachment& attachment = board::Attachment::attach();
   started_engine = new messaging::Engine(attachment);
-  const auto alone = messaging::make_group({engine().self()});
-  open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF",
-                  std::make_shared<messaging::Communicator>(engine(), self_group, alone));
-  const bool spawned = attachment.welcome().sponsor.has_value();
-  if (spawned) arrival() = messaging::await_welcome(engine());
-  const auto everyone = spawned ? alone : messaging::make_group(attachment.first_processes());
-  const GroupKey world_key = spawned ? lone_world_group : world_group(engine().self().attempt);
-  open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD",
-                  std::make_shared<messaging::Communicator>(engine(), world_key, everyone));
-  describe_environment(everyone->size());
+  open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF", alone_in(self_group));
+  open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD", find_world());
+  describe_environment(to_comm(MPI_COMM_WORLD, "comm").size());
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();
   phase = Phase::running;

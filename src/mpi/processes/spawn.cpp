@@ -1,0 +1,72 @@
+#include <algorithm>
+#include <cerrno>
+#include <filesystem>
+#include <utility>
+
+#include "messaging/groups/plain_collectives.hpp"
+#include "messaging/spawn/children.hpp"
+#include "mpi/calls/processes.hpp"
+#include "mpi/errors/outcome.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+bool is_own_program(const std::filesystem::path& command) {
+  std::error_code unreadable;
+  return command == program_invocation_name || command == program_invocation_short_name ||
+         std::filesystem::equivalent(command, "/proc/self/exe", unreadable);
+}
+
+// Why the root's arguments will not do; nothing if they will.
+std::optional<Failure> objection(const char* command, int maxprocs) {
+  if (command == nullptr) return Failure{MPI_ERR_ARG, "command is a null pointer"};
+  if (maxprocs <= 0) {
+    return Failure{MPI_ERR_ARG, fmt::format("maxprocs is {}, but must be positive", maxprocs)};
+  }
+  // An agent runs nothing but the program on its own command line.
+  if (!is_own_program(command)) {
+    return Failure{MPI_ERR_SPAWN,
+                   fmt::format("command is \"{}\", but only the job's own program, \"{}\", can be "
+                               "started",
+                               command, program_invocation_name)};
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info /*info*/, int root,
+                  messaging::Communicator& comm, MPI_Comm& intercomm, int* array_of_errcodes) {
+  require_intra(comm, "comm");
+  // The root takes part even so, or the others would wait for it.
+  const auto refusal = comm.rank() == root ? objection(command, maxprocs) : std::nullopt;
+  std::optional<messaging::Brood> brood;
+  if (comm.rank() == root && !refusal) {
+    brood.emplace().size = maxprocs;
+    for (; argv != MPI_ARGV_NULL && *argv != nullptr; ++argv) brood->arguments.emplace_back(*argv);
+  }
+
+  messaging::CommunicatorRef family;
+  const messaging::Status status = spawn_children(comm, root, brood, family);
+  intercomm = add_comm(family, comm);
+  if (array_of_errcodes != MPI_ERRCODES_IGNORE) {
+    const int known = family ? family->peer_count() : brood ? brood->size : 0;
+    std::fill_n(array_of_errcodes, known, family ? MPI_SUCCESS : MPI_ERR_SPAWN);
+  }
+  if (family || !status.ok()) return outcome(comm, status);
+  return refusal.value_or(Failure{MPI_ERR_SPAWN, "the root could not start them"});
+}
+
+Result comm_get_parent(MPI_Comm& parent) {
+  parent = parent_handle();
+  return {};
+}
+
+// A death or a revoke has ended whatever communication the barrier was to wait for.
+Result comm_disconnect(MPI_Comm& comm) {
+  messaging::Communicator& leaving = to_comm(comm, "comm");
+  if (comm != MPI_COMM_WORLD) static_cast<void>(synchronize(leaving));
+  return remove_comm(comm);
+}
+
+}  // namespace tocsin::mpi
