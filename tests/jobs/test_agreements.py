@@ -1,0 +1,42 @@
+"""Promise 10: all who return from one agree or shrink get the same, even those about to die."""
+
+import collections
+
+import pytest
+
+
+def assert_uniform(records):
+    results = collections.defaultdict(set)
+    for record in records:
+        results[record["round"]].add(tuple(record.items()))
+    assert results
+    assert [each for each in results.values() if len(each) > 1] == []
+
+
+@pytest.mark.parametrize("scenario, deaths", [
+    ("without_faults", 0),
+    ("fails_until_all_have_acknowledged", 1),
+    ("through_each_successor", 15),
+    ("of_overlapping_groups", 1),
+    ("on_an_intercommunicator", 2),
+    ("of_the_library_end_with_a_revoke", 0),
+])
+@pytest.mark.parametrize("nodes", [1, 8])
+def test_agreements(act, scenario, deaths, nodes):
+    act("agreements", scenario, ranks=16, nodes=nodes, deaths=deaths)
+
+
+def test_agreements_among_many_nodes(act):
+    act("agreements", "without_faults", ranks=128, nodes=64)
+
+
+def test_results_are_uniform_through_deaths_during_agree_and_shrink(act, full):
+    for seed in range(40 if full else 3):
+        job = act("agreements", "amid_deaths", seed, ranks=32, nodes=16, deaths=29)
+        assert_uniform(job.records("agreed"))
+        assert_uniform(job.records("shrunk"))
+
+
+def test_collectives_fail_everywhere_or_nowhere_on_request(act):
+    job = act("agreements", "make_collectives_uniform", 1, ranks=16, nodes=4, deaths=14)
+    assert_uniform(job.records("failed"))

@@ -1,0 +1,45 @@
+"""Groups, communicators, attributes, info objects and invalid arguments, with no fault."""
+
+import pytest
+from harness import BUILD, program
+
+
+@pytest.mark.parametrize("scenario", [
+    "groups", "intercommunicators", "creations_in_threads", "attributes", "hints",
+    "invalid_arguments",
+])
+def test_the_chapter_on(act, scenario):
+    act("communicators", scenario)
+
+
+# The tree of a creation gains a level above 8 ranks, and another above 64.
+@pytest.mark.parametrize("ranks, nodes", [(1, 1), (9, 3), (75, 5)])
+def test_creations(act, ranks, nodes):
+    act("communicators", "creations", ranks // nodes, ranks=ranks, nodes=nodes)
+
+
+def test_windows_of_shared_memory(act):
+    act("windows", "loads_and_stores", nodes=2)
+
+
+def test_a_death_ends_the_wait_for_a_lock(act):
+    act("windows", "holder_dies", nodes=1, deaths=1)
+
+
+def test_an_invalid_argument_ends_the_job_and_is_named(run):
+    job = run(program("communicators"), "fatal_argument", ranks=4, nodes=2)
+    assert job.status != 0
+    assert "rank 2 failed in MPI_Send" in job.stderr
+    assert "(MPI_ERR_RANK): dest is 99, but the ranks are 0 to 3" in job.stderr
+
+
+def test_a_call_after_finalize_is_an_error(run):
+    job = run(program("communicators"), "call_after_finalize")
+    assert job.status != 0
+    assert "MPI_Barrier" in job.stderr and "after MPI_Finalize" in job.stderr
+
+
+def test_the_shrink_example_survives_its_crash(run):
+    job = run(BUILD / "examples" / "shrink", ranks=8, nodes=4)
+    assert job.status == 0
+    assert "pi is 3.14159265" in job.stdout and "7 ranks" in job.stdout

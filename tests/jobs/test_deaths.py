@@ -1,0 +1,51 @@
+"""Promises 2 and 3: no call hangs on the dead, and one that succeeds has the right data."""
+
+import pytest
+from harness import program
+
+
+@pytest.mark.parametrize("scenario", [
+    "before_init",
+    "before_finalize",
+    "during_finalize",
+    "by_a_clean_exit",
+    "stalls_a_wildcard_until_acknowledged",
+    "after_matching_a_wildcard",
+    "spares_a_creation_among_the_living",
+    "fails_both_sides_of_a_joining",
+    "leaves_through_the_handler",
+])
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_a_death(act, scenario, nodes):
+    act("deaths", scenario, nodes=nodes, deaths=1)
+
+
+def test_a_death_during_every_call(act):
+    act("deaths", "during_every_call", 1, ranks=24, nodes=6, deaths=18)
+
+
+def test_a_death_just_after_a_creation_does_not_fail_it(act):
+    act("deaths", "just_after_a_creation", 1, ranks=24, nodes=6, deaths=22)
+
+
+def test_a_half_made_communicator_is_revoked(act, full):
+    for seed in range(20 if full else 2):
+        act("deaths", "during_creations", seed, ranks=32, nodes=8, deaths=28)
+
+
+def test_a_fatal_error_names_the_call_the_peer_the_tag_and_the_communicator(run):
+    job = run(program("deaths"), "under_the_fatal_handler", ranks=8, nodes=4)
+    assert job.status != 0
+    message = " ".join(job.stderr.split())
+    assert message.count("SIGKILL") == 1
+    assert 'rank 3 was waiting for it in MPI_Recv (peer 1, tag 4) on communicator "halo"' in message
+
+
+def test_kills_at_random_moments_cause_no_hang_and_no_wrong_sum(act, full):
+    seeds, deaths = range(50 if full else 4), 20
+    jobs = [
+        act("endurance", "random_kills", seed, deaths, ranks=32, nodes=8, deaths=deaths)
+        for seed in seeds
+    ]
+    sums = sum(record["sums"] for job in jobs for record in job.records("checked"))
+    print(f"{len(seeds) * deaths} kills; the survivors checked {sums} sums")

@@ -1,0 +1,67 @@
+"""Promises 1, 4 and 5: a revoke reaches everyone, at the cost of one flood, and only its group."""
+
+import collections
+
+import pytest
+from harness import SANITIZED
+
+
+@pytest.mark.parametrize("scenario", [
+    "ends_every_call",
+    "overtakes_the_creation",
+    "spares_derived_communicators",
+    "reaches_derived_communicators_on_request",
+    "comes_from_a_second_thread",
+    "ends_many_busy_communicators",
+])
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_a_revoke(act, scenario, nodes):
+    act("revokes", scenario, nodes=nodes)
+
+
+# Most pairs of 24 nodes are not neighbours, so the notice has to be forwarded.
+def test_a_revoke_passes_ranks_that_compute(act):
+    act("revokes", "passes_ranks_that_compute", ranks=24, nodes=24)
+
+
+def test_a_revoke_outlives_its_origin(act):
+    act("revokes", "outlives_its_origin", ranks=24, nodes=24, deaths=1)
+
+
+def test_a_death_revokes_what_asked_for_it(act):
+    act("revokes", "follows_a_death_in_range", deaths=1)
+
+
+@pytest.mark.parametrize("revokers", [1, 127])
+def test_a_storm_costs_one_flood(act, revokers):
+    nodes, degree = 64, 11  # The distances 1, 2, 4, 8 and 16 each way, and 32.
+    job = act("revokes", "storm", revokers, ranks=128, nodes=nodes, deaths=1)
+
+    notices = [counters["revoke_notices_sent"] for counters in job.events("counters")]
+    print(f"{revokers} revokers sent {sum(notices)} notices; "
+          f"a flood for each would take {revokers * nodes * degree}")
+    assert len(notices) == nodes
+    assert max(notices) <= degree
+    assert sorted(event["node"] for event in job.events("revoke")) == list(range(nodes))
+
+
+def test_ids_are_reused_with_no_wrong_or_lost_revoke_in_flat_memory(act, full):
+    cycles = 100_000 if full else 8_000
+    job = act("endurance", "churn", 1, cycles, limit=1800 if full else 300)
+
+    lives = collections.defaultdict(set)
+    for event in job.events("revoke"):
+        lives[event["group"]].add(event["epoch"])
+    revoked = sum(map(len, lives.values()))
+    print(f"{revoked} groups were revoked, under {len(lives)} ids")
+    assert len(lives) < 1000 < cycles // 2 < revoked
+
+    memory = job.records("memory")
+    early = {record["rank"]: record for record in memory if record["cycle"] < cycles}
+    growth = {
+        whose: max(record[whose] - early[record["rank"]][whose] for record in memory)
+        for whose in ("own", "agent")
+    }
+    print(f"growth in KiB over the last three quarters: {growth}")
+    # AddressSanitizer keeps freed memory for a long time.
+    assert SANITIZED or max(growth.values()) <= 256
