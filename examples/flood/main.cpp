@@ -4,7 +4,6 @@
 #include <mpi.h>
 #include <tocsin/recovery.h>
 
-#include <array>
 #include <cstdio>
 #include <stdexcept>
 #include <string>
@@ -16,12 +15,12 @@ namespace flood {
 namespace {
 
 // Rank 0 prints `text`; if it dies first, the next one does.
-void say_once(MPI_Comm comm, const std::string& text) {
+void say_once(MPI_Comm comm, std::FILE* stream, const std::string& text) {
   int rank = 0;
   MPI_Comm_rank(comm, &rank);
   if (rank == 0) {
-    fmt::print("{}\n", text);
-    std::fflush(stdout);
+    fmt::print(stream, "{}\n", text);
+    std::fflush(stream);
   }
   int unsaid = rank != 0;
   MPIX_Comm_agree(comm, &unsaid);
@@ -29,37 +28,31 @@ void say_once(MPI_Comm comm, const std::string& text) {
 
   MPI_Comm survivors = MPI_COMM_NULL;
   MPIX_Comm_shrink(comm, &survivors);
-  say_once(survivors, text);
+  say_once(survivors, stream, text);
   MPI_Comm_free(&survivors);
-}
-
-std::string describe(int error) {
-  if (error < 0) return tocsin_error_text();
-  std::array<char, MPI_MAX_ERROR_STRING> text{};
-  int length = 0;
-  MPI_Error_string(error, text.data(), &length);
-  return text.data();
 }
 
 int run_to_the_end(const Options& options) {
   MPI_Comm comm = MPI_COMM_NULL;
   int error = tocsin_start(options.shrink ? TOCSIN_SHRINK : TOCSIN_REPAIR,
                            options.checkpoint_folder.c_str(), &comm);
-  if (error != MPI_SUCCESS) throw std::runtime_error(describe(error));
+  if (error != MPI_SUCCESS) throw std::runtime_error(tocsin_error_text());
 
   Run run(options);
   do {
     error = run.attempt(comm);
     error = tocsin_recover(&comm, error);
   } while (error == TOCSIN_AGAIN);
-  // The rank that gave up says why.
-  if (error == TOCSIN_ERR_PEER) return 1;
-  if (error != MPI_SUCCESS) throw std::runtime_error(describe(error));
+  if (error != MPI_SUCCESS) {
+    say_once(comm, stderr, fmt::format("flood: {}", tocsin_error_text()));
+    return 1;
+  }
 
   tocsin_status status{};
   tocsin_get_status(&status);
-  say_once(comm, fmt::format("checksum={:016x} steps={} recoveries={}", run.checksum(),
-                             options.steps, status.recoveries));
+  say_once(comm, stdout,
+           fmt::format("checksum={:016x} steps={} recoveries={}", run.checksum(), options.steps,
+                       status.recoveries));
   return 0;
 }
 

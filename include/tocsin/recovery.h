@@ -36,7 +36,7 @@ enum {
   TOCSIN_ERR_MISMATCH = -4, /* The checkpoint lacks a protected block, or has it in another size. */
   TOCSIN_ERR_DISK = -5,     /* The checkpoint could not be written. The last good one stays. */
   TOCSIN_ERR_SYSTEM = -6,   /* No memory for a checkpoint, or a replacement could not be started. */
-  TOCSIN_ERR_PEER = -7      /* Another rank gave up, with an error that recovery cannot cure. */
+  TOCSIN_ERR_GAVE_UP = -7   /* A rank met an error of MPI's or its own that recovery cannot cure. */
 };
 
 /* What went wrong in the last call that returned a negative error, and what to do about it. */
@@ -59,12 +59,12 @@ int tocsin_start(int policy, const char* folder, MPI_Comm* comm);
 
 /* Collective. Call it when the work is done or as soon as a call has failed, with the outcome. If
  * `error` is not MPI_SUCCESS it revokes `*comm`, which brings the others here; revoke and free
- * the communicators that you derived from it first. All ranks then get the same kind of result:
+ * the communicators that you derived from it first. All ranks then get the same result:
  *
- *   MPI_SUCCESS    Every rank finished.
+ *   MPI_SUCCESS    Every rank finished. The last checkpoint has had its turn at the disk.
  *   TOCSIN_AGAIN   A rank died, or `*comm` was revoked. It has been freed and replaced.
- *   anything else  A rank passed an error that is no fault of a peer: it gets that error back, and
- *                  the others TOCSIN_ERR_PEER. Or the repair failed. Report it, and finalize. */
+ *   anything else  The repair failed, or a rank passed an error that no death or revoke explains:
+ *                  one of those above, or else TOCSIN_ERR_GAVE_UP. Report it, and finalize. */
 int tocsin_recover(MPI_Comm* comm, int error);
 
 /* ---- Checkpoints ---- */

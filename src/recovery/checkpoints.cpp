@@ -70,6 +70,12 @@ void Checkpoints::wait(Communicator& comm, Level level) {
   throw Trouble(TOCSIN_ERR_DISK, preface + marks.undrained.reason);
 }
 
+void Checkpoints::finish(Communicator& comm) {
+  if (!latest_ || restored_on_ != comm.key() || keeper_.folder().empty()) return;
+  const store::Marks marks = await_latest(comm, Level::disk);
+  if (comm.rank() == 0) warn_of_disk(marks);
+}
+
 store::Marks Checkpoints::await_latest(Communicator& comm, Level level) {
   const KeeperClient::Inquiry inquiry{comm.engine().self().node, store::Await{latest_, level}};
   return keeper_.ask({inquiry}, comm).front().message.marks;
@@ -79,11 +85,11 @@ store::Marks Checkpoints::await_latest(Communicator& comm, Level level) {
 void Checkpoints::warn_of_disk(const store::Marks& marks) {
   const bool failing = marks.undrained.drain > marks.on_disk;
   if (!std::exchange(disk_was_failing_, failing) && failing) {
-    fmt::print(stderr,
-               "tocsin: checkpoint {} did not reach the disk: {}\n"
-               "  The run goes on with checkpoints in memory, and the last good one on disk stays."
-               " Later ones will be tried.\n",
-               marks.undrained.drain.version.label, marks.undrained.reason);
+    fmt::print(
+        stderr,
+        "tocsin: checkpoint {} did not reach the disk: {}\n"
+        "  It is safe in memory, and the last good one on disk stays. Later ones will be tried.\n",
+        marks.undrained.drain.version.label, marks.undrained.reason);
   }
 }
 

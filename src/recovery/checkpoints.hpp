@@ -21,6 +21,8 @@ class Checkpoints {
   [[nodiscard]] std::int64_t restore(Communicator& comm, Reach reach);
   void save(Communicator& comm, std::int64_t label);
   void wait(Communicator& comm, store::Level level);
+  // Sees the latest version to the disk, if there is a folder. A failure is only warned of.
+  void finish(Communicator& comm);
 
  private:
   store::Marks await_latest(Communicator& comm, store::Level level);

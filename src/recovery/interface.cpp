@@ -11,6 +11,7 @@
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/arrival.hpp"
 #include "mpi/environment/process.hpp"
+#include "mpi/errors/codes.hpp"
 #include "recovery/checkpoints.hpp"
 #include "recovery/repair.hpp"
 #include "recovery/trouble.hpp"
@@ -98,12 +99,48 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
   }
 }
 
+// A job that ended in the middle of a drain would leave half of it behind, and resume from long
+// ago.
+Outcome finish(Communicator& comm) {
+  try {
+    state().checkpoints.finish(comm);
+    return Outcome::finished;
+  } catch (const Interrupted&) {
+    return Outcome::interrupted;
+  }
+}
+
 Outcome classify(Communicator& comm, int error) {
-  if (error == MPI_SUCCESS) return Outcome::finished;
   comm.engine().catch_up();
   const bool fault = error == MPIX_ERR_PROC_FAILED || error == MPIX_ERR_PROC_FAILED_PENDING ||
                      error == MPIX_ERR_REVOKED || (error == MPI_ERR_IN_STATUS && comm.revoked());
   return fault ? Outcome::interrupted : Outcome::gave_up;
+}
+
+struct Complaint {
+  int code = TOCSIN_ERR_GAVE_UP;
+  std::string text = "tocsin_recover: another rank met an error that recovery cannot cure";
+  static auto fields(auto& self) { return std::tie(self.code, self.text); }
+};
+
+// The first rank to give up revokes the communicator, so others may have seen only that. Yet any
+// of them may be the one that reports.
+int give_up(Communicator& comm, int own_error) {
+  std::vector<Complaint> mine;
+  if (own_error < TOCSIN_AGAIN && own_error >= TOCSIN_ERR_GAVE_UP) {
+    mine.push_back({own_error, error_text()});
+  } else if (own_error != MPI_SUCCESS) {
+    mine.push_back({.text = fmt::format("tocsin_recover: rank {} gave up: {}", comm.rank(),
+                                        mpi::meaning_of(own_error))});
+  }
+  Complaint first = mine.empty() ? Complaint{} : mine.front();
+  try {
+    first = pool(comm, mine).front();
+  } catch (const Interrupted&) {
+    comm.revoke();
+  }
+  error_text() = first.text;
+  return first.code;
 }
 
 void log_mending(const Mending& mending, Duration taken) {
@@ -127,12 +164,11 @@ int recover(MPI_Comm* handle, int error) {
   require(handle != nullptr, "comm is null");
   const Instant began = Clock::now();
   Communicator& comm = to_comm(*handle);
-  const Outcome own = classify(comm, error);
+  const Outcome own = error == MPI_SUCCESS ? finish(comm) : classify(comm, error);
   const Mending mending = mend(comm, state().policy, own, wire::encode(state().recoveries + 1));
   if (mending.outcome == Outcome::finished) return MPI_SUCCESS;
   if (mending.outcome == Outcome::gave_up) {
-    if (own == Outcome::gave_up) return error;
-    throw Trouble(TOCSIN_ERR_PEER, "another rank met an error that recovery cannot cure");
+    return give_up(*mending.mended, own == Outcome::gave_up ? error : MPI_SUCCESS);
   }
 
   state().role = TOCSIN_SURVIVOR;

@@ -175,7 +175,7 @@ Mending mend(Communicator& comm, Policy policy, Outcome own, const Bytes& note) 
   }
   if (mending.dead_ranks.empty()) {
     if ((flags & finished) != 0) return {Outcome::finished};
-    if ((flags & willing) == 0) return {Outcome::gave_up};
+    if ((flags & willing) == 0) mending.outcome = Outcome::gave_up;
   } else if (policy == Policy::repair) {
     mending.mended = repair.run(std::move(survivors), note);
   }

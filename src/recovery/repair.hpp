@@ -29,7 +29,7 @@ enum class Outcome : std::uint8_t {
 struct Mending {
   Outcome outcome =
       Outcome::finished;              // The worst of the members'. A death interrupts in any case.
-  messaging::CommunicatorRef mended;  // If interrupted.
+  messaging::CommunicatorRef mended;  // Unless finished.
   std::vector<std::int64_t> dead_ranks;
   bool first_survivor = false;  // True at one rank, which speaks for all.
 };
