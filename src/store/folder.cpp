@@ -28,7 +28,12 @@ void sync(int file, const fs::path& path) {
   checked(::fsync(file), action);
 }
 
-void sync_folder(const fs::path& path) { sync(open_file(path, O_RDONLY).get(), path); }
+// Some network file systems cannot, and need not: their folders change at the server at once.
+void sync_folder(const fs::path& path) {
+  const std::string action = "sync " + path.string();
+  const Descriptor folder = open_file(path, O_RDONLY);
+  if (::fsync(folder.get()) < 0 && errno != EINVAL) throw_system_error(action);
+}
 
 // A folder that exists may be another node's, not yet synced, so its entry is synced in any case.
 void make_folder(const fs::path& path) {

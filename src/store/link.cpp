@@ -17,6 +17,10 @@ namespace {
 // Small enough to stay in the cache between the socket and the file.
 constexpr std::size_t receive_size = 256 << 10;
 
+// A connection can fall silent for good while both nodes live, as when a firewall forgets it, and
+// the kernel would go on trying for a quarter of an hour. Giving up too soon only repeats a frame.
+constexpr int silence_limit_ms = 5000;
+
 bool would_block(ssize_t result) { return result < 0 && (errno == EAGAIN || errno == EINTR); }
 
 }  // namespace
@@ -36,6 +40,8 @@ void Link::adopt(Descriptor socket, bool dialled) {
   const int yes = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
   if (dialled) {
+    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &silence_limit_ms,
+                 sizeof silence_limit_ms);
     dialling_ = false;
     frames_written_ = bytes_written_ = 0;
     outbound_ = Watch(loop_, std::move(socket), EPOLLIN, [this](std::uint32_t) {
