@@ -1,0 +1,185 @@
+"""A new job resumes from disk, after the loss of everything (promise 12)."""
+
+import os
+import shutil
+import subprocess
+
+import pytest
+from recovering import (
+    checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
+
+ERR_LOST, ERR_MISMATCH = -3, -4
+
+
+@pytest.fixture
+def resume(run):
+    """Returns the version that a new job restores, or its error code and text."""
+
+    def resume_from(folder, ranks, nodes, **options):
+        job = run(*checkpoints(folder=folder, steps=0, **options), ranks=ranks, nodes=nodes)
+        (result,) = {record["result"] for record in job.records("done")}
+        assert job.status == (3 if result else 0)
+        if result:
+            return result, job.stderr
+        (version,) = {record["version"] for record in job.records("restored")}
+        return version
+
+    return resume_from
+
+
+@pytest.fixture
+def save(run):
+    def save_until(step, folder, ranks, nodes):
+        job = run(*checkpoints(folder=folder, steps=step, wait=2), ranks=ranks, nodes=nodes)
+        assert job.status == 0 and confirmed(job, "on_disk")[-1] == step
+
+    return save_until
+
+
+def flip_a_bit(file):
+    content = bytearray(file.read_bytes())
+    content[len(content) // 2] ^= 4
+    file.write_bytes(content)
+
+
+@pytest.mark.parametrize("layout, ranks, nodes", [
+    ("shared", 1, 1), ("shared", 21, 7), ("node%", 12, 6), ("node%", 5, 3), ("node%", 16, 8)])
+def test_a_power_cut_at_any_moment_and_another_size(job, resume, tmp_path, layout, ranks, nodes):
+    job.start(*checkpoints(folder=tmp_path / layout, every=1, wait=2), ranks=12, nodes=6)
+    wait_for_checkpoint(job, "on_disk")
+    wait_for_checkpoint(job, "on_disk")
+    job.kill_nodes(*range(6))
+    job.wait()
+    assert resume(tmp_path / layout, ranks, nodes) >= confirmed(job, "on_disk")[-1]
+
+
+def test_only_the_newest_version_stays(save, tmp_path):
+    (tmp_path / "shared" / "version-notes").mkdir(parents=True)
+    save(30, tmp_path / "shared", ranks=8, nodes=4)
+    save(60, tmp_path / "shared", ranks=3, nodes=3)
+    assert sorted(path.name.split(".")[0] for path in (tmp_path / "shared").iterdir()) == [
+        "version-60", "version-notes"]
+
+
+def test_nodes_come_back_with_an_old_disk_and_an_empty_one(save, resume, tmp_path):
+    save(10, tmp_path / "node%", ranks=6, nodes=3)
+    shutil.copytree(tmp_path / "node0", tmp_path / "old")
+    save(20, tmp_path / "node%", ranks=6, nodes=3)
+    for node in ("node0", "node1"):
+        shutil.rmtree(tmp_path / node)
+    (tmp_path / "old").rename(tmp_path / "node0")
+    assert resume(tmp_path / "node%", ranks=6, nodes=3) == 20
+
+
+def test_damaged_short_and_stale_copies_are_passed_over(save, resume, tmp_path):
+    folder = tmp_path / "shared"
+    save(10, folder, ranks=6, nodes=3)
+    stale = next(folder.glob("*/part-2.copy-0")).read_bytes()
+    save(20, folder, ranks=6, nodes=3)
+    (newest,) = folder.iterdir()
+    for part in range(6):
+        flip_a_bit(newest / f"part-{part}.copy-0")
+    os.truncate(newest / "part-1.copy-1", 100)
+    (newest / "part-2.copy-1").write_bytes(stale)
+    (newest / "part-3.copy-1").unlink()
+    assert resume(folder, ranks=4, nodes=2) == 20
+
+
+def test_an_older_version_is_never_passed_off_as_the_newest(save, resume, tmp_path):
+    folder = tmp_path / "shared"
+    save(10, folder, ranks=6, nodes=3)
+    shutil.copytree(folder, tmp_path / "old")
+    save(20, folder, ranks=6, nodes=3)
+    for copy in folder.glob("*/part-4.*"):
+        flip_a_bit(copy)
+    shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
+
+    code, text = resume(folder, ranks=6, nodes=3)
+    assert code == ERR_LOST and "checkpoint 20 is lost: 1 of its 6 parts" in text
+    assert resume(folder, ranks=6, nodes=3, older=1) == 10
+
+
+@pytest.mark.parametrize("change, complaint", [
+    ({"blocks": 38}, "has no block 37"), ({"words": 999}, "8000 bytes in block")])
+def test_another_models_checkpoint_is_refused(save, resume, tmp_path, change, complaint):
+    save(10, tmp_path / "shared", ranks=4, nodes=2)
+    code, text = resume(tmp_path / "shared", ranks=1, nodes=1, **change)
+    assert code == ERR_MISMATCH and complaint in text
+
+
+def test_the_disk_stands_in_when_every_copy_in_memory_is_lost(job):
+    job.start(*checkpoints(folder="shared", last=10), ranks=9, nodes=9)
+    job.wait_until(lambda: confirmed(job, "on_disk"), "the checkpoint")
+    job.freeze_nodes(0, 3, 6)
+    job.kill_nodes(0, 3, 6)
+    assert wait_until_running_without(job, 0, 3, 6)[0]["version"] == 10
+    finish(job, 9)
+
+
+def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
+    job.start(*checkpoints(last=10), ranks=2, nodes=2)
+    job.wait_until(lambda: confirmed(job), "the checkpoint")
+    descriptors = f"/proc/{job.agent_pid(0)}/fd"
+    parts = [entry.path for entry in os.scandir(descriptors)
+             if "memfd:tocsin-checkpoint" in os.readlink(entry)]
+    assert len(parts) == 2
+    with pytest.raises(PermissionError), open(parts[0], "r+b", buffering=0) as part:
+        part.write(b"x")
+    finish(job, 2)
+
+
+def test_a_fenced_node_that_wakes_during_a_later_job_spoils_nothing(new_job, resume, tmp_path):
+    folder = tmp_path / "shared"
+    first = new_job().start_nodes(*checkpoints(folder=folder, every=1, wait=2), ranks=8, nodes=4,
+                                  flags=["--stall-timeout", "5s"])
+    wait_for_checkpoint(first, "on_disk")
+    first.freeze_nodes(0)
+    wait_until_running_without(first, 0)
+    wait_for_checkpoint(first, "on_disk")
+    first.kill_nodes(1, 2, 3)
+
+    second = new_job().start(*checkpoints(folder=folder, every=1, wait=2), ranks=6, nodes=3)
+    assert latest_restore(second)[0]["version"] >= confirmed(first, "on_disk")[-1]
+    wait_for_checkpoint(second, "on_disk")
+    first.thaw_nodes(0)
+    wait_for_checkpoint(second, "on_disk")
+    last = finish(second, 6)["step"]
+    assert resume(folder, ranks=3, nodes=1) == last
+
+
+@pytest.fixture
+def small_disk(tmp_path):
+    """A file system of 4 MiB, in a mount namespace that ends with the test."""
+    script = f"mount -t tmpfs -o size=4m none {tmp_path} && echo ready && read _"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("mounting a file system needs root")
+        yield type(tmp_path)(f"/proc/{holder.pid}/root{tmp_path}")
+
+
+def test_a_full_disk_is_reported_and_the_last_good_version_stays(job, resume, small_disk, tmp_path):
+    folder = small_disk / "checkpoints"
+    job.start(*checkpoints(folder=folder, wait=2), ranks=6, nodes=3)
+    wait_for_checkpoint(job, "on_disk")
+    # This leaves room for one version, and not for two.
+    job.wait_until(lambda: fill(small_disk / "ballast", 2_800_000), "room for the ballast")
+    job.wait_for_output("did not reach the disk: .* No space left on device")
+    job.wait_for_output("^undrained", count=3)
+    good = confirmed(job, "on_disk")[-1]
+    assert wait_for_checkpoint(job, "failed") > good
+    (kept,) = folder.glob(f"version-{good}.*")
+    shutil.copytree(kept, tmp_path / "copy" / kept.name)
+    assert resume(tmp_path / "copy", ranks=2, nodes=1) == good
+
+    (small_disk / "ballast").unlink()
+    assert wait_for_checkpoint(job, "on_disk") > good
+    finish(job, 6)
+    assert job.status == 0
+
+
+def fill(file, size):
+    try:
+        return file.write_bytes(bytes(size))
+    except OSError:
+        return False

@@ -1,0 +1,112 @@
+"""The flood model ends with the same bits, whatever befalls it on the way."""
+
+import random
+import re
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import BUILD, FENCED_STATUS, HANG_LIMIT, processes, tool
+from recovering import confirmed, wait_for_checkpoint
+
+MODEL = [tool("flood"), "--grid", "96x64", "--tile", 8, "--steps", 1500]
+# The pace leaves time for the faults, and each test makes sure that they struck.
+PACED = [*MODEL, "--step-ms", 4, "--checkpoint-every", 5, "--output", "map"]
+
+
+@pytest.fixture(scope="module")
+def undisturbed(tmp_path_factory):
+    """The checksum and the picture."""
+    folder = tmp_path_factory.mktemp("undisturbed")
+    output = subprocess.check_output(
+        map(str, [tool("mpiexec"), "-n", 1, *MODEL, "--output", "map"]), cwd=folder, text=True,
+        timeout=HANG_LIMIT)
+    return re.search(r"checksum=(\w+)", output)[1], (folder / "map.png").read_bytes()
+
+
+@pytest.fixture
+def recoveries(undisturbed):
+    """Waits for the end, checks the answer, and returns how often the job recovered."""
+
+    def check(job):
+        job.wait()
+        ((checksum, count),) = re.findall(r"checksum=(\w+) steps=1500 recoveries=(\d+)", job.stdout)
+        assert (checksum, (job.folder / "map.png").read_bytes()) == undisturbed
+        return int(count)
+
+    return check
+
+
+def strike(job, fault, *victims):
+    """Returns once the job has recovered, and has confirmed a checkpoint since."""
+    wait_for_checkpoint(job)
+    repairs = len(job.events("repair"))
+    fault(*victims)
+    job.wait_until(lambda: job.events("repair")[repairs:], "a repair")
+    wait_for_checkpoint(job)
+
+
+@pytest.mark.parametrize("policy", ["repair", "shrink"])
+def test_ranks_a_node_and_two_nodes_at_once(job, recoveries, policy):
+    job.start(*PACED, "--recover", policy, ranks=16, nodes=8)
+    strike(job, job.kill_rank, 0)
+    strike(job, job.kill_rank, 15)
+    strike(job, job.kill_nodes, 0)
+    strike(job, job.kill_nodes, 1, 3)
+    assert recoveries(job) >= 4 and job.status == 0
+
+
+def test_an_idle_spare_and_a_working_one(job, recoveries):
+    job.start(*PACED, ranks=8, nodes=7, flags=["--spare-nodes", 3])
+    wait_for_checkpoint(job)
+    job.kill_nodes(4)
+    strike(job, job.kill_nodes, 2)
+    strike(job, job.kill_nodes, 5)
+    assert recoveries(job) >= 2 and job.status == 0
+    assert job.events("repair")[-1]["new_nodes"] == [6, 6]
+
+
+def test_kills_during_checkpoints_repairs_and_restores(job, recoveries):
+    chance = random.Random(1)
+    job.start(*MODEL, "--step-ms", 4, "--checkpoint-every", 1, "--output", "map", ranks=12, nodes=4)
+
+    def burst():
+        for _ in range(10):
+            victims = processes.children(job.agent_pid(chance.randrange(3)))[-1:]
+            processes.send(victims, signal.SIGKILL)
+            time.sleep(chance.uniform(0, 0.006))
+
+    for _ in range(6):
+        strike(job, burst)
+    assert recoveries(job) >= 6 and job.status == 0
+
+
+def test_a_partition(job, recoveries, new_network):
+    network = new_network(5)
+    job.start_nodes(*PACED, "--checkpoint-dir", "saved", ranks=10, nodes=5, network=network)
+    strike(job, network.partition, [0, 1], [2, 3, 4])
+    network.heal()
+    assert recoveries(job) >= 1
+    assert [launcher.returncode for launcher in job.launchers] == [FENCED_STATUS] * 2 + [0] * 3
+
+
+def test_the_loss_of_everything_and_fewer_ranks(new_job, recoveries, tmp_path):
+    command = [*PACED, "--checkpoint-dir", tmp_path / "saved"]
+    first = new_job().start(*command, ranks=12, nodes=4)
+    wait_for_checkpoint(first, "on_disk")
+    first.kill_nodes(0, 1, 2, 3)
+    first.wait()
+    assert "checksum" not in first.stdout
+
+    second = new_job().start(*command, ranks=5, nodes=2)
+    assert recoveries(second) == 0 and second.status == 0
+    step = int(re.search(r"resumed from step (\d+) on 5 ranks", second.stdout)[1])
+    assert step >= confirmed(first, "on_disk")[-1]
+
+
+def test_the_short_example_ends_with_the_same_heat(run):
+    plain, struck = (run(BUILD / "examples" / "repair", *victim, ranks=8, nodes=4)
+                     for victim in ([], [5]))
+    assert plain.status == struck.status == 0
+    assert sorted(struck.stdout.splitlines()) == [plain.stdout.strip(), "rank 5 is back, at step 500"]

@@ -1,0 +1,172 @@
+"""A job goes on after a crash, from a checkpoint in memory (promise 12)."""
+
+import contextlib
+import os
+import random
+import shutil
+import signal
+import time
+
+import pytest
+from harness import FENCED_STATUS, processes, program
+from recovering import (
+    checkpoints, confirmed, finish, latest_restore, restored, wait_for_checkpoint,
+    wait_until_running_without)
+
+ORIGINAL, SURVIVOR, REPLACEMENT = range(3)
+ERR_LOST, ERR_SYSTEM = -3, -6
+
+
+@pytest.mark.parametrize("victim", [0, 5])
+def test_a_dead_rank_is_started_again_on_its_own_node(job, victim):
+    job.start(*checkpoints(steps=100, die=f"step:{victim}:55"), ranks=8, nodes=5,
+              flags=["--spare-nodes", 1])
+    assert job.wait() == 0
+    assert finish(job, 8)["recoveries"] == 1
+    assert {r["role"] for r in restored(job, 0)} == {ORIGINAL}
+    assert {(r["rank"], r["node"], r["role"], r["version"]) for r in restored(job, 1)} == {
+        (rank, rank // 2, REPLACEMENT if rank == victim else SURVIVOR, 50) for rank in range(8)}
+    assert [event["ranks"] for event in job.events("repair")] == [[victim]]
+
+
+@pytest.mark.parametrize("deaths", [
+    "birth:3",                          # Before MPI_Init, so there is no checkpoint.
+    "save:3:50",                        # The others have saved their parts; that version is no good.
+    "saved:3:50",
+    "end:0",
+    "step:3:55,birth:3,birth:3",        # Replacements.
+    "step:3:55,recover:0",              # The sponsor to be.
+    "step:3:55,restore:3,restore:0,restore:7",
+    "step:0:55,recover:1,recover:2,recover:3,birth:0",
+])
+def test_deaths_at_awkward_moments(job, deaths):
+    job.start(*checkpoints(steps=100, die=deaths), ranks=8, nodes=4)
+    assert job.wait() == 0
+    assert finish(job, 8)["step"] == 100
+    assert len(list(job.folder.glob("died.*"))) == len(deaths.split(","))
+
+
+def test_a_version_that_lacks_a_part_is_passed_over(run):
+    job = run(*checkpoints(steps=100, die="save:3:50"), ranks=8, nodes=4)
+    assert {record["version"] for record in restored(job, 1)} == {40}
+
+
+def test_a_shrink_finds_the_blocks_on_nodes_that_have_no_ranks_left(job):
+    # Nodes 0, 2 and 4 are the three that hold rank 0's part.
+    job.start(*checkpoints(steps=100, policy="shrink", die="step:0:55,recover:2,recover:4"),
+              ranks=6, nodes=6)
+    assert job.wait() == 0
+    assert finish(job, 3)["step"] == 100
+    assert {record["version"] for record in latest_restore(job).values()} == {50}
+
+
+def test_a_dead_nodes_ranks_go_to_a_spare_and_on_when_that_dies(job):
+    job.start(*checkpoints(), ranks=12, nodes=6, flags=["--spare-nodes", 2])
+    for victim, nodes_of_its_ranks in [(0, [4, 4, 4]), (4, [5, 5, 5]), (5, [1, 2, 3])]:
+        version = wait_for_checkpoint(job)
+        job.kill_nodes(victim)
+        ranks = wait_until_running_without(job, victim)
+        assert [ranks[rank]["node"] for rank in range(3)] == nodes_of_its_ranks
+        assert ranks[0]["version"] >= version
+    finish(job, 12)
+    assert job.status == 0
+
+
+def test_an_idle_spare_dies_unnoticed(job):
+    job.start(*checkpoints(), ranks=6, nodes=4, flags=["--spare-nodes", 1])
+    wait_for_checkpoint(job)
+    job.kill_nodes(3)
+    job.wait_until(lambda: job.events("eviction"), "the eviction")
+    wait_for_checkpoint(job)
+    wait_for_checkpoint(job)
+    assert finish(job, 6)["recoveries"] == 0
+
+
+@pytest.mark.parametrize("policy, size", [("repair", 18), ("shrink", 10)])
+def test_one_checkpoint_outlives_two_losses_of_two_nodes_that_share_its_parts(job, policy, size):
+    job.start(*checkpoints(policy=policy, last=10), ranks=18, nodes=9)
+    job.wait_until(lambda: confirmed(job), "the checkpoint")
+    job.kill_nodes(0, 3)
+    wait_until_running_without(job, 0, 3)
+    job.wait_until(lambda: confirmed(job, "copied_afresh"), "new copies")
+    job.kill_nodes(6, 1)
+    assert wait_until_running_without(job, 6, 1)[0]["version"] == 10
+    finish(job, size)
+    assert job.status == 0
+
+
+def test_a_job_of_two_nodes_outlives_one(job):
+    job.start(*checkpoints(), ranks=4, nodes=2)
+    version = wait_for_checkpoint(job)
+    job.kill_nodes(1)
+    assert wait_until_running_without(job, 1)[3]["version"] >= version
+    finish(job, 4)
+
+
+def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
+    job.start(*checkpoints(), ranks=9, nodes=9)
+    wait_for_checkpoint(job)
+    job.freeze_nodes(0, 3, 6)  # Or one might pass its copies on before its turn comes.
+    job.kill_nodes(0, 3, 6)
+    assert job.wait() == 1  # For the eviction, which was the first failure.
+    assert {record["result"] for record in job.records("done")} == {ERR_LOST}
+    assert "3 of its 9 parts have no good copy" in job.stderr
+
+
+def test_a_program_that_cannot_be_started_again_is_an_error(job):
+    copy = shutil.copy(program("checkpoints"), job.folder)
+    job.start(copy, ranks=4, nodes=2, env={"LD_LIBRARY_PATH": str(program("").parents[1] / "lib")})
+    ranks = latest_restore(job)
+    os.remove(copy)
+    os.kill(ranks[1]["pid"], signal.SIGKILL)
+    assert job.wait() == 128 + signal.SIGKILL
+    assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
+
+
+def test_a_partition_leaves_one_job_and_its_checkpoints(job, new_network, tmp_path):
+    network = new_network(7)
+    job.start_nodes(*checkpoints(folder=tmp_path / "shared"), ranks=14, nodes=7, network=network)
+    version = wait_for_checkpoint(job, "on_disk")
+    network.partition([0, 1], [2, 3, 4, 5, 6])
+    assert wait_until_running_without(job, 0, 1)[0]["version"] >= version
+    wait_for_checkpoint(job, "on_disk")
+    network.heal()
+    assert [job.wait_for_exit(job.launchers[node]) for node in (0, 1)] == [FENCED_STATUS] * 2
+    wait_for_checkpoint(job, "on_disk")
+    finish(job, 14)
+    assert [launcher.returncode for launcher in job.launchers[2:]] == [0] * 5
+
+
+def test_copies_get_past_connections_that_are_reset_or_fall_silent(job, new_network):
+    network = new_network(4)
+    job.start_nodes(*checkpoints(words=100_000), ranks=4, nodes=4, network=network)
+    wait_for_checkpoint(job)
+    network.reset_connections([0, 1], [2, 3], seconds=0.3)
+    wait_for_checkpoint(job)
+    assert network.black_hole_connections(0) > 0
+    for _ in range(4):
+        wait_for_checkpoint(job)
+    assert finish(job, 4)["recoveries"] == 0 and network.packets_harmed() > 0
+
+
+@pytest.mark.parametrize("seed", range(int(os.environ.get("TOCSIN_STORMS", 2))))
+def test_a_storm_of_kills_strikes_inside_every_call(job, seed):
+    """Kills follow each other faster than repairs, and a checkpoint is taken at every step."""
+    chance = random.Random(seed)
+    job.start(*checkpoints(every=1, words=20_000, folder="disk"), ranks=16, nodes=8)
+    wait_for_checkpoint(job)
+    nodes = chance.sample(range(8), 8)
+    # A repair needs a survivor.
+    immune = {record["pid"] for record in restored(job, 0) if record["node"] == nodes[0]}
+    for burst in range(12):
+        if burst % 4 == 3:
+            job.kill_nodes(nodes.pop())
+        for _ in range(chance.randint(1, 12)):
+            with contextlib.suppress(IndexError):
+                victim = chance.choice(processes.children(job.agent_pid(chance.choice(nodes))))
+                processes.send({victim} - immune, signal.SIGKILL)
+            time.sleep(chance.uniform(0, 0.008))
+        wait_for_checkpoint(job)
+        wait_for_checkpoint(job)
+    assert finish(job, 16)["recoveries"] >= 3
+    assert job.status == 0
