@@ -1,0 +1,100 @@
+#!/usr/bin/env python3
+"""Measures what a crash costs, and what checkpoints cost, on local nodes.
+
+  crash      From a rank's SIGKILL until the last rank has completed a step again.
+  overhead   How much longer a run takes with a checkpoint every 5 s, drained to disk.
+
+Every run's checksum is held against that of a run without faults or checkpoints.
+"""
+
+import argparse
+import json
+import resource
+import statistics
+import subprocess
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[1]
+
+
+class Run:
+    def __init__(self, options, scratch, steps, work, checkpoint_every=0, crash_every=0):
+        with tempfile.TemporaryDirectory(dir=scratch) as folder:
+            command = [
+                options.build / "bin" / "mpiexec", "-n", options.ranks, "--local-nodes",
+                options.nodes, "--events", f"{folder}/events", f"{scratch}/recovery", steps, work,
+                options.mebibytes, checkpoint_every, crash_every, "" if options.no_disk else folder]
+            before = processor_seconds()
+            self.output = subprocess.run(
+                map(str, command), check=True, stdout=subprocess.PIPE, text=True).stdout
+            self.processor_seconds = processor_seconds() - before
+            self.events = [json.loads(line) for line in open(f"{folder}/events")]
+        (ended,) = self.records("ended")
+        self.checksum = ended["checksum"]
+        self.seconds = float(ended["time"]) - float(self.records("began")[0]["stepped"])
+
+    def records(self, word):
+        lines = (line.split() for line in self.output.splitlines() if line.startswith(word))
+        return [dict(field.split("=") for field in line[1:]) for line in lines]
+
+    def checkpoints(self, state):
+        return sum(event.get("state") == state for event in self.events)
+
+
+def processor_seconds():
+    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
+    return usage.ru_utime + usage.ru_stime
+
+
+def crash(options, scratch):
+    # Long enough for a checkpoint's copies to be made before the crash, as they mostly are.
+    interval, work = options.interval, 1 << 16
+    steps = (options.crashes + 1) * 2 * interval
+    run = Run(options, scratch, steps, work, interval, 2 * interval)
+    plain = Run(options, scratch, steps, work)
+    assert run.checksum == plain.checksum, "the answer is wrong"
+
+    crashed = {record["recoveries"]: float(record["time"]) for record in run.records("crashed")}
+    print(f"{len(crashed)} crashes; an undisturbed step takes {plain.seconds / steps * 1e3:.1f} ms")
+    for stage in ("mended", "restored", "stepped"):
+        times = sorted((float(record[stage]) - crashed[record["recoveries"]]) * 1e3
+                       for record in run.records("began") if record["recoveries"] in crashed)
+        print(f"  crash to last rank {stage:8}: median {statistics.median(times):6.1f} ms, "
+              f"90% {times[len(times) * 9 // 10]:6.1f}, worst {times[-1]:6.1f}")
+
+
+def overhead(options, scratch):
+    work = 1 << 22
+    interval = round(5 * 40 / Run(options, scratch, 40, work).seconds)
+    steps = options.checkpoints * interval + interval * 9 // 10
+    print(f"{steps} steps, with a checkpoint every {interval}")
+    ratios = []
+    for _ in range(options.pairs):
+        plain, saved = (Run(options, scratch, steps, work, every) for every in (0, interval))
+        assert saved.checksum == plain.checksum, "the answer is wrong"
+        ratios.append(saved.seconds / plain.seconds)
+        print(f"  without {plain.seconds:.2f} s ({plain.processor_seconds:.1f} s of processor), "
+              f"with {saved.seconds:.2f} s ({saved.processor_seconds:.1f}); "
+              f"{saved.checkpoints('in_memory')} in memory, {saved.checkpoints('on_disk')} on disk")
+    print(f"slower by a median of {(statistics.median(ratios) - 1) * 100:.1f}%")
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__,
+                                     formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("what", choices=["crash", "overhead"])
+    parser.add_argument("--build", type=Path, default=ROOT / "build")
+    for name, default in dict(ranks=128, nodes=16, mebibytes=4, crashes=30, interval=150,
+                              checkpoints=6, pairs=3).items():
+        parser.add_argument(f"--{name}", type=int, default=default)
+    parser.add_argument("--no-disk", action="store_true", help="keep checkpoints in memory only")
+    options = parser.parse_args()
+    with tempfile.TemporaryDirectory() as scratch:
+        subprocess.run([options.build / "bin" / "mpicxx", "-std=c++20", "-O2",
+                        ROOT / "bench" / "recovery.cpp", "-o", f"{scratch}/recovery"], check=True)
+        {"crash": crash, "overhead": overhead}[options.what](options, scratch)
+
+
+if __name__ == "__main__":
+    main()
