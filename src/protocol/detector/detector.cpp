@@ -57,7 +57,7 @@ void Detector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat
 
   // If one that we had given up on is back, the network is healing, and the rest may follow.
   const std::optional<Accusation> accusation = watch.accusation(now, settings_);
-  if (isolated_ || (accusation && accusation->ripe)) restart_clocks(now);
+  if (isolated_ || (accusation && accusation->is_ripe())) restart_clocks(now);
   // A short cut spoils other links too, and they need time to recover.
   if (neighbor->suspected) steady_from_ = now + link_retry_max;
   watch.vindicate(now + milliseconds(heartbeat.next_in));
@@ -179,11 +179,15 @@ void Detector::testify(Instant now) {
     if (const std::optional<Accusation> accusation = watch.accusation(now, settings_)) {
       testimony_.accusations.push_back(*accusation);
       // Nobody has agreed with us for so long that the fault must be in this one link.
-      if (accusation->ripe && watch.overdue(now) >= link_limit) {
+      if (accusation->is_ripe() && watch.overdue(now) >= link_limit) {
         testimony_.complaints.push_back({watch.node(), true});
       }
     } else if (watch.is_lossy() && may_blame_loss) {
-      testimony_.accusations.push_back({watch.node(), EvictionCause::unreachable, true});
+      testimony_.accusations.push_back({watch.node(), EvictionCause::unreachable});
+    } else if (watch.is_lossy() && neighbors_.size() == 1) {
+      // With no third node to compare with, nobody can tell whose fault that is.
+      testimony_.complaints.push_back({watch.node(), true});
+      testimony_.steady = true;
     }
   }
 

@@ -10,16 +10,22 @@
 
 namespace tocsin::protocol {
 
-// A witness's word against a neighbor that has been quiet for longer than any harmless pause.
+enum class Weight : std::uint8_t {
+  newcomer,    // The witness has only just become one, and has never had an answer.
+  supporting,  // The silence has outlasted any harmless pause.
+  ripe,        // And a late answer has had time to arrive. Only this can convict.
+};
+
+// A witness's word against a neighbor.
 struct Accusation {
   NodeId node{};
   EvictionCause cause = EvictionCause::silent;
-  // An accusation supports others at first. Once a late answer would have had time to arrive, it
-  // is ripe, and can convict.
-  bool ripe = false;
+  Weight weight = Weight::ripe;
+
+  [[nodiscard]] bool is_ripe() const { return weight == Weight::ripe; }
 
   friend bool operator==(const Accusation&, const Accusation&) = default;
-  static auto fields(auto& self) { return std::tie(self.node, self.cause, self.ripe); }
+  static auto fields(auto& self) { return std::tie(self.node, self.cause, self.weight); }
 };
 
 // A link that does not work. It blames neither end.

@@ -40,15 +40,18 @@ std::optional<EvictionCause> convict(const Case& against, const std::vector<Node
                                      bool is_present) {
   std::size_t accusing = 0;
   std::size_t ripe = 0;
+  std::size_t newcomers = 0;
   std::map<EvictionCause, std::size_t> causes;
   for (const NodeId juror : jury) {
     const auto found = against.accusations.find(juror);
     if (found == against.accusations.end()) continue;
     ++accusing;
-    if (found->second.ripe) ++ripe;
+    if (found->second.is_ripe()) ++ripe;
+    if (found->second.weight == Weight::newcomer) ++newcomers;
     ++causes[found->second.cause];
   }
-  if (2 * accusing <= jury.size() || ripe < std::min<std::size_t>(2, jury.size())) return {};
+  const std::size_t ripe_needed = std::clamp<std::size_t>(jury.size() - newcomers, 1, 2);
+  if (2 * accusing <= jury.size() || ripe < ripe_needed) return {};
   if (!is_present) {
     return std::ranges::max_element(causes, {}, [](const auto& each) { return each.second; })
         ->first;

@@ -21,9 +21,9 @@ struct Verdict {
 // Weighs the testimony of every node that has answered a roll call. The others are absent.
 //
 // The jury of a node is its witnesses, less those that are in doubt themselves. A node is convicted
-// if it is absent, most of its jury accuse it, and two of them ripely (or the only one). It is also
-// convicted, present or not, if most of its jury lose most of what they exchange with it. Of two
-// steady nodes whose link stays broken, the one in more trouble goes.
+// if it is absent, most of its jury accuse it, and two of them ripely (or the only one with a
+// history). It is also convicted, present or not, if most of its jury lose most of what they
+// exchange with it. Of two steady nodes whose link stays broken, the one in more trouble goes.
 //
 // `absences_are_final` says that the roll has been called for so long that no live node can have
 // missed it, so that an absent witness is left out even if nobody accuses it.

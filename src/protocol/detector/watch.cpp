@@ -84,17 +84,26 @@ bool Watch::is_suspect(Instant now) const {
 }
 
 std::optional<Accusation> Watch::accusation(Instant now, const Settings& settings) const {
-  if (refused_) return Accusation{node_, EvictionCause::refused, true};
+  if (refused_) return Accusation{node_, EvictionCause::refused};
 
+  const auto accuse = [this](EvictionCause cause, Duration excess) {
+    return Accusation{node_, cause,
+                      excess >= timing::answer_margin ? Weight::ripe : Weight::supporting};
+  };
   const Duration silence = now - std::max(due_, kernel_vouches_until_);
-  // A new witness has no history of its own, and must not hold back those who have.
-  if (silence >= (has_answered_ ? settings.pause_tolerance : timing::first_answer_within)) {
-    return Accusation{node_, EvictionCause::silent, silence >= timing::silence_limit(settings)};
+  if (silence >= settings.pause_tolerance) {
+    return accuse(EvictionCause::silent, silence - settings.pause_tolerance);
   }
-  if (!settings.stall_timeout) return std::nullopt;
-  const Duration limit = std::max(*settings.stall_timeout, settings.pause_tolerance);
-  if (overdue(now) < limit) return std::nullopt;
-  return Accusation{node_, EvictionCause::frozen, overdue(now) >= limit + timing::answer_margin};
+  if (settings.stall_timeout) {
+    const Duration excess =
+        overdue(now) - std::max(*settings.stall_timeout, settings.pause_tolerance);
+    if (excess >= 0s) return accuse(EvictionCause::frozen, excess);
+  }
+  // A new witness has no history of its own, and must not hold back those who have.
+  if (!has_answered_ && silence >= timing::first_answer_within) {
+    return Accusation{node_, EvictionCause::silent, Weight::newcomer};
+  }
+  return std::nullopt;
 }
 
 bool Watch::is_lossy() const { return hears_us_badly_ || loss_score_ >= loss_score_lossy; }

@@ -55,7 +55,7 @@ void Membership::on_message(Instant now, NodeId from, const Message& message) {
 void Membership::on_testimony(Instant now, const Testimony& testimony, bool isolated) {
   if (isolated_ && !isolated) stranding_.on_majority();
   isolated_ = isolated;
-  if (isolated && std::ranges::any_of(testimony.accusations, &Accusation::ripe)) {
+  if (isolated && std::ranges::any_of(testimony.accusations, &Accusation::is_ripe)) {
     stranding_.on_no_majority(now, 0s);
   }
   if (testimony == testimony_) return;
@@ -211,7 +211,8 @@ void Membership::seek_judge(Instant now) {
       for (const NodeId node : session.head_of_line) send(node, Alarm{});
     }
   }
-  if (!is_unattended || !(has_business() || now < session.alarmed_until)) {
+  const bool is_alarmed = now < session.alarmed_until && !isolated_;
+  if (!is_unattended || !(has_business() || is_alarmed)) {
     return session.turn.reset();
   }
   if (!session.turn) {

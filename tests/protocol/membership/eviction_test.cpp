@@ -74,6 +74,13 @@ TEST_P(Loss, AMuteNodeGoesAlone) {
   expect_final_losses(victim);
 }
 
+TEST_P(Loss, ALossyNodeThatCannotWinATieGoesAlone) {
+  const Nodes victim = some(1);
+  cluster.network().cut_off(victim, 0.8);
+  EXPECT_TRUE(survivors_evict(victim, 60s));
+  expect_final_losses(victim);
+}
+
 TEST_P(LossAmongThree, ANodeThatLosesFourPacketsInFiveGoesAlone) {
   const Nodes victim{cluster.random().pick(cluster.all_nodes())};
   cluster.network().cut_off(victim, 0.8);
