@@ -1,5 +1,6 @@
 """A pause is not a death: none of these may cause an error, a revoke or an eviction."""
 
+import os
 import signal
 
 import pytest
@@ -41,6 +42,20 @@ def test_ranks_pause_while_their_agents_run(job):
     processes.send(pids, signal.SIGSTOP)
     load.endure(3)
     processes.send(pids, signal.SIGCONT)
+    load.finish()
+
+
+def test_all_share_one_busy_core_and_the_agents_have_no_priority(job):
+    load = Load(job)
+    hogs = [job.launch("timeout", 15, "sh", "-c", "while :; do :; done") for _ in range(8)]
+    job.wait_until(lambda: all(processes.children(hog.pid) for hog in hogs), "the hogs to start")
+    core = max(os.sched_getaffinity(0))
+    for pid in job.pids():
+        for thread in map(int, os.listdir(f"/proc/{pid}/task")):
+            os.sched_setaffinity(thread, [core])
+            os.sched_setscheduler(thread, os.SCHED_OTHER, os.sched_param(0))
+    for hog in hogs:
+        job.wait_for_exit(hog)
     load.finish()
 
 

@@ -30,6 +30,23 @@ def test_a_deep_tree_forms_from_its_leaves_under_loss(job, new_network):
     assert statuses(job) == [0] * 40
 
 
+def test_a_node_that_dies_before_passing_on_the_start_strands_nobody(job, new_network):
+    network = new_network(40)
+    job.plan(program("load"), ranks=40, nodes=40, network=network)
+    launchers = {node: job.start_node(node) for node in range(40) if node != 20}
+    job.wait_for_output(r"waiting for [\d.]+ \(node 20\)$", count=39)
+    network.drop([1], range(33, 40))  # Its children in the tree.
+    launchers[20] = job.start_node(20)
+    job.wait_until(lambda: any(event["node"] == 1 for event in job.events("agent_start")), "the start")
+    job.kill_nodes(1)
+    del launchers[1]
+
+    job.wait_for_output("^running .* size=39 ", count=39)
+    (job.folder / "stop").touch()
+    job.wait()
+    assert [launcher.returncode for launcher in launchers.values()] == [0] * 39
+
+
 def test_jobs_follow_each_other_on_one_port_with_one_key(job):
     job.plan("true", ranks=4, nodes=4)
     for node in range(4):
