@@ -84,8 +84,9 @@ class Supervisor {
     agent::adopt_orphans();
     agent::block_signals();
     for (std::size_t node = 0; node < nodes_.size(); ++node) start(node);
+    gate_.writing.reset();
 
-    agent::OutputForwarder output;  // Its thread must not exist while we fork.
+    agent::OutputForwarder output;
     for (auto& [printed, errors] : pipes_) output.adopt(std::move(printed), std::move(errors));
     while (!agents_.empty()) {
       await_signal();
@@ -128,6 +129,11 @@ class Supervisor {
     agent::Resources own = std::move(nodes_[node]);
     nodes_.clear();
     pipes_.clear();
+    gate_.writing.reset();
+    std::byte nothing{};
+    checked(::read(gate_.reading.get(), &nothing, 1), "wait for the other nodes");
+    gate_.reading.reset();
+
     agent::OutputForwarder output;
     const agent::Outcome outcome = run_node_(node, std::move(own), output);
     outcomes_.record(node, outcome);
@@ -177,6 +183,8 @@ class Supervisor {
 
   std::vector<agent::Resources> nodes_;
   std::vector<std::pair<Descriptor, Descriptor>> pipes_;
+  // Closed once all are forked. Agents outrank this process, and the first would starve it.
+  Pipe gate_;
   Outcomes outcomes_;
   Duration patience_;
   const NodeRunner& run_node_;

@@ -1,5 +1,6 @@
-// Agrees again and again until a file named `stop` appears, and prints every result at once, so that
-// those of ranks which die a moment later can be compared too. Each rank clears a bit of its own.
+// Agrees again and again until a file named `stop` appears, and prints every result at once, so
+// that those of ranks which die a moment later can be compared too. Each rank clears a bit of its
+// own.
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>

@@ -25,18 +25,12 @@ bool same_file(int first, int second) {
 }  // namespace
 
 OutputForwarder::OutputForwarder(int output, int errors)
-    : wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {
-  // The thread is born with every signal blocked. It would rather see EPIPE than get SIGPIPE, and
-  // the others are not meant for it.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  thread_ = std::thread(&OutputForwarder::forward, this, output, errors);
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
-}
+    : output_(output),
+      errors_(errors),
+      wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
 
 OutputForwarder::~OutputForwarder() {
+  if (!thread_.joinable()) return;
   {
     const std::scoped_lock lock(mutex_);
     inbox_.closing = true;
@@ -57,7 +51,18 @@ void OutputForwarder::print(std::string_view lines) {
   wake();
 }
 
-void OutputForwarder::wake() { ::eventfd_write(wakeup_.get(), 1); }
+// The thread starts only when it is needed, so that the owner can fork or size its descriptor table
+// first. It is born with every signal blocked: it would rather see EPIPE than get SIGPIPE.
+void OutputForwarder::wake() {
+  ::eventfd_write(wakeup_.get(), 1);
+  if (thread_.joinable()) return;
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  thread_ = std::thread(&OutputForwarder::forward, this);
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
 
 OutputForwarder::Inbox OutputForwarder::take_inbox() {
   eventfd_t ignored = 0;
@@ -66,10 +71,10 @@ OutputForwarder::Inbox OutputForwarder::take_inbox() {
   return std::exchange(inbox_, {});
 }
 
-void OutputForwarder::forward(int output, int errors) {
-  LineSink output_sink(output);
-  LineSink separate_error_sink(errors);
-  LineSink& error_sink = same_file(output, errors) ? output_sink : separate_error_sink;
+void OutputForwarder::forward() {
+  LineSink output_sink(output_);
+  LineSink separate_error_sink(errors_);
+  LineSink& error_sink = same_file(output_, errors_) ? output_sink : separate_error_sink;
   std::vector<LineSource> sources;
   std::uint64_t last_author = own_author;
   std::vector<pollfd> waits;

@@ -42,8 +42,10 @@ class OutputForwarder {
 
   void wake();
   Inbox take_inbox();
-  void forward(int output, int errors);
+  void forward();
 
+  int output_;
+  int errors_;
   Descriptor wakeup_;
   std::mutex mutex_;
   Inbox inbox_;
