@@ -34,8 +34,9 @@ bool Peer::post(Send& send) {
   if (envelope.kind == FrameKind::offer || envelope.size > transport::payload_max ||
       throttled_by_peer_) {
     envelope.kind = FrameKind::offer;
-    envelope.transfer = next_transfer_++;
+    envelope.transfer = next_transfer_;
     if (!link_->send(envelope.header(), {})) return false;
+    ++next_transfer_;
     move_to(offered_, send);
     return true;
   }
