@@ -121,13 +121,13 @@ void Collective::take(const Step& step) {
   switch (step.kind) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
-      send.data = SendBytes(step.from);
+      send.data.assign(step.from);
       return send.transfer.start(series_.context(), Series::address(number_, step.peer),
                                  send.data.bytes());
     }
     case Step::Kind::receive: {
       Incoming& receive = workspace_->receives.push();
-      receive.data = ReceiveBytes(step.to);
+      receive.data.assign(step.to);
       return receive.transfer.start(series_.context(), Series::address(number_, step.peer),
                                     receive.data.bytes());
     }

@@ -54,8 +54,11 @@ void copy(ConstBuffer from, Buffer to);
 class SendBytes {
  public:
   SendBytes() = default;
-  explicit SendBytes(ConstBuffer buffer)
-      : bytes_(static_cast<const std::byte*>(buffer.first_byte()), buffer.size()) {
+  explicit SendBytes(const ConstBuffer& buffer) { assign(buffer); }
+
+  void assign(const ConstBuffer& buffer) {
+    staged_.reset();
+    bytes_ = {static_cast<const std::byte*>(buffer.first_byte()), buffer.size()};
     if (!buffer.contiguous()) [[unlikely]] {
       stage(buffer);
     }
@@ -75,8 +78,11 @@ class SendBytes {
 class ReceiveBytes {
  public:
   ReceiveBytes() = default;
-  explicit ReceiveBytes(Buffer buffer)
-      : bytes_(static_cast<std::byte*>(buffer.first_byte()), buffer.size()) {
+  explicit ReceiveBytes(const Buffer& buffer) { assign(buffer); }
+
+  void assign(const Buffer& buffer) {
+    staged_.reset();
+    bytes_ = {static_cast<std::byte*>(buffer.first_byte()), buffer.size()};
     if (!buffer.contiguous()) [[unlikely]] {
       stage(buffer);
     }

@@ -41,11 +41,11 @@ void Context::acknowledge(std::size_t count) {
   acknowledged_ = std::clamp(count, acknowledged_, failed_.size());
 }
 
-std::optional<ProcessId> Context::unacknowledged_peer() const {
-  for (const ProcessId process : failed().subspan(acknowledged_)) {
-    if (!remote_ || std::ranges::find(*remote_, process) != remote_->end()) return process;
+const ProcessId* Context::unacknowledged_peer() const {
+  for (const ProcessId& process : failed().subspan(acknowledged_)) {
+    if (!remote_ || std::ranges::find(*remote_, process) != remote_->end()) return &process;
   }
-  return std::nullopt;
+  return nullptr;
 }
 
 }  // namespace tocsin::messaging

@@ -47,7 +47,7 @@ class Context {
     return local_offset_ == 0 ? static_cast<int>(local_->size()) : 0;
   }
 
-  [[nodiscard]] ProcessId process_at(Address address) const {
+  [[nodiscard]] ProcessId process_at(const Address& address) const {
     return (address.lane == Lane::point_to_point ? peers() : members())[address.rank];
   }
 
@@ -64,8 +64,8 @@ class Context {
   [[nodiscard]] std::size_t acknowledged() const { return acknowledged_; }
   // Raises that number, to no more than there are.
   void acknowledge(std::size_t count);
-  // A death that stands in the way of receiving from any source.
-  [[nodiscard]] std::optional<ProcessId> unacknowledged_peer() const;
+  // A death that stands in the way of receiving from any source, or null.
+  [[nodiscard]] const ProcessId* unacknowledged_peer() const;
 
  protected:
   // Called once the transfers concerned have failed; not for what came before the constructor.

@@ -100,7 +100,7 @@ class Engine {
   friend class Context;
   friend class Send;
   friend class Receive;
-  friend std::unique_ptr<Message> claim(Context& context, Address from);
+  friend std::unique_ptr<Message> claim(Context& context, const Address& from);
 
   [[nodiscard]] Matcher& matcher() { return matcher_; }
   // Null if the process is dead.

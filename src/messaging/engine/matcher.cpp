@@ -56,7 +56,7 @@ Context* Matcher::context(GroupKey key) const {
   return found == contexts_.end() ? nullptr : found->second;
 }
 
-Message* Matcher::find(Context& context, Address from) {
+Message* Matcher::find(Context& context, const Address& from) {
   for (Message& message : context.queues(from.lane).unexpected) {
     if (from.admits(message.envelope.source, message.envelope.tag)) return &message;
   }

@@ -32,7 +32,7 @@ class Matcher {
   [[nodiscard]] const std::unordered_map<GroupKey, Context*>& contexts() const { return contexts_; }
 
   // For a receive: the oldest message that fits, and a place to wait if there is none.
-  [[nodiscard]] static Message* find(Context& context, Address from);
+  [[nodiscard]] static Message* find(Context& context, const Address& from);
   static void post(Receive& receive);
   [[nodiscard]] std::unique_ptr<Message> remove(Message& message);
   void recycle(std::unique_ptr<Message> message);

@@ -8,21 +8,19 @@
 namespace tocsin::messaging {
 namespace {
 
-// The sender that a receive names, if it is dead.
-std::optional<ProcessId> dead_sender(const Context& context, Address from) {
-  if (context.failed().empty() || from.rank == any_source) return std::nullopt;
-  const ProcessId sender = context.process_at(from);
-  return context.engine().is_dead(sender) ? std::optional(sender) : std::nullopt;
+bool names_the_dead(const Context& context, const Address& from) {
+  return !context.failed().empty() && from.rank != any_source &&
+         context.engine().is_dead(context.process_at(from));
 }
 
 }  // namespace
 
-void Receive::start(Context& context, Address from, std::span<std::byte> buffer) {
+void Receive::start(Context& context, const Address& from, std::span<std::byte> buffer) {
   if (from.lane == Lane::point_to_point) context.engine().catch_up();
   prepare(context, from, buffer);
   if (context.revoked()) return fail(Status::revocation());
   if (std::unique_ptr<Message> message = claim(context, from)) return take(std::move(message));
-  if (const auto sender = dead_sender(context, from)) return fail(Status::death_of(*sender));
+  if (names_the_dead(context, from)) return fail(Status::death_of(context.process_at(from)));
   Matcher::post(*this);
 }
 
@@ -34,7 +32,7 @@ void Receive::start(Context& context, std::unique_ptr<Message> message,
   take(std::move(message));
 }
 
-void Receive::prepare(Context& context, Address from, std::span<std::byte> buffer) {
+void Receive::prepare(Context& context, const Address& from, std::span<std::byte> buffer) {
   reopen();
   context_ = &context;
   from_ = from;
@@ -94,23 +92,23 @@ void Receive::cancel() {
   complete({.cancelled = true});
 }
 
-std::optional<ProcessId> Receive::stalled_by() const {
-  if (done() || from_.rank != any_source) return std::nullopt;
+const ProcessId* Receive::stalled_by() const {
+  if (done() || from_.rank != any_source) return nullptr;
   return context_->unacknowledged_peer();
 }
 
-std::optional<Status> probe(Context& context, Address from) {
+std::optional<Status> probe(Context& context, const Address& from) {
   if (context.revoked()) return Status::revocation();
   if (const Message* message = Matcher::find(context, from)) {
     const Frame& envelope = message->envelope;
     return Status{.source = envelope.source, .tag = envelope.tag, .size = envelope.size};
   }
-  const std::optional<ProcessId> dead =
-      from.rank == any_source ? context.unacknowledged_peer() : dead_sender(context, from);
+  if (names_the_dead(context, from)) return Status::death_of(context.process_at(from));
+  const ProcessId* dead = from.rank == any_source ? context.unacknowledged_peer() : nullptr;
   return dead ? std::optional(Status::death_of(*dead)) : std::nullopt;
 }
 
-std::unique_ptr<Message> claim(Context& context, Address from) {
+std::unique_ptr<Message> claim(Context& context, const Address& from) {
   Message* message = Matcher::find(context, from);
   return message != nullptr ? context.engine().matcher().remove(*message) : nullptr;
 }

@@ -20,11 +20,11 @@ struct Message;
 class Receive : public Request, public Listed<Receive> {
  public:
   // It may be done on return, and may be started again whenever it is done.
-  void start(Context& context, Address from, std::span<std::byte> buffer);
+  void start(Context& context, const Address& from, std::span<std::byte> buffer);
   // Receives what `claim` took.
   void start(Context& context, std::unique_ptr<Message> message, std::span<std::byte> buffer);
   void cancel() override;
-  [[nodiscard]] std::optional<ProcessId> stalled_by() const override;
+  [[nodiscard]] const ProcessId* stalled_by() const override;
 
  protected:
   // Called when the buffer holds the message, just before the request is done: a time to unpack.
@@ -34,7 +34,7 @@ class Receive : public Request, public Listed<Receive> {
   friend class Matcher;
   friend class Peer;
 
-  void prepare(Context& context, Address from, std::span<std::byte> buffer);
+  void prepare(Context& context, const Address& from, std::span<std::byte> buffer);
   void take(std::unique_ptr<Message> message);
   void take_whole(const Frame& envelope, ByteView payload);
   // Notes which message this is for, and cuts the buffer to the part that will be written.
@@ -52,9 +52,9 @@ class Receive : public Request, public Listed<Receive> {
 };
 
 // What a receive would match now, or why it would fail; nothing if it would wait. No progress.
-[[nodiscard]] std::optional<Status> probe(Context& context, Address from);
+[[nodiscard]] std::optional<Status> probe(Context& context, const Address& from);
 
 // Takes the message that `probe` has just found, so that no other receive can match it.
-[[nodiscard]] std::unique_ptr<Message> claim(Context& context, Address from);
+[[nodiscard]] std::unique_ptr<Message> claim(Context& context, const Address& from);
 
 }  // namespace tocsin::messaging

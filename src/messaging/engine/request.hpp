@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 
 #include "base/ids.hpp"
 
@@ -54,7 +53,7 @@ class Request {
 
   // A death that keeps this from being waited for, but does not end it: that of a process which a
   // receive from any source might have been meant for. Acknowledging the death clears it.
-  [[nodiscard]] virtual std::optional<ProcessId> stalled_by() const { return std::nullopt; }
+  [[nodiscard]] virtual const ProcessId* stalled_by() const { return nullptr; }
 
  protected:
   void complete(const Status& status = {}) {

@@ -8,7 +8,7 @@ Send::~Send() {
   if (peer_ != nullptr) peer_->abandon(*this);
 }
 
-void Send::start(Context& context, Address to, ByteView data, SendMode mode) {
+void Send::start(Context& context, const Address& to, ByteView data, SendMode mode) {
   Engine& engine = context.engine();
   const bool point_to_point = to.lane == Lane::point_to_point;
   if (point_to_point) engine.catch_up();

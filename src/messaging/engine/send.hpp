@@ -26,7 +26,8 @@ class Send : public Request, public Listed<Send> {
   ~Send() override;
 
   // It may be done on return, and may be started again whenever it is done.
-  void start(Context& context, Address to, ByteView data, SendMode mode = SendMode::standard);
+  void start(Context& context, const Address& to, ByteView data,
+             SendMode mode = SendMode::standard);
   void cancel() override;
   // Whether it is held up because the agents have yet to link this process with the receiver.
   [[nodiscard]] bool awaits_first_contact() const;

@@ -8,15 +8,15 @@ using messaging::Communicator;
 using messaging::Datatype;
 using messaging::SendMode;
 
-Result send_and_wait(Communicator& comm, int dest, int tag, messaging::ConstBuffer buffer,
+Result send_and_wait(Communicator& comm, int dest, int tag, const messaging::ConstBuffer& buffer,
                      SendMode mode) {
   TypedSend transfer;
   transfer.start(comm, dest, tag, buffer, mode);
   return outcome(comm, comm.engine().wait(transfer), dest, tag);
 }
 
-Result exchange(Communicator& comm, messaging::ConstBuffer outgoing, int dest, int sendtag,
-                messaging::Buffer incoming, int source, int recvtag, MPI_Status* status) {
+Result exchange(Communicator& comm, const messaging::ConstBuffer& outgoing, int dest, int sendtag,
+                const messaging::Buffer& incoming, int source, int recvtag, MPI_Status* status) {
   TypedSend sending;
   TypedReceive receiving;
   sending.start(comm, dest, sendtag, outgoing);

@@ -16,7 +16,7 @@ enum class Use { once, persistent };
 
 class SendRequest final : public RequestObject, public Recycled<SendRequest> {
  public:
-  SendRequest(Communicator& comm, Use use, messaging::ConstBuffer buffer, int dest, int tag,
+  SendRequest(Communicator& comm, Use use, const messaging::ConstBuffer& buffer, int dest, int tag,
               Mode mode)
       : RequestObject(comm.share(), use == Use::persistent),
         buffer_(buffer),
@@ -52,7 +52,7 @@ class SendRequest final : public RequestObject, public Recycled<SendRequest> {
 
 class ReceiveRequest final : public RequestObject, public Recycled<ReceiveRequest> {
  public:
-  ReceiveRequest(Communicator& comm, Use use, messaging::Buffer buffer, int source, int tag)
+  ReceiveRequest(Communicator& comm, Use use, const messaging::Buffer& buffer, int source, int tag)
       : RequestObject(comm.share(), use == Use::persistent),
         buffer_(buffer),
         type_(buffer.type->share()),
@@ -76,7 +76,7 @@ class ReceiveRequest final : public RequestObject, public Recycled<ReceiveReques
 
 // A death or a revoke is reported when the request is completed, never when it is made.
 template <typename Request, typename... Arguments>
-Result make(MPI_Request& handle, Communicator& comm, Use use, Arguments... arguments) {
+Result make(MPI_Request& handle, Communicator& comm, Use use, const Arguments&... arguments) {
   auto request = std::make_unique<Request>(comm, use, arguments...);
   if (use == Use::once) request->start();
   handle = requests.add(std::move(request));

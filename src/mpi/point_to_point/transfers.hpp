@@ -38,10 +38,11 @@ inline Result report_arrival(messaging::Communicator& comm, const messaging::Sta
 // The packed copy is a base, and the first, so that it outlives the transfer that reads it.
 class TypedSend final : private messaging::SendBytes, public messaging::Send {
  public:
-  void start(messaging::Communicator& comm, int destination, int tag, messaging::ConstBuffer buffer,
+  void start(messaging::Communicator& comm, int destination, int tag,
+             const messaging::ConstBuffer& buffer,
              messaging::SendMode mode = messaging::SendMode::standard) {
     if (destination == MPI_PROC_NULL) return complete();
-    static_cast<SendBytes&>(*this) = SendBytes(buffer);
+    assign(buffer);
     Send::start(comm, {destination, tag}, bytes(), mode);
   }
   // For a send whose work was done elsewhere.
@@ -50,15 +51,15 @@ class TypedSend final : private messaging::SendBytes, public messaging::Send {
 
 class TypedReceive final : public messaging::Receive {
  public:
-  void start(messaging::Communicator& comm, int source, int tag, messaging::Buffer buffer) {
+  void start(messaging::Communicator& comm, int source, int tag, const messaging::Buffer& buffer) {
     if (source == MPI_PROC_NULL) return start_from_nobody();
-    bytes_ = messaging::ReceiveBytes(buffer);
+    bytes_.assign(buffer);
     Receive::start(comm, pattern(source, tag), bytes_.bytes());
   }
   void start(messaging::Communicator& comm, std::unique_ptr<messaging::Message> message,
-             messaging::Buffer buffer) {
+             const messaging::Buffer& buffer) {
     if (!message) return start_from_nobody();
-    bytes_ = messaging::ReceiveBytes(buffer);
+    bytes_.assign(buffer);
     Receive::start(comm, std::move(message), bytes_.bytes());
   }
 
@@ -71,7 +72,7 @@ class TypedReceive final : public messaging::Receive {
   Result finish(messaging::Communicator& comm, MPI_Status* out) {
     if (stalled_by()) comm.engine().progress();
     comm.engine().wait_until([this] { return done() || stalled_by(); });
-    if (const auto dead = stalled_by()) [[unlikely]] {
+    if (const ProcessId* dead = stalled_by()) [[unlikely]] {
       cancel();
       return report_arrival(comm, messaging::Status::death_of(*dead), out);
     }

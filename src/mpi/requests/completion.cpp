@@ -43,7 +43,7 @@ bool has_report(MPI_Request handle) {
 bool is_struck(MPI_Request handle) {
   const messaging::Request* operation = operation_of(handle);
   if (operation == nullptr) return false;
-  if (!operation->done()) return operation->stalled_by().has_value();
+  if (!operation->done()) return operation->stalled_by() != nullptr;
   const messaging::Failure failure = operation->status().failure;
   return failure == messaging::Failure::process_failed || failure == messaging::Failure::revoked;
 }
