@@ -12,7 +12,7 @@ Engine::Engine(board::Attachment& attachment)
   if (attachment.welcome().sponsor) matcher_.begin_creation(0);
 }
 
-Peer* Engine::peer(ProcessId process) {
+Peer* Engine::find_or_add_peer(ProcessId process) {
   if (const auto known = peers_.find(process); known != peers_.end()) return &known->second;
   if (is_dead(process)) return nullptr;
   Peer& added = peers_.try_emplace(process, process, matcher_, busy_peers_).first->second;

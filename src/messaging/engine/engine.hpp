@@ -1,5 +1,6 @@
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -104,9 +105,15 @@ class Engine {
 
   [[nodiscard]] Matcher& matcher() { return matcher_; }
   // Null if the process is dead.
-  [[nodiscard]] Peer* peer(ProcessId process);
+  [[nodiscard]] Peer* peer(ProcessId process) {
+    Peer*& recent =
+        recent_peers_[(index_of(process.node) * 9 + process.serial) % recent_peers_.size()];
+    if (recent == nullptr || recent->process() != process) recent = find_or_add_peer(process);
+    return recent;
+  }
 
   // engine.cpp
+  [[nodiscard]] Peer* find_or_add_peer(ProcessId process);
   bool make_progress();
   bool finish_round();
   void read_mail();
@@ -136,6 +143,7 @@ class Engine {
   Matcher matcher_;
   IntrusiveList<Peer> busy_peers_;
   std::unordered_map<ProcessId, Peer> peers_;
+  std::array<Peer*, 64> recent_peers_{};  // A cache in front of that, without its division.
   IntrusiveList<Observer> observers_;
   bool calling_out_ = false;  // An observer or a context is being told something.
 

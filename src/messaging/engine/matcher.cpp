@@ -48,6 +48,7 @@ void Matcher::add(Context& context) {
 
 void Matcher::remove(Context& context) {
   contexts_.erase(context.key());
+  recent_ = nullptr;
   for (Context::Queues& queues : context.lanes_) drop_all(queues.unexpected);
 }
 
@@ -80,15 +81,15 @@ void Matcher::recycle(std::unique_ptr<Message> message) {
 }
 
 Receive* Matcher::match_or_keep(ProcessId sender, const Frame& envelope, ByteView payload) {
-  Context* const known = context(envelope.group);
-  if (known == nullptr) {
+  if (recent_ == nullptr || recent_->key() != envelope.group) recent_ = context(envelope.group);
+  if (recent_ == nullptr) {
     if (creations_.empty()) return nullptr;
     Message& stray = keep(sender, envelope, payload);
     stray.newest_creation = *creations_.rbegin();
     strays_.push_back(stray);
     return nullptr;
   }
-  Context::Queues& queues = known->queues(envelope.lane);
+  Context::Queues& queues = recent_->queues(envelope.lane);
   for (Receive& receive : queues.posted) {
     if (!receive.from_.admits(envelope.source, envelope.tag)) continue;
     receive.unlink();

@@ -70,6 +70,7 @@ class Matcher {
   void drop_all(IntrusiveList<Message>& messages);
 
   std::unordered_map<GroupKey, Context*> contexts_;
+  Context* recent_ = nullptr;  // That of the last message, and most likely of the next.
   std::set<std::uint64_t> creations_;
   IntrusiveList<Message> strays_;
   std::size_t bytes_kept_ = 0;

@@ -82,6 +82,7 @@ void Engine::bury(ProcessId process) {
   dead.finish_departed();
   dead.fail(Status::death_of(process));
   peers_.erase(found);
+  recent_peers_ = {};
 }
 
 void Engine::fence(ProcessId process) {

@@ -24,6 +24,7 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   // The peer joins `busy` whenever it has work for `flush`.
   Peer(ProcessId process, Matcher& matcher, IntrusiveList<Peer>& busy);
 
+  [[nodiscard]] ProcessId process() const { return process_; }
   void attach(std::unique_ptr<transport::Link> link) { link_ = std::move(link); }
   [[nodiscard]] transport::Link& link() const { return *link_; }
 
