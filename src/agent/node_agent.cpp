@@ -204,7 +204,7 @@ void NodeAgent::conclude(const Verdict& verdict) {
   farewell_.emplace(context_, verdict);
   // Without a launcher, the shell has seen the program's status already.
   const bool is_news = !resources_.singleton || attempt_->crew().is_dismissed();
-  if (!verdict.explanation.empty() && is_news && verdict.speaker == context_.settings.self) {
+  if (!verdict.explanation.empty() && is_news && farewell_->is_speaker()) {
     say(verdict.explanation);
   }
   attempt_->crew().dismiss();

@@ -21,6 +21,8 @@ class Farewell {
   // Tells any neighbour that has not been told, since evictions bring new ones.
   void advance();
 
+  // Whether it falls to this node to print the explanation.
+  [[nodiscard]] bool is_speaker() const;
   [[nodiscard]] bool is_done() const;
   [[nodiscard]] const Verdict& verdict() const { return verdict_; }
 
