@@ -83,9 +83,9 @@ struct Outcome {
 // descriptor, which needs them blocked in every thread.
 void block_signals();
 
-// Runs this node until its part in the job is over. By then every
-// process that it started has gone, and so have their descendants. Call it on the main thread, in
-// a process that has no other children. Throws Error if the node cannot be set up.
+// Runs this node until its part in the job is over. By then every process that it started has gone,
+// and so have their descendants. Call it on the main thread, in a process that has no other
+// children. Throws Error if the node cannot be set up.
 [[nodiscard]] Outcome run(const Settings& settings, Resources resources);
 
 }  // namespace tocsin::agent

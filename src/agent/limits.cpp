@@ -39,6 +39,16 @@ void raise_priority() {
 
 std::size_t descriptor_limit() { return ::sysconf(_SC_OPEN_MAX); }
 
+bool descriptors_are_scarce() {
+  // The kernel gives out the lowest free number, so a high one is open only if all below it were.
+  // Several are tried because a descriptor that is held only briefly leaves a gap.
+  const int high = static_cast<int>(descriptor_limit() / 4 * 3);
+  for (int number = high; number < high + 4; ++number) {
+    if (::fcntl(number, F_GETFD) >= 0) return true;
+  }
+  return false;
+}
+
 void reserve_descriptors(std::size_t count) {
   const Descriptor any(::open("/dev/null", O_RDONLY | O_CLOEXEC));
   const Descriptor highest(::fcntl(any.get(), F_DUPFD_CLOEXEC, static_cast<int>(count - 1)));

@@ -10,6 +10,8 @@ namespace tocsin::agent {
 void raise_priority();
 
 [[nodiscard]] std::size_t descriptor_limit();
+// Whether most of them are in use.
+[[nodiscard]] bool descriptors_are_scarce();
 
 // Sizes the descriptor table once. Each time that it grows in a process with threads, the kernel
 // waits for milliseconds, and it would grow just when the ranks reconnect after a crash.

@@ -8,6 +8,7 @@ import socket
 import subprocess
 import time
 
+import pytest
 from harness import processes, program, tool
 
 
@@ -82,3 +83,12 @@ def test_too_few_descriptors_is_said_once_with_the_cure(run):
               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
     assert job.status != 0
     assert job.stderr.count("ulimit -n") == 1
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_links_that_wait_for_busy_ranks_do_not_use_up_the_agents_descriptors(job, nodes):
+    # Without privilege, the same limit holds for the descriptors that are on their way to ranks.
+    unprivileged = ["setpriv", "--bounding-set=-sys_admin,-sys_resource"] if os.geteuid() == 0 else []
+    job.launch(*unprivileged, tool("mpiexec"), "-n", 96, "--local-nodes", nodes, program("all_pairs"),
+               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048)))
+    assert (job.wait(), job.stderr) == (0, "")

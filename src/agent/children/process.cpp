@@ -3,6 +3,7 @@
 #include <array>
 #include <csignal>
 
+#include "agent/limits.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::agent {
@@ -31,11 +32,7 @@ Process::Process(const Context& context, Observer& observer, std::shared_ptr<boa
       channel_(std::move(channel)),
       channel_watch_(context.loop, channel_->descriptor(), EPOLLIN,
                      [this](std::uint32_t) { read(requests_per_turn); }),
-      backlog_timer_(context.loop,
-                     [this] {
-                       channel_->flush();
-                       ring();
-                     }),
+      backlog_timer_(context.loop, [this] { flush_backlog(); }),
       fate_{.process = welcome.self, .rank = rank},
       stall_watch_(context.loop, context.settings.stall_timeout,
                    [this] {
@@ -92,6 +89,18 @@ void Process::ring() {
   seat_.doorbell.ring(doorbell());
   if (channel_->has_backlog() && !backlog_timer_.running()) backlog_timer_.start(backlog_interval);
 }
+
+void Process::flush_backlog() {
+  channel_->flush();
+  ring();
+  while (!held_back_.empty() && !channel_->has_backlog()) {
+    const std::function<void()> task = std::move(held_back_.front());
+    held_back_.pop_front();
+    task();
+  }
+}
+
+bool Process::is_congested() const { return channel_->has_backlog() && descriptors_are_scarce(); }
 
 void Process::drain() { read(requests_per_drain); }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <span>
@@ -46,6 +48,11 @@ class Process {
   void on_child_reaped(ExitStatus status);
 
   void send(const board::Reply& reply, std::span<const int> descriptors = {});
+  // Mail that it has no room for stays with the agent, descriptors and all. This is true while the
+  // agent cannot afford to keep more of them.
+  [[nodiscard]] bool is_congested() const;
+  // Runs `task` once it has room for mail again, unless it ends first.
+  void when_clear(std::function<void()> task) { held_back_.push_back(std::move(task)); }
   // Passes on every request that it has sent so far.
   void drain();
   // Lets its MPI_Finalize return, now or whenever it is called.
@@ -75,6 +82,7 @@ class Process {
   void end();
   void report_fate();
   void ring();
+  void flush_backlog();
   void kill();
 
   const Context& context_;
@@ -86,6 +94,7 @@ class Process {
   std::optional<board::Channel> channel_;
   Watch channel_watch_;
   Timer backlog_timer_;
+  std::deque<std::function<void()>> held_back_;
 
   Fate fate_;
   pid_t child_ = 0;  // Zero before it starts and after it is reaped.

@@ -57,8 +57,9 @@ void kill_children(const std::function<bool(pid_t)>& spared) {
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
     // A child's pid cannot be reused before we reap it, so this hits nobody else.
-    if (pid > 0 && !(spared && spared(pid)) && read_status(pid).parent == self)
+    if (pid > 0 && !(spared && spared(pid)) && read_status(pid).parent == self) {
       ::kill(pid, SIGKILL);
+    }
   }
 }
 

@@ -75,7 +75,9 @@ void Attempt::wake() {
 
 Answer Attempt::judge(ProcessId local) {
   if (local.attempt > number_) return Answer::later;
-  return crew_.find(local) != nullptr ? Answer::accepted : Answer::gone;
+  const Process* process = crew_.find(local);
+  if (process == nullptr) return Answer::gone;
+  return process->is_congested() ? Answer::later : Answer::accepted;
 }
 
 void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_here) {
@@ -93,7 +95,9 @@ void Attempt::on_request(Process& process, board::Request request,
       Overloaded{
           [&](const board::Revoke& revoke) { node.revoke(revoke.group); },
           [&](const board::WithdrawLastWords& words) { node.withdraw_last_words(words.process); },
-          [&](const board::Dial& wanted) { dial(process, wanted); },
+          [&](const board::Dial& wanted) {
+            dial({id, wanted.peer, wanted.number});
+          },
           [&](const board::CreationBegan& began) { node.on_creation_began(id, began.ticket); },
           [&](const board::CreationEnded& ended) {
             node.on_creation_ended(id, ended.ticket, ended.group);
@@ -124,19 +128,29 @@ void Attempt::on_request(Process& process, board::Request request,
       request);
 }
 
-void Attempt::dial(Process& process, const board::Dial& request) {
-  if (request.peer.node != context_.settings.self) {
-    if (index_of(request.peer.node) >= context_.settings.nodes.size()) return;
-    facilities_.switchboard.dial(request.peer.node,
-                                 ProcessLink{process.id(), request.peer, request.number});
-  } else if (Process* peer = crew_.find(request.peer)) {
-    const Descriptor memory(
-        checked(::memfd_create("tocsin-link", MFD_CLOEXEC), "make memory for two ranks to share"));
-    peer->send(board::LinkOpened{process.id(), false, request.number, process.seat_index()},
-               std::array{memory.get(), process.doorbell()});
-    process.send(board::LinkOpened{peer->id(), true, request.number, peer->seat_index()},
-                 std::array{memory.get(), peer->doorbell()});
+void Attempt::dial(const ProcessLink& link) {
+  if (link.to.node == context_.settings.self) {
+    link_within_node(link);
+  } else if (index_of(link.to.node) < context_.settings.nodes.size()) {
+    facilities_.switchboard.dial(link.to.node, link);
   }
+}
+
+void Attempt::link_within_node(const ProcessLink& link) {
+  Process* caller = crew_.find(link.from);
+  Process* callee = crew_.find(link.to);
+  if (caller == nullptr || callee == nullptr) return;
+  for (Process* end : {caller, callee}) {
+    if (!end->is_congested()) continue;
+    end->when_clear([this, link] { link_within_node(link); });
+    return;
+  }
+  const Descriptor memory(
+      checked(::memfd_create("tocsin-link", MFD_CLOEXEC), "make memory for two ranks to share"));
+  callee->send(board::LinkOpened{link.from, false, link.number, caller->seat_index()},
+               std::array{memory.get(), caller->doorbell()});
+  caller->send(board::LinkOpened{link.to, true, link.number, callee->seat_index()},
+               std::array{memory.get(), callee->doorbell()});
 }
 
 void Attempt::lend_group(Process& process, const board::BorrowGroup& request) {

@@ -49,7 +49,8 @@ class Attempt final : Process::Observer {
   void on_ended(Process& process) override;
   void on_fate(const Fate& fate) override;
 
-  void dial(Process& process, const board::Dial& request);
+  void dial(const ProcessLink& link);
+  void link_within_node(const ProcessLink& link);
   void lend_group(Process& process, const board::BorrowGroup& request);
 
   const Context& context_;

@@ -27,7 +27,7 @@ Dialler::Dial::Dial(Dialler& owner, NodeId to, const Purpose& purpose)
     : call{.to = to, .purpose = purpose},
       backoff(backoff_first),
       retry(owner.loop_, [&owner, this] {
-        if (owner.handlers_.is_wanted(call.to, call.purpose)) {
+        if (owner.is_wanted(call.to, call.purpose)) {
           owner.connect(*this);
         } else {
           owner.finish(*this);
@@ -48,6 +48,10 @@ void Dialler::forget(NodeId node) {
   start_waiting();
 }
 
+bool Dialler::is_wanted(NodeId node, const Purpose& purpose) const {
+  return handlers_.judge(node, purpose) != Answer::gone;
+}
+
 void Dialler::start_waiting() {
   for (auto& [node, destination] : destinations_) {
     auto& active = destination.active;
@@ -56,7 +60,7 @@ void Dialler::start_waiting() {
            (active.empty() || active_count_ < dials_max_)) {
       const Purpose purpose = destination.waiting.front();
       destination.waiting.pop_front();
-      if (!handlers_.is_wanted(node, purpose)) continue;
+      if (!is_wanted(node, purpose)) continue;
       ++active_count_;
       connect(active.emplace_back(*this, node, purpose));
     }
@@ -66,6 +70,12 @@ void Dialler::start_waiting() {
 
 void Dialler::connect(Dial& dial) {
   if (dial.socket) abandon(dial.socket.release());
+  dial.connector.reset();
+  if (handlers_.judge(dial.call.to, dial.call.purpose) == Answer::later) {
+    destinations_.at(dial.call.to).answered_lately = true;  // The delay is none of its doing.
+    retry_soon(dial);
+    return;
+  }
   dial.reader = {};
   dial.retry.start(answer_timeout);
   dial.connector.emplace(loop_, nodes_[index_of(dial.call.to)].address,
@@ -97,7 +107,7 @@ void Dialler::read_answer(Dial& dial) {
   }
   const Call call = dial.call;
   finish(dial);
-  if (*answer == Answer::accepted && handlers_.is_wanted(call.to, call.purpose)) {
+  if (*answer == Answer::accepted && is_wanted(call.to, call.purpose)) {
     handlers_.on_connected(call, std::move(socket));
   }
 }

@@ -16,7 +16,8 @@ namespace tocsin::agent {
 class Dialler {
  public:
   struct Handlers {
-    std::function<bool(NodeId node, const Purpose& purpose)> is_wanted;
+    // Whether this end still wants the connection, and can take it now.
+    std::function<Answer(NodeId node, const Purpose& purpose)> judge;
     std::function<void(const Call& call, Descriptor socket)> on_connected;
     // Once for each second in which that node answered no call. It may be merely paused.
     std::function<void(NodeId node)> on_unreachable;
@@ -47,6 +48,7 @@ class Dialler {
     bool answered_lately = true;
   };
 
+  [[nodiscard]] bool is_wanted(NodeId node, const Purpose& purpose) const;
   void start_waiting();
   void connect(Dial& dial);
   void send_call(Dial& dial, Descriptor socket);

@@ -40,7 +40,7 @@ struct Call {
 enum class Answer : std::uint8_t {
   accepted,
   gone,   // One of the two processes has ended. Do not call again.
-  later,  // The callee has yet to hear of the restart that the process belongs to.
+  later,  // The callee has yet to hear of a restart, or the process is behind with its mail.
 };
 
 class Handshake {

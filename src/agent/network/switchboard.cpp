@@ -12,24 +12,24 @@ Switchboard::Switchboard(const Context& context, Descriptor socket, Handlers han
       handshake_(context.settings.key, context.settings.job, context.settings.self,
                  context.settings.nodes.size()),
       listener_(context.loop, std::move(socket), handshake_,
-                {.judge = std::bind_front(&Switchboard::judge, this),
+                {.judge = std::bind_front(&Switchboard::judge_incoming, this),
                  .on_accepted = std::bind_front(&Switchboard::hand_over, this)}),
       dialler_(context.loop, context.settings.nodes, handshake_,
-               std::min<std::size_t>(descriptor_limit() / 16, 512),
-               {.is_wanted = std::bind_front(&Switchboard::is_wanted, this),
+               std::min<std::size_t>(descriptor_limit() / 32, 512),
+               {.judge = std::bind_front(&Switchboard::judge_outgoing, this),
                 .on_connected = std::bind_front(&Switchboard::hand_over, this),
                 .on_unreachable = [this](NodeId node) {
                   context_.node.report_unreachable(Clock::now(), node);
                 }}) {}
 
-bool Switchboard::is_wanted(NodeId node, const Purpose& purpose) const {
-  if (context_.node.is_evicted(node)) return false;
+Answer Switchboard::judge_outgoing(NodeId node, const Purpose& purpose) const {
+  if (context_.node.is_evicted(node)) return Answer::gone;
   const auto* link = std::get_if<ProcessLink>(&purpose);
-  return link == nullptr ||
-         (handlers_.judge(link->from) == Answer::accepted && !context_.node.is_dead(link->to));
+  if (link == nullptr) return Answer::accepted;
+  return context_.node.is_dead(link->to) ? Answer::gone : handlers_.judge(link->from);
 }
 
-std::optional<Answer> Switchboard::judge(const Call& call) const {
+std::optional<Answer> Switchboard::judge_incoming(const Call& call) const {
   if (context_.node.is_evicted(call.from)) return std::nullopt;
   const auto* link = std::get_if<ProcessLink>(&call.purpose);
   if (link == nullptr) return Answer::accepted;

@@ -24,8 +24,8 @@ class Switchboard {
   void on_eviction(NodeId node) { dialler_.forget(node); }
 
  private:
-  [[nodiscard]] bool is_wanted(NodeId node, const Purpose& purpose) const;
-  [[nodiscard]] std::optional<Answer> judge(const Call& call) const;
+  [[nodiscard]] Answer judge_outgoing(NodeId node, const Purpose& purpose) const;
+  [[nodiscard]] std::optional<Answer> judge_incoming(const Call& call) const;
   void hand_over(const Call& call, Descriptor socket) const;
 
   const Context& context_;
