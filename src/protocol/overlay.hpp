@@ -31,11 +31,15 @@ class Overlay {
   [[nodiscard]] std::vector<NodeId> neighbors_of(NodeId node) const;
 
  private:
-  [[nodiscard]] NodeId occupant(std::size_t place) const;
+  struct Ring {
+    Shuffle places;
+    std::size_t stride = 1;
+  };
+
+  void add_neighbors(const Ring& ring, NodeId node, std::vector<NodeId>& neighbors) const;
 
   NodeId self_;
-  Shuffle places_;
-  std::vector<std::size_t> strides_;
+  std::vector<Ring> rings_;
   std::vector<bool> present_;
   std::vector<NodeId> neighbors_;
 };
