@@ -22,8 +22,6 @@ inline void add_cluster_options(CLI::App& command, Options& options) {
   command.add_option("--nodes", options.nodes)->check(CLI::Range(2, 65'535));
   command.add_option("--seed", options.seed, "Of the first run");
   command.add_option("--degree-limit", options.protocol.degree_limit);
-  command.add_option("--overlay", options.protocol.overlay_shape,
-                     "0 binomial, 1 strides of 4^k, 2 random rings, 3 complete");
   command.add_option("--loss", options.network.loss)->check(CLI::Range(0.0, 1.0));
   command.add_option("--straggling", options.network.straggling, "Share up to a second late");
   add_milliseconds(command, "--delay-ms", options.network.delay, "One way");

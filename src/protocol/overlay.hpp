@@ -10,12 +10,13 @@
 
 namespace tocsin::protocol {
 
-// Says who talks to whom: a binomial graph. The nodes sit on a ring, and each is linked to those 1,
-// 2, 4, ... places away on either side. Their places are shuffled, so that a dead rack takes only a
-// few of anyone's neighbors.
+// Says who talks to whom. All nodes sit on each of several rings, in a different random order on
+// each, and are linked to those beside them. That makes an expander: at 512 nodes, 16 links each
+// put nearly everyone within three hops, and a dead rack takes only a few of anyone's neighbors.
 //
-// A link to a place whose node has left moves on to the next node along the ring. No other link
-// changes, so an eviction disturbs only the neighborhood of the evicted.
+// When a node leaves, each ring closes over the gap. So the graph stays connected, no degree grows
+// beyond two per ring, and no link between survivors changes. In a job too small to fill that
+// degree, everyone is linked to everyone.
 //
 // Links are symmetric, and nodes in the same view compute the same graph.
 class Overlay {
@@ -31,16 +32,13 @@ class Overlay {
   [[nodiscard]] std::vector<NodeId> neighbors_of(NodeId node) const;
 
  private:
-  struct Ring {
-    Shuffle places;
-    std::size_t stride = 1;
-  };
-
-  void add_neighbors(const Ring& ring, NodeId node, std::vector<NodeId>& neighbors) const;
+  // The first node that is present, going round from `node` in steps of that many places.
+  [[nodiscard]] NodeId next_on(const Shuffle& ring, NodeId node, std::size_t step) const;
 
   NodeId self_;
-  std::vector<Ring> rings_;
+  std::vector<Shuffle> rings_;  // Each maps a node's index to its place.
   std::vector<bool> present_;
+  std::size_t present_count_;
   std::vector<NodeId> neighbors_;
 };
 

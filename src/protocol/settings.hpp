@@ -1,15 +1,12 @@
 #pragma once
 
 #include <cstddef>
-#include <cstdint>
 #include <optional>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::protocol {
-
-enum class OverlayShape : std::uint8_t { binomial, base_four, rings, complete };
 
 // Apart from `self`, every node of a job must be given the same.
 struct Settings {
@@ -23,7 +20,6 @@ struct Settings {
   // In a small job nearly every node is a neighbor, and little needs forwarding. Tests set this,
   // to 2 or more, to make notices take several hops.
   std::optional<std::size_t> degree_limit;
-  OverlayShape overlay_shape = OverlayShape::binomial;
 };
 
 }  // namespace tocsin::protocol

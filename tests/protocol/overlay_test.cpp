@@ -13,7 +13,11 @@
 namespace tocsin::protocol {
 namespace {
 
+using testing::AllOf;
 using testing::Contains;
+using testing::Ge;
+using testing::Le;
+using testing::SizeIs;
 
 // The hops from node 0 to each node that it can reach.
 std::map<NodeId, std::size_t> distances(const Overlay& overlay) {
@@ -45,12 +49,12 @@ TEST(Shuffle, IsAPermutationOfAnySize) {
   }
 }
 
-TEST(Overlay, HasDegree17AndDepth5On512Nodes) {
+TEST(Overlay, HasDegree16AndDepth4AtMostOn512Nodes) {
   const Overlay overlay({.job = JobId{sim::test_seed()}, .node_count = 512});
   for (std::size_t index = 0; index < 512; ++index) {
-    EXPECT_EQ(overlay.neighbors_of(node_at(index)).size(), 17);
+    EXPECT_THAT(overlay.neighbors_of(node_at(index)), SizeIs(AllOf(Ge(10), Le(16))));
   }
-  EXPECT_EQ(depth(overlay), 5);
+  EXPECT_LE(depth(overlay), 4);
 }
 
 TEST(Overlay, ADegreeLimitForcesHopsInASmallJob) {
@@ -85,7 +89,7 @@ TEST(Overlay, AnEvictionBreaksNoLinkBetweenSurvivors) {
     EXPECT_TRUE(std::ranges::includes(mended, kept));
     link_ends_added += mended.size() - kept.size();
   }
-  EXPECT_LE(link_ends_added, 2 * 9);
+  EXPECT_LE(link_ends_added, 2 * 8);
 }
 
 }  // namespace
