@@ -39,11 +39,18 @@ Troublemaker::Troublemaker(Cluster& cluster, Temper temper)
 
 void Troublemaker::check_evictions(NodeId node, const protocol::ViewChanged& change) {
   if (temper_ == Temper::wild) return;
+  Nodes healthy;
   for (const protocol::Eviction& eviction : change.evictions) {
-    if (!victims_.contains(eviction.node)) {
-      cluster_.fail(node, "it evicts the healthy " + describe(eviction.node));
-    }
+    if (!victims_.contains(eviction.node)) healthy.push_back(eviction.node);
   }
+  if (healthy.empty()) return;
+
+  // Of the last two nodes the lower wins the tie, even if it is the one that was cut off.
+  Nodes remaining = cluster_.all_nodes();
+  std::erase_if(remaining, [&](NodeId other) { return cluster_.checker().is_evicted(other); });
+  const bool won_tie = remaining == Nodes{node} && victims_.contains(node) &&
+                       healthy.size() == 1 && node < healthy.front();
+  if (!won_tie) cluster_.fail(node, "it evicts the healthy " + describe(healthy.front()));
 }
 
 void Troublemaker::start(Duration duration) {
