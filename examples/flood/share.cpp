@@ -49,8 +49,10 @@ void Share::find_neighbours(int rank, std::size_t halo_bytes) {
 int Share::exchange_halos(MPI_Comm comm, double seconds) {
   int error = MPI_SUCCESS;
   const auto note = [&](int result) {
-    // The revoke ends this rank's other requests too, whose peers may have stopped already.
-    if (error == MPI_SUCCESS && (error = result) != MPI_SUCCESS) MPIX_Comm_revoke(comm);
+    if (result == MPI_SUCCESS || error != MPI_SUCCESS) return;
+    error = result;
+    // This ends the rank's other requests too, whose peers may have stopped already.
+    MPIX_Comm_revoke(comm);
   };
 
   std::vector<MPI_Request> requests;
