@@ -45,3 +45,15 @@ def test_nobody_hangs_if_such_a_collective_needs_the_dead_after_all(run):
     job = run(program("last_words"), "bcast", 4, "held", ranks=24)
     rounds = job.records("round")
     assert job.status == 0 and len(rounds) == 4 and all(each["failures"] > 1 for each in rounds)
+
+
+@pytest.mark.parametrize("scenario", [
+    "handles_freed_while_in_use", "absolute_addresses", "names_attributes_and_kinds", "graphs",
+    "invalid_arguments",
+])
+def test_the_corner_of(act, scenario):
+    act("typed_calls", scenario)
+
+
+def test_a_death_in_either_group_ends_a_collective_between_them(act):
+    act("typed_calls", "a_death_in_either_group_ends_a_collective_between_them", deaths=1)

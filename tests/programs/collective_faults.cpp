@@ -10,7 +10,6 @@
 //   finished  when it has finished its part
 #include <csignal>
 #include <cstdlib>
-#include <ctime>
 #include <memory>
 #include <random>
 
@@ -50,7 +49,7 @@ class Attempt {
       if (moment == "stuck") return begin_and_strike(20'000);
       if (moment == "random" && !scene_.kills) return revoke_at_random();
       if (moment == "finished") require(attempt() == MPI_SUCCESS, name_ + "_failed_too_soon");
-      moment == "random" ? die_in(delay_) : strike();
+      moment == "random" ? scenario::die_after(delay_) : strike();
     }
     for (;;) {
       if (const int error = attempt()) return error;
@@ -105,16 +104,6 @@ class Attempt {
   int revoke_at_random() {
     for (int left = delay_ % 5; left > 0; --left) require(attempt() == MPI_SUCCESS, name_);
     return begin_and_strike(delay_ / 10);
-  }
-
-  static void die_in(int microseconds) {
-    sigevent event{};
-    event.sigev_notify = SIGEV_SIGNAL;
-    event.sigev_signo = SIGKILL;
-    timer_t timer{};
-    const itimerspec when{{}, {0, microseconds * 1000L + 1}};
-    require(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0, "timer");
-    timer_settime(timer, 0, &when, nullptr);
   }
 
   void await_fault() const {

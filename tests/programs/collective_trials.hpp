@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "scenario.hpp"
+
 inline const std::vector<std::string> collective_names = {
     "barrier",   "bcast",      "gather",   "gatherv",       "scatter", "scatterv",
     "allgather", "allgatherv", "alltoall", "alltoallv",     "reduce",  "allreduce",

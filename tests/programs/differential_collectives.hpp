@@ -1,19 +1,11 @@
 // Every collective once, with random roots and counts, on either kind of communicator.
 #pragma once
 
+#include "scenario.hpp"
 #include "transcript.hpp"
 
-inline int rank_in(MPI_Comm comm) {
-  int rank = 0;
-  MPI_Comm_rank(comm, &rank);
-  return rank;
-}
-
-inline int size_of(MPI_Comm comm) {
-  int size = 0;
-  MPI_Comm_size(comm, &size);
-  return size;
-}
+using scenario::rank_in;
+using scenario::size_of;
 
 // Works on any type made of unsigned integers. Each is the map x -> high * x + low, on 16 bits;
 // composing such maps associates, but does not commute.

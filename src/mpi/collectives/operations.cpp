@@ -51,9 +51,11 @@ struct UserOperation {
 constinit HandleTable<std::unique_ptr<UserOperation>> user_operations(MPI_OP_NULL, MPI_ERR_OP,
                                                                       "an operation");
 
-Reduction bind(const UserOperation& operation, MPI_Datatype datatype, std::ptrdiff_t extent) {
-  const auto call = [function = operation.function, datatype, extent](const void* left, void* right,
-                                                                      std::size_t count) {
+Reduction bind(const UserOperation& operation, MPI_Datatype datatype) {
+  const TypeObject& type = to_type_object(datatype, "datatype");
+  const auto call = [function = operation.function, datatype, hold = type.hold,
+                     extent = type.layout().extent()](const void* left, void* right,
+                                                      std::size_t count) {
     // Only the sum of a reduce-scatter's counts can be too large for one call.
     while (count > 0) {
       const int items = static_cast<int>(std::min<std::size_t>(count, INT_MAX));
@@ -78,7 +80,7 @@ Reduction to_reduction(MPI_Op op, MPI_Datatype datatype) {
            type.name() ? to_type_object(datatype, "datatype").name : "a derived datatype");
   }
   if (is_one_sided(op)) reject(MPI_ERR_OP, "op is only for one-sided communication");
-  return bind(*user_operations.at(op, "op"), datatype, type.extent());
+  return bind(*user_operations.at(op, "op"), datatype);
 }
 
 Result op_create(MPI_User_function* function, int commute, MPI_Op& op) {

@@ -132,7 +132,13 @@ const messaging::Datatype& to_datatype(MPI_Datatype handle, const char* argument
 }
 
 MPI_Datatype add_datatype(std::shared_ptr<const Recipe> recipe, bool committed) {
-  return derived.add(std::make_unique<TypeObject>(TypeObject{std::move(recipe), committed}));
+  const MPI_Datatype handle =
+      derived.add(std::make_unique<TypeObject>(TypeObject{std::move(recipe), committed}));
+  derived.at(handle, "datatype")->hold.reset(new MPI_Datatype(handle), [](MPI_Datatype* last) {
+    derived.remove(*last, "datatype");
+    delete last;
+  });
+  return handle;
 }
 
 Result remove_datatype(MPI_Datatype& handle) {
@@ -140,8 +146,10 @@ Result remove_datatype(MPI_Datatype& handle) {
   if (object.recipe->permanent_handle != MPI_DATATYPE_NULL) {
     reject(MPI_ERR_TYPE, "datatype is predefined, and cannot be freed");
   }
+  if (!object.hold) reject(MPI_ERR_TYPE, "datatype has been freed already");
   if (Result deleted = object.attributes.clear(handle); deleted.failed()) return deleted;
-  derived.remove(handle, "datatype");
+  handle = MPI_DATATYPE_NULL;
+  const auto hold = std::move(object.hold);  // The last hold takes the object with it.
   return {};
 }
 

@@ -27,6 +27,9 @@ struct TypeObject {
   bool committed = false;
   std::string name;
   Attributes attributes{AttributeOwner::datatype};
+  // A derived type's handle lasts as long as any copy of this. The program's is dropped when it
+  // frees the type, but a user's operation that is under way will still be called with the handle.
+  std::shared_ptr<const MPI_Datatype> hold;
 
   [[nodiscard]] const messaging::Datatype& layout() const { return *recipe->layout; }
 };

@@ -45,6 +45,7 @@ Result exchange(Communicator& comm, const collectives::ConstBlocks& to_each,
 Result deliver(Communicator& comm, const std::vector<EdgeEnds>& outbox,
                std::vector<EdgeEnds>& inbox) {
   std::vector<int> sent;
+  sent.reserve(outbox.size());
   for (const EdgeEnds& ends : outbox) sent.push_back(static_cast<int>(ends.size()));
   std::vector<int> expected(sent.size());
   const auto& integer = messaging::predefined(messaging::Predefined::c_int);
