@@ -43,6 +43,7 @@ struct Settings {
   std::uint16_t max_restarts = 0;
   Duration pause_tolerance = 3s;
   std::optional<Duration> stall_timeout = 30s;  // Empty means never.
+  std::optional<std::size_t> overlay_degree;    // A limit. Empty means what suits the job's size.
   std::vector<std::string> command;             // The program, sought in PATH, and its arguments.
 
   NodeId self{};

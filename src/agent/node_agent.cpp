@@ -24,7 +24,8 @@ protocol::Settings protocol_settings(const Settings& settings) {
           .self = settings.self,
           .node_count = settings.nodes.size(),
           .pause_tolerance = settings.pause_tolerance,
-          .stall_timeout = settings.stall_timeout};
+          .stall_timeout = settings.stall_timeout,
+          .degree_limit = settings.overlay_degree};
 }
 
 }  // namespace

@@ -86,6 +86,8 @@ std::vector<Flag> flags_for(Given& given) {
      number_into(job.spare_nodes, 0, node_count_max)},
     {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
      number_into(job.max_restarts, 0, 65534)},
+    {{"--overlay-degree"}, {"LINKS"}, "For tests: so few links per node that notices take many hops",
+     number_into(job.overlay_degree, 2, node_count_max)},
     {{"--events"}, {"FILE"}, "Log every suspicion, death, eviction and revoke as JSON lines",
      text_into(job.events_path)},
     {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",

@@ -107,6 +107,7 @@ std::vector<agent::Term> terms_of(const agent::Settings& job) {
           {"-n", std::to_string(job.rank_count)},
           {"--spare-nodes", std::to_string(job.spare_nodes)},
           {"--max-restarts", std::to_string(job.max_restarts)},
+          {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
           {"--pause-tolerance", seconds(job.pause_tolerance)},
           {"--stall-timeout", job.stall_timeout ? seconds(*job.stall_timeout) : "never"}};
 }

@@ -18,7 +18,7 @@ struct Settings {
   std::optional<Duration> stall_timeout = 30s;  // Empty for never.
 
   // In a small job nearly every node is a neighbor, and little needs forwarding. Tests set this,
-  // to 2 or more, to make notices take several hops.
+  // to 2 or more, to make notices take several hops. It narrows the tree of an agreement too.
   std::optional<std::size_t> degree_limit;
 };
 

@@ -28,13 +28,23 @@ def test_a_revoke_outlives_its_origin(act):
     act("revokes", "outlives_its_origin", ranks=24, nodes=24, deaths=1)
 
 
+@pytest.mark.parametrize("scenario, deaths", [("ends_every_call", 0), ("outlives_its_origin", 1)])
+def test_a_revoke_goes_round_a_single_ring(act, scenario, deaths):
+    job = act("revokes", scenario, nodes=8, deaths=deaths, flags=["--overlay-degree", 2])
+
+    revokes = collections.Counter(event["node"] for event in job.events("revoke"))
+    assert len(revokes) == 8
+    for counters in job.events("counters"):
+        assert counters["revoke_notices_sent"] <= 2 * revokes[counters["node"]]
+
+
 def test_a_death_revokes_what_asked_for_it(act):
     act("revokes", "follows_a_death_in_range", deaths=1)
 
 
 @pytest.mark.parametrize("revokers", [1, 127])
 def test_a_storm_costs_one_flood(act, revokers):
-    nodes, degree = 64, 11  # The distances 1, 2, 4, 8 and 16 each way, and 32.
+    nodes, degree = 64, 10  # Two on each of five rings.
     job = act("revokes", "storm", revokers, ranks=128, nodes=nodes, deaths=1)
 
     notices = [counters["revoke_notices_sent"] for counters in job.events("counters")]
