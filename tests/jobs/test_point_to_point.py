@@ -1,20 +1,17 @@
 """Transfers between ranks, over shared memory (one node) and over TCP (a node for each rank)."""
 
 import pytest
-from harness import SANITIZED, program
+from harness import SANITIZED
 
 pytestmark = pytest.mark.parametrize("transport", ["memory", "tcp"])
 
 
 @pytest.fixture
-def scenario(run, transport):
-    def run_scenario(name, story, ranks, survivors=None):
-        job = run(program(name), story, ranks=ranks, nodes=ranks if transport == "tcp" else 1)
-        assert job.status == 0
-        assert len(job.records("passed")) == (survivors or ranks)
-        return job
+def scenario(act, transport):
+    def act_out(name, story, ranks, deaths=0):
+        return act(name, story, ranks=ranks, nodes=ranks if transport == "tcp" else 1, deaths=deaths)
 
-    return run_scenario
+    return act_out
 
 
 @pytest.mark.parametrize("story, ranks", [
@@ -44,17 +41,17 @@ def test_threads(scenario, story):
     scenario("transfer_threads", story, 2)
 
 
-@pytest.mark.parametrize("story, survivors", [
-    ("sender_dies_midway", 2),
-    ("receiver_dies_midway", 2),
-    ("sender_revokes_midway", 3),
-    ("receiver_revokes_midway", 3),
-    ("wildcard_waits_for_acknowledgement", 2),
-    ("waitall_returns_with_others_pending", 2),
-    ("last_messages_count_until_the_death_is_told", 2),
+@pytest.mark.parametrize("story, deaths", [
+    ("sender_dies_midway", 1),
+    ("receiver_dies_midway", 1),
+    ("sender_revokes_midway", 0),
+    ("receiver_revokes_midway", 0),
+    ("wildcard_waits_for_acknowledgement", 1),
+    ("waitall_returns_with_others_pending", 1),
+    ("last_messages_count_until_the_death_is_told", 1),
 ])
-def test_faults(scenario, story, survivors):
-    scenario("transfer_faults", story, 3, survivors)
+def test_faults(scenario, story, deaths):
+    scenario("transfer_faults", story, 3, deaths)
 
 
 def test_a_flood_of_unexpected_messages_takes_bounded_memory(scenario):

@@ -4,11 +4,11 @@
 
 #include <random>
 
-#include "transfer_checks.hpp"
+#include "messages.hpp"
 
 namespace {
 
-using namespace checks;
+using namespace scenario;
 
 // The library's TCP connections, each with its two ports.
 std::map<int, std::pair<int, int>> connections() {
@@ -29,13 +29,13 @@ std::map<int, std::pair<int, int>> connections() {
 void reset_connections() {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   for (const auto& [descriptor, ports] : connections()) {
-    expect(connect(descriptor, &nowhere, sizeof nowhere) == 0);
-    std::printf("reset rank=%d\n", rank);
+    CHECK(connect(descriptor, &nowhere, sizeof nowhere) == 0);
+    std::printf("reset rank=%d\n", world_rank);
   }
 }
 
 int length_of(int sender, int number) {
-  std::minstd_rand random(number * size + sender + 1);
+  std::minstd_rand random(number * world_size + sender + 1);
   random.discard(2);
   return static_cast<int>(random() % (number % 16 == 0 ? 6 * mebibyte : 2000));
 }
@@ -43,25 +43,24 @@ int length_of(int sender, int number) {
 // Sixteen messages to the next rank and from the previous one, with `meanwhile` in their midst.
 template <typename Action>
 void exchange(int round, Action meanwhile) {
-  const int previous = (rank + size - 1) % size;
   std::vector<std::vector<std::uint8_t>> outgoing;
   std::vector<MPI_Request> requests;
   for (int number = round * 16; number < (round + 1) * 16; ++number) {
-    const auto& bytes = outgoing.emplace_back(message(length_of(rank, number), number));
-    MPI_Isend(bytes.data(), bytes.size(), MPI_BYTE, (rank + 1) % size, 0, world,
+    const auto& bytes = outgoing.emplace_back(message(length_of(world_rank, number), number));
+    MPI_Isend(bytes.data(), bytes.size(), MPI_BYTE, next_rank(), 0, world,
               &requests.emplace_back());
   }
   for (int number = round * 16; number < (round + 1) * 16; ++number) {
     if (number % 16 == round % 3) meanwhile();
-    expect_message(previous, 0, length_of(previous, number), number);
+    expect_message(previous_rank(), 0, length_of(previous_rank(), number), number);
   }
-  expect(MPI_Waitall(16, requests.data(), MPI_STATUSES_IGNORE) == MPI_SUCCESS);
+  CHECK_OK(MPI_Waitall(16, requests.data(), MPI_STATUSES_IGNORE));
 }
 
 void resets() {
   for (int round = 0; round < 24; ++round) {
     exchange(round, [&] {
-      if (round % size == rank || round % 5 == 0) reset_connections();
+      if (round % world_size == world_rank || round % 5 == 0) reset_connections();
     });
   }
 }
@@ -70,36 +69,34 @@ void resets() {
 void traffic() {
   for (int round = 0, stop = 0; !stop; ++round) {
     exchange(round, [] {});
-    if (rank == 0) std::printf("round number=%d\n", round);
-    stop = announced("stop");
-    expect(MPI_Bcast(&stop, 1, MPI_INT, 0, world) == MPI_SUCCESS);
+    if (world_rank == 0) std::printf("round number=%d\n", round);
+    stop = file_exists("stop");
+    CHECK_OK(MPI_Bcast(&stop, 1, MPI_INT, 0, world));
   }
 }
 
 // The sender fills every buffer on the way and waits, for longer than silence would be borne.
 void busy_receiver_keeps_its_connection() {
   constexpr int length = 32 * mebibyte;
-  auto bytes = rank == 0 ? message(length, 1) : std::vector<std::uint8_t>(length);
+  auto bytes = world_rank == 0 ? message(length, 1) : std::vector<std::uint8_t>(length);
   MPI_Request request;
-  if (rank == 0) {
+  if (world_rank == 0) {
     send_message(1, 1, 0, 0);
     const auto before = connections();
-    expect(MPI_Send(bytes.data(), length, MPI_BYTE, 1, 0, world) == MPI_SUCCESS);
-    expect(before.size() == 1 && connections() == before);
+    CHECK_OK(MPI_Send(bytes.data(), length, MPI_BYTE, 1, 0, world));
+    CHECK(before.size() == 1 && connections() == before);
   } else {
     expect_message(0, 1, 0, 0);
     MPI_Probe(0, 0, world, MPI_STATUS_IGNORE);
     MPI_Irecv(bytes.data(), length, MPI_BYTE, 0, 0, world, &request);
     sleep(12);
-    expect(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS && holds(bytes, 1));
+    CHECK(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS && holds(bytes, 1));
   }
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run(argc, argv,
-             {{"resets", resets},
-              {"traffic", traffic},
-              {"busy_receiver_keeps_its_connection", busy_receiver_keeps_its_connection}});
+  return act(argc, argv,
+             {SCENARIO(resets), SCENARIO(traffic), SCENARIO(busy_receiver_keeps_its_connection)});
 }

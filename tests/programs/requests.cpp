@@ -1,19 +1,19 @@
 // The calls of the point-to-point chapter beyond send and receive, between two ranks.
 #include <array>
 
-#include "transfer_checks.hpp"
+#include "messages.hpp"
 
 namespace {
 
-using namespace checks;
+using namespace scenario;
 
-int other() { return 1 - rank; }
+int other() { return 1 - world_rank; }
 
 bool was_cancelled(MPI_Request& request) {
   MPI_Status status;
   int flag = 0;
   MPI_Cancel(&request);
-  expect(MPI_Wait(&request, &status) == MPI_SUCCESS);
+  CHECK_OK(MPI_Wait(&request, &status));
   MPI_Test_cancelled(&status, &flag);
   return flag != 0;
 }
@@ -22,17 +22,17 @@ void cancel() {
   auto bytes = message(mebibyte, 1);
   MPI_Request request;
   MPI_Irecv(bytes.data(), 8, MPI_BYTE, MPI_ANY_SOURCE, 9, world, &request);
-  expect(was_cancelled(request));
+  CHECK(was_cancelled(request));
 
   // Before the link is open, and then after.
   for (int round = 0; round < 2; ++round) {
     MPI_Isend(bytes.data(), mebibyte, MPI_BYTE, other(), 1, world, &request);
-    expect(was_cancelled(request));
+    CHECK(was_cancelled(request));
     MPI_Barrier(world);
   }
   int found = 0;
   MPI_Iprobe(other(), 1, world, &found, MPI_STATUS_IGNORE);
-  expect(!found);
+  CHECK(!found);
 
   // Once a receive has matched it, it is too late.
   std::vector<std::uint8_t> incoming(mebibyte);
@@ -40,9 +40,9 @@ void cancel() {
   MPI_Irecv(incoming.data(), mebibyte, MPI_BYTE, other(), 2, world, &receiving);
   MPI_Barrier(world);
   MPI_Isend(bytes.data(), mebibyte, MPI_BYTE, other(), 2, world, &request);
-  expect(!was_cancelled(request));
+  CHECK(!was_cancelled(request));
   MPI_Wait(&receiving, MPI_STATUS_IGNORE);
-  expect(holds(incoming, 1));
+  CHECK(holds(incoming, 1));
 }
 
 void persistent() {
@@ -58,13 +58,13 @@ void persistent() {
   for (int round = 1; round < 5; ++round) {
     out = {round, round, -round};
     MPI_Startall(2, requests.data());
-    expect(class_of(MPI_Start(&requests[1])) == MPI_ERR_REQUEST);
-    expect(MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE) == MPI_SUCCESS);
-    expect(in == std::array{round, 0, -round});
+    CHECK_EQ(MPI_Start(&requests[1]), MPI_ERR_REQUEST);
+    CHECK_OK(MPI_Waitall(2, requests.data(), MPI_STATUSES_IGNORE));
+    CHECK(in[0] == round && in[1] == 0 && in[2] == -round);
   }
   int index = 0;
   MPI_Waitany(2, requests.data(), &index, MPI_STATUS_IGNORE);
-  expect(index == MPI_UNDEFINED);
+  CHECK(index == MPI_UNDEFINED);
   for (MPI_Request& request : requests) MPI_Request_free(&request);
 }
 
@@ -74,14 +74,14 @@ void buffered() {
   for (int seed = 0; seed < 3; ++seed) {
     const int code =
         MPI_Bsend(message(mebibyte, seed).data(), mebibyte, MPI_BYTE, other(), 0, world);
-    expect(class_of(code) == (seed < 2 ? MPI_SUCCESS : MPI_ERR_BUFFER));
+    CHECK(code == (seed < 2 ? MPI_SUCCESS : MPI_ERR_BUFFER));
   }
   MPI_Barrier(world);
   for (int seed = 0; seed < 2; ++seed) expect_message(other(), 0, mebibyte, seed);
   void* address = nullptr;
   int length = 0;
   MPI_Buffer_detach(&address, &length);
-  expect(address == space.data() && length == static_cast<int>(space.size()));
+  CHECK(address == space.data() && length == static_cast<int>(space.size()));
 }
 
 void probes() {
@@ -94,19 +94,19 @@ void probes() {
   MPI_Status status;
   MPI_Message claimed;
   MPI_Mprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &claimed, &status);
-  expect(status.MPI_TAG == 1 && count_of(status) == mebibyte);
+  CHECK(status.MPI_TAG == 1 && count_of(status) == mebibyte);
   MPI_Probe(MPI_ANY_SOURCE, MPI_ANY_TAG, world, &status);
-  expect(status.MPI_SOURCE == other() && status.MPI_TAG == 2);
-  expect(count_of(status, MPI_INT) == MPI_UNDEFINED);
+  CHECK(status.MPI_SOURCE == other() && status.MPI_TAG == 2);
+  CHECK(count_of(status, MPI_INT) == MPI_UNDEFINED);
   expect_message(other(), MPI_ANY_TAG, 10, 2);
   std::vector<std::uint8_t> bytes(mebibyte);
   MPI_Mrecv(bytes.data(), mebibyte, MPI_BYTE, &claimed, &status);
-  expect(claimed == MPI_MESSAGE_NULL && holds(bytes, 1));
+  CHECK(claimed == MPI_MESSAGE_NULL && holds(bytes, 1));
 
   MPI_Mprobe(MPI_PROC_NULL, 0, world, &claimed, &status);
-  expect(claimed == MPI_MESSAGE_NO_PROC);
+  CHECK(claimed == MPI_MESSAGE_NO_PROC);
   MPI_Mrecv(nullptr, 0, MPI_BYTE, &claimed, &status);
-  expect(status.MPI_SOURCE == MPI_PROC_NULL && status.MPI_TAG == MPI_ANY_TAG);
+  CHECK(status.MPI_SOURCE == MPI_PROC_NULL && status.MPI_TAG == MPI_ANY_TAG);
   MPI_Barrier(world);
 }
 
@@ -124,23 +124,23 @@ void some_and_any() {
     int count = 0;
     MPI_Testall(4, requests.data(), &flag, statuses.data());
     MPI_Testsome(4, requests.data(), &count, indices.data(), statuses.data());
-    expect(!flag && count == 0);
+    CHECK(!flag && count == 0);
     MPI_Barrier(world);
     MPI_Send(&tag, 1, MPI_INT, other(), tag, world);
     while (!flag) MPI_Request_get_status(requests[tag], &flag, MPI_STATUS_IGNORE);
     MPI_Waitsome(4, requests.data(), &count, indices.data(), statuses.data());
-    expect(count == 1 && indices[0] == tag && statuses[0].MPI_TAG == tag && values[tag] == tag);
+    CHECK(count == 1 && indices[0] == tag && statuses[0].MPI_TAG == tag && values[tag] == tag);
   }
   int count = 0;
   MPI_Waitsome(4, requests.data(), &count, indices.data(), statuses.data());
-  expect(count == MPI_UNDEFINED);
+  CHECK(count == MPI_UNDEFINED);
 }
 
 void replace() {
-  auto bytes = message(mebibyte, rank);
+  auto bytes = message(mebibyte, world_rank);
   MPI_Sendrecv_replace(bytes.data(), mebibyte, MPI_BYTE, other(), 0, other(), 0, world,
                        MPI_STATUS_IGNORE);
-  expect(holds(bytes, other()));
+  CHECK(holds(bytes, other()));
 }
 
 void generalized() {
@@ -160,25 +160,20 @@ void generalized() {
   MPI_Test(&request, &flag, &status);
   MPI_Grequest_complete(request);
   MPI_Wait(&request, &status);
-  expect(!flag && count_of(status, MPI_INT) == 7 && released == 1);
+  CHECK(!flag && count_of(status, MPI_INT) == 7 && released == 1);
 
   MPI_Grequest_start(query, release, ignore, &released, &request);
   const MPI_Request copy = request;
   MPI_Request_free(&request);
-  expect(released == 1);
+  CHECK(released == 1);
   MPI_Grequest_complete(copy);
-  expect(released == 2);
+  CHECK(released == 2);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run(argc, argv,
-             {{"cancel", cancel},
-              {"persistent", persistent},
-              {"buffered", buffered},
-              {"probes", probes},
-              {"some_and_any", some_and_any},
-              {"replace", replace},
-              {"generalized", generalized}});
+  return act(argc, argv,
+             {SCENARIO(cancel), SCENARIO(persistent), SCENARIO(buffered), SCENARIO(probes),
+              SCENARIO(some_and_any), SCENARIO(replace), SCENARIO(generalized)});
 }

@@ -1,12 +1,14 @@
 // Deaths and revokes that strike transfers, among three ranks. Rank 2 is the one that dies.
+#include <sys/mman.h>
+
 #include <array>
 #include <csignal>
 
-#include "transfer_checks.hpp"
+#include "messages.hpp"
 
 namespace {
 
-using namespace checks;
+using namespace scenario;
 
 constexpr int victim = 2;
 
@@ -30,24 +32,24 @@ class Guarded {
   // With `await_first_bytes` at the other end, leaves the transfer begun and far from over. The two
   // take turns, because with both in MPI at once it could run to its end.
   void send_first_bytes() {
-    for (int turn = 0; !announced("begun"); ++turn) {
+    for (int turn = 0; !file_exists("begun"); ++turn) {
       take_turn();
-      announce("sent" + std::to_string(turn));
-      await("received" + std::to_string(turn));
+      signal_file("sent" + std::to_string(turn));
+      await_file("received" + std::to_string(turn));
     }
   }
   void await_first_bytes() {
-    for (int turn = 0; !announced("begun"); ++turn) {
-      await("sent" + std::to_string(turn));
+    for (int turn = 0; !file_exists("begun"); ++turn) {
+      await_file("sent" + std::to_string(turn));
       take_turn();
-      if (holds({bytes_, 64}, 1)) announce("begun");
-      announce("received" + std::to_string(turn));
+      if (holds({bytes_, 64}, 1)) signal_file("begun");
+      signal_file("received" + std::to_string(turn));
     }
   }
 
   void expect_failure(int error_class) {
-    expect(class_of(MPI_Wait(&request_, MPI_STATUS_IGNORE)) == error_class);
-    expect(request_ == MPI_REQUEST_NULL);
+    CHECK_EQ(MPI_Wait(&request_, MPI_STATUS_IGNORE), error_class);
+    CHECK(request_ == MPI_REQUEST_NULL);
     mprotect(bytes_, length, PROT_NONE);
   }
 
@@ -55,7 +57,7 @@ class Guarded {
   void take_turn() {
     int done = 0;
     MPI_Test(&request_, &done, MPI_STATUS_IGNORE);
-    expect(!done);
+    CHECK(!done);
   }
 
   std::uint8_t* bytes_;
@@ -64,19 +66,19 @@ class Guarded {
 
 void survivors_still_talk() {
   for (const int length : {8, 4 * mebibyte}) {
-    if (rank == 0) send_message(1, 7, length, 3);
-    if (rank < victim) expect_message(1 - rank, 7, length, 3);
-    if (rank == 1) send_message(0, 7, length, 3);
+    if (world_rank == 0) send_message(1, 7, length, 3);
+    if (world_rank < victim) expect_message(1 - world_rank, 7, length, 3);
+    if (world_rank == 1) send_message(0, 7, length, 3);
   }
 }
 
 void sender_dies_midway() {
   Guarded buffer;
-  if (rank == victim) {
+  if (world_rank == victim) {
     buffer.send(0);
     buffer.send_first_bytes();
     raise(SIGKILL);
-  } else if (rank == 0) {
+  } else if (world_rank == 0) {
     buffer.receive(MPI_ANY_SOURCE);  // It has been matched, so it fails rather than stays pending.
     buffer.await_first_bytes();
     buffer.expect_failure(MPIX_ERR_PROC_FAILED);
@@ -86,11 +88,11 @@ void sender_dies_midway() {
 
 void receiver_dies_midway() {
   Guarded buffer;
-  if (rank == victim) {
+  if (world_rank == victim) {
     buffer.receive(0);
     buffer.await_first_bytes();
     raise(SIGKILL);
-  } else if (rank == 0) {
+  } else if (world_rank == 0) {
     buffer.send(victim);
     buffer.send_first_bytes();
     buffer.expect_failure(MPIX_ERR_PROC_FAILED);
@@ -103,31 +105,31 @@ template <int revoker>
 void revoke_midway() {
   MPI_Comm comm;
   MPI_Comm_dup(world, &comm);
-  if (rank == victim) return;
+  if (world_rank == victim) return;
   Guarded buffer;
-  if (rank == 0) {
+  if (world_rank == 0) {
     buffer.send(1, comm);
     buffer.send_first_bytes();
   } else {
     buffer.receive(0, comm);
     buffer.await_first_bytes();
   }
-  if (rank == revoker) {
+  if (world_rank == revoker) {
     MPIX_Comm_revoke(comm);
     buffer.expect_failure(MPIX_ERR_REVOKED);
-    announce("sealed");
-    await("both sealed");
+    signal_file("sealed");
+    await_file("both sealed");
   } else {
-    await("sealed");
+    await_file("sealed");
     buffer.expect_failure(MPIX_ERR_REVOKED);
-    announce("both sealed");
+    signal_file("both sealed");
   }
   survivors_still_talk();
 }
 
 void wildcard_waits_for_acknowledgement() {
-  if (rank == victim) raise(SIGKILL);
-  if (rank == 1) {
+  if (world_rank == victim) raise(SIGKILL);
+  if (world_rank == 1) {
     expect_message(0, 1, 0, 0);
     return send_message(0, 0, 1, 4);
   }
@@ -135,22 +137,21 @@ void wildcard_waits_for_acknowledgement() {
   MPI_Request request;
   MPI_Status status;
   MPI_Irecv(&byte, 1, MPI_BYTE, MPI_ANY_SOURCE, 0, world, &request);
-  expect(class_of(MPI_Wait(&request, &status)) == MPIX_ERR_PROC_FAILED_PENDING);
-  expect(class_of(MPI_Waitall(1, &request, &status)) == MPI_ERR_IN_STATUS);
-  expect(class_of(status.MPI_ERROR) == MPIX_ERR_PROC_FAILED_PENDING);
-  expect(class_of(MPI_Probe(MPI_ANY_SOURCE, 5, world, &status)) == MPIX_ERR_PROC_FAILED);
-  expect(class_of(MPI_Recv(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, 5, world, &status)) ==
-         MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(MPI_Wait(&request, &status), MPIX_ERR_PROC_FAILED_PENDING);
+  CHECK_EQ(MPI_Waitall(1, &request, &status), MPI_ERR_IN_STATUS);
+  CHECK(status.MPI_ERROR == MPIX_ERR_PROC_FAILED_PENDING);
+  CHECK_EQ(MPI_Probe(MPI_ANY_SOURCE, 5, world, &status), MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(MPI_Recv(nullptr, 0, MPI_BYTE, MPI_ANY_SOURCE, 5, world, &status), MPIX_ERR_PROC_FAILED);
 
   MPIX_Comm_failure_ack(world);
   send_message(1, 1, 0, 0);
-  expect(MPI_Wait(&request, &status) == MPI_SUCCESS);
-  expect(status.MPI_SOURCE == 1 && holds({&byte, 1}, 4));
+  CHECK_OK(MPI_Wait(&request, &status));
+  CHECK(status.MPI_SOURCE == 1 && holds({&byte, 1}, 4));
 }
 
 void waitall_returns_with_others_pending() {
-  if (rank == victim) raise(SIGKILL);
-  if (rank == 1) {
+  if (world_rank == victim) raise(SIGKILL);
+  if (world_rank == 1) {
     expect_message(0, 1, 0, 0);
     return send_message(0, 0, 0, 0);
   }
@@ -159,44 +160,43 @@ void waitall_returns_with_others_pending() {
   MPI_Irecv(nullptr, 0, MPI_BYTE, 1, 0, world, &requests[0]);
   MPI_Irecv(nullptr, 0, MPI_BYTE, victim, 0, world, &requests[1]);
   MPI_Issend(nullptr, 0, MPI_BYTE, victim, 0, world, &requests[2]);
-  expect(class_of(MPI_Waitall(3, requests.data(), statuses.data())) == MPI_ERR_IN_STATUS);
-  expect(statuses[0].MPI_ERROR == MPI_ERR_PENDING && requests[0] != MPI_REQUEST_NULL);
-  expect(class_of(statuses[1].MPI_ERROR) == MPIX_ERR_PROC_FAILED);
-  expect(class_of(statuses[2].MPI_ERROR) == MPIX_ERR_PROC_FAILED);
+  CHECK_EQ(MPI_Waitall(3, requests.data(), statuses.data()), MPI_ERR_IN_STATUS);
+  CHECK(statuses[0].MPI_ERROR == MPI_ERR_PENDING && requests[0] != MPI_REQUEST_NULL);
+  CHECK(statuses[1].MPI_ERROR == MPIX_ERR_PROC_FAILED);
+  CHECK(statuses[2].MPI_ERROR == MPIX_ERR_PROC_FAILED);
   send_message(1, 1, 0, 0);
-  expect(MPI_Waitall(3, requests.data(), statuses.data()) == MPI_SUCCESS);
+  CHECK_OK(MPI_Waitall(3, requests.data(), statuses.data()));
 }
 
 // The victim's only contact with rank 0 is made, used and lost while rank 0 is computing.
 void last_messages_count_until_the_death_is_told() {
-  if (rank == victim) {
+  if (world_rank == victim) {
     send_message(0, 1, 100, 1);
     send_message(0, 2, 100, 2);
     raise(SIGKILL);
   }
   const auto hear_from_victim = [](int tag) {
-    return class_of(MPI_Recv(nullptr, 0, MPI_BYTE, victim, tag, world, MPI_STATUS_IGNORE));
+    return MPI_Recv(nullptr, 0, MPI_BYTE, victim, tag, world, MPI_STATUS_IGNORE);
   };
-  if (rank == 1) {
-    expect(hear_from_victim(0) == MPIX_ERR_PROC_FAILED);
-    return announce("dead");
+  if (world_rank == 1) {
+    CHECK(hear_from_victim(0) == MPIX_ERR_PROC_FAILED);
+    return signal_file("dead");
   }
-  await("dead");
+  await_file("dead");
   expect_message(victim, 1, 100, 1);
-  expect(hear_from_victim(3) == MPIX_ERR_PROC_FAILED);
-  expect(hear_from_victim(2) == MPIX_ERR_PROC_FAILED);
+  CHECK(hear_from_victim(3) == MPIX_ERR_PROC_FAILED);
+  CHECK(hear_from_victim(2) == MPIX_ERR_PROC_FAILED);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run(argc, argv,
-             {{"sender_dies_midway", sender_dies_midway},
-              {"receiver_dies_midway", receiver_dies_midway},
+  return act(argc, argv,
+             {SCENARIO(sender_dies_midway),
+              SCENARIO(receiver_dies_midway),
               {"sender_revokes_midway", revoke_midway<0>},
               {"receiver_revokes_midway", revoke_midway<1>},
-              {"wildcard_waits_for_acknowledgement", wildcard_waits_for_acknowledgement},
-              {"waitall_returns_with_others_pending", waitall_returns_with_others_pending},
-              {"last_messages_count_until_the_death_is_told",
-               last_messages_count_until_the_death_is_told}});
+              SCENARIO(wildcard_waits_for_acknowledgement),
+              SCENARIO(waitall_returns_with_others_pending),
+              SCENARIO(last_messages_count_until_the_death_is_told)});
 }

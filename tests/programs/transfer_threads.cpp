@@ -1,11 +1,11 @@
 // Several threads in the library at once.
 #include <thread>
 
-#include "transfer_checks.hpp"
+#include "messages.hpp"
 
 namespace {
 
-using namespace checks;
+using namespace scenario;
 
 void threads_exchange() {
   std::vector<std::jthread> threads;
@@ -14,9 +14,9 @@ void threads_exchange() {
       for (int round = 0; round < 300; ++round) {
         const int length = round % 10 == 0 ? 200'000 : round;
         if (round % 50 == tag) usleep(20'000);  // Long enough for the other side to fall asleep.
-        if (rank == 0) send_message(1, tag, length, round);
-        expect_message(1 - rank, tag, length, round);
-        if (rank == 1) send_message(0, tag, length, round);
+        if (world_rank == 0) send_message(1, tag, length, round);
+        expect_message(1 - world_rank, tag, length, round);
+        if (world_rank == 1) send_message(0, tag, length, round);
       }
     });
   }
@@ -24,11 +24,11 @@ void threads_exchange() {
 
 void a_thread_sends_to_another() {
   const std::jthread receiver([] {
-    for (int round = 0; round < 10; ++round) expect_message(rank, 0, round * 20'000, round);
+    for (int round = 0; round < 10; ++round) expect_message(world_rank, 0, round * 20'000, round);
   });
   for (int round = 0; round < 10; ++round) {
     usleep(10'000);
-    send_message(rank, 0, round * 20'000, round);
+    send_message(world_rank, 0, round * 20'000, round);
   }
 }
 
@@ -37,20 +37,19 @@ void a_thread_revokes_what_others_wait_on() {
   std::vector<std::jthread> waiters;
   for (int tag = 0; tag < 3; ++tag) {
     waiters.emplace_back([tag] {
-      const int code = MPI_Recv(nullptr, 0, MPI_BYTE, 1 - rank, tag, world, MPI_STATUS_IGNORE);
-      expect(class_of(code) == MPIX_ERR_REVOKED);
+      const int code =
+          MPI_Recv(nullptr, 0, MPI_BYTE, 1 - world_rank, tag, world, MPI_STATUS_IGNORE);
+      CHECK_EQ(code, MPIX_ERR_REVOKED);
     });
   }
   usleep(50'000);
-  if (rank == 0) MPIX_Comm_revoke(world);
+  if (world_rank == 0) MPIX_Comm_revoke(world);
 }
 
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run(argc, argv,
-             {{"threads_exchange", threads_exchange},
-              {"a_thread_sends_to_another", a_thread_sends_to_another},
-              {"a_thread_revokes_what_others_wait_on", a_thread_revokes_what_others_wait_on}},
-             MPI_THREAD_MULTIPLE);
+  return act(argc, argv,
+             {SCENARIO(threads_exchange), SCENARIO(a_thread_sends_to_another),
+              SCENARIO(a_thread_revokes_what_others_wait_on)});
 }

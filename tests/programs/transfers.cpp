@@ -1,24 +1,23 @@
 // Messages of all sizes and in all numbers, with nothing failing.
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <random>
 
-#include "transfer_checks.hpp"
+#include "messages.hpp"
 
 namespace {
 
-using namespace checks;
-
-int next() { return (rank + 1) % size; }
-int previous() { return (rank + size - 1) % size; }
+using namespace scenario;
 
 void sizes() {
   for (int power = 1; power <= 64 * mebibyte; power *= power < mebibyte ? 2 : 8) {
     for (int length = power - 1; length <= power + 1; length += power < mebibyte ? 1 : 2) {
-      const auto outgoing = message(length, rank);
+      const auto outgoing = message(length, world_rank);
       MPI_Request request;
-      MPI_Isend(outgoing.data(), length, MPI_BYTE, next(), 0, world, &request);
-      expect_message(previous(), 0, length, previous());
-      expect(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS);
+      MPI_Isend(outgoing.data(), length, MPI_BYTE, next_rank(), 0, world, &request);
+      expect_message(previous_rank(), 0, length, previous_rank());
+      CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
     }
   }
 }
@@ -32,14 +31,14 @@ void beyond_four_gibibytes() {
   auto* bytes = static_cast<std::uint8_t*>(mmap(
       nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0));
   const auto start_of = [&](std::size_t index) { return std::span(bytes + index * mebibyte, 64); };
-  if (rank == 0) {
+  if (world_rank == 0) {
     for (int index = 0; index < blocks; ++index) fill(start_of(index), index);
-    expect(MPI_Send(bytes, blocks, block, 1, 0, world) == MPI_SUCCESS);
+    CHECK_OK(MPI_Send(bytes, blocks, block, 1, 0, world));
   } else {
     MPI_Status status;
-    expect(MPI_Recv(bytes, blocks, block, 0, 0, world, &status) == MPI_SUCCESS);
-    expect(count_of(status, block) == blocks && count_of(status) == MPI_UNDEFINED);
-    for (int index = 0; index < blocks; ++index) expect(holds(start_of(index), index));
+    CHECK_OK(MPI_Recv(bytes, blocks, block, 0, 0, world, &status));
+    CHECK(count_of(status, block) == blocks && count_of(status) == MPI_UNDEFINED);
+    for (int index = 0; index < blocks; ++index) CHECK(holds(start_of(index), index));
   }
   MPI_Type_free(&block);
 }
@@ -55,57 +54,59 @@ void wildcards_keep_order() {
   std::vector<std::vector<std::uint8_t>> outgoing;
   std::vector<MPI_Request> requests;
   for (int number = 0; number < count; ++number) {
-    const auto& bytes = outgoing.emplace_back(message(length_of(rank, number), rank + number));
-    for (int peer = 0; peer < size; ++peer) {
+    const auto& bytes =
+        outgoing.emplace_back(message(length_of(world_rank, number), world_rank + number));
+    for (int peer = 0; peer < world_size; ++peer) {
       (number % 5 == 0 ? MPI_Issend : MPI_Isend)(bytes.data(), bytes.size(), MPI_BYTE, peer, number,
                                                  world, &requests.emplace_back());
     }
   }
-  std::vector<int> received(size);
+  std::vector<int> received(world_size);
   std::vector<std::uint8_t> bytes(200'000);
-  for (int turn = 0; turn < count * size; ++turn) {
+  for (int turn = 0; turn < count * world_size; ++turn) {
     MPI_Status status;
     MPI_Recv(bytes.data(), bytes.size(), MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG, world, &status);
     const int sender = status.MPI_SOURCE;
     const int number = received.at(sender)++;
-    expect(status.MPI_TAG == number && count_of(status) == length_of(sender, number));
-    expect(holds(std::span(bytes).first(count_of(status)), sender + number));
+    CHECK(status.MPI_TAG == number && count_of(status) == length_of(sender, number));
+    CHECK(holds(std::span(bytes).first(count_of(status)), sender + number));
   }
-  expect(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE) == MPI_SUCCESS);
+  CHECK_OK(MPI_Waitall(requests.size(), requests.data(), MPI_STATUSES_IGNORE));
 }
 
 // The standard calls this unsafe, and programs do it all the same.
 void everyone_sends_first() {
   for (const auto& [count, length] : {std::pair{50'000, 8}, {5'000, 1000}, {200, 65'536}}) {
-    for (int number = 0; number < count; ++number) send_message(next(), 0, length, number);
-    for (int number = 0; number < count; ++number) expect_message(previous(), 0, length, number);
+    for (int number = 0; number < count; ++number) send_message(next_rank(), 0, length, number);
+    for (int number = 0; number < count; ++number)
+      expect_message(previous_rank(), 0, length, number);
   }
 }
 
 // Half a gibibyte is sent ahead of the one message that the receiver is waiting for.
 void flood_is_held_back() {
   constexpr int length = 32 << 10;
-  const int count = (512 << 20) / length / (size - 1);
-  const auto outgoing = message(length, rank);
+  const int count = (512 << 20) / length / (world_size - 1);
+  const auto outgoing = message(length, world_rank);
   for (int round = 0; round < 2; ++round) {
-    if (rank != 0) {
+    if (world_rank != 0) {
       std::vector<MPI_Request> requests(count);
       for (int number = 0; number < count; ++number) {
         MPI_Isend(outgoing.data(), length, MPI_BYTE, 0, number + 1, world, &requests[number]);
       }
-      send_message(0, 0, 1, rank);
-      expect(MPI_Waitall(count, requests.data(), MPI_STATUSES_IGNORE) == MPI_SUCCESS);
+      send_message(0, 0, 1, world_rank);
+      CHECK_OK(MPI_Waitall(count, requests.data(), MPI_STATUSES_IGNORE));
     } else {
       const long before = memory_use("VmRSS");
-      for (int sender = 1; sender < size; ++sender) expect_message(sender, 0, 1, sender);
+      for (int sender = 1; sender < world_size; ++sender) expect_message(sender, 0, 1, sender);
       std::printf("held kibibytes=%ld\n", memory_use("VmRSS") - before);
       std::vector<std::uint8_t> bytes(length);
-      std::vector<int> received(size);
-      for (int turn = 0; turn < count * (size - 1); ++turn) {
+      std::vector<int> received(world_size);
+      for (int turn = 0; turn < count * (world_size - 1); ++turn) {
         MPI_Status status;
         MPI_Recv(bytes.data(), length, MPI_BYTE, MPI_ANY_SOURCE, MPI_ANY_TAG, world, &status);
-        expect(status.MPI_TAG == ++received.at(status.MPI_SOURCE));
-        expect(turn % 64 != 0 || holds(bytes, status.MPI_SOURCE));
+        CHECK(status.MPI_TAG == ++received.at(status.MPI_SOURCE));
+        CHECK(turn % 64 != 0 || holds(bytes, status.MPI_SOURCE));
       }
     }
     MPI_Barrier(world);
@@ -115,29 +116,29 @@ void flood_is_held_back() {
 
 // A first message leaves while its receiver computes, and arrives while its sender does.
 void first_contact_needs_one_side() {
-  if (rank == 0) {
+  if (world_rank == 0) {
     send_message(1, 0, 100, 1);
-    announce("sent");
-    await("received");
-  } else if (rank == 1) {
-    await("sent");
+    signal_file("sent");
+    await_file("received");
+  } else if (world_rank == 1) {
+    await_file("sent");
     expect_message(0, 0, 100, 1);
-    announce("received");
+    signal_file("received");
   }
 }
 
 void synchronous_send_waits_for_its_receive() {
   int done = 0;
-  if (rank == 0) {
+  if (world_rank == 0) {
     MPI_Request request;
     MPI_Issend(nullptr, 0, MPI_BYTE, 1, 1, world, &request);
     send_message(1, 2, 0, 0);
     expect_message(1, 2, 0, 0);
     MPI_Test(&request, &done, MPI_STATUS_IGNORE);
-    expect(!done);
+    CHECK(!done);
     send_message(1, 2, 0, 0);
-    expect(MPI_Wait(&request, MPI_STATUS_IGNORE) == MPI_SUCCESS);
-  } else if (rank == 1) {
+    CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  } else if (world_rank == 1) {
     expect_message(0, 2, 0, 0);
     send_message(0, 2, 0, 0);
     expect_message(0, 2, 0, 0);
@@ -150,10 +151,10 @@ void truncation_spares_the_rest() {
     for (const int room : {0, 3, length - 1}) {
       const auto outgoing = message(length, 5);
       std::vector<std::uint8_t> bytes(length);
-      const int code = MPI_Sendrecv(outgoing.data(), length, MPI_BYTE, next(), 0, bytes.data(),
-                                    room, MPI_BYTE, previous(), 0, world, MPI_STATUS_IGNORE);
-      expect(class_of(code) == MPI_ERR_TRUNCATE && holds(std::span(bytes).first(room), 5));
-      expect(std::count(bytes.begin() + room, bytes.end(), 0) == length - room);
+      const int code = MPI_Sendrecv(outgoing.data(), length, MPI_BYTE, next_rank(), 0, bytes.data(),
+                                    room, MPI_BYTE, previous_rank(), 0, world, MPI_STATUS_IGNORE);
+      CHECK(code == MPI_ERR_TRUNCATE && holds(std::span(bytes).first(room), 5));
+      CHECK(std::count(bytes.begin() + room, bytes.end(), 0) == length - room);
     }
   }
 }
@@ -165,9 +166,9 @@ void leftovers_do_not_pile_up() {
     if (cycle == 500) early = memory_use("RssAnon");
     MPI_Comm comm;
     MPI_Comm_dup(world, &comm);
-    send_message(next(), 0, 100, cycle, comm);
-    send_message(next(), 1, 20'000, cycle, comm);
-    expect_message(previous(), MPI_ANY_TAG, 100, cycle, comm);
+    send_message(next_rank(), 0, 100, cycle, comm);
+    send_message(next_rank(), 1, 20'000, cycle, comm);
+    expect_message(previous_rank(), MPI_ANY_TAG, 100, cycle, comm);
     MPI_Comm_free(&comm);
   }
   std::printf("grew kibibytes=%ld\n", memory_use("RssAnon") - early);
@@ -176,14 +177,10 @@ void leftovers_do_not_pile_up() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run(argc, argv,
-             {{"sizes", sizes},
-              {"beyond_four_gibibytes", beyond_four_gibibytes},
-              {"wildcards_keep_order", wildcards_keep_order},
-              {"everyone_sends_first", everyone_sends_first},
-              {"flood_is_held_back", flood_is_held_back},
-              {"first_contact_needs_one_side", first_contact_needs_one_side},
-              {"synchronous_send_waits_for_its_receive", synchronous_send_waits_for_its_receive},
-              {"truncation_spares_the_rest", truncation_spares_the_rest},
-              {"leftovers_do_not_pile_up", leftovers_do_not_pile_up}});
+  return act(
+      argc, argv,
+      {SCENARIO(sizes), SCENARIO(beyond_four_gibibytes), SCENARIO(wildcards_keep_order),
+       SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
+       SCENARIO(first_contact_needs_one_side), SCENARIO(synchronous_send_waits_for_its_receive),
+       SCENARIO(truncation_spares_the_rest), SCENARIO(leftovers_do_not_pile_up)});
 }

@@ -1,0 +1,69 @@
+// For scenarios about transfers: messages whose every byte follows from a seed.
+#pragma once
+
+#include <cstdint>
+#include <fstream>
+#include <span>
+
+#include "scenario.hpp"
+
+namespace scenario {
+
+inline constexpr MPI_Comm world = MPI_COMM_WORLD;
+inline constexpr int mebibyte = 1 << 20;
+
+inline int next_rank() { return (world_rank + 1) % world_size; }
+inline int previous_rank() { return (world_rank + world_size - 1) % world_size; }
+
+inline int count_of(const MPI_Status& status, MPI_Datatype type = MPI_BYTE) {
+  int count = 0;
+  MPI_Get_count(&status, type, &count);
+  return count;
+}
+
+// The pattern does not repeat at any power of two, so a piece in the wrong place is seen.
+inline std::uint8_t byte_at(std::size_t seed, std::size_t index) {
+  return (seed * 977 + index) * 0x9e3779b97f4a7c15 >> 56;
+}
+
+inline void fill(std::span<std::uint8_t> bytes, std::size_t seed) {
+  for (std::size_t index = 0; index < bytes.size(); ++index) bytes[index] = byte_at(seed, index);
+}
+
+inline bool holds(std::span<const std::uint8_t> bytes, std::size_t seed) {
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    if (bytes[index] != byte_at(seed, index)) return false;
+  }
+  return true;
+}
+
+inline std::vector<std::uint8_t> message(std::size_t length, std::size_t seed) {
+  std::vector<std::uint8_t> bytes(length);
+  fill(bytes, seed);
+  return bytes;
+}
+
+inline void send_message(int to, int tag, int length, std::size_t seed, MPI_Comm comm = world) {
+  CHECK_OK(MPI_Send(message(length, seed).data(), length, MPI_BYTE, to, tag, comm));
+}
+
+inline void expect_message(int from, int tag, int length, std::size_t seed, MPI_Comm comm = world) {
+  std::vector<std::uint8_t> bytes(length + 1);
+  MPI_Status status;
+  const int code = MPI_Recv(bytes.data(), length + 1, MPI_BYTE, from, tag, comm, &status);
+  CHECK(code == MPI_SUCCESS && count_of(status) == length);
+  CHECK(holds(std::span(bytes).first(length), seed) && bytes.back() == 0);
+}
+
+inline bool file_exists(const std::string& name) { return access(name.c_str(), F_OK) == 0; }
+
+// A field of /proc/self/status, in KiB.
+inline long memory_use(const std::string& field) {
+  std::ifstream status("/proc/self/status");
+  for (std::string word; status >> word;) {
+    if (long kibibytes = 0; word == field + ":" && status >> kibibytes) return kibibytes;
+  }
+  return 0;
+}
+
+}  // namespace scenario
