@@ -22,8 +22,7 @@ void Rank::kill(const LastWords& last_words) {
   if (!is_alive()) return;
   cluster_.trace(id_.node, describe(id_) + " is killed");
   was_killed_ = true;
-  request(
-      [death = Death{id_, last_words}](Node& node, Instant now) { node.report_death(now, death); });
+  request([death = Death{id_, last_words}](Node& node, Instant) { node.report_death(death); });
 }
 
 Rank::Ticket Rank::begin_creation() {
@@ -65,7 +64,7 @@ void Rank::agree(const AgreementKey& key, const Members& members, const Vote& vo
   ballot.on_decided = std::move(on_decided);
   if (vote.wants_group) ballot.creation = begin_creation();
   cluster_.checker().on_voted(id_, key, members, vote);
-  request([=, this](Node& node, Instant now) { node.agree(now, id_, key, members, vote); });
+  request([=, this](Node& node, Instant) { node.agree(id_, key, members, vote); });
 }
 
 void Rank::on_decided(const AgreementKey& key, const Decision& decision) {

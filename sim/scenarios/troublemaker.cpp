@@ -48,8 +48,8 @@ void Troublemaker::check_evictions(NodeId node, const protocol::ViewChanged& cha
   // Of the last two nodes the lower wins the tie, even if it is the one that was cut off.
   Nodes remaining = cluster_.all_nodes();
   std::erase_if(remaining, [&](NodeId other) { return cluster_.checker().is_evicted(other); });
-  const bool won_tie = remaining == Nodes{node} && victims_.contains(node) &&
-                       healthy.size() == 1 && node < healthy.front();
+  const bool won_tie = remaining == Nodes{node} && victims_.contains(node) && healthy.size() == 1 &&
+                       node < healthy.front();
   if (!won_tie) cluster_.fail(node, "it evicts the healthy " + describe(healthy.front()));
 }
 
@@ -97,7 +97,7 @@ void Troublemaker::power_off_node() {
 void Troublemaker::make_node_leave() {
   Machine& machine = cluster_.machine(draw_victim());
   cluster_.trace(machine.id(), "leaves");
-  machine.submit([](Node& node, Instant now) { node.leave(now); });
+  machine.submit([](Node& node, Instant) { node.leave(); });
   cluster_.scheduler().after(random_.up_to(1s), [&machine] { machine.crash(); });
 }
 
@@ -111,7 +111,7 @@ void Troublemaker::request_restart() {
   const std::uint16_t attempt = ++attempt_;
   for (const NodeId asker : draw_nodes()) {
     cluster_.machine(asker).submit(
-        [attempt](Node& node, Instant now) { node.request_restart(now, attempt); });
+        [attempt](Node& node, Instant) { node.request_restart(attempt); });
   }
 }
 

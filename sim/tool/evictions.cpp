@@ -27,7 +27,7 @@ Fault to_each(std::function<void(Machine&)> strike) {
 }
 
 std::map<std::string, Fault> faults() {
-  const auto leave = [](protocol::Node& node, Instant now) { node.leave(now); };
+  const auto leave = [](protocol::Node& node, Instant) { node.leave(); };
   return {
       {"power-off", to_each(&Machine::power_off)},
       {"crash", to_each(&Machine::crash)},

@@ -224,7 +224,7 @@ void NodeAgent::leave(Departure departure) {
   say(departure.explanation);
   departure_ = std::move(departure);
   if (protocols_stopped_) return;
-  node_.leave(Clock::now());
+  node_.leave();
   leave_timeout_.start(leave_timeout);
   protocol_deadline_.start(Duration::zero());
 }

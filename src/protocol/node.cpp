@@ -202,7 +202,7 @@ std::size_t Node::notice_backlog(NodeId to) const { return links_.unordered_back
 
 void Node::revoke(GroupKey group) { learn(settings_.self, group); }
 
-void Node::report_death(Instant, const Death& death) {
+void Node::report_death(const Death& death) {
   on_process_gone(death.process);
   learn(settings_.self, death);
 }
@@ -240,8 +240,8 @@ void Node::on_channels_drained() {
   if (borrower_.on_channels_drained()) events_.emplace_back(DrainWanted{});
 }
 
-void Node::agree(Instant, ProcessId process, const AgreementKey& key,
-                 const std::vector<ProcessId>& members, const Vote& vote) {
+void Node::agree(ProcessId process, const AgreementKey& key, const std::vector<ProcessId>& members,
+                 const Vote& vote) {
   if (has_stopped_) return;
   tell_agreements_of_losses();
   agreements_.on_vote(process, key, members, vote);
@@ -263,13 +263,13 @@ void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
   roster_.on_probe_result(now, node, result);
 }
 
-void Node::leave(Instant) { roster_.leave(); }
+void Node::leave() { roster_.leave(); }
 
 void Node::report_unreachable(Instant now, NodeId node) { roster_.on_link_failed(now, node); }
 
 void Node::report_reachable(NodeId node) { roster_.on_link_mended(node); }
 
-void Node::request_restart(Instant, std::uint16_t attempt) { roster_.request_restart(attempt); }
+void Node::request_restart(std::uint16_t attempt) { roster_.request_restart(attempt); }
 
 std::vector<NodeId> Node::suspects() const { return roster_.suspects(); }
 

@@ -55,7 +55,7 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   // News for the whole job. Repeating any of it costs nothing.
   void revoke(GroupKey group);
   // Of a local process, once its channel is drained. Implies `on_process_gone`.
-  void report_death(Instant now, const Death& death);
+  void report_death(const Death& death);
   // Of any process that is known to be dead.
   void withdraw_last_words(ProcessId process);
   void announce(const Announcement& announcement);
@@ -76,16 +76,16 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   void on_channels_drained();
 
   // Casts a local process's vote. `members` is the whole group, the same at every member.
-  void agree(Instant now, ProcessId process, const AgreementKey& key,
-             const std::vector<ProcessId>& members, const Vote& vote);
+  void agree(ProcessId process, const AgreementKey& key, const std::vector<ProcessId>& members,
+             const Vote& vote);
 
   // Asks to be evicted at once. Keep driving the node until `MustExit`, or for a short while.
-  void leave(Instant now);
+  void leave();
   // After each dial. If those to a healthy node fail for long enough, one end is evicted.
   void report_unreachable(Instant now, NodeId node);
   void report_reachable(NodeId node);
   // Asks for a view that starts `attempt`, unless one already has.
-  void request_restart(Instant now, std::uint16_t attempt);
+  void request_restart(std::uint16_t attempt);
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] std::uint32_t view() const { return view_; }

@@ -71,7 +71,7 @@ TEST(Revoke, CrossesAGapOnceTheOverlayIsMended) {
   }
 
   for (const NodeId node : deaf) {
-    cluster.machine(node).submit([](protocol::Node& self, Instant now) { self.leave(now); });
+    cluster.machine(node).submit([](protocol::Node& self, Instant) { self.leave(); });
   }
   EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 2s));
   EXPECT_TRUE(cluster.machine(origin).is_alive());

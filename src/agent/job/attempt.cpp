@@ -104,9 +104,7 @@ void Attempt::on_request(Process& process, board::Request request,
           },
           [&](const board::BorrowGroup& wanted) { lend_group(process, wanted); },
           [&](const board::ReleaseGroup& release) { node.release_key(id, release.group); },
-          [&](const board::Agree& agree) {
-            node.agree(Clock::now(), id, agree.key, agree.members, agree.vote);
-          },
+          [&](const board::Agree& agree) { node.agree(id, agree.key, agree.members, agree.vote); },
           [&](const board::HandlesErrors&) { inquest_.on_handles_errors(); },
           [&](board::Spawn& spawn) { spawner_.request(id, std::move(spawn)); },
           [&](const board::Abort& abort) {
@@ -163,7 +161,7 @@ void Attempt::on_ended(Process& process) {
   if (process.is_dismissed() || process.stage() == Fate::Stage::finalized) {
     context_.node.on_process_gone(process.id());
   } else {
-    context_.node.report_death(Clock::now(), {process.id(), process.seat().last_words()});
+    context_.node.report_death({process.id(), process.seat().last_words()});
   }
 }
 

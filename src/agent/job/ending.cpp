@@ -57,7 +57,7 @@ void Ending::vote(Findings found) {
   found.set(Finding::spawned, spawner_.take_sponsored());
   found.set(Finding::running, !crew_.is_gone());
   has_voted_ = true;
-  context_.node.agree(Clock::now(), voter(context_.settings.self),
+  context_.node.agree(voter(context_.settings.self),
                       {.group = agents_group(attempt_), .sequence = wave_}, voters_,
                       {.flags = found.as_flags()});
 }
@@ -78,7 +78,7 @@ void Ending::on_decided(const Decision& decision) {
     if (!crew_.is_dismissed()) crew_.release();
   } else if (may_restart(found)) {
     restart_requested_ = true;
-    context_.node.request_restart(Clock::now(), attempt_ + 1);
+    context_.node.request_restart(attempt_ + 1);
   } else {
     const auto speaker = std::ranges::find_if(voters_, [&](ProcessId candidate) {
       return !std::ranges::binary_search(decision.dead, candidate);

@@ -167,7 +167,7 @@ TEST_P(LossAmongMany, AJudgeMayDieAtAnyPoint) {
     sim::Cluster job({.nodes = size(), .seed = sim::test_seed()});
     job.run_for(1s);
     job.machine(judge).power_off_after_sends(sends);
-    job.machine(leaver).submit([](Node& node, Instant now) { node.leave(now); });
+    job.machine(leaver).submit([](Node& node, Instant) { node.leave(); });
     job.run_for(2s);
     job.machine(judge).power_off();
     job.settle();

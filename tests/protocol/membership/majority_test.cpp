@@ -7,7 +7,7 @@ namespace {
 TOCSIN_SCENARIO_SUITE(Majority, 2);
 TOCSIN_SCENARIO_SUITE(MajorityOfThree, 3);
 
-void leave(Node& node, Instant now) { node.leave(now); }
+void leave(Node& node, Instant) { node.leave(); }
 
 // Three sides, of which none is a majority.
 std::vector<sim::Network::CutId> split_three_ways(sim::Cluster& cluster) {
@@ -106,7 +106,7 @@ TEST_P(Majority, MostNodesMayLeaveAtOnceWithoutWaitingForAnAnswer) {
 
 TEST_P(Majority, ARestartIsOneViewHoweverManyAskForIt) {
   for (const NodeId node : cluster.all_nodes()) {
-    cluster.machine(node).submit([](Node& self, Instant now) { self.request_restart(now, 1); });
+    cluster.machine(node).submit([](Node& self, Instant) { self.request_restart(1); });
   }
   cluster.run_for(1s);
   ASSERT_EQ(view_count(), 1U);
@@ -122,8 +122,8 @@ TEST_P(MajorityOfThree, ALaggardCatchesUp) {
   const NodeId laggard = some(1)[0];
   const sim::Network::CutId cut = cluster.network().cut_off({laggard});
   for (std::uint16_t attempt = 1; attempt <= 3; ++attempt) {
-    cluster.machine(node_at(0)).submit([attempt](Node& node, Instant now) {
-      node.request_restart(now, attempt);
+    cluster.machine(node_at(0)).submit([attempt](Node& node, Instant) {
+      node.request_restart(attempt);
     });
     cluster.run_for(800ms);
   }
