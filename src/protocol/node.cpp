@@ -1,6 +1,7 @@
 #include "protocol/node.hpp"
 
 #include <algorithm>
+#include <iterator>
 #include <utility>
 
 #include "base/overloaded.hpp"
@@ -30,11 +31,7 @@ void Node::flush(Instant now, Effects& out) {
     run_local_exchanges();
     links_.flush(now, view_, out.datagrams);
   }
-  for (Event& event : events_) {
-    const bool is_last = std::holds_alternative<MustExit>(event);
-    out.events.push_back(std::move(event));
-    if (is_last) break;
-  }
+  std::ranges::move(events_, std::back_inserter(out.events));
   events_.clear();
 }
 
@@ -71,6 +68,8 @@ void Node::receive(Instant now, NodeId from, Traffic traffic) {
   roster_.on_contact(now, from, arrival->view);
 
   for (const Bytes& encoding : arrival->messages) {
+    // One message may bring the view that evicts the sender of the next, or this node.
+    if (has_stopped_ || is_evicted(from)) return;
     std::optional<Message> message = wire::decode<Message>(encoding);
     if (!message) {
       ++counters_.datagrams_rejected;
@@ -91,12 +90,11 @@ void Node::dispatch(NodeId from, Message message) {
   std::visit(Overloaded{
                  [&](const Notice& notice) { learn(from, notice.fact); },
                  [&](const KeysRecalled& recalled) {
-                   if (borrower_.on_recalled(from, recalled.keys))
-                     events_.emplace_back(DrainWanted{});
+                   if (borrower_.on_recalled(from, recalled.keys)) report(DrainWanted{});
                  },
                  [&](const KeysReturned& returned) { lender_.on_returned(from, returned.keys); },
                  [&](AgentMessage& sent) {
-                   events_.emplace_back(Received{from, std::move(sent.payload)});
+                   report(Received{from, std::move(sent.payload)});
                  },
                  [](const RosterMessage&) {},  // Taken on arrival.
                  [&](const agreement::Message& sent) {
@@ -125,9 +123,9 @@ void Node::learn(NodeId from, const Fact& fact) {
   has_untold_losses_ |= death != nullptr;
 
   std::visit(Overloaded{
-                 [&](GroupKey group) { events_.emplace_back(Revoked{group}); },
-                 [&](const Death& news) { events_.emplace_back(Died{news}); },
-                 [&](const Announcement& news) { events_.emplace_back(Announced{news}); },
+                 [&](GroupKey group) { report(Revoked{group}); },
+                 [&](const Death& news) { report(Died{news}); },
+                 [&](const Announcement& news) { report(Announced{news}); },
              },
              fact);
 }
@@ -144,10 +142,10 @@ void Node::enter_view(const ViewChanged& change) {
     lender_.on_evicted(node);
     // Some nodes may never hear these last words, so none may go on relying on them.
     for (const Death& death : flood_.forget_deaths_on(node)) {
-      if (death.last_words != LastWords{}) events_.emplace_back(Died{{death.process}});
+      if (death.last_words != LastWords{}) report(Died{{death.process}});
     }
   }
-  events_.emplace_back(change);
+  report(change);
   has_untold_losses_ = true;
   release_early_messages();
 }
@@ -163,10 +161,13 @@ void Node::release_early_messages() {
   }
 }
 
-void Node::report(Event event) { events_.push_back(std::move(event)); }
+void Node::report(Event event) {
+  if (!has_stopped_) events_.push_back(std::move(event));
+}
 
 void Node::stop(MustExit exit) {
-  if (!std::exchange(has_stopped_, true)) events_.emplace_back(exit);
+  report(exit);
+  has_stopped_ = true;
 }
 
 void Node::post(NodeId to, Message message) {
@@ -237,7 +238,7 @@ void Node::release_key(ProcessId process, GroupKey group) { borrower_.release(pr
 void Node::on_process_gone(ProcessId process) { borrower_.on_process_gone(process); }
 
 void Node::on_channels_drained() {
-  if (borrower_.on_channels_drained()) events_.emplace_back(DrainWanted{});
+  if (borrower_.on_channels_drained()) report(DrainWanted{});
 }
 
 void Node::agree(ProcessId process, const AgreementKey& key, const std::vector<ProcessId>& members,
@@ -254,7 +255,7 @@ void Node::tell_agreements_of_losses() {
 void Node::send(NodeId to, const agreement::Message& message) { post(to, message); }
 
 void Node::deliver(ProcessId voter, const AgreementKey& key, const Decision& decision) {
-  events_.emplace_back(Decided{voter, key, decision});
+  report(Decided{voter, key, decision});
 }
 
 void Node::on_port_unreachable(Instant now, NodeId node) { roster_.doubt(now, node); }

@@ -77,6 +77,15 @@ TEST(Revoke, CrossesAGapOnceTheOverlayIsMended) {
   EXPECT_TRUE(cluster.machine(origin).is_alive());
 }
 
+TEST(Revoke, TheLastNoticeOfANodeThatLeavesIsHeard) {
+  sim::Cluster cluster({.nodes = 2, .seed = sim::test_seed()});
+  cluster.run_for(1s);
+  cluster.rank(1).revoke(world);
+  cluster.machine(NodeId{1}).submit([](protocol::Node& node, Instant) { node.leave(); });
+  cluster.settle();
+  EXPECT_TRUE(cluster.rank(0).sees_revoked(world));
+}
+
 TEST(Revoke, ANoticeThatOvertakesItsGroupsCreationIsKept) {
   sim::Cluster cluster({.nodes = 4, .seed = sim::test_seed()});
   sim::Rank& quick = cluster.rank(0);

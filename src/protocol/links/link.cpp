@@ -105,8 +105,9 @@ std::optional<Arrival> Link::receive(Instant now, Traffic traffic) {
 
   peer_view_ = std::max(peer_view_, traffic.view);
   Arrival arrival{.view = peer_view_};
-  unpack(std::move(traffic.unreliable), arrival.messages);
   for (Parcel& parcel : traffic.parcels) receive_parcel(now, std::move(parcel), arrival.messages);
+  // These come last so that a node's farewell does not fence the notices that it sent with it.
+  unpack(std::move(traffic.unreliable), arrival.messages);
   return arrival;
 }
 
