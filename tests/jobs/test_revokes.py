@@ -9,6 +9,7 @@ from harness import SANITIZED
 @pytest.mark.parametrize("scenario", [
     "ends_every_call",
     "overtakes_the_creation",
+    "spares_the_creation_of_its_target",
     "spares_derived_communicators",
     "reaches_derived_communicators_on_request",
     "comes_from_a_second_thread",

@@ -188,7 +188,10 @@ void leaves_through_the_handler() {
   if (setjmp(restart_point) == 0) CHECK(MPI_Barrier(comm) < 0);
   MPI_Comm_set_errhandler(comm, fling);
   try {
-    CHECK(MPI_Barrier(comm) < 0);
+    // The handler is told the cause, where the call itself would return MPI_ERR_IN_STATUS.
+    MPI_Request request = MPI_REQUEST_NULL;
+    MPI_Irecv(nullptr, 0, MPI_INT, victim, 0, comm, &request);
+    CHECK(MPI_Waitall(1, &request, MPI_STATUSES_IGNORE) < 0);
   } catch (int code) {
     CHECK_EQ(code, MPIX_ERR_PROC_FAILED);
   }

@@ -66,6 +66,21 @@ void overtakes_the_creation() {
   }
 }
 
+// The first rank to have a new communicator revokes it, which must not fail the creation elsewhere.
+void spares_the_creation_of_its_target() {
+  const int side = world_rank % 2;
+  const MPI_Comm half = split(MPI_COMM_WORLD, side);
+  for (int round = 0; round < 100; ++round) {
+    MPI_Comm inter = MPI_COMM_NULL;
+    CHECK_OK(MPI_Intercomm_create(half, 0, MPI_COMM_WORLD, 1 - side, 0, &inter));
+    CHECK_OK(MPIX_Comm_revoke(inter));
+    MPI_Comm copy = duplicate();
+    CHECK_OK(MPIX_Comm_revoke(copy));
+    CHECK_OK(MPI_Comm_free(&copy));
+    CHECK_OK(MPI_Comm_free(&inter));
+  }
+}
+
 void spares_derived_communicators() {
   const MPI_Comm grid = duplicate();
   const MPI_Comm row = split(grid, world_rank / 4);
@@ -155,11 +170,11 @@ void storm() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return act(
-      argc, argv,
-      {SCENARIO(ends_every_call), SCENARIO(passes_ranks_that_compute),
-       SCENARIO(outlives_its_origin), SCENARIO(overtakes_the_creation),
-       SCENARIO(spares_derived_communicators), SCENARIO(reaches_derived_communicators_on_request),
-       SCENARIO(comes_from_a_second_thread), SCENARIO(ends_many_busy_communicators),
-       SCENARIO(follows_a_death_in_range), SCENARIO(storm)});
+  return act(argc, argv,
+             {SCENARIO(ends_every_call), SCENARIO(passes_ranks_that_compute),
+              SCENARIO(outlives_its_origin), SCENARIO(overtakes_the_creation),
+              SCENARIO(spares_the_creation_of_its_target), SCENARIO(spares_derived_communicators),
+              SCENARIO(reaches_derived_communicators_on_request),
+              SCENARIO(comes_from_a_second_thread), SCENARIO(ends_many_busy_communicators),
+              SCENARIO(follows_a_death_in_range), SCENARIO(storm)});
 }

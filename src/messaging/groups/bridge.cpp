@@ -70,10 +70,8 @@ Terms negotiate(Communicator& local, const Bridge& bridge, const Status& entered
     ours.members.insert(ours.members.end(), theirs.members.begin(), theirs.members.end());
     key = borrow_key(local.engine(), Group(std::move(ours.members)));
   }
-  // The second exchange carries the key, and the third shows that it arrived.
-  Terms answer = exchange(bridge, {.key = key});
+  const Terms answer = exchange(bridge, {.key = key});
   if (!borrows) key = answer.key;
-  if (answer.status().ok()) answer = exchange(bridge, {});
 
   theirs.failure = !key && answer.status().ok() ? Failure::out_of_groups : answer.failure;
   theirs.failed = answer.failed;
@@ -104,7 +102,11 @@ Status join_groups(Communicator& local, int leader, const Bridge& bridge, Commun
   }
   engine.end_creation(ticket, terms.key);
   if (status.ok()) status = synchronize(local);
-  if (status.ok()) status = synchronize(*joined);
+
+  // The verdict must not travel on the new communicator: the first to have that may revoke it.
+  Terms verdict = Terms::from(status);
+  if (local.rank() == leader && terms.status().ok()) verdict = exchange(bridge, verdict);
+  if (status.ok()) status = share(local, leader, verdict).status();
 
   if (status.ok()) {
     local.adopt(*joined);

@@ -1,8 +1,8 @@
 // Joins two groups that share no communicator, through their leaders.
 //
-// It keeps the rule of creation.hpp: the result exists at every living member, or is revoked. Each
-// side makes sure that all of its own know the key before anyone waits on the new communicator, and
-// whoever fails while knowing the key revokes it.
+// It keeps the rule of creation.hpp: the result exists at every living member, or is revoked.
+// Nobody succeeds before both leaders have found that all on their side know the key, and whoever
+// fails while knowing it revokes it.
 #pragma once
 
 #include "messaging/groups/communicator.hpp"

@@ -1,6 +1,7 @@
 #include "messaging/groups/communicator.hpp"
 
 #include <utility>
+#include <vector>
 
 namespace tocsin::messaging {
 namespace {
@@ -19,10 +20,8 @@ Communicator::Communicator(Engine& engine, GroupKey key, GroupRef group, GroupRe
       peer_count_(static_cast<int>(peers().size())) {}
 
 Communicator::~Communicator() {
-  for (Communicator* child : children_) child->parent_ = parent_;
-  if (parent_ == nullptr) return;
-  std::erase(parent_->children_, this);
-  parent_->children_.insert(parent_->children_.end(), children_.begin(), children_.end());
+  for (Communicator& child : children_) child.parent_ = parent_;
+  if (parent_ != nullptr) parent_->children_.splice(parent_->children_.end(), children_);
 }
 
 void Communicator::set_policy(const FaultPolicy& policy) {
@@ -40,7 +39,7 @@ void Communicator::set_policy(const FaultPolicy& policy) {
 
 void Communicator::adopt(Communicator& child) {
   child.parent_ = this;
-  children_.push_back(&child);
+  children_.push_back(child);
   for (Communicator* ancestor = this; ancestor != nullptr; ancestor = ancestor->parent_) {
     if (ancestor->policy_.revokes_derived && ancestor->revoked()) child.revoke();
   }
@@ -64,7 +63,7 @@ void Communicator::revoke_descendants() {
   // Failing a transfer may let go of a communicator, which rearranges the family.
   std::vector<CommunicatorRef> descendants{share()};
   for (std::size_t next = 0; next < descendants.size(); ++next) {
-    for (Communicator* child : descendants[next]->children_) descendants.push_back(child->share());
+    for (Communicator& child : descendants[next]->children_) descendants.push_back(child.share());
   }
   for (std::size_t next = 1; next < descendants.size(); ++next) descendants[next]->revoke();
 }

@@ -3,9 +3,9 @@
 #include <array>
 #include <cstdint>
 #include <memory>
-#include <vector>
 
 #include "base/agreement_terms.hpp"
+#include "base/intrusive_list.hpp"
 #include "messaging/collectives/series.hpp"
 #include "messaging/engine/context.hpp"
 #include "messaging/engine/engine.hpp"
@@ -37,6 +37,7 @@ class FrontEnd {
 // holds a `share()` of it, so the key is let go only when the last of them has ended.
 class Communicator final : public Context,
                            public std::enable_shared_from_this<Communicator>,
+                           public Listed<Communicator>,
                            private Observer {
  public:
   // `remote` is the far side of an intercommunicator.
@@ -79,7 +80,7 @@ class Communicator final : public Context,
   FaultPolicy policy_;
   // Nobody owns a relative: when one is freed, its children pass to its parent.
   Communicator* parent_ = nullptr;
-  std::vector<Communicator*> children_;
+  IntrusiveList<Communicator> children_;
   std::array<std::uint64_t, 2> agreements_{};
   std::uint32_t creations_ = 0;
 };

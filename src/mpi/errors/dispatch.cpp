@@ -70,7 +70,7 @@ HandlerCall dispatch(const char* call, int owner, const Failure& failure) {
                   failure.detail.empty() ? "" : fmt::format(" in {}: {}", call, failure.detail));
   return {.function = decorations(*comm).errhandler.function(),
           .comm = decorations(*comm).handle,
-          .code = failure.code,
+          .code = failure.cause.value_or(failure.code),
           .returned = failure.raised_by_program ? MPI_SUCCESS : failure.code};
 }
 
