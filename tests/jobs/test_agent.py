@@ -1,15 +1,17 @@
 """The agent's own port, its event log, and its limits."""
 
 import contextlib
+import fcntl
 import os
 import random
 import resource
 import socket
 import subprocess
+import termios
 import time
 
 import pytest
-from harness import processes, program, tool
+from harness import SANITIZED, processes, program, tool
 
 
 def listening_port(pid):
@@ -92,3 +94,27 @@ def test_links_that_wait_for_busy_ranks_do_not_use_up_the_agents_descriptors(job
     job.launch(*unprivileged, tool("mpiexec"), "-n", 96, "--local-nodes", nodes, program("all_pairs"),
                preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (2048, 2048)))
     assert (job.wait(), job.stderr) == (0, "")
+
+
+def test_rank_0_reads_a_terminal_from_its_own_process_group(job):
+    ours, theirs = os.openpty()
+    job.start("sh", "-c", 'test "$TOCSIN_RANK" != 0 || head -n 1', ranks=2, stdin=theirs,
+              preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0))
+    os.write(ours, b"typed\n")
+    assert (job.wait(), job.stdout) == (0, "typed\n")
+    os.close(ours)
+    os.close(theirs)
+
+
+def test_a_crash_that_ends_the_job_still_leaves_a_whole_core(run):
+    _, most = resource.getrlimit(resource.RLIMIT_CORE)
+    pattern = processes.text_of("/proc/sys/kernel/core_pattern")
+    if SANITIZED or most != resource.RLIM_INFINITY or not pattern.startswith("core"):
+        pytest.skip("cores are not written to the working directory here")
+    job = run(program("mishap"), "wait", 1, "after_init", "heavy_segv", ranks=4, nodes=2,
+              preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_CORE, (most, most)))
+    assert job.status == 139
+    (core,) = job.folder.glob("core*")
+    size = core.stat().st_size
+    core.unlink()
+    assert size > 128 << 20

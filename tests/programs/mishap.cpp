@@ -4,7 +4,8 @@
 //   SURVIVORS  wait (in a collective, with the default handler), compute (for ever, outside MPI),
 //              or recover (shrink, and print `survivor size=N`)
 //   WHEN       before_init, after_init, in_finalize or after_finalize
-//   HOW        kill, segv, stop, abort (with code 7), exit0, exit3, or never
+//   HOW        kill, segv, heavy_segv (with 128 MiB), stop, abort (with code 7), exit0, exit3, or
+//   never
 #include <mpi.h>
 #include <unistd.h>
 
@@ -20,6 +21,10 @@ namespace {
 void come_to_grief(const std::string& how) {
   if (how == "kill") std::raise(SIGKILL);
   if (how == "segv") std::raise(SIGSEGV);
+  if (how == "heavy_segv") {
+    static const std::string ballast(128 << 20, 'x');
+    std::raise(SIGSEGV);
+  }
   if (how == "stop") std::raise(SIGSTOP);
   if (how == "abort") MPI_Abort(MPI_COMM_WORLD, 7);
   if (how == "exit0") ::_exit(0);

@@ -1,0 +1,65 @@
+# How a job ends
+
+With no root daemon, nobody is there to collect exit statuses, release `MPI_Finalize` or order a restart.
+Yet every node must exit with the same honest status, the failure must be explained once, and no process
+may be left. All of it has to work while nodes die.
+
+## Options
+
+Only the last was built; the others were set aside on paper, so there are no numbers for them.
+
+| Option | Trouble |
+|---|---|
+| Each node exits when its own ranks have | To the rest, a node that exits is a node that failed. Once half are gone the others have no majority, and wait a minute. A spare would leave at once. |
+| The lowest live node collects statuses | A second election to get right, and a thousand messages to one node |
+| Every node floods "I am done" | A thousand floods; and a spawn can make it untrue afterwards |
+| **Waves of the program's own agreement protocol** | Two agreements for an ordinary job. It is already uniform, logarithmic and tested under faults. |
+
+A vote is eight bits of findings (`job/findings.hpp`), so the status and the choice to restart follow from
+the decision alone. Texts travel apart, as announcements of which the earliest prevails.
+
+## What the first design missed
+
+- **A stale vote.** A spare has no ranks, so it votes "all gone" in the first second of a 30-hour run. The
+  plan was that whoever sponsors a spawn flags it, which forces another wave. But if the sponsor's node
+  dies, the flag dies with it, and the job could be declared over with replacements still running. So a
+  wave also repeats whenever it finds a node newly evicted. Found by reasoning, before the code ran.
+- **An abort cannot wait for agreement**, which waits for a frozen node for 30 s. Ranks are killed as the
+  news arrives, and after 1 s a node concludes by itself, unless a restart is still possible.
+- **The speaker can die** between its vote and the verdict. The next live node stands in. Between its death
+  and its eviction the message can still be lost; the status cannot.
+- **Every machine explained the failure** under `--node-index`, at first, so that each terminal would show
+  it. In a batch log that is 512 copies. Now one does, and the others have it in their `agent_end` event.
+
+## Leaving nothing behind
+
+The parent-death signal kills only the agent's children, so it misses a program behind `sh -c`. A cgroup
+or a pid namespace would catch everything, but needs privilege. Instead each rank leads a process group,
+and the agent holds both ends of a pipe that is set to send that group SIGKILL when an end closes
+(`children/tether.hpp`). So the kernel does the killing, even when the agent is killed itself. The agent
+also adopts orphans, and does not exit while it has a child. One case escapes: a descendant that is no MPI
+process and has left the group, when `mpiexec` itself gets SIGKILL.
+
+## Measured
+
+One 32-core machine, shared with builds (load 28). Single runs of
+`time mpiexec -n RANKS --local-nodes NODES build/tests/programs/mishap wait 77 after_init segv`, and of the
+same with `0 after_init never`, from the shell's start to its prompt:
+
+| Ranks, nodes | Success | A crash, with its one message |
+|---|---|---|
+| 128, 1 | 0.10 s | 0.08 s |
+| 128, 16 | 0.08 s | 0.07 s |
+| 512, 64 | 0.20 s | 0.10 s |
+| 1,024, 256 | 0.40 s | 0.25 s |
+
+`bench/agent/restart.py build 128 NODES 30`, from a death until the last rank of the next attempt is through
+`MPI_Init` and a broadcast: median 58 ms, worst 117 on one node; median 40 ms, worst 59 on 16. That includes
+waiting until every old process on every node is gone, so that none can touch a restart file. These ranks
+are small: one of 2 GiB takes 128 ms to go.
+
+## Known limits
+
+- If no rank ever calls `MPI_Init`, one rank's failure does not end the others. The agents cannot tell such
+  a job from one that will handle the death once it has started.
+- A process stuck in the kernel for good holds up a restart until somebody interrupts the job.
