@@ -43,3 +43,8 @@ def test_ranks_inherit_neither_priority_nor_blocked_signals(run):
     assert "SigBlk:\t0000000000000000" in job.stdout
     policy = int(job.stdout.splitlines()[-1].rpartition(")")[2].split()[38])
     assert policy == os.sched_getscheduler(0)
+
+
+def test_ranks_keep_the_niceness_of_the_command(run):
+    job = run("nice", preexec_fn=lambda: os.nice(3))
+    assert int(job.stdout) == min(os.nice(0) + 3, 19)

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/resource.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -51,6 +52,8 @@ bool prepare_child(const Program::Streams& streams, pid_t parent) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || ::getppid() != parent) return false;
   // A group, not a session: the scheduler may give each session a share of its own.
   if (::setpgid(0, 0) < 0) return false;
+  // Shedding the agent's priority has also shed whatever `nice` the job was started with.
+  ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, parent));
   // Outside the foreground group, reading one's controlling terminal would stop the process.
   ::ioctl(streams.input, TIOCNOTTY);
 

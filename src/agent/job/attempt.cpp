@@ -153,6 +153,7 @@ void Attempt::link_within_node(const ProcessLink& link) {
 
 void Attempt::lend_group(Process& process, const board::BorrowGroup& request) {
   std::vector<ProcessId> members;  // Only their nodes matter.
+  members.reserve(request.nodes.size());
   for (const NodeId node : request.nodes) members.push_back({.node = node});
   process.send(board::GroupLent{request.ticket, context_.node.lend_key(members)});
 }
