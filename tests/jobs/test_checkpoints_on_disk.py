@@ -116,18 +116,6 @@ def test_the_disk_stands_in_when_every_copy_in_memory_is_lost(job):
     finish(job, 9)
 
 
-def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
-    job.start(*checkpoints(last=10), ranks=2, nodes=2)
-    job.wait_until(lambda: confirmed(job), "the checkpoint")
-    descriptors = f"/proc/{job.agent_pid(0)}/fd"
-    parts = [entry.path for entry in os.scandir(descriptors)
-             if "memfd:tocsin-checkpoint" in os.readlink(entry)]
-    assert len(parts) == 2
-    with pytest.raises(PermissionError), open(parts[0], "r+b", buffering=0) as part:
-        part.write(b"x")
-    finish(job, 2)
-
-
 def test_a_fenced_node_that_wakes_during_a_later_job_spoils_nothing(new_job, resume, tmp_path):
     folder = tmp_path / "shared"
     first = new_job().start_nodes(*checkpoints(folder=folder, every=1, wait=2), ranks=8, nodes=4,

@@ -113,6 +113,50 @@ def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
     assert "3 of its 9 parts have no good copy" in job.stderr
 
 
+def parts_in_memory(job, node):
+    descriptors = os.scandir(f"/proc/{job.agent_pid(node)}/fd")
+    return [entry.path for entry in descriptors if "memfd:tocsin-checkpoint" in os.readlink(entry)]
+
+
+def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
+    job.start(*checkpoints(last=10), ranks=2, nodes=2)
+    job.wait_until(lambda: confirmed(job), "the checkpoint")
+    parts = parts_in_memory(job, 0)
+    assert len(parts) == 2
+    for path in parts:
+        with pytest.raises(PermissionError), open(path, "r+b", buffering=0) as part:
+            part.write(b"x")
+    finish(job, 2)
+
+
+@pytest.mark.parametrize("nodes, result", [(2, 0), (1, ERR_LOST)])
+def test_a_copy_that_goes_bad_in_memory_is_found_out(job, nodes, result):
+    job.start(*checkpoints(last=10, unsealed=1), ranks=4, nodes=nodes)
+    job.wait_until(lambda: confirmed(job), "the checkpoint")
+    for path in parts_in_memory(job, 0):
+        with contextlib.suppress(PermissionError), open(path, "r+b", buffering=0) as part:
+            part.seek(-100, os.SEEK_END)
+            part.write(b"rot")
+    job.kill_rank(3)
+    job.wait_until(lambda: job.events("repair"), "the repair")
+    (job.folder / "stop").touch()
+    job.wait()
+    assert confirmed(job, "bad_copy") and "broken at" not in job.stderr
+    assert [record["result"] for record in job.records("done")] == [result] * 4
+
+
+def test_checkpoints_outlive_a_restart_of_all_ranks(job):
+    job.start(*checkpoints(), ranks=4, nodes=2, flags=["--max-restarts", 1])
+    version = wait_for_checkpoint(job)
+    pids = [record["pid"] for record in latest_restore(job).values()]
+    processes.send(pids, signal.SIGSTOP)
+    processes.send(pids, signal.SIGKILL)
+    job.wait_for_output("^restored", count=8)
+    assert job.events("restart") and job.records("restored")[-1]["version"] >= version
+    finish(job, 4)
+    assert job.status == 0
+
+
 def test_a_program_that_cannot_be_started_again_is_an_error(job):
     copy = shutil.copy(program("checkpoints"), job.folder)
     job.start(copy, ranks=4, nodes=2, env={"LD_LIBRARY_PATH": str(program("").parents[1] / "lib")})

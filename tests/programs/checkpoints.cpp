@@ -8,15 +8,18 @@
 //   policy=shrink
 //   folder=PATH   A % in it stands for the node, which gives each a disk of its own.
 //   older=1       If the newest checkpoint is lost, take an older one.
+//   unsealed=1    Leave this rank's parts open to a test that plays at bad memory.
 //   wait=1|2      Wait for each checkpoint to be confirmed in memory, or on disk.
 //   die=POINT:RANK[:STEP],...   Each strikes once, the first before any other.
 //                               The points are the calls of `reach`.
 #include <fcntl.h>
 #include <mpi.h>
+#include <sys/syscall.h>
 #include <tocsin/recovery.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -140,6 +143,15 @@ int run(MPI_Comm comm) {
 }
 
 }  // namespace
+
+extern "C" [[gnu::visibility("default")]] int fcntl(int file, int command, ...) {
+  std::va_list rest;
+  va_start(rest, command);
+  const long argument = va_arg(rest, long);
+  va_end(rest);
+  if (command == F_ADD_SEALS && options.contains("unsealed")) return 0;
+  return static_cast<int>(::syscall(SYS_fcntl, file, command, argument));
+}
 
 int main(int argc, char** argv) {
   for (const std::string argument : std::vector<const char*>(argv + 1, argv + argc)) {
