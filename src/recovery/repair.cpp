@@ -3,7 +3,7 @@
 #include <tocsin/recovery.h>
 
 #include <algorithm>
-#include <cstring>
+#include <bit>
 #include <map>
 
 #include "messaging/groups/agreement.hpp"
@@ -38,6 +38,16 @@ Shrunk shrink_with_vote(Communicator& comm, std::uint64_t flags) {
     throw Trouble(TOCSIN_ERR_SYSTEM, out_of_groups);
   }
   return result;
+}
+
+// `survivors` are in their old order.
+std::vector<int> ranks_missing(const Group& old, const Group& survivors) {
+  std::vector<int> ranks;
+  for (int rank = 0; rank < old.size(); ++rank) {
+    const int next = rank - static_cast<int>(ranks.size());
+    if (next == survivors.size() || survivors[next] != old[rank]) ranks.push_back(rank);
+  }
+  return ranks;
 }
 
 class Repair {
@@ -94,30 +104,19 @@ CommunicatorRef Repair::run(CommunicatorRef survivors, const Bytes& note) {
 
 std::optional<Repair::Plan> Repair::share_plan(Communicator& survivors) {
   Plan plan = survivors.rank() == 0 ? draw_up(*survivors.group()) : Plan{{}, old_->members()};
-  std::vector<ProcessId*> vacancies;
-  for (int rank = 0; rank < old_->size(); ++rank) {
-    if (!survivors.group()->contains((*old_)[rank])) vacancies.push_back(&plan.members[rank]);
-  }
-
-  // Only what is new travels. Every rank knows how long that is.
-  Bytes news(sizeof plan.key + vacancies.size() * sizeof(ProcessId));
-  const auto slot = [&](std::size_t index) {
-    return &news[sizeof plan.key + index * sizeof(ProcessId)];
-  };
-  std::memcpy(news.data(), &plan.key, sizeof plan.key);
-  for (std::size_t index = 0; index < vacancies.size(); ++index) {
-    std::memcpy(slot(index), vacancies[index], sizeof(ProcessId));
-  }
+  // Only what is new travels: the key, and then the replacements.
+  std::vector<std::uint64_t> news{std::bit_cast<std::uint64_t>(plan.key)};
+  const std::vector<int> vacancies = ranks_missing(*old_, *survivors.group());
+  for (const int rank : vacancies) news.push_back(std::bit_cast<std::uint64_t>(plan.members[rank]));
   try {
-    broadcast(survivors, news, 0);
+    broadcast(survivors, std::as_writable_bytes(std::span(news)), 0);
   } catch (const Interrupted&) {
     survivors.revoke();
     return std::nullopt;
   }
-  std::memcpy(&plan.key, news.data(), sizeof plan.key);
-  for (std::size_t index = 0; index < vacancies.size(); ++index) {
-    std::memcpy(vacancies[index], slot(index), sizeof(ProcessId));
-  }
+  auto word = news.begin();
+  plan.key = std::bit_cast<GroupKey>(*word++);
+  for (const int rank : vacancies) plan.members[rank] = std::bit_cast<ProcessId>(*word++);
   return plan;
 }
 
@@ -136,8 +135,8 @@ bool Repair::fill_vacancies(const Group& survivors) {
     for (const auto& [rank, process] : replacements_) alive.push_back(process);
     std::vector<ProcessId> dead;
     std::vector<board::Spawn> orders;
-    for (int rank = 0; rank < old_->size(); ++rank) {
-      if (survivors.contains((*old_)[rank]) || replacements_.contains(rank)) continue;
+    for (const int rank : ranks_missing(*old_, survivors)) {
+      if (replacements_.contains(rank)) continue;
       dead.push_back((*old_)[rank]);
       orders.push_back({.rank = rank});
     }
@@ -168,8 +167,7 @@ Mending mend(Communicator& comm, Policy policy, Outcome own, const Bytes& note) 
   Mending mending{.outcome = Outcome::interrupted,
                   .mended = survivors,
                   .first_survivor = survivors->rank() == 0};
-  for (int rank = 0; rank < comm.size(); ++rank) {
-    if (survivors->group()->contains(comm.members()[rank])) continue;
+  for (const int rank : ranks_missing(*comm.group(), *survivors->group())) {
     comm.engine().fence(comm.members()[rank]);
     mending.dead_ranks.push_back(rank);
   }
