@@ -67,10 +67,6 @@ def pytest_runtest_makereport(item):
         report.sections += [("job", job.describe()) for job in make.jobs[-3:]]
 
 
-def pytest_addoption(parser):
-    parser.addoption("--full", action="store_true", help="run the long tests at their full size")
-
-
 @pytest.fixture
 def full(request):
     return request.config.getoption("--full")

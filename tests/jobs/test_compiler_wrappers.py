@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import BUILD
+from harness import BUILD, SANITIZED
 
 SOURCE = r"""
 #include <mpi.h>
@@ -57,5 +57,6 @@ def test_a_wrapper_shows_its_flags(copy, wrapper):
 def test_cmake_finds_the_build(tmp_path):
     (tmp_path / "CMakeLists.txt").write_text(
         "cmake_minimum_required(VERSION 3.25)\nproject(user C)\nfind_package(MPI 3 REQUIRED)\n")
-    report = output_of("cmake", "-GNinja", "-Bout", f"-DMPI_HOME={BUILD}", cwd=tmp_path)
+    flags = ["-DCMAKE_C_FLAGS=-fsanitize=address,undefined"] if SANITIZED else []
+    report = output_of("cmake", "-GNinja", "-Bout", f"-DMPI_HOME={BUILD}", *flags, cwd=tmp_path)
     assert f"Found MPI_C: {BUILD}/lib/libmpi.so" in report

@@ -1,0 +1,5 @@
+"""pytest reads options only from the top of the tree that it is asked to run."""
+
+
+def pytest_addoption(parser):
+    parser.addoption("--full", action="store_true", help="run the long tests at their full size")
