@@ -8,6 +8,5 @@ namespace tocsin::sim {
 void add_sweep_command(CLI::App& app);
 void add_flood_commands(CLI::App& app);
 void add_eviction_commands(CLI::App& app);
-void add_compare_command(CLI::App& app);
 
 }  // namespace tocsin::sim

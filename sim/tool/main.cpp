@@ -12,7 +12,6 @@ int main(int argc, char** argv) {
   tocsin::sim::add_sweep_command(app);
   tocsin::sim::add_flood_commands(app);
   tocsin::sim::add_eviction_commands(app);
-  tocsin::sim::add_compare_command(app);
   try {
     CLI11_PARSE(app, argc, argv);
   } catch (const tocsin::sim::Violation& violation) {
