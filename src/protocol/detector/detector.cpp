@@ -185,7 +185,9 @@ void Detector::testify(Instant now) {
     } else if (watch.is_lossy() && may_blame_loss) {
       testimony_.accusations.push_back({watch.node(), EvictionCause::unreachable});
     } else if (watch.is_lossy() && neighbors_.size() == 1) {
-      // With no third node to compare with, nobody can tell whose fault that is.
+      // With no third node to compare with, nobody can tell whose fault that is. The accusation
+      // settles it if the other misses the roll call, and the complaint if it answers.
+      testimony_.accusations.push_back({watch.node(), EvictionCause::unreachable});
       testimony_.complaints.push_back({watch.node(), true});
       testimony_.steady = true;
     }

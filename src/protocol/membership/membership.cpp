@@ -78,6 +78,8 @@ void Membership::request_restart(std::uint16_t attempt) {
 }
 
 void Membership::advance(Instant now, std::vector<std::pair<NodeId, Message>>& out) {
+  // The fence normally comes at once. This is for when nobody is left to send it.
+  if (is_outvoted_) stranding_.on_no_majority(now, 0s);
   do {
     for (const Message& message : std::exchange(to_self_, {})) on_message(now, self_, message);
     if (own_farewell_) {
@@ -115,12 +117,16 @@ void Membership::handle(Instant now, NodeId from, const Body& body) {
   std::optional<Roll>& roll = session_->roll;
   std::visit(Overloaded{
                  [&](const Alarm&) { session_->alarmed_until = now + alarm_life; },
-                 [&](const RollCall& call) { on_roll_call(now, call); },
+                 [&](const RollCall& call) {
+                   if (call.ballot.judge == from) on_roll_call(now, call);
+                 },
                  [&](const Answer& answer) {
                    for (const Farewell& farewell : answer.farewells) electorate_.add(farewell);
                    if (roll) roll->on_answer(now, from, answer);
                  },
-                 [&](const Proposal& proposal) { on_proposal(now, proposal); },
+                 [&](const Proposal& proposal) {
+                   if (proposal.ballot.judge == from) on_proposal(now, proposal);
+                 },
                  [&](const Vote& vote) {
                    if (roll) roll->on_vote(from, vote.ballot);
                  },
@@ -241,7 +247,8 @@ void Membership::run_roll(Instant now) {
     for (const NodeId node : log_.members()) {
       if (node != self_) send(node, History{log_.view(), {change}});
     }
-    if (!install(change)) session_->roll.reset();
+    session_->roll.reset();
+    install(change);
     return;
   }
   Outbox calls;
@@ -270,7 +277,10 @@ void Membership::send_history(NodeId to, std::uint32_t after) {
 }
 
 bool Membership::install(const Change& change) {
+  if (!log_.may_append(change)) return false;
   if (std::ranges::find(change.evictions, self_, &Eviction::node) != change.evictions.end()) {
+    is_outvoted_ = true;
+    leave();
     return false;
   }
   log_.append(change);

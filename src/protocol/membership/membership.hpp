@@ -62,7 +62,7 @@ class Membership {
   void run_roll(Instant now);
   void say_farewell(Instant now);
   void send_history(NodeId to, std::uint32_t after);
-  [[nodiscard]] bool install(const Change& change);
+  bool install(const Change& change);
   void send(NodeId to, Body body);
 
   // Everything that begins afresh with each view.
@@ -94,6 +94,7 @@ class Membership {
   bool isolated_ = false;
   std::uint16_t wanted_attempt_ = 0;
   std::optional<Farewell> own_farewell_;
+  bool is_outvoted_ = false;  // The next view evicts this node.
 
   std::uint64_t answer_count_ = 0;
   Instant history_request_allowed_{};

@@ -4,14 +4,19 @@
 
 namespace tocsin::protocol {
 
-ViewLog::ViewLog(std::size_t node_count) : evicted_for_(node_count) {
+ViewLog::ViewLog(std::size_t node_count) : is_member_(node_count, true) {
   for (std::size_t index = 0; index < node_count; ++index) members_.push_back(node_at(index));
+}
+
+bool ViewLog::may_append(const Change& change) const {
+  return std::ranges::is_sorted(change.evictions, {}, &Eviction::node) &&
+         std::ranges::includes(members_, change.evictions, {}, {}, &Eviction::node);
 }
 
 void ViewLog::append(const Change& change) {
   changes_.push_back(change);
   for (const Eviction& eviction : change.evictions) {
-    evicted_for_.at(index_of(eviction.node)) = eviction.cause;
+    is_member_[index_of(eviction.node)] = false;
   }
   std::erase_if(members_, [this](NodeId node) { return !is_member(node); });
 }
@@ -19,11 +24,7 @@ void ViewLog::append(const Change& change) {
 std::uint16_t ViewLog::attempt() const { return changes_.empty() ? 0 : changes_.back().attempt; }
 
 bool ViewLog::is_member(NodeId node) const {
-  return index_of(node) < evicted_for_.size() && !evicted_for_[index_of(node)];
-}
-
-std::optional<EvictionCause> ViewLog::why_evicted(NodeId node) const {
-  return index_of(node) < evicted_for_.size() ? evicted_for_[index_of(node)] : std::nullopt;
+  return index_of(node) < is_member_.size() && is_member_[index_of(node)];
 }
 
 std::size_t ViewLog::place_in_line(NodeId node) const {

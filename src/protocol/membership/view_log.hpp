@@ -2,7 +2,6 @@
 
 #include <cstddef>
 #include <cstdint>
-#include <optional>
 #include <span>
 #include <tuple>
 #include <vector>
@@ -27,6 +26,8 @@ class ViewLog {
  public:
   explicit ViewLog(std::size_t node_count);
 
+  // Whether it names only members, in ascending order.
+  [[nodiscard]] bool may_append(const Change& change) const;
   void append(const Change& change);
 
   [[nodiscard]] std::uint32_t view() const { return static_cast<std::uint32_t>(changes_.size()); }
@@ -35,7 +36,6 @@ class ViewLog {
   // In ascending order.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] bool is_member(NodeId node) const;
-  [[nodiscard]] std::optional<EvictionCause> why_evicted(NodeId node) const;
 
   // Members take turns to judge, in an order that each view shuffles, so that no node is special
   // and the loss of a rack does not take the whole head of the line.
@@ -47,7 +47,7 @@ class ViewLog {
 
   std::vector<Change> changes_;
   std::vector<NodeId> members_;
-  std::vector<std::optional<EvictionCause>> evicted_for_;
+  std::vector<bool> is_member_;
 };
 
 }  // namespace tocsin::protocol
