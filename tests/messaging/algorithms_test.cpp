@@ -74,7 +74,7 @@ class Algorithms : public testing::TestWithParam<Nodes> {
   // Runs a reduction in every way. `check` gets each rank's result, and the totals up to each rank.
   template <typename Write, typename Check>
   void reduce_in_every_way(Write write, Check check) {
-    for (const std::size_t count : {1, 3, 300, 1031}) {
+    for (const std::size_t count : {1, 3, 300, 4099}) {
       for (const int flags : {0, 1, 2, 3}) {
         const Way way{flags % 2 == 1, flags / 2 == 1, count};
         SCOPED_TRACE(testing::Message() << "count " << count << ", flags " << flags);
@@ -147,7 +147,7 @@ TEST_P(Algorithms, Allreduce) {
 
 TEST_P(Algorithms, AllreduceGivesEveryRankTheSameBits) {
   const Datatype& real = predefined(Predefined::c_double);
-  for (const std::size_t count : {5, 2000}) {
+  for (const std::size_t count : {5, 5000}) {
     std::vector<Words> values = inputs(count);
     for (Words& own : values) {
       for (Word& bits : own) bits = std::bit_cast<Word>(1e9 / static_cast<double>(bits % 9973 + 1));

@@ -4,7 +4,8 @@
 namespace tocsin::messaging::collectives {
 
 void allreduce(Schedule& schedule, const Layout& layout, const void* input, Buffer result) {
-  constexpr std::size_t worth_halving = 8 << 10;
+  // Halving takes twice the rounds, and a round between nodes costs more.
+  const std::size_t worth_halving = layout.node_count() == 1 ? 4 << 10 : 32 << 10;
   if (result.size() == 0) return;
   if (result.size() < worth_halving) return allreduce_by_exchange(schedule, layout, input, result);
   allreduce_by_halving(schedule, layout, input, result);

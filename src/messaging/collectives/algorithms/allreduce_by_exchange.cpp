@@ -39,8 +39,7 @@ void exchange_in_clique(Schedule& schedule, Team clique, const void* input, Buff
   }
 }
 
-void exchange(Schedule& schedule, Team team, const void* input, Buffer result) {
-  const int radix = result.size() <= short_message ? widest_clique : 2;
+void exchange(Schedule& schedule, Team team, int radix, const void* input, Buffer result) {
   const Lanes lanes(team, static_cast<int>(std::bit_floor<unsigned>(team.size())));
   const Tree lane(lanes.my_lane(), 2);
   input = reduce_up(schedule, lane, input, result);
@@ -65,11 +64,15 @@ void exchange(Schedule& schedule, Team team, const void* input, Buffer result) {
 void allreduce_by_exchange(Schedule& schedule, const Layout& layout, const void* input,
                            Buffer result) {
   if (layout.roomy() || !may_go_by_node(schedule, layout)) {
-    return exchange(schedule, layout.all(), input, result);
+    return exchange(schedule, layout.all(), 2, input, result);
   }
   const Tree node(layout.node(), radix_for(result.size()));
   input = reduce_up(schedule, node, input, result);
-  if (!node.parent) exchange(schedule, layout.leaders(), input, result);
+  // Cliques of four halve the rounds for half as many messages again. That pays where a message
+  // takes longer to arrive than to send: in a job large enough to be on a real network.
+  const bool far_apart = layout.node_count() > 16 && result.size() <= short_message;
+  if (!node.parent)
+    exchange(schedule, layout.leaders(), far_apart ? widest_clique : 2, input, result);
   send_down(schedule, node, result);
 }
 
