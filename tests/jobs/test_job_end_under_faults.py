@@ -17,32 +17,39 @@ if test "$TOCSIN_NODE.$TOCSIN_LOCAL_RANK" = "$node.0"; then sleep "$delay"; kill
 exit $status"""
 
 
+@pytest.fixture(params=[[], ["--overlay-degree", 2]], ids=["dense", "ring"])
+def flags(request):
+    return request.param
+
+
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_node_may_die_while_the_others_exit(run, seed):
+def test_a_node_may_die_while_the_others_exit(run, flags, seed):
     draw = random.Random(seed)
     job = run("sh", "-c", TREACHERY, "wrapper", draw.randrange(8), draw.choice([0, 0.001, 0.01]),
-              MISHAP, "recover", draw.randrange(16), "after_init", "kill", ranks=16, nodes=8)
+              MISHAP, "recover", draw.randrange(16), "after_init", "kill", ranks=16, nodes=8,
+              flags=flags)
     assert job.status == 0
     assert job.events("eviction")
 
 
 @pytest.mark.parametrize("seed", SEEDS)
-def test_a_node_may_die_while_the_job_aborts(run, seed):
+def test_a_node_may_die_while_the_job_aborts(run, flags, seed):
     victim = 2 * random.Random(seed).randrange(8)
     job = run("sh", "-c", TREACHERY, "wrapper", victim // 2, 0,
-              MISHAP, "wait", victim, "after_init", "kill", ranks=16, nodes=8)
+              MISHAP, "wait", victim, "after_init", "kill", ranks=16, nodes=8,
+              flags=flags)
     assert job.status != 0
     assert job.stderr.count("mpiexec: ") == 1
 
 
 @pytest.mark.parametrize("seed", SEEDS[::4])
 @pytest.mark.parametrize("survivors, status, messages", [("wait", 139, 1), ("recover", 0, 0)])
-def test_every_node_gets_the_same_verdict_over_a_lossy_network(job, new_network, seed, survivors,
-                                                               status, messages):
+def test_every_node_gets_the_same_verdict_over_a_lossy_network(job, new_network, flags, seed,
+                                                               survivors, status, messages):
     network = new_network(8)
     network.lose(10)
     job.start_nodes(MISHAP, survivors, random.Random(seed).randrange(16), "after_init", "segv",
-                    ranks=16, nodes=8, network=network)
+                    ranks=16, nodes=8, flags=flags, network=network)
     job.wait()
     assert [launcher.returncode for launcher in job.launchers] == [status] * 8
     assert job.stderr.count("was killed by SIGSEGV") == messages
