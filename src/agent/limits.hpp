@@ -5,7 +5,7 @@
 
 namespace tocsin::agent {
 
-// Lets the calling thread run ahead of computing ranks, as far as this user may. Threads and
+// Lets the calling thread run ahead of computing ranks, if this user may. Threads and
 // processes that it starts afterwards have ordinary priority.
 void raise_priority();
 
