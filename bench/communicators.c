@@ -38,6 +38,19 @@ static void agree(void) {
   MPIX_Comm_agree(MPI_COMM_WORLD, &flag);
 }
 
+static MPI_Comm revoked;
+
+static void meet_revoke(void) { MPI_Recv(NULL, 0, MPI_INT, 0, 0, revoked, MPI_STATUS_IGNORE); }
+
+static void make_mistake(void) { MPI_Recv(NULL, 0, MPI_INT, -99, 0, revoked, MPI_STATUS_IGNORE); }
+
+// A process meets its first failure with none of that code in its caches, or even mapped.
+static void measure_first(const char* name, void (*operation)(void)) {
+  const double start = MPI_Wtime();
+  operation();
+  if (rank == 0) printf("%-16s %10.4f us\n", name, (MPI_Wtime() - start) * 1e6);
+}
+
 static void shrink(void) {
   MPI_Comm comm;
   MPIX_Comm_shrink(MPI_COMM_WORLD, &comm);
@@ -76,6 +89,14 @@ int main(int argc, char** argv) {
 #ifndef WITHOUT_ULFM
   measure("agree", agree, repeats);
   measure("shrink", shrink, repeats);
+
+  MPI_Comm_dup(MPI_COMM_WORLD, &revoked);
+  MPI_Comm_set_errhandler(revoked, MPI_ERRORS_RETURN);
+  MPIX_Comm_revoke(revoked);
+  measure_first("first_revoke", meet_revoke);
+  measure_first("first_mistake", make_mistake);
+  measure("revoke", meet_revoke, repeats);
+  measure("mistake", make_mistake, repeats);
 #endif
   MPI_Finalize();
   return 0;

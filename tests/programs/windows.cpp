@@ -47,7 +47,7 @@ void loads_and_stores() {
   CHECK_OK(MPI_Win_start(everyone, 0, win));
   all[1 + rank_in(node)] = 7;
   CHECK_OK(MPI_Win_complete(win));
-  CHECK_OK(MPI_Win_wait(win));
+  for (int done = 0; done == 0;) CHECK_OK(MPI_Win_test(win, &done));
   for (int rank = 0; rank < size_of(node); ++rank) CHECK_EQ(all[1 + rank], 7);
   CHECK_OK(MPI_Win_free(&win));
 }

@@ -75,6 +75,8 @@ class Engine {
   }
 
   [[nodiscard]] bool is_dead(ProcessId process) const { return obituary_.contains(process); }
+  // Grows with each death or eviction, but not with a withdrawal of last words.
+  [[nodiscard]] std::size_t loss_count() const { return obituary_.count(); }
   // All empty if it is alive, went with its node, or had them withdrawn.
   [[nodiscard]] LastWords last_words(ProcessId process) const {
     return obituary_.last_words(process);

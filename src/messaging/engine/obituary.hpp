@@ -17,6 +17,8 @@ class Obituary {
   void add(const board::Loss& loss);
 
   [[nodiscard]] bool contains(ProcessId process) const { return place_of(process).has_value(); }
+  // Of processes and of whole nodes.
+  [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] LastWords last_words(ProcessId process) const;
   // In order of death, and then of rank, so a later answer only ever extends an earlier one.
   [[nodiscard]] std::vector<ProcessId> dead_among(std::span<const ProcessId> members) const;

@@ -26,6 +26,7 @@ Communicator::~Communicator() {
 
 void Communicator::set_policy(const FaultPolicy& policy) {
   policy_ = policy;
+  losses_before_policy_ = engine().loss_count();
   Observer::unlink();
   if (policy_.range == FaultPolicy::Range::universe) engine().add(*this);
 
@@ -57,7 +58,9 @@ void Communicator::on_member_failed(ProcessId /*process*/) {
   if (policy_.range != FaultPolicy::Range::operation) revoke();
 }
 
-void Communicator::on_deaths() { revoke(); }
+void Communicator::on_deaths() {
+  if (engine().loss_count() > losses_before_policy_) revoke();
+}
 
 void Communicator::revoke_descendants() {
   // Failing a transfer may let go of a communicator, which rearranges the family.

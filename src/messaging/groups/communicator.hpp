@@ -78,6 +78,7 @@ class Communicator final : public Context,
   int peer_count_;
   collectives::Series collectives_{*this};
   FaultPolicy policy_;
+  std::size_t losses_before_policy_ = 0;
   // Nobody owns a relative: when one is freed, its children pass to its parent.
   Communicator* parent_ = nullptr;
   IntrusiveList<Communicator> children_;

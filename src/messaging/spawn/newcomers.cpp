@@ -6,6 +6,7 @@
 #include <deque>
 
 #include "base/error.hpp"
+#include "base/scoped_value.hpp"
 #include "messaging/engine/receive.hpp"
 #include "messaging/engine/reply_listener.hpp"
 #include "messaging/engine/send.hpp"
@@ -67,6 +68,11 @@ std::vector<std::optional<ProcessId>> Newcomers::start(std::vector<board::Spawn>
 
 void Newcomers::tell(ByteView message) {
   if (waiting_.empty()) return;
+  // There is one welcome group, so threads take turns with it.
+  static bool in_use = false;
+  engine_.wait_until([] { return !in_use; });
+  const ScopedValue turn(in_use, true);
+
   Context context(engine_, welcome_group, with_sponsor(engine_.self(), std::exchange(waiting_, {})),
                   sponsor_address.rank);
   std::deque<Send> sends;

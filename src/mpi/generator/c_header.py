@@ -43,6 +43,10 @@ def symbols(call):
     return [twin + prefix + call.name for prefix in call.prefixes for twin in ("", "P")]
 
 
+def is_conversion(call):
+    return call.function == "same_handle"
+
+
 def definition(constant):
     if constant.kind_name in ("int", "error") or constant.value.startswith("MPI"):
         value = f"({constant.value})" if constant.value.startswith("-") else constant.value
@@ -60,6 +64,9 @@ def header(template, constants, chapters):
                 prototypes += textwrap.wrap(
                     signature(call, symbol) + ";", width=100, subsequent_indent="    "
                 )
+                # MPICH exports no such functions, and the binary is to run there too.
+                if is_conversion(call):
+                    prototypes.append(f"#define {symbol}(handle) (({call.returns.c})(handle))")
     return template.replace("@CONSTANTS@", "\n".join(map(definition, constants))).replace(
         "@PROTOTYPES@", "\n".join(prototypes).lstrip()
     )

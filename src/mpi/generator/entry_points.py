@@ -2,7 +2,7 @@
 
 from dataclasses import dataclass
 
-from c_header import declaration, signature, symbols
+from c_header import declaration, is_conversion, signature, symbols
 
 NOTICE = "// Generated from src/mpi/api. Change the table, not this file.\n"
 
@@ -115,7 +115,8 @@ def entry_point(call):
 
     # A tool replaces the weak names with its own, and reaches us by the others.
     defined = f"PMPI_{call.name}"
-    lines = [signature(call, defined, "c_") + " {", *(f"  {line}" for line in body), "}"]
+    lines = [f"#undef {symbol}" for symbol in symbols(call) if is_conversion(call)]
+    lines += [signature(call, defined, "c_") + " {", *(f"  {line}" for line in body), "}"]
     for symbol in symbols(call):
         if symbol != defined:
             weak = "" if symbol.startswith("P") else "weak, "

@@ -84,6 +84,7 @@ KINDS = {
     # Functions of the program's.
     "user_function": callback("User"),
     "comm_errhandler_function": callback("Comm_errhandler"),
+    "win_errhandler_function": callback("Win_errhandler"),
     "comm_copy_function": callback("Comm_copy_attr"),
     "comm_delete_function": callback("Comm_delete_attr"),
     "type_copy_function": callback("Type_copy_attr"),

@@ -12,6 +12,8 @@ namespace tocsin::mpi {
 namespace {
 
 constinit HandleTable<std::unique_ptr<Info>> infos(MPI_INFO_NULL, MPI_ERR_INFO, "an info object");
+Info environment;
+const Info no_hints;
 
 std::string_view checked_key(std::string_view key) {
   if (key.empty() || key.size() > MPI_MAX_INFO_KEY) {
@@ -43,13 +45,11 @@ bool Info::erase(std::string_view key) {
 }
 
 Info& to_info(MPI_Info handle, const char* argument) {
-  static Info environment;
   return handle == MPI_INFO_ENV ? environment : *infos.at(handle, argument);
 }
 
 const Info& to_hints(MPI_Info handle, const char* argument) {
-  static const Info none;
-  return handle == MPI_INFO_NULL ? none : to_info(handle, argument);
+  return handle == MPI_INFO_NULL ? no_hints : to_info(handle, argument);
 }
 
 MPI_Info add_info(Info info) { return infos.add(std::make_unique<Info>(std::move(info))); }

@@ -1,3 +1,4 @@
+#include <algorithm>
 #include <atomic>
 #include <list>
 #include <utility>
@@ -93,6 +94,14 @@ Result win_complete(Window& win) {
 
 Result win_wait(Window& win) {
   return pass<messaging::Receive>(completed, *win.comm, std::exchange(win.origins, {}));
+}
+
+Result win_test(Window& win, int& flag) {
+  win.comm->engine().poll();
+  flag = std::ranges::all_of(win.origins, [&](int rank) {
+    return probe(*win.comm, {rank, completed}).has_value();
+  });
+  return flag != 0 ? win_wait(win) : Result{};
 }
 
 Result win_lock(int lock_type, int rank, int /*assertions*/, Window& win) {

@@ -110,6 +110,15 @@ Result win_get_group(Window& win, MPI_Group& group) {
   return {};
 }
 
+Result win_create_errhandler(MPI_Win_errhandler_function* win_errhandler_fn,
+                             MPI_Errhandler& errhandler) {
+  return comm_create_errhandler(not_null(win_errhandler_fn, "win_errhandler_fn"), errhandler);
+}
+
+Result win_call_errhandler(Window& win, int errorcode) {
+  return comm_call_errhandler(*win.comm, errorcode);
+}
+
 Result win_set_errhandler(Window& win, MPI_Errhandler errhandler) {
   return comm_set_errhandler(*win.comm, errhandler);
 }
