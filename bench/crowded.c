@@ -72,7 +72,7 @@ int main(int argc, char** argv) {
 
   MPI_Comm quarter;
   MPI_Comm_split(MPI_COMM_WORLD, rank % 4 == 0, rank, &quarter);
-  if (rank % 4 == 0) measure("busy", allreduce, quarter, 200);
+  if (rank % 4 == 0) measure("busy", allreduce, quarter, 1000);
   MPI_Request everyone;
   MPI_Ibarrier(MPI_COMM_WORLD, &everyone);
   for (int done = 0; !done; MPI_Test(&everyone, &done, MPI_STATUS_IGNORE)) work(20000000);

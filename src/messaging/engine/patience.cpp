@@ -1,33 +1,39 @@
 #include "messaging/engine/patience.hpp"
 
+#include <algorithm>
+
 namespace tocsin::messaging {
 namespace {
 
 // Waking costs some tens of microseconds, which is nothing after a wait this long.
 constexpr Duration spin_max = 5ms;
-// Other jobs may share the machine, so even a process with a core to itself offers it now and then.
-constexpr Duration spin_between_yields = 50us;
-
-// Among processes that all wait, a yield passes the core on far more cheaply than a sleep.
 constexpr Duration yield_max = 1ms;
-// But one that computes keeps the core for a whole time slice, where a sleeper would be woken at
-// once.
-constexpr Duration slow_yield = 1ms;
-constexpr Duration rest_after_slow_yield = 20ms;
+// Other jobs may share the machine, so even a process with a core to itself offers it now and then.
+constexpr Duration spin_between_yields = 20us;
+
+constexpr Duration unanswered_yield_max = 2us;
+constexpr Duration slow_yield = 2ms;
+// For how long to do without yields after a slow one. Each try may cost a time slice, so the rest
+// grows for as long as the tries keep failing.
+constexpr Duration rest_min = 10ms;
+constexpr Duration rest_max = 640ms;
 
 }  // namespace
 
-Patience::Step Patience::next_step(Instant now, Duration idle, bool crowded) {
+Patience::Step Patience::next_step(Instant now, Duration idle, bool crowded) const {
   const bool may_yield = now >= no_yield_until_;
-  if (crowded) return may_yield && idle < yield_max ? Step::yield : Step::sleep;
-  if (idle < spin_between_yields) return Step::spin;
-  if (!may_yield || idle > spin_max) return Step::sleep;
-  return now - last_yield_ < spin_between_yields ? Step::spin : Step::yield;
+  if (crowded || core_wanted_) return may_yield && idle < yield_max ? Step::yield : Step::sleep;
+  if (idle > spin_max) return Step::sleep;
+  const bool due = idle >= spin_between_yields && now - last_yield_ >= spin_between_yields;
+  return due ? Step::yield : Step::spin;
 }
 
 void Patience::on_yielded(Instant before, Instant after) {
   last_yield_ = after;
-  if (after - before > slow_yield) no_yield_until_ = after + rest_after_slow_yield;
+  core_wanted_ = after - before > unanswered_yield_max;
+  if (after - before <= slow_yield) return;
+  rest_ = before - no_yield_until_ < rest_ ? std::min(4 * rest_, rest_max) : rest_min;
+  no_yield_until_ = after + rest_;
 }
 
 }  // namespace tocsin::messaging
