@@ -132,6 +132,7 @@ void Node::learn(NodeId from, const Fact& fact) {
 
 void Node::enter_view(const ViewChanged& change) {
   std::vector<NodeId> evicted;
+  evicted.reserve(change.evictions.size());
   for (const Eviction& eviction : change.evictions) evicted.push_back(eviction.node);
   view_ = change.view;
   overlay_.remove(evicted);

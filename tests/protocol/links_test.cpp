@@ -142,6 +142,20 @@ TEST_F(TwoEnds, AnAcknowledgementWaitsForCompanyAndIsNotAcknowledged) {
   EXPECT_EQ(receiver.links.next_deadline(), Instant::max());
 }
 
+TEST_F(TwoEnds, AMessageKeepsItsViewWhenAnOlderDatagramFreesIt) {
+  std::vector<Datagram> sent;
+  for (const std::uint32_t view : {0, 1}) {
+    sender.links.send(far, Delivery::ordered, message(4, view));
+    sender.links.flush(now, view, sent);
+  }
+  receiver.receive(now, {sent[1]});
+
+  const Packet older = *receiver.links.open(sent[0].bytes);
+  const Arrival arrival = *receiver.links.receive(now, near, std::get<Traffic>(older.body));
+  EXPECT_THAT(arrival.messages, ElementsAre(message(4, 0), message(4, 1)));
+  EXPECT_EQ(arrival.view, 1);
+}
+
 TEST_F(TwoEnds, DropsReplaysHoweverOld) {
   std::vector<Datagram> recorded;
   for (unsigned number = 0; number < 200; ++number) {

@@ -1,0 +1,70 @@
+# Group identity: ids are lent, and come back
+
+## The problem
+
+A notice names a group. It may arrive before the group exists at that node, or long after it was
+freed, and the agent that forwards it may have no member at all. The early one must be kept, the late
+one must hit nothing, and a run that frees a million groups must not remember a million things. The
+difficulty is that an agent cannot tell early from late by looking.
+
+## Options
+
+The first three were weighed on paper; only the last was built.
+
+**A bitmask allreduce of free context ids**, as MPICH and Open MPI do. The id is unique only among the
+group's members, so two disjoint groups share one, and a job-wide flood would revoke both. A flood
+per group avoids that, but then ranks or their agents must keep an overlay for each, and a member
+that has freed the group is a hole in it. It also costs rounds of allreduce on the path of a shrink.
+
+**Keys of 64 bits, never reused, with notices forgotten after a time.** Nothing can be stale, and
+creation is cheap. But a rank may hold a revoked group for hours, or be stopped just before it learns
+the key, so no time is long enough; and promises here must not rest on a clock.
+
+**The same, forgotten after a stability wave** that asks every node whether anyone still holds or
+awaits the key. That is correct, but the wave involves the whole job whatever the group's size, and
+a forgotten notice that arrives again looks new. So it needs tombstones or a watermark per creator,
+and one long-lived group pins that watermark.
+
+**Lent ids.** Each node owns some ids. It lends one with an epoch, and lends it again with the next
+epoch only when every member node has given it back. At most one epoch of an id is in use, so "the
+highest revoked epoch of each id" is all the state that there is. It only grows, so it can be flooded
+and merged without thought: an early notice is kept because it is simply stored, and a stale one is
+below the current epoch. Nothing is ever forgotten, and nothing needs to be. The wave is still there,
+but it involves only the members, and is off every critical path: freeing sends nothing, and the
+owner recalls 32 keys at a time.
+
+## The subtle part
+
+"Nobody here holds this key" does not mean that it can go back, because it may be on its way to a
+slow member. So a key is requested only after every member has entered the creation, and a node
+returns it only when the creations that were open at the recall have ended. The agent must first
+read its channels, or the slow member's "I have begun" may still be lying in one.
+
+Both steps are needed. With the first removed, 88 of 200 random seeds lend an id that is still held;
+with the second removed, 1 does (`tocsin-sim sweep --seeds 200`, on a changed copy of 84a6c0a).
+
+## Measured
+
+    tocsin-sim stale --cycles 100000
+
+Twelve simulated nodes create 200 groups a second, while 2% of datagrams are lost, 2% are up to a
+second late, and 5% are replayed or tampered with. There was no wrong revoke and no lost one. One id
+was lent 919 times. Members found their group already revoked on joining 138,646 times, and 206,426
+revokes were made after another member had freed the group.
+
+Most records on any node (revoked ids, loans, holdings, agreement outcomes), in each tenth of the run:
+
+    418 449 477 475 483 477 493 518 543 519
+
+That is a high-water mark, and so it creeps: an id is added only when all are out, and the longest
+stall seen so far sets how many that is.
+
+It was twice as high at first, 1,018 after 10,000 cycles, which failed the test's limit. We suspected
+a leak. The cause was recalls waiting for resends that had become far too slow; see
+[links.md](links.md).
+
+## Costs
+
+- A group whose creation is left pending at one rank (an unfinished `MPI_Comm_idup`, say) holds up
+  every later recall on that node. A node owns at least 16,384 ids; when all are out, creation fails.
+- The ids of an evicted node are never lent again.
