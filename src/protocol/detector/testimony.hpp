@@ -45,8 +45,15 @@ struct Testimony {
   std::uint16_t poor_links = 0;  // Tells which end of a broken link is the likelier culprit.
   bool steady = true;            // It has not lately been stalled or cut off itself.
 
-  [[nodiscard]] bool is_pressing() const {
+  // Whether it could help to evict a node, so that a judge needs it fresh.
+  [[nodiscard]] bool has_charges() const {
     return !accusations.empty() || std::ranges::any_of(complaints, &Complaint::ripe);
+  }
+  // Whether it is reason enough to look for a judge.
+  [[nodiscard]] bool is_pressing() const {
+    const auto has_history = [](const Accusation& each) { return each.weight != Weight::newcomer; };
+    return std::ranges::any_of(accusations, has_history) ||
+           std::ranges::any_of(complaints, &Complaint::ripe);
   }
 
   friend bool operator==(const Testimony&, const Testimony&) = default;

@@ -47,8 +47,11 @@ std::optional<EvictionCause> convict(const Case& against, const std::vector<Node
     if (found == against.accusations.end()) continue;
     ++accusing;
     if (found->second.is_ripe()) ++ripe;
-    if (found->second.weight == Weight::newcomer) ++newcomers;
-    ++causes[found->second.cause];
+    if (found->second.weight == Weight::newcomer) {
+      ++newcomers;
+    } else {
+      ++causes[found->second.cause];
+    }
   }
   const std::size_t ripe_needed = std::clamp<std::size_t>(jury.size() - newcomers, 1, 2);
   if (2 * accusing <= jury.size() || ripe < ripe_needed) return {};

@@ -100,7 +100,7 @@ std::optional<Accusation> Watch::accusation(Instant now, const Settings& setting
     if (excess >= 0s) return accuse(EvictionCause::frozen, excess);
   }
   // A new witness has no history of its own, and must not hold back those who have.
-  if (!has_answered_ && silence >= timing::first_answer_within) {
+  if (!has_answered_ && overdue(now) >= timing::first_answer_within) {
     return Accusation{node_, EvictionCause::silent, Weight::newcomer};
   }
   return std::nullopt;

@@ -59,7 +59,7 @@ void Membership::on_testimony(Instant now, const Testimony& testimony, bool isol
     stranding_.on_no_majority(now, 0s);
   }
   if (testimony == testimony_) return;
-  const bool matters = testimony.is_pressing() || testimony_.is_pressing();
+  const bool matters = testimony.has_charges() || testimony_.has_charges();
   testimony_ = testimony;
   if (matters && now < session_->defer_until && !own_farewell_) session_->owes_answer = true;
 }
@@ -143,7 +143,7 @@ void Membership::on_roll_call(Instant now, const RollCall& call) {
     return;
   }
   if (!promise(now, call.ballot)) return;
-  if (!call.heard_you || testimony_.is_pressing() || has_business()) session_->owes_answer = true;
+  if (!call.heard_you || testimony_.has_charges() || has_business()) session_->owes_answer = true;
   // A judge that cannot hear us must not keep us waiting, nor make us give up.
   if (!call.heard_you) return;
   session_->defer_until = now + deference;

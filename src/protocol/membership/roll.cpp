@@ -114,7 +114,7 @@ void Roll::deliberate(Instant now, Outbox& out) {
 
 Verdict Roll::hear_witnesses(Instant now, Outbox& out) {
   for (auto& [node, testimony] : present_) {
-    if (!testimony.is_pressing() || now - heard_[node].at <= testimony_life) continue;
+    if (!testimony.has_charges() || now - heard_[node].at <= testimony_life) continue;
     testimony.accusations.clear();
     testimony.complaints.clear();
   }

@@ -149,6 +149,18 @@ TEST_P(LossAmongMany, EachOfASeriesGoesWithinFiveSeconds) {
   expect_final_losses(victims);
 }
 
+TEST_P(LossAmongMany, AFrozenNodeGoesOnTimeThoughItsWitnessesChange) {
+  const NodeId frozen = some(1)[0];
+  const std::span<const NodeId> witnesses = cluster.machine(frozen).node().neighbors();
+  Nodes victims(witnesses.begin(), witnesses.begin() + (witnesses.size() + 1) / 2);
+  cluster.machine(frozen).pause();
+  cluster.run_for(15s);
+  for (const NodeId node : victims) cluster.machine(node).crash();
+  victims.push_back(frozen);
+  EXPECT_TRUE(survivors_evict(victims, 17s));
+  expect_final_losses(victims);
+}
+
 TEST_P(LossAmongMany, ASilentNodeGoesWhileAnotherKeepsPausing) {
   const Nodes pair = some(2);
   cluster.machine(pair[0]).power_off();
