@@ -1,0 +1,112 @@
+# Collectives
+
+## What they have to do
+
+End at every rank when any member dies or the group is revoked, in whatever phase; never return success
+with wrong data; keep a rank's connections few among 4,096; and be as fast as libraries that promise none
+of that.
+
+## Schedules
+
+An algorithm only writes a list of sends, receives, waits, copies and combines. One executor takes the
+steps, for blocking and nonblocking calls alike, so the rule for deaths exists once (`series.hpp`, and
+[last-words.md](last-words.md)). The alternative, blocking algorithms written directly and nonblocking ones
+a second time, was not built: it doubles the places where a fault can be mishandled.
+
+It also makes algorithms testable without processes. `tests/messaging/rehearsal.hpp` runs all ranks'
+schedules in one thread, with synchronous sends and in a random order, on even, uneven and shuffled layouts.
+At 4,096 ranks on 512 nodes, short and long allreduces, a barrier, a broadcast, a gatherv and an allgather
+together took the busiest rank to **35 peers**.
+
+Each collective's number is its tag, so what a failed one leaves behind can match nothing. Step lists,
+transfers and up to 4 MiB of scratch memory are reused from call to call.
+
+A rank works out which ranks share a node from their ids. Libraries that make a node communicator and a
+leader communicator for this must revoke and repair those too; we have none.
+
+## How the figures were taken
+
+`bench/collectives.c`, in microseconds a call, as the least of many short batches. The machine (32 cores)
+always had 30 to 80 runnable processes from other work. There our waits soon give up spinning, and an 8 B
+allreduce takes hundreds of microseconds whatever the algorithm. So, to compare algorithms, the build was
+patched to spin always and to read its constants from the environment, and each rank had a session, and so a
+scheduler share, of its own, as MPICH's launcher gives it:
+
+    mpiexec -n 16 --local-nodes N setsid -w collectives 0.3 allreduce:BYTES
+
+Two runs are given where there were two. On four nodes, runs of one and the same algorithm fell near either
+15 or 26 µs, so that layout decided nothing for short messages.
+
+### A short allreduce: how many to exchange with in a round
+
+| 16 ranks | Pairs | Cliques of 4 | All at once | Tree of radix 8 |
+|---|---|---|---|---|
+| One node, 8 B | **2.3, 2.1** | 2.4, 2.4 | 4.8, and one run disturbed | 3.2, 2.5 |
+| One node, 1 KiB | **4.9, 4.5** | 7.0, 7.2 | 14.3, 15.2 | 7.0, 6.5 |
+| 16 nodes over loopback, 8 B | **38, 39** | 52, 49 | 115, 114 | |
+
+I expected cliques of four to win, with half the rounds, and built that first. But here a message costs more
+to send than to wait for. Commit 8ba5374 changed to pairs. Cliques of four remain above 16 nodes, on
+reasoning alone: they trade one more send for one less network latency, and real machines had a round trip of
+1 to 2 ms. This kernel cannot add delay to loopback, so **that choice is still to be measured on real machines**.
+
+Posting all of a tree node's receives at once, not one by one, gave 2.8 and 2.8 µs for 8 B against 3.2 and 2.5:
+no difference that this machine could show. One by one needs less memory, and stayed.
+
+In the same hour, unpatched and each rank in its own session, Debian's MPICH 4.0.2 took 3.2 µs at best and
+Open MPI 5 took 3.3. For 1 MiB they took 694 and 954 µs at best; our ten runs took 541 to 707, and three
+later ones, under more load, 932 to 1,093.
+
+### A long allreduce: when to halve
+
+| 16 ranks, exchange / halving | 2 KiB | 4 KiB | 8 KiB | 32 KiB | 64 KiB | 1 MiB |
+|---|---|---|---|---|---|---|
+| One node | 8.5 / 7.8 | 9.6 / 9.9 | 15 / 14 | | 71 / 53 | |
+| 4 nodes | | | 35 / 48 | 74 / 60 | 139 / 83 | 1,882 / 1,105 |
+| 16 nodes | | | 49 / 92 | 82 / 96 | 162 / 115 | 2,770 / 1,517 |
+
+The first guess was 8 KiB everywhere. It is now 4 KiB on one node and 32 KiB on several.
+
+### More ranks than cores: not settled
+
+With 128 ranks on 32 cores, every hop waits for its receiver's turn on a core; four ranks on one core took
+6.3 µs an allreduce. So such a node uses a tree, with two messages a rank, and not an exchange, with seven. The
+shared machine never fell quiet enough to measure this properly. The least noisy runs gave 259 µs for radix
+8, 265 for 16, 142 for a flat tree and 5,744 for pairwise exchange, but the same settings gave several
+times as much seconds later. Exchange was the slowest or nearly so every time; the radix of 8 is a guess.
+
+### Wider vectors
+
+`mpiexec -n 1 collectives 0.3 reduce_local:BYTES`, summing doubles:
+
+| | 8 KiB | 64 KiB | 512 KiB | 8 MiB |
+|---|---|---|---|---|
+| SSE2 | 0.24 | 1.97 | 15.4 | 645 |
+| AVX2, chosen at load time | 0.19 | 1.96 | 16.7 | 635 |
+
+Beyond the first cache, memory sets the pace. We keep the one loop that runs on every x86-64.
+
+## Where we differ from MPICH
+
+The differential test (`tests/jobs/test_differential.py`) found no fault of ours in 60 seeds. It stays clear of
+these, on which MPICH 4.0.2 crashed or left the standard:
+
+- a long `MPI_Reduce` in place at a root other than 0, and `MPI_Reduce_scatter_block` with a user's operation
+  on a type with gaps, both of which crashed;
+- gathers and scatters of large types built from `MPI_SHORT_INT` or `MPI_DOUBLE_INT` among others, reported as
+  truncated (it stopped when those two were left out);
+- the true lower bound of a distributed array whose items' data do not start at zero;
+- the extent of a struct with a resized member. By the standard that member's bounds are sticky, and we follow it.
+
+Of the 215 runs in MPICH 3.2.1's `coll`, `datatype` and `topo` lists that build outside its tree and set none of
+its tuning variables, 211 pass on up to three nodes. The other four expect old behaviour of MPICH's own:
+`typename` (which of two synonyms is the name), `large-count` (`MPI_Status_set_elements` counting items, not
+elements) and `cartsuball` (a null communicator from an empty `MPI_Cart_sub`), all three since changed in
+its suite, and `struct-no-real-types` (a negative extent for a lone `MPI_LB`), which it marks as beyond the standard.
+
+## Known limits
+
+- A derived type that is not contiguous is packed whole before it is sent, so it needs a copy's worth of memory.
+- `MPI_Reduce` and the scans send the whole message in every round; there is no variant for long ones.
+- `MPI_Alltoall` with blocks above 2 KiB, a dense `MPI_Alltoallv`, and gathers and scatters on an
+  intercommunicator connect a rank to every peer that it has data for.
