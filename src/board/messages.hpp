@@ -47,6 +47,13 @@ struct Dial {
   static auto fields(auto& self) { return std::tie(self.peer, self.number); }
 };
 
+// Connections to `node` open, but carry nothing. Repeated for as long as that lasts; in the end one
+// of the two nodes is evicted.
+struct LinkStalled {
+  NodeId node{};
+  static auto fields(auto& self) { return std::tie(self.node); }
+};
+
 // From now until CreationEnded, the process may come to hold a group that it cannot name yet.
 struct CreationBegan {
   std::uint64_t ticket = 0;  // From 1: a spawned process is born inside creation 0.
@@ -107,9 +114,9 @@ struct Abort {
 struct OpenStore {};
 
 // The alternative Event is a line for the event log.
-using Request = std::variant<Attached, Dying, Revoke, WithdrawLastWords, Dial, CreationBegan,
-                             CreationEnded, BorrowGroup, ReleaseGroup, Agree, HandlesErrors, Spawn,
-                             Finalizing, Abort, OpenStore, Event>;
+using Request = std::variant<Attached, Dying, Revoke, WithdrawLastWords, Dial, LinkStalled,
+                             CreationBegan, CreationEnded, BorrowGroup, ReleaseGroup, Agree,
+                             HandlesErrors, Spawn, Finalizing, Abort, OpenStore, Event>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {

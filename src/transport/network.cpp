@@ -38,7 +38,8 @@ std::unique_ptr<Link> Network::make_link(ProcessId peer, Inbox& inbox) {
     attachment_.send(board::Dial{peer, number});
   };
   if (peer.node != self.node) {
-    auto link = std::make_unique<TcpLink>(inbox, poller_, self < peer, dial);
+    const auto complain = [this, peer] { attachment_.send(board::LinkStalled{peer.node}); };
+    auto link = std::make_unique<TcpLink>(inbox, poller_, self < peer, dial, complain);
     tcp_links_.push_back(*link);
     return link;
   }

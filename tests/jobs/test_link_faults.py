@@ -36,3 +36,12 @@ def test_two_nodes_cannot_reach_each_other_at_all(job, new_network):
     assert lost in ([6], [7])
     load.expect_fenced(*lost)
     load.finish(lost=lost)
+
+
+def test_connections_open_but_carry_no_full_sized_packet(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.black_hole_tcp(6, 7, longer_than=1400)
+    lost = job.wait_until(load.evicted, "an eviction")
+    assert lost in ([6], [7])
+    load.expect_fenced(*lost)
+    load.finish(lost=lost)

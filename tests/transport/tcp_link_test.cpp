@@ -40,7 +40,8 @@ class Pair {
  public:
   struct End {
     End(Pair& pair, bool odd)
-        : link(inbox, poller, odd, [&pair](std::uint32_t number) { pair.connect(number); }) {}
+        : link(
+              inbox, poller, odd, [&pair](std::uint32_t number) { pair.connect(number); }, [] {}) {}
 
     bool send_next() {
       const ByteView payload = payload_of(sent);

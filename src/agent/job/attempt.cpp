@@ -98,6 +98,7 @@ void Attempt::on_request(Process& process, board::Request request,
           [&](const board::Dial& wanted) {
             dial({id, wanted.peer, wanted.number});
           },
+          [&](const board::LinkStalled& link) { node.report_unreachable(Clock::now(), link.node); },
           [&](const board::CreationBegan& began) { node.on_creation_began(id, began.ticket); },
           [&](const board::CreationEnded& ended) {
             node.on_creation_ended(id, ended.ticket, ended.group);

@@ -15,12 +15,17 @@ constexpr std::size_t lent_window = std::size_t{4} << 20;
 constexpr std::size_t sent_window = std::size_t{1} << 20;
 // Receipts usually ride on traffic the other way. One is sent by itself before a window can fill.
 constexpr std::size_t unreported_max = sent_window / 2;
+constexpr int silences_max = 2;
 
 }  // namespace
 
 TcpLink::TcpLink(Inbox& inbox, Poller& poller, bool dials_odd,
-                 std::function<void(std::uint32_t)> dial)
-    : inbox_(inbox), poller_(poller), dials_odd_(dials_odd), dial_(std::move(dial)) {}
+                 std::function<void(std::uint32_t)> dial, std::function<void()> complain)
+    : inbox_(inbox),
+      poller_(poller),
+      dials_odd_(dials_odd),
+      dial_(std::move(dial)),
+      complain_(std::move(complain)) {}
 
 TcpLink::~TcpLink() {
   for (const Connection& connection : connections_) poller_.remove(connection.socket.get());
@@ -86,6 +91,14 @@ void TcpLink::dial() {
   dial_(highest_dialled_);
 }
 
+// A path that drops only long packets lets every dial succeed, which the agents take for health.
+void TcpLink::on_silence() {
+  if (highest_dialled_ > highest_opened_) return;
+  if (silences_ == silences_max) return complain_();
+  ++silences_;
+  dial();
+}
+
 void TcpLink::tend() {
   if (socket_ < 0) {
     // Not dialling the moment that it broke gives news of the peer's death time to come first.
@@ -95,7 +108,8 @@ void TcpLink::tend() {
   if (!settled_) {
     const SocketHealth health = health_of(socket_);
     settled_ = health == SocketHealth::settled;
-    if (health == SocketHealth::silent) dial();
+    if (settled_) silences_ = 0;
+    if (health == SocketHealth::silent) on_silence();
   }
   if (receipt_overdue_) push(RecordKind::receipt);
   receipt_overdue_ = weight_unreported_ > 0;
@@ -147,7 +161,9 @@ bool TcpLink::on_record(const Preamble& preamble, ByteView payload) {
   const auto ahead = static_cast<std::int32_t>(preamble.number - received_);
   if (ahead != 0) return ahead < 0;  // A repeat is skipped. A connection never starts with a gap.
   ++received_;
+  const std::uint64_t forgotten = backlog_.forgotten();
   backlog_.on_receipt(preamble.received);
+  if (backlog_.forgotten() != forgotten) silences_ = 0;
   if (preamble.kind == RecordKind::receipt) return true;
 
   weight_unreported_ += weight_of(preamble);

@@ -26,8 +26,10 @@ class TcpLink final : public Link,
                       private Poller::Handler,
                       private RecordReader::Sink {
  public:
-  // The two ends must differ in `dials_odd`.
-  TcpLink(Inbox& inbox, Poller& poller, bool dials_odd, std::function<void(std::uint32_t)> dial);
+  // The two ends must differ in `dials_odd`. `complain` is called again and again while new
+  // connections can be made but carry nothing.
+  TcpLink(Inbox& inbox, Poller& poller, bool dials_odd, std::function<void(std::uint32_t)> dial,
+          std::function<void()> complain);
   ~TcpLink() override;
 
   void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
@@ -60,6 +62,7 @@ class TcpLink final : public Link,
   void push(RecordKind kind, const Header& header = {}, ByteView payload = {});
   void write();
   void dial();
+  void on_silence();
   bool read_connections(bool to_the_end);
   void close_finished_connections();
 
@@ -67,6 +70,7 @@ class TcpLink final : public Link,
   Poller& poller_;
   bool dials_odd_;
   std::function<void(std::uint32_t)> dial_;
+  std::function<void()> complain_;
 
   std::vector<Connection> connections_;  // In rising order. Nearly always one.
   int socket_ = -1;                      // The one to write to, if it has not broken.
@@ -75,6 +79,7 @@ class TcpLink final : public Link,
 
   Backlog backlog_;
   bool settled_ = true;  // Nothing has been written since the connection was last found healthy.
+  int silences_ = 0;     // Connections replaced for their silence since anything last got through.
 
   std::uint32_t received_ = 0;
   std::size_t weight_unreported_ = 0;

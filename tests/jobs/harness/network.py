@@ -139,10 +139,11 @@ class Network:
         self._add("holes", [f"{a} . {b}" for pair in ends for a, b in (pair, pair[::-1])])
         return len(ends)
 
-    def black_hole_tcp(self, one, other):
-        """No TCP passes between two nodes, old or new, while their datagrams do."""
+    def black_hole_tcp(self, one, other, longer_than=0):
+        """Drops TCP between two nodes, or its long packets, as a switch with too small an MTU does."""
         self._nft(*(f"add rule ip faults losses ip saddr {self.addresses[a]} ip daddr "
-                    f"{self.addresses[b]} ip protocol tcp counter name harmed drop"
+                    f"{self.addresses[b]} ip protocol tcp meta length > {longer_than} "
+                    "counter name harmed drop"
                     for a, b in ((one, other), (other, one))))
 
     def heal(self):
