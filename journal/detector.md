@@ -1,0 +1,158 @@
+# The failure detector: several witnesses, and a judge who calls the roll
+
+## The problem
+
+A node that is paused for 3 s must cost nothing, and one that is silent must be gone, with every
+survivor told, in 5 s. For the first three of those seconds the two look alike. So there are two
+seconds in which to miss a heartbeat, allow for a late answer, agree and tell everyone. An eviction
+cannot be taken back, and the node that notices a silence is as likely to be the faulty one as its
+neighbor is.
+
+## Options
+
+All three were built and run on the simulator's network, on the same faults and seeds.
+
+- **Ring** (Bosilca and others, 2016). One observer for each node, a heartbeat every 100 ms, and a
+  timeout of 3.8 s, the same as ours. Deaths are flooded. We added one thing in its favor: an
+  observer that was itself paused starts its clock again.
+- **SWIM with Lifeguard**, on memberlist's settings for a local network, under which a suspicion
+  lasts at least 10.8 s at this size. Also with that cut to 3 s, as an attempt at our deadline. Ours
+  has no TCP fallback and no periodic full exchange, and a node declared dead may not rejoin. All
+  three make it look worse than memberlist would; the last is what a fence demands.
+- **Witnesses**, the one that ships. It is described below.
+
+`tocsin-sim compare --nodes 512 --runs 5`, at 45bf8df. Commit 441472e removed the two rivals. The
+overlay was still a binomial graph, and the round trip was 1 to 2 ms. Each run watched for 90 s.
+
+Seconds until every survivor knows, median / worst:
+
+| Fault | Ring | SWIM | SWIM, 3 s | Witnesses |
+|---|---|---|---|---|
+| One node silent | **3.74 / 3.77** | 13.44 / 14.30 | 5.78 / 7.33 | 3.97 / 4.07 |
+| A tenth silent | 11.39 / 18.95 | 17.24 / 20.30 | 10.14 / 11.92 | **3.97 / 4.08** |
+| One node's programs killed | 3.74 / 3.77 | 13.44 / 14.30 | 5.78 / 7.33 | **0.21 / 0.42** |
+| One node deaf | never | 13.29 / 16.70 | 6.12 / 9.45 | **4.57 / 5.18** |
+| One node with 80% loss | never | 35.71 / 81.72 | **9.27** / 38.64 | 12.88 / **14.37** |
+| Split 60/40 | 56.92 / 64.56 | 29.46 / 33.36 | 19.07 / 19.66 | **4.59 / 4.70** |
+
+Healthy nodes that any node declared dead, worst run. A faulty node's own verdicts count, because it
+acts on them:
+
+| Fault | Ring | SWIM | SWIM, 3 s | Witnesses |
+|---|---|---|---|---|
+| One, or half, paused for 3 s, three times | 0 | 0 | 0 | 0 |
+| Half cut off for 3 s, three times | 0 | 248 | 506 | 0 |
+| 10% loss and 200 ms of jitter | 0 | 3 | 74 | 0 |
+| One node deaf | 12 | 4 | 10 | 0 |
+| One node with 80% loss | 0 | 3 | 9 | 0 |
+| Split 60/40 | 308 | 308 | 308 | 0 |
+| The whole network out for 20 s | 512 | 493 | 512 | 0 |
+
+Datagrams that a node sends each second, not counting our TCP probes:
+
+| Conditions | Ring | SWIM | SWIM, 3 s | Witnesses |
+|---|---|---|---|---|
+| Idle | 10.0 | **2.0** | **2.0** | 17.0 |
+| 10% loss and 200 ms of jitter | **10.0** | 18.2 | 18.1 | 29.5 |
+| Split 60/40 | 46.5 | 7.4 | **5.9** | 49.5 |
+
+The ring is better than its reputation. For one silent node it is the fastest of the four, and with
+enough heartbeats in a timeout, loss does not fool it. It fails where one opinion is not enough:
+dead neighbors are found one after another, and a deaf node condemns one healthy node after another.
+SWIM is by far the cheapest, but a suspect must hear the rumor and spread a denial in time, and when
+a cut makes everyone a suspect, many do not. The last two rows of the second table are the majority
+rule's doing, which either rival could be given too. That would not make them faster.
+
+We pay eight times SWIM's idle traffic. On real processes that was 0.08% of a core for each agent at
+16 local nodes and 0.13% at 256 (15 s of `schedstat` during `mpiexec --local-nodes N sleep 26`).
+
+## What ships
+
+- **Sparse heartbeats, staggered.** A node wakes four times a second and greets a quarter of its
+  neighbors, or more if it has few. Each link carries about one heartbeat a second, yet two
+  witnesses miss one within 250 ms. Only then do they probe, every 100 ms.
+- **Only a round trip counts.** Heartbeats echo each other's clocks. That finds deaf nodes, and
+  makes worthless whatever lay in a queue during a freeze. The lease comes from the same echo.
+- **The kernel is asked too.** A refusal is ripe at once, an accepted connection earns 30 s, and
+  silence earns 3.8 s: the tolerance, plus time for an answer over a bad link.
+- **A witness that was blind starts again**: after a stall of its own, after hearing nobody, and
+  when a neighbor that it had given up on comes back.
+- **Testimony goes to one judge**, who is calling the roll anyway (see [majority.md](majority.md)).
+  Rapid floods every report to everyone; here a pause of 3 s is hardly reported at all, and
+  withdrawing a report is merely not repeating it. The judge calls the accused too, and an answer
+  clears them.
+- **A conviction** needs most of the credible witnesses, and two of them ripe. Two ripe ones come
+  within one tick; waiting for most to be ripe would add up to 750 ms.
+- **A lossy node goes too.** At 80% loss a node is seldom silent for long, while TCP to it all but
+  stops. Witnesses count the heartbeats that follow a gap, so a cut, which is one long gap, scores
+  nothing.
+- **A broken link** blames nobody. After 10 s, if both ends answer the judge and neither has lately
+  been paused or cut off, the end with more bad links goes, or else the higher.
+
+## Measured
+
+`tocsin-sim evict FAULT --nodes N --victims V --runs R`, at 6cdfe17. Seconds until the last survivor
+knows, median / worst. No run evicted a healthy node.
+
+| Fault | 16 nodes, 1,000 runs | 512 nodes, 20 runs | 1,000 nodes, 20 runs |
+|---|---|---|---|
+| `power-off` | 3.94 / 4.06 | 3.95 / 4.07 | 4.02 / 4.10 |
+| `power-off`, a tenth (always one view) | 3.97 / 4.32 | 3.96 / 4.29 | 4.03 / 4.28 |
+| `cut`, half | 4.50 / 8.09 | 4.64 / 8.06 | 4.72 / 4.80 |
+| `crash` | 0.19 / 0.39 | 0.19 / 0.31 | 0.28 / 0.34 |
+| `freeze` | 30.94 / 31.06 | 30.95 / 31.07 | 31.03 / 31.10 |
+| `mute` | 3.94 / 4.06 | 3.95 / 4.07 | 4.02 / 4.10 |
+| `deaf` | 4.76 / 5.40 | 4.61 / 5.05 | 4.64 / 4.82 |
+| `lossy` (80%) | 12.50 / 19.35 | 13.03 / 14.42 | 13.49 / 15.24 |
+
+On a bad network, at 512 nodes:
+
+| Network | `power-off` | `crash` |
+|---|---|---|
+| `--loss 0.1` | 4.38 / 4.67 | 0.62 / 0.90 |
+| `--loss 0.1 --jitter-ms 200` | 4.98 / 5.18 | 1.70 / 1.93 |
+| `--delay-ms 200` (each way) | 4.96 / 5.08 | 2.41 / 2.64 |
+
+`tocsin-sim endure`, on healthy nodes. None of these evicted anyone.
+
+| Options | Commit | Suspicions | Datagrams a second from each node |
+|---|---|---|---|
+| `--nodes 512 --minutes 60 --loss 0.1 --jitter-ms 200` | 86ba26b | 39 | 27.3 |
+| `--nodes 1000 --minutes 60 --loss 0.1 --jitter-ms 200` | 283d755 | 74 | 34.6 |
+| `--nodes 512 --minutes 1140 --pauses --loss 0.01` | 283d755 | 19,380 | 17.4 |
+
+At 283d755 the overlay was binomial. The suspicions of the last run are exactly the 17 witnesses of
+each pause. It takes about 40 minutes of one core to simulate 30 hours.
+
+The scenarios in `tests/protocol/membership` run at 2, 3, 4, 16 and 512 nodes. `TOCSIN_NODES=1000`
+runs them at another size, and `TOCSIN_SEED` with another seed.
+
+## What went wrong
+
+One seed hid most of these. They came from running each scenario under a few hundred.
+
+- **Two judges outbid each other for ever.** With one link cut, each end called a roll that the
+  other could not hear, and no third node got a turn. Our first guess was that the two merely took
+  turns too quickly, and making a fruitless judge yield did not cure it. A judge who is interrupted
+  must stand back for a whole roll. That cure then let a deaf node bar its only partner, so it now
+  takes a second interruption.
+- **A waking node gave stale testimony.** It answered a queued roll call before it had noticed its
+  own stall, swore that it had been steady, and was evicted for the dials that had failed meanwhile
+  (109 seeds of 200). Answers now wait until the detector has run.
+- **Each eviction reset the next.** Mending the overlay gives a node new witnesses, who had seen
+  nothing and so counted in its favor. Deaths a second apart took over 5 s, and a frozen node
+  outstayed its 30 s. A new witness that has never had an answer now supports the old ones, though
+  it cannot convict.
+- **A two-node job kept a lossy node for ever**, because the rule for loss wanted two witnesses.
+
+## Limits
+
+- A node that falls silent together with *all* its witnesses is found by the new ones, after about 8
+  s. With exactly half of 32 nodes gone that happened in about one run of a hundred, and with three
+  eighths gone never in 1,000. Half of 512 should do it once in 250 runs, and did so in our first
+  20. We could evict such a node for missing the roll call, but nobody knows how long it has been
+  quiet, and it might be in a harmless pause.
+- A deaf node still talks, so it takes up to 1.6 s longer than a silent one.
+- A verdict takes several round trips, so the 1 s and 5 s do not hold with 200 ms of delay.
+- A firewall that rejects, as opposed to dropping, looks like a dead agent, and gets no 3 s.
+- The judge's load grows with the job: see [majority.md](majority.md).
