@@ -8,12 +8,24 @@
 enum { batches = 21, window = 32, size_max = 1 << 22 };
 
 static int rank;
-static char *outgoing, *incoming;
+static char *outgoing, *fresh, *incoming;
 
 static void ping_pong(int size) {
   if (rank == 0) MPI_Send(outgoing, size, MPI_BYTE, 1, 0, MPI_COMM_WORLD);
   MPI_Recv(incoming, size, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   if (rank == 1) MPI_Send(outgoing, size, MPI_BYTE, 0, 0, MPI_COMM_WORLD);
+}
+
+// As in a real program, each side has just written what it sends. The time includes that.
+static void fresh_ping_pong(int size) {
+  for (int turn = 0; turn < 2; ++turn) {
+    if (turn == rank) {
+      memcpy(fresh, outgoing, size);
+      MPI_Send(fresh, size, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD);
+    } else {
+      MPI_Recv(incoming, size, MPI_BYTE, 1 - rank, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    }
+  }
 }
 
 static void stream(int size) {
@@ -50,6 +62,7 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   outgoing = aligned_alloc(4096, size_max);
+  fresh = aligned_alloc(4096, size_max);
   incoming = aligned_alloc(4096, size_max);
   for (int index = 0; index < size_max; ++index) outgoing[index] = (char)(index % 251);
 
@@ -59,11 +72,13 @@ int main(int argc, char** argv) {
     const int repeats = 4 + 2000 / (1 + size / 4096);
     const double one_way = median_seconds(ping_pong, size, repeats) / 2;
     const double streamed = median_seconds(stream, size, 1 + repeats / window) / window;
+    const double written = median_seconds(fresh_ping_pong, size, repeats) / 2;
     if (rank != 0) continue;
-    printf("bytes=%-8d one_way_us=%-9.3f streamed_us=%-9.3f streamed_MB_s=%.0f\n", size,
-           one_way * 1e6, streamed * 1e6, size / streamed / 1e6);
+    printf("bytes=%-8d one_way_us=%-9.3f streamed_us=%-9.3f fresh_one_way_us=%.3f\n", size,
+           one_way * 1e6, streamed * 1e6, written * 1e6);
   }
   free(outgoing);
+  free(fresh);
   free(incoming);
   return MPI_Finalize();
 }

@@ -1,5 +1,5 @@
 // What the messaging layer asks of a transport: frames between two processes, each delivered once
-// and in order for as long as both live.
+// for as long as both live. Sent frames keep their order, and so do lent ones.
 #pragma once
 
 #include <array>
@@ -38,7 +38,7 @@ class Inbox {
 // open. Whatever lets it take a frame that it refused also ends the process's sleep.
 class Link {
  public:
-  // Counts the frames that a link has taken.
+  // A point in the succession of frames that a link has taken.
   using Mark = std::uint64_t;
 
   Link() = default;
@@ -56,13 +56,12 @@ class Link {
   // The link may go on reading them until `has_returned` or `recall`.
   [[nodiscard]] virtual std::size_t lend(const Header& header, ByteView payload) = 0;
 
-  // These defaults suit a link that is done with a frame as soon as it has taken it.
-  [[nodiscard]] virtual Mark mark() const { return 0; }
-  // Whether the frames before `mark` will arrive even if this process makes no further call.
-  [[nodiscard]] virtual bool has_left(Mark /*mark*/) const { return true; }
-  [[nodiscard]] virtual bool has_returned(Mark /*mark*/) const { return true; }
-  // Lets go of all lent memory at once. The frames are still delivered.
-  virtual void recall() {}
+  [[nodiscard]] virtual Mark mark() const = 0;
+  // Whether the frames sent before `mark` will arrive even if this process makes no further call.
+  [[nodiscard]] virtual bool has_left(Mark mark) const = 0;
+  [[nodiscard]] virtual bool has_returned(Mark mark) const = 0;
+  // Lets go of the memory lent under `header`. Those frames may be dropped, but none is garbled.
+  virtual void recall(const Header& header) = 0;
 
   // Delivers all that has arrived. Returns whether there was anything.
   virtual bool receive() = 0;

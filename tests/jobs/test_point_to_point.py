@@ -17,6 +17,7 @@ def scenario(act, transport):
 @pytest.mark.parametrize("story, ranks", [
     ("sizes", 1),
     ("sizes", 3),
+    ("sizes_with_no_access_to_peers", 3),
     ("beyond_four_gibibytes", 2),
     ("wildcards_keep_order", 6),
     ("everyone_sends_first", 1),
@@ -46,6 +47,7 @@ def test_threads(scenario, story):
     ("receiver_dies_midway", 1),
     ("sender_revokes_midway", 0),
     ("receiver_revokes_midway", 0),
+    ("revokes_at_random_moments", 0),
     ("wildcard_waits_for_acknowledgement", 1),
     ("waitall_returns_with_others_pending", 1),
     ("last_messages_count_until_the_death_is_told", 1),

@@ -127,6 +127,38 @@ void revoke_midway() {
   survivors_still_talk();
 }
 
+// Two ranks stream long messages at full speed until the third revokes, at a random moment. Each
+// seals its buffers the instant that it has its error.
+void revokes_at_random_moments() {
+  std::mt19937 random(1);
+  constexpr int length = 3 * mebibyte;
+  auto* bytes = static_cast<std::uint8_t*>(
+      mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  for (int round = 0; round < 100; ++round) {
+    MPI_Comm comm = duplicate();
+    line_up();
+    int code = MPI_SUCCESS;
+    if (world_rank == 2) {
+      usleep(random() % 3000);
+      MPIX_Comm_revoke(comm);
+    }
+    for (int number = 1; code == MPI_SUCCESS; ++number) {
+      std::uint8_t& last = bytes[length - 1];
+      last = world_rank == 0 ? number : 0;
+      code = world_rank == 0 ? MPI_Send(bytes, length, MPI_BYTE, 1, 0, comm)
+                             : MPI_Recv(bytes, length, MPI_BYTE, 0, 0, comm, MPI_STATUS_IGNORE);
+      CHECK(code != MPI_SUCCESS || last == number % 256);
+      ++last;
+    }
+    mprotect(bytes, length, PROT_NONE);
+    CHECK_EQ(code, MPIX_ERR_REVOKED);
+    survivors_still_talk();
+    MPI_Comm_free(&comm);
+    line_up();
+    mprotect(bytes, length, PROT_READ | PROT_WRITE);
+  }
+}
+
 void wildcard_waits_for_acknowledgement() {
   if (world_rank == victim) raise(SIGKILL);
   if (world_rank == 1) {
@@ -193,6 +225,7 @@ void last_messages_count_until_the_death_is_told() {
 int main(int argc, char** argv) {
   return act(argc, argv,
              {SCENARIO(sender_dies_midway),
+              SCENARIO(revokes_at_random_moments),
               SCENARIO(receiver_dies_midway),
               {"sender_revokes_midway", revoke_midway<0>},
               {"receiver_revokes_midway", revoke_midway<1>},

@@ -1,5 +1,9 @@
 // Messages of all sizes and in all numbers, with nothing failing.
+#include <linux/filter.h>
+#include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <random>
@@ -20,6 +24,25 @@ void sizes() {
       CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
     }
   }
+}
+
+// As a container may: the first long messages are under way before the senders find out.
+void sizes_with_no_access_to_peers() {
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
+
+  constexpr int length = 6 * mebibyte + 1;
+  const auto outgoing = message(length, world_rank);
+  MPI_Request request;
+  MPI_Isend(outgoing.data(), length, MPI_BYTE, next_rank(), 0, world, &request);
+  expect_message(previous_rank(), 0, length, previous_rank());
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  sizes();
 }
 
 void beyond_four_gibibytes() {
@@ -179,8 +202,8 @@ void leftovers_do_not_pile_up() {
 int main(int argc, char** argv) {
   return act(
       argc, argv,
-      {SCENARIO(sizes), SCENARIO(beyond_four_gibibytes), SCENARIO(wildcards_keep_order),
-       SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
+      {SCENARIO(sizes), SCENARIO(sizes_with_no_access_to_peers), SCENARIO(beyond_four_gibibytes),
+       SCENARIO(wildcards_keep_order), SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
        SCENARIO(first_contact_needs_one_side), SCENARIO(synchronous_send_waits_for_its_receive),
        SCENARIO(truncation_spares_the_rest), SCENARIO(leftovers_do_not_pile_up)});
 }

@@ -21,7 +21,8 @@ class SharedRing {
   ~SharedRing() { munmap(memory_, sizeof(Memory)); }
 
   bool write_next() {
-    if (!writer_.write(header_of(written_), payload_of(written_), is_lent(written_))) return false;
+    const Carriage carriage = is_lent(written_) ? Carriage::lent_as_copy : Carriage::sent;
+    if (!writer_.write(header_of(written_), payload_of(written_), carriage)) return false;
     ++written_;
     return true;
   }

@@ -156,7 +156,7 @@ TEST(TcpLink, ARecalledBufferIsNotReadAgain) {
   const Link::Mark mark = pair.first.link.mark();
   EXPECT_FALSE(pair.first.link.has_returned(mark));
 
-  pair.first.link.recall();
+  pair.first.link.recall(header_of(0));
   std::ranges::fill(buffer, std::byte{0});
   pair.cut_a_cable();
   for (int step = 0; step < 2000; ++step) pair.step(0);

@@ -11,6 +11,10 @@ namespace {
 // A process whose sends all finish at once never waits, so it would not hear that it is throttled.
 constexpr std::size_t bytes_between_listening = std::size_t{256} << 10;
 
+transport::Header piece_of(const Frame& offer) {
+  return Frame{.kind = FrameKind::piece, .transfer = offer.transfer}.header();
+}
+
 }  // namespace
 
 Peer::Peer(ProcessId process, Matcher& matcher, IntrusiveList<Peer>& busy)
@@ -55,8 +59,7 @@ bool Peer::post(Send& send) {
 
 // Gives the link the next piece of an accepted send. Returns false if it has no room.
 bool Peer::stream(Send& send) {
-  const Frame piece{.kind = FrameKind::piece, .transfer = send.envelope_.transfer};
-  const std::size_t taken = link_->lend(piece.header(), send.unsent_);
+  const std::size_t taken = link_->lend(piece_of(send.envelope_), send.unsent_);
   if (taken == 0) return false;
   send.lent_ = true;
   send.unsent_ = send.unsent_.subspan(taken);
@@ -111,7 +114,7 @@ void Peer::cancel(Send& send) {
 }
 
 void Peer::abandon(Send& send) {
-  if (send.lent_) link_->recall();
+  if (send.lent_) link_->recall(piece_of(send.envelope_));
   send.unlink();
   send.peer_ = nullptr;
 }
@@ -135,8 +138,8 @@ void Peer::fail(const Status& why, std::optional<GroupKey> group) {
     for (auto next = stage->begin(); next != stage->end();) {
       Send& send = *next++;
       if (group && send.envelope_.group != group) continue;
-      // Without a group the link is about to be closed, and will read nothing more.
-      if (group && send.lent_) link_->recall();
+      // Without a group the peer is dead, and the link is about to be closed.
+      if (group && send.lent_) link_->recall(piece_of(send.envelope_));
       finish(send, why);
     }
   }

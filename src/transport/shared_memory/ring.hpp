@@ -1,10 +1,10 @@
 // A queue of frames from one process to another, in memory that starts as zeros.
 //
-// Each word has one writer, and a frame appears by a single store that follows all its bytes. So a
+// A frame appears by a single store that follows all its bytes. So a
 // writer killed at any instruction leaves a whole frame or none, and nothing is ever locked.
 //
 // A frame has a slot of one cache line, which the reader polls: a small message costs one transfer
-// between cores. A longer payload lies in an area behind the slots.
+// between cores. A longer payload lies in an area behind the slots, or stays where it is, on loan.
 #pragma once
 
 #include <array>
@@ -13,19 +13,23 @@
 #include <cstdint>
 
 #include "transport/link.hpp"
+#include "transport/shared_memory/loan.hpp"
 
 namespace tocsin::transport {
+
+enum class Carriage : std::uint32_t { sent, lent_as_copy, lent_in_place };
 
 struct alignas(64) Slot {
   static constexpr std::size_t inline_max = 24;
 
   std::atomic<std::uint32_t> turn;  // One more than the number of the frame that it holds.
-  std::uint32_t size : 31;
-  std::uint32_t lent : 1;
+  std::uint32_t size : 30;
+  Carriage carriage : 2;
   Header header;
   union {
     std::array<std::byte, inline_max> bytes;
     std::uint64_t position;  // In the area, counting every lap.
+    Loan loan;
   };
 };
 static_assert(sizeof(Slot) == 64);
@@ -34,10 +38,14 @@ struct Ring {
   static constexpr std::uint32_t slot_count = 128;
 
   // The reader's progress. Aligned to two lines because processors fetch them in pairs.
-  alignas(128) std::atomic<std::uint32_t> frames_read;
+  alignas(128) std::atomic<std::uint64_t> frames_read;
   std::atomic<std::uint64_t> position_read;
   // Raised by a writer that found no room, and lowered by the reader that wakes it.
   std::atomic<bool> wants_room;
+  // One more than the number of the first loan that could not be collected. No later one is.
+  std::atomic<std::uint64_t> refusal;
+
+  alignas(128) Lender lender;
 
   alignas(128) std::array<Slot, slot_count> slots;
 };
@@ -49,7 +57,20 @@ class RingWriter {
   RingWriter(Ring& ring, std::span<std::byte> area) : ring_(&ring), area_(area) {}
 
   // Returns false if there is no room.
-  [[nodiscard]] bool write(const Header& header, ByteView payload, bool lent);
+  [[nodiscard]] bool write(const Header& header, ByteView payload, Carriage carriage);
+
+  // Frames are numbered from 0.
+  [[nodiscard]] std::uint64_t frames_written() const { return frames_written_; }
+  [[nodiscard]] bool was_read(std::uint64_t frame);
+  // Of a frame that was read: whether its loan was refused.
+  [[nodiscard]] bool was_refused(std::uint64_t frame) const {
+    const std::uint64_t refusal = ring_->refusal.load();
+    return refusal != 0 && refusal <= frame + 1;
+  }
+  // Of a frame that has not been seen to be read.
+  [[nodiscard]] Loan& loan(std::uint64_t frame) const {
+    return ring_->slots[frame % Ring::slot_count].loan;
+  }
 
  private:
   [[nodiscard]] bool has_slot() const { return frames_written_ - frames_read_ < Ring::slot_count; }
@@ -59,10 +80,10 @@ class RingWriter {
 
   Ring* ring_ = nullptr;
   std::span<std::byte> area_;
-  std::uint32_t frames_written_ = 0;
+  std::uint64_t frames_written_ = 0;
   std::uint64_t position_ = 0;
   // The reader's progress as last seen. Looking costs a cache miss, so it is done only when needed.
-  std::uint32_t frames_read_ = 0;
+  std::uint64_t frames_read_ = 0;
   std::uint64_t position_read_ = 0;
 };
 
@@ -72,19 +93,20 @@ class RingReader {
   RingReader(Ring& ring, ByteView area) : ring_(&ring), area_(area) {}
 
   [[nodiscard]] bool has_frame() const {
-    return next_slot().turn.load(std::memory_order_acquire) == frames_read_ + 1;
+    return next_slot().turn.load(std::memory_order_acquire) ==
+           static_cast<std::uint32_t>(frames_read_ + 1);
   }
   // Delivers the next frame, which must be there. Returns whether the writer needs waking.
   [[nodiscard]] bool read(Inbox& inbox);
 
  private:
-  [[nodiscard]] const Slot& next_slot() const {
-    return ring_->slots[frames_read_ % Ring::slot_count];
-  }
+  void collect(Slot& slot, Inbox& inbox);
+  void deliver(const Slot& slot, Inbox& inbox);
+  [[nodiscard]] Slot& next_slot() const { return ring_->slots[frames_read_ % Ring::slot_count]; }
 
   Ring* ring_ = nullptr;
   ByteView area_;
-  std::uint32_t frames_read_ = 0;
+  std::uint64_t frames_read_ = 0;
 };
 
 }  // namespace tocsin::transport

@@ -10,8 +10,11 @@
 namespace tocsin::transport {
 namespace {
 
-// A long payload goes in pieces, so that the reader copies one out while the next is copied in.
-constexpr std::size_t piece_max = std::size_t{32} << 10;
+// Copies go in pieces, so that the reader copies one out while the next is copied in.
+constexpr std::size_t copy_max = std::size_t{32} << 10;
+// These bound how long a recall can wait, and how long a reader can be deaf to a revoke.
+constexpr std::size_t loan_max = std::size_t{1} << 20;
+constexpr std::size_t open_loans_max = 4;
 
 }  // namespace
 
@@ -32,6 +35,7 @@ void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descrip
   if (was_opened()) return;
   TOCSIN_ASSERT(opened.peer_seat && descriptors.size() == 2);
   map(descriptors[0].get());
+  peer_ = opened.peer;
   doorbell_ = &board_.seat(*opened.peer_seat).doorbell;
   doorbell_descriptor_ = std::move(descriptors[1]);
 }
@@ -54,20 +58,60 @@ void SharedMemoryLink::map(int descriptor) {
 }
 
 bool SharedMemoryLink::send(const Header& header, ByteView payload) {
-  return write(header, payload, false);
+  return write(header, payload, Carriage::sent);
 }
 
 std::size_t SharedMemoryLink::lend(const Header& header, ByteView payload) {
-  const ByteView piece = payload.first(std::min(payload.size(), piece_max));
-  return write(header, piece, true) ? piece.size() : 0;
+  // A copy must not overtake a loan, which may yet be refused and have to go again.
+  if (loans_.empty() && (loans_refused_ || payload.size() <= copy_max)) {
+    return lend_as_copy(header, payload);
+  }
+  if (loans_refused_ || loans_.size() == open_loans_max) return 0;
+  const OpenLoan loan{header, payload.first(std::min(payload.size(), loan_max)), mark()};
+  if (!write(header, loan.bytes, Carriage::lent_in_place)) return 0;
+  loans_.push_back(loan);
+  return loan.bytes.size();
 }
 
-bool SharedMemoryLink::write(const Header& header, ByteView payload, bool lent) {
+std::size_t SharedMemoryLink::lend_as_copy(const Header& header, ByteView payload) {
+  const ByteView piece = payload.first(std::min(payload.size(), copy_max));
+  return write(header, piece, Carriage::lent_as_copy) ? piece.size() : 0;
+}
+
+// Forgets the loans that were collected, and sends copies for those that were refused.
+bool SharedMemoryLink::settle_loans() {
+  bool moved = false;
+  for (; !loans_.empty() && writer_.was_read(loans_.front().frame); moved = true) {
+    OpenLoan& loan = loans_.front();
+    loans_refused_ = loans_refused_ || writer_.was_refused(loan.frame);
+    const std::size_t done =
+        loans_refused_ ? lend_as_copy(loan.header, loan.bytes) : loan.bytes.size();
+    if (done == 0) break;
+    loan.bytes = loan.bytes.subspan(done);
+    if (loan.bytes.empty()) loans_.erase(loans_.begin());
+  }
+  return moved;
+}
+
+void SharedMemoryLink::recall(const Header& header) {
+  const auto peer_is_dead = [this] {
+    return std::ranges::any_of(
+        board_.losses(), [this](const board::Loss& loss) { return loss.death.process == peer_; });
+  };
+  // Newest first, so that no piece is delivered after one that was dropped.
+  for (auto loan = loans_.rbegin(); loan != loans_.rend(); ++loan) {
+    if (loan->header != header || writer_.was_read(loan->frame)) continue;
+    writer_.loan(loan->frame).recall(peer_is_dead);
+  }
+  std::erase_if(loans_, [&](const OpenLoan& loan) { return loan.header == header; });
+}
+
+bool SharedMemoryLink::write(const Header& header, ByteView payload, Carriage carriage) {
   if (!was_opened()) [[unlikely]] {
     if (dial_) std::exchange(dial_, nullptr)();
     return false;
   }
-  if (!writer_.write(header, payload, lent)) return false;
+  if (!writer_.write(header, payload, carriage)) return false;
   wake_peer();
   return true;
 }

@@ -23,8 +23,10 @@ void Backlog::push(Preamble preamble, ByteView payload) {
 
 void Backlog::copy_newest() { records_.back().copy_payload(); }
 
-void Backlog::copy_all() {
-  for (Record& record : records_) record.copy_payload();
+void Backlog::copy_those_with(const Header& header) {
+  for (Record& record : records_) {
+    if (record.preamble.header == header) record.copy_payload();
+  }
 }
 
 bool Backlog::write_to(int socket) {

@@ -16,7 +16,7 @@ class Backlog {
   void push(Preamble preamble, ByteView payload);
   // Each replaces borrowed payloads by copies.
   void copy_newest();
-  void copy_all();
+  void copy_those_with(const Header& header);
 
   // Writes as much as the socket takes. Returns false if the connection is broken.
   [[nodiscard]] bool write_to(int socket);

@@ -39,7 +39,7 @@ class TcpLink final : public Link,
   [[nodiscard]] Mark mark() const override { return backlog_.pushed(); }
   [[nodiscard]] bool has_left(Mark mark) const override { return backlog_.written() >= mark; }
   [[nodiscard]] bool has_returned(Mark mark) const override { return backlog_.forgotten() >= mark; }
-  void recall() override { backlog_.copy_all(); }
+  void recall(const Header& header) override { backlog_.copy_those_with(header); }
   bool receive() override { return read_connections(true); }
 
   // Call a few times a second: replaces a broken or silent connection, and sends overdue receipts.
