@@ -57,7 +57,8 @@ Most records on any node (revoked ids, loans, holdings, agreement outcomes), in 
     418 449 477 475 483 477 493 518 543 519
 
 That is a high-water mark, and so it creeps: an id is added only when all are out, and the longest
-stall seen so far sets how many that is.
+stall seen so far sets how many that is. A million cycles, also with no wrong or lost revoke, ended
+at 861.
 
 It was twice as high at first, 1,018 after 10,000 cycles, which failed the test's limit. We suspected
 a leak. The cause was recalls waiting for resends that had become far too slow; see
