@@ -55,7 +55,8 @@ no difference that this machine could show. One by one needs less memory, and st
 
 In the same hour, unpatched and each rank in its own session, Debian's MPICH 4.0.2 took 3.2 µs at best and
 Open MPI 5 took 3.3. For 1 MiB they took 694 and 954 µs at best; our ten runs took 541 to 707, and three
-later ones, under more load, 932 to 1,093.
+later ones, under more load, 932 to 1,093. In a quieter moment both did 8 B in 2.0 to 2.2 µs, so we are about
+level at best. Unpatched and under load, our medians were far worse than theirs.
 
 ### A long allreduce: when to halve
 
@@ -73,7 +74,8 @@ With 128 ranks on 32 cores, every hop waits for its receiver's turn on a core; f
 6.3 µs an allreduce. So such a node uses a tree, with two messages a rank, and not an exchange, with seven. The
 shared machine never fell quiet enough to measure this properly. The least noisy runs gave 259 µs for radix
 8, 265 for 16, 142 for a flat tree and 5,744 for pairwise exchange, but the same settings gave several
-times as much seconds later. Exchange was the slowest or nearly so every time; the radix of 8 is a guess.
+times as much seconds later. A later round gave 123 for radix 8, 106 for 16 and 157 for exchange, with medians
+of 600 and more. The tree and its radix of 8 rest on counting messages, not on these.
 
 ### Wider vectors
 
