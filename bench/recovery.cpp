@@ -67,8 +67,8 @@ class Model {
   int advance(MPI_Comm comm) {
     constexpr int halo = 512;
     for (const int way : {1, size_ - 1}) {
-      const int error = MPI_Sendrecv(&state_[2 * halo], halo, MPI_UINT64_T, (rank_ + way) % size_, 0,
-                                     &state_[way == 1 ? 0 : halo], halo, MPI_UINT64_T,
+      const int error = MPI_Sendrecv(&state_[2 * halo], halo, MPI_UINT64_T, (rank_ + way) % size_,
+                                     0, &state_[way == 1 ? 0 : halo], halo, MPI_UINT64_T,
                                      (rank_ + size_ - way) % size_, 0, comm, MPI_STATUS_IGNORE);
       if (error != MPI_SUCCESS) return error;
     }

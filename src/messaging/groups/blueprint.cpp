@@ -65,9 +65,7 @@ Blueprint Blueprint::subset(Communicator& parent, GroupRef group, int tag) {
   const std::string_view bytes(reinterpret_cast<const char*>(places.data()),
                                places.size() * sizeof(int));
   const int hashed = private_creation_tag(std::hash<std::string_view>{}(bytes) + tag);
-  return {.places = std::move(places),
-          .tag = hashed,
-          .group = std::move(group)};
+  return {.places = std::move(places), .tag = hashed, .group = std::move(group)};
 }
 
 CommunicatorRef build(Communicator& parent, const Blueprint& blueprint,

@@ -7,7 +7,8 @@
 // A death or a revoke can fail a creation at some members and not at others. With only the first
 // trip, those who succeeded could then wait for ever on a living member that has never heard of the
 // new communicator. With the second, nobody succeeds before everybody knows the key, and whoever
-// fails after that revokes it. So a communicator either exists at every living member, or is revoked.
+// fails after that revokes it. So a communicator either exists at every living member, or is
+// revoked.
 #pragma once
 
 #include <cstdint>

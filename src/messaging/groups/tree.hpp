@@ -12,8 +12,9 @@
 namespace tocsin::messaging {
 
 // One process's place in a tree of `places` (of a context's members), and its transfers along it.
-// A position's parent is found by clearing its lowest octal digit that is not zero. So every subtree
-// is a run of consecutive positions, and the ranks of one node mostly talk among themselves.
+// A position's parent is found by clearing its lowest octal digit that is not zero. So every
+// subtree is a run of consecutive positions, and the ranks of one node mostly talk among
+// themselves.
 class Tree {
  public:
   Tree(Context& context, std::vector<int> places);

@@ -7,8 +7,8 @@
 
 namespace tocsin::mpi {
 
-// Sets `newcomm`, to MPI_COMM_NULL if the creation fails or leaves this process out. Every member of
-// `parent` must call it.
+// Sets `newcomm`, to MPI_COMM_NULL if the creation fails or leaves this process out. Every member
+// of `parent` must call it.
 Result create_comm(messaging::Communicator& parent, messaging::Blueprint blueprint,
                    MPI_Comm& newcomm);
 

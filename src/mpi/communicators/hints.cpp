@@ -33,7 +33,9 @@ struct Key {
   }
 
   void write(Info& info, Value value) const {
-    info.set(name, std::ranges::find(spellings, value, &std::pair<std::string_view, Value>::second)->first);
+    info.set(
+        name,
+        std::ranges::find(spellings, value, &std::pair<std::string_view, Value>::second)->first);
   }
 };
 

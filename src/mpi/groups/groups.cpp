@@ -62,8 +62,8 @@ Result include(const Group& group, std::span<const int> ranks, const char* argum
 Result exclude(const Group& group, std::span<const int> ranks, const char* argument,
                MPI_Group& newgroup) {
   const std::vector<bool> excluded = marked(group, ranks, argument);
-  return hand_out(members_if(group, [&](ProcessId each) { return !excluded[*group.rank_of(each)]; }),
-                  newgroup);
+  return hand_out(
+      members_if(group, [&](ProcessId each) { return !excluded[*group.rank_of(each)]; }), newgroup);
 }
 
 }  // namespace
