@@ -11,9 +11,7 @@ tocsin_unit_tests(recovery tocsin_recovery)
 tocsin_unit_tests(cli tocsin_cli)
 tocsin_unit_tests(flood flood_physics)
 
-if(EXISTS ${PROJECT_SOURCE_DIR}/src/mpi/api/collectives.api)
-  add_subdirectory(programs)
-endif()
+add_subdirectory(programs)
 
 file(GLOB models CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/models/*.pml)
 foreach(model ${models})
