@@ -1,6 +1,5 @@
 #include "mpi/communicators/handles.hpp"
 
-#include <array>
 #include <utility>
 
 #include "mpi/entry/handle_table.hpp"
@@ -11,24 +10,18 @@ namespace {
 constinit HandleTable<messaging::CommunicatorRef> comms(MPI_COMM_NULL, MPI_ERR_COMM,
                                                         "a communicator");
 
-// MPI_COMM_WORLD and MPI_COMM_SELF, whose handles are consecutive. The table keeps them alive.
-constinit std::array<messaging::Communicator*, 2> predefined{};
 MPI_Comm to_parents = MPI_COMM_NULL;
-
-unsigned predefined_index(MPI_Comm handle) {
-  return static_cast<unsigned>(handle) - static_cast<unsigned>(MPI_COMM_WORLD);
-}
 
 }  // namespace
 
 messaging::Communicator* find_comm(MPI_Comm handle) {
-  if (predefined_index(handle) < predefined.size()) return predefined[predefined_index(handle)];
+  if (predefined_index(handle) < predefined_comms.size())
+    return predefined_comms[predefined_index(handle)];
   const auto* found = comms.find(handle);
   return found != nullptr ? found->get() : nullptr;
 }
 
-messaging::Communicator& to_comm(MPI_Comm handle, const char* argument) {
-  if (predefined_index(handle) < predefined.size()) return *predefined[predefined_index(handle)];
+messaging::Communicator& to_created_comm(MPI_Comm handle, const char* argument) {
   return *comms.at(handle, argument);
 }
 
@@ -44,8 +37,8 @@ void open_predefined(MPI_Comm handle, const char* name, messaging::CommunicatorR
   comm->front_end = std::make_unique<Decorations>();
   decorations(*comm).handle = handle;
   decorations(*comm).name = name;
-  predefined[predefined_index(handle)] = comm.get();
-  static_cast<void>(comms.add(std::move(comm)));
+  predefined_comms[predefined_index(handle)] = comm.get();
+  static_cast<void>(comms.add(std::move(comm)));  // The table keeps it alive.
 }
 
 void open_parent(messaging::CommunicatorRef comm) {
@@ -77,7 +70,7 @@ void settle_comm(messaging::CommunicatorRef comm, const Decorations& inherited) 
 }
 
 Result remove_comm(MPI_Comm& handle) {
-  if (predefined_index(handle) < predefined.size()) {
+  if (predefined_index(handle) < predefined_comms.size()) {
     reject(MPI_ERR_COMM, "comm is predefined, and cannot be freed");
   }
   Decorations& freed = decorations(to_comm(handle, "comm"));

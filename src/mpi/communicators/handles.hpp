@@ -2,6 +2,7 @@
 
 #include <mpi.h>
 
+#include <array>
 #include <string>
 
 #include "messaging/groups/communicator.hpp"
@@ -22,9 +23,23 @@ struct Decorations : messaging::FrontEnd {
   return static_cast<Decorations&>(*comm.front_end);
 }
 
+// MPI_COMM_WORLD and MPI_COMM_SELF, whose handles are consecutive.
+inline constinit std::array<messaging::Communicator*, 2> predefined_comms{};
+
+[[nodiscard]] inline unsigned predefined_index(MPI_Comm handle) {
+  return static_cast<unsigned>(handle) - static_cast<unsigned>(MPI_COMM_WORLD);
+}
+
+[[nodiscard]] messaging::Communicator& to_created_comm(MPI_Comm handle, const char* argument);
+
+[[nodiscard]] inline messaging::Communicator& to_comm(MPI_Comm handle, const char* argument) {
+  const unsigned index = predefined_index(handle);
+  return index < predefined_comms.size() ? *predefined_comms[index]
+                                         : to_created_comm(handle, argument);
+}
+
 // Null if `handle` is no communicator.
 [[nodiscard]] messaging::Communicator* find_comm(MPI_Comm handle);
-[[nodiscard]] messaging::Communicator& to_comm(MPI_Comm handle, const char* argument);
 
 void require_intra(const messaging::Communicator& comm, const char* argument);
 void require_inter(const messaging::Communicator& comm, const char* argument);

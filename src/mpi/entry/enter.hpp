@@ -16,7 +16,7 @@ enum class When : std::uint8_t { running, anytime };
 
 // Holds the library's lock, if there is one yet.
 template <When when>
-[[nodiscard]] std::unique_lock<messaging::Engine> take_turn() {
+[[nodiscard, gnu::always_inline]] inline std::unique_lock<messaging::Engine> take_turn() {
   const Phase now = phase.load(std::memory_order_acquire);
   if (now == Phase::running) [[likely]] {
     return std::unique_lock(engine());
