@@ -13,6 +13,8 @@ tocsin_unit_tests(flood flood_physics)
 
 add_subdirectory(programs)
 
+add_subdirectory(history)
+
 file(GLOB models CONFIGURE_DEPENDS ${PROJECT_SOURCE_DIR}/models/*.pml)
 foreach(model ${models})
   cmake_path(GET model STEM name)

@@ -1,0 +1,105 @@
+"""Deaths, revokes and errors: each has a cause, and none is taken back."""
+
+from collections import Counter
+
+from .records import ANY, CANCELLED, CHECKPOINT_CALLS, PEER_FAILED, REVOKED, SUCCESS
+
+
+def no_hang(record):
+    """A call that never returns keeps every rank from the agreement that ends its round."""
+    if not record.eras:
+        yield "no process got as far as tocsin_start"
+    elif not any(process.ended for process in record.processes):
+        last = record.eras[max(record.eras)]
+        waiting = [call for seat in last.seats for own in seat.process.seats if own.group.era == last.era
+                   for call in own.calls() if call.outcome is None]
+        yield f"the job never ended; last lines: {Counter(s.process.last_line for s in last.seats)}"
+        yield from map(str, sorted(waiting, key=lambda call: (call.round, call.name == "agree")))
+
+
+def one_job(record):
+    for group in record.groups:
+        if len(group.by_rank) < len(group.seats) or len({seat.size for seat in group.seats}) > 1:
+            claims = sorted((seat.rank, seat.size, seat.process.name) for seat in group.seats)
+            yield f"{group} exists in more than one form: {claims}"
+    for process in record.processes:
+        eras = [seat.group.era for seat in process.seats if not seat.group.birth]
+        if eras and eras != list(range(eras[0], eras[-1] + 1)):
+            yield f"{process} left the job and came back, or repeated an era: {eras}"
+    if len(endings := {(p.era, p.final_code) for p in record.processes if p.final_code is not None}) > 1:
+        yield f"processes finalized in different eras, or with different results: {endings}"
+
+
+def only_the_harmed_die(record):
+    """Catches crashes, and evictions for a pause or a lossy network."""
+    for process in record.processes if record.harmed else []:
+        # A replacement that has no era was dismissed, because its repair had to begin again.
+        if process.seats and not (process.ended or process.doomed or record.harmed(process)):
+            yield f"{process} stopped for no reason, in era {process.era} at '{process.last_line}'"
+
+
+def blamed(call):
+    """The ranks of which this call says that one at least is dead."""
+    if call.name == "dead":
+        return call.arguments
+    if call.outcome != PEER_FAILED:
+        return ()
+    if call.name in ("send", "receive") and call.arguments[0] != ANY:
+        return call.arguments[:1]
+    return range(call.seat.size)
+
+
+def no_false_death(record):
+    """Whoever a survivor takes for dead is gone by the next era, and never finalizes."""
+    for group in record.groups:
+        stayed = {seat.rank for seat in group.seats if seat.process.outlived(group.era)}
+        ended = {seat.rank for seat in group.seats if seat.process.ended}
+        for seat in group.seats:
+            alive = stayed if seat.rank in stayed else ended
+            for call in seat.calls():
+                if (ranks := blamed(call)) and alive.issuperset(ranks):
+                    yield f"{call}, but nobody whom that could mean had died"
+
+
+def no_false_revoke(record):
+    """A notice for another group, older or merely related, would show here."""
+    for group in record.groups:
+        if any(record.is_silent(group, rank) for rank in range(group.size)):
+            continue
+        rounds = [call.round for seat in group.seats for call in seat.noted("revoke")]
+        for seat in group.seats:
+            for call in seat.calls():
+                if call.outcome != REVOKED:
+                    continue
+                # A process that is left out of an agreement may see the rounds that follow it.
+                if not rounds or (call.round < min(rounds) and seat.process.outlived(group.era)):
+                    yield f"{call}, but no member had revoked it"
+
+
+def revoked_for_good(record):
+    for seat in (seat for group in record.groups for seat in group.seats):
+        calls = seat.calls()
+        lines = [call.ended for call in calls if call.outcome == REVOKED or call.name == "revoke"]
+        since = min(lines, default=None)
+        for call in calls if lines else []:
+            if call.name in ("agree", "shrink"):
+                if call.outcome == REVOKED:
+                    yield f"{call}, though it must work on a revoked group"
+            elif call.name not in ("revoke", "dead", "confirmed", *CHECKPOINT_CALLS):
+                if call.began > since and call.outcome == SUCCESS:
+                    yield f"{call}, though line {since} shows the group revoked"
+
+
+def no_other_error(record):
+    for call in record.calls():
+        if call.outcome not in (None, SUCCESS, PEER_FAILED, REVOKED, CANCELLED):
+            yield str(call)
+    for process in record.processes:
+        if process.final_code:
+            yield f"{process}: tocsin_recover gave up with {process.final_code}"
+
+
+def untouched_buffers(record):
+    for process in record.processes:
+        for line in process.touched:
+            yield f"{process.name}:{line}: a buffer was written after its call had failed"

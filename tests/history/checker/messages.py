@@ -1,0 +1,68 @@
+"""Point-to-point: replays MPI's matching rules on what was sent."""
+
+from collections import defaultdict
+
+from .failures import blamed
+from .records import ANY, SUCCESS
+
+
+def as_received(send):
+    _, tag, size, value = send.arguments
+    return tag, size, value % 256 ** min(size, 8)
+
+
+def right_messages(record):
+    """Each receive gets the first message of its sender that fits it and that no earlier one took.
+
+    That rules out a wrong, repeated or misordered message. A lost one shows as the next one out of
+    order, or as a hang.
+    """
+    for group in record.groups:
+        queues = defaultdict(list)
+        for seat in group.seats:
+            for send in seat.sends:
+                queues[seat.rank, send.arguments[0]].append(send)
+        for seat in group.seats:
+            yield from replay(record, seat, queues)
+
+
+def replay(record, seat, queues):
+    unsure = set()  # A receive that failed may or may not have used up a message from these.
+    for receive in seat.receives:
+        wanted_source, wanted_tag = receive.arguments
+        if receive.outcome != SUCCESS:
+            unsure.add(wanted_source)
+            continue
+        source, *got = receive.results
+        if wanted_source not in (ANY, source) or wanted_tag not in (ANY, got[0]):
+            yield f"{receive}, which it had not asked for"
+        if record.is_silent(seat.group, source) and got[2] >= 0:
+            continue
+        queue = queues[source, seat.rank]
+        fitting = (send for send in queue if wanted_tag in (ANY, send.arguments[1]))
+        sender = seat.group.by_rank.get(source)
+        # A wildcard that a death interrupts can only have used up a message of the dead.
+        if source in unsure or (ANY in unsure and not (sender and sender.process.outlived(seat.group.era))):
+            fitting = (send for send in fitting if as_received(send) == tuple(got))
+        due = next(fitting, None)
+        if due is None:
+            yield f"{receive}, which was never sent, or came twice"
+            continue
+        queue.remove(due)
+        if as_received(due) != tuple(got):
+            yield f"{receive}, in place of {due}"
+
+
+def nothing_from_the_dead(record):
+    """No receive that begins after its process has learned of a death is from the dead one."""
+    for process in record.processes:
+        known = {}
+        for seat in process.seats:
+            for call in seat.calls():
+                if len(ranks := blamed(call)) == 1 and (dead := seat.group.by_rank.get(ranks[0])):
+                    known[dead.process] = min(call.ended, known.get(dead.process, call.ended))
+        for seat in process.seats:
+            for receive in seat.receives:
+                sender = receive.outcome == SUCCESS and seat.group.by_rank.get(receive.results[0])
+                if sender and known.get(sender.process, receive.began) < receive.began:
+                    yield f"{receive}, though line {known[sender.process]} shows the sender dead"

@@ -1,0 +1,135 @@
+#include <tocsin/recovery.h>
+
+#include <chrono>
+#include <csignal>
+#include <ctime>
+#include <filesystem>
+#include <thread>
+#include <utility>
+
+#include "client.hpp"
+#include "state.hpp"
+
+namespace history {
+namespace {
+
+enum Objection { trouble = 1, stop = 2 };
+
+// The kernel's timer strikes wherever the process then is: in a copy, an agreement or a repair.
+void die_after(Client& client, int microseconds) {
+  if (std::exchange(client.doomed, true)) return;
+  client.log.write("doomed");
+  if (microseconds == 0) std::raise(SIGKILL);
+  sigevent event{};
+  event.sigev_notify = SIGEV_SIGNAL;
+  event.sigev_signo = SIGKILL;
+  timer_t timer;
+  const itimerspec when{.it_value = {.tv_nsec = 1000L * microseconds}};
+  timer_create(CLOCK_MONOTONIC, &event, &timer);
+  timer_settime(timer, 0, &when, nullptr);
+}
+
+// The last few ranks are spared, or a job that shrinks would soon have none.
+bool is_time_to_die(const Client& client, Dice& dice) {
+  return dice.one_in(client.options.die_every) && client.groups[0].size > 8;
+}
+
+// One member revokes, or all do at once. One alone may die as it does so.
+void revoke_on_purpose(Client& client, const Group& group, Dice dice) {
+  if (group.comm == MPI_COMM_NULL) return;
+  if (dice.one_in(4)) return client.revoke(group);
+  if (dice.below(group.size) != group.rank) return;
+  if (is_time_to_die(client, dice)) die_after(client, 1 + dice.up_to(200));
+  client.revoke(group);
+}
+
+void run_collectives(Client& client, const Group* revoked_group, Dice dice) {
+  for (const Group& group : client.groups) {
+    if (group.comm == MPI_COMM_NULL) continue;
+    Dice own = dice.fork(group.slot).fork(group.color);
+    if (!own.one_in(3)) run_collective(client, group, own.fork(0));
+    if (group.slot != 0 && own.one_in(6)) agree(client, group, 0, own.fork(1));
+    // Only the notice lets anybody out of this, once one member has seen it.
+    if (own.one_in(8) || &group == revoked_group) run_barrier(client, group);
+  }
+}
+
+void run_round(Client& client, Dice dice) {
+  const Group& all = client.groups[0];
+  if (is_time_to_die(client, dice) && dice.fork(0).below(all.size) == all.rank) {
+    die_after(client, dice.fork(1).up_to(20'000));
+  }
+
+  // The group that is revoked is also the next to be replaced, so that its id is soon used again.
+  Group& replaced = client.groups[1 + dice.below(std::ssize(client.groups) - 1)];
+  const Group* target = dice.one_in(100) ? &all : dice.one_in(3) ? &replaced : nullptr;
+  exchange_messages(client, dice.fork(2), [&] {
+    if (target != nullptr) revoke_on_purpose(client, *target, dice.fork(3));
+    // Some ranks compute, and notices must pass them by.
+    if (Dice own = dice.fork(4).fork(all.rank); own.one_in(8)) {
+      std::this_thread::sleep_for(std::chrono::microseconds(own.up_to(5000)));
+    }
+  });
+  run_collectives(client, target, dice.fork(5));
+
+  free_group(client, replaced);
+  create_group(client, replaced, dice.fork(6));
+  // This notice may overtake the making of the group at the other members.
+  if (dice.one_in(6)) revoke_on_purpose(client, replaced, dice.fork(7));
+}
+
+int save_sometimes(const Client& client, State& state, int round, Dice dice) {
+  const int every = client.options.checkpoint_every;
+  if (every == 0 || round == 0 || (round - 1) % every != 0) return MPI_SUCCESS;
+  const int code = state.save();
+  const Group& all = client.groups[0];
+  if (code != MPI_SUCCESS || dice.below(4 * all.size) != all.rank) return code;
+  const bool to_disk = !client.options.checkpoint_folder.empty() && dice.one_in(2);
+  return state.wait(to_disk ? TOCSIN_ON_DISK : TOCSIN_IN_MEMORY);
+}
+
+}  // namespace
+
+int run_era(Client& client, MPI_Comm comm, int era) {
+  const Options& options = client.options;
+  Group& all = client.groups[0];
+  all.comm = comm;
+  MPI_Comm_rank(comm, &all.rank);
+  MPI_Comm_size(comm, &all.size);
+  client.log.write("era", era, all.rank, all.size);
+  client.troubled = false;
+
+  State state(client, era);
+  int code = options.checkpoint_every > 0 ? state.restore() : MPI_SUCCESS;
+  int objections = 0;
+  for (int round = 0; (objections & (trouble | stop)) == 0; ++round) {
+    const auto began = std::chrono::steady_clock::now();
+    Dice dice = Dice(options.seed).fork(era).fork(round);
+    client.log.write("round");
+    client.hasty = dice.one_in(3);
+    if (code == MPI_SUCCESS) code = save_sometimes(client, state, round, dice.fork(0));
+    run_round(client, dice.fork(1));
+    client.inspect_retired(32);
+    const std::int64_t confirmed = state.observe();
+
+    if (client.troubled) client.acknowledge_deaths(all);
+    const bool stopping = std::filesystem::exists(options.records + "/stop");
+    objections = (client.troubled ? trouble : 0) | (stopping ? stop : 0);
+    objections = agree(client, all, objections, dice.fork(2));
+    if (objections & trouble) break;
+    if (all.rank == 0) Log(options.records + "/progress").write("round", era, all.size, confirmed);
+    std::this_thread::sleep_until(began + std::chrono::milliseconds(options.round_ms));
+  }
+
+  for (Group& group : client.groups) {
+    if (group.slot != 0) free_group(client, group);
+  }
+  state.observe();
+  if (code < 0) return code;
+  if (objections & trouble) return MPIX_ERR_REVOKED;
+  // A death after MPI_Finalize would rightly fail the job.
+  if (client.doomed) std::raise(SIGKILL);
+  return MPI_SUCCESS;
+}
+
+}  // namespace history

@@ -1,0 +1,78 @@
+#include "state.hpp"
+
+#include <tocsin/recovery.h>
+
+namespace history {
+namespace {
+
+int size_of(int id) {
+  Dice dice(id);
+  return 8 + dice.up_to(dice.one_in(8) ? 128 << 10 : 2 << 10);
+}
+
+std::int64_t label(std::int64_t era, std::int64_t version, int id) {
+  return era << 32 | version << 12 | id;
+}
+
+}  // namespace
+
+State::State(Client& client, int era) : client_(client), era_(era) {
+  // The blocks change hands in each era, so most are restored from another node.
+  const Group& all = client.groups[0];
+  tocsin_unprotect_all();
+  for (int id = (all.rank + era / 4) % all.size; id < client.options.blocks; id += all.size) {
+    tocsin_protect(id, blocks_.emplace(id, size_of(id)).first->second.data(), size_of(id));
+  }
+}
+
+int State::restore() {
+  client_.log.write("restore", 0);
+  const int code = tocsin_restore(client_.groups[0].comm, &version_);
+  if (version_ != TOCSIN_NO_VERSION) return conclude(code, version_, era_of_contents());
+  for (const auto& [id, block] : blocks_) {
+    if (!block.is_poisoned()) client_.log.write("touched");
+  }
+  return conclude(code, version_);
+}
+
+std::int64_t State::era_of_contents() const {
+  const auto& [first_id, first] = *blocks_.begin();
+  const std::int64_t era = first.value(size_of(first_id)) >> 32;
+  for (const auto& [id, block] : blocks_) {
+    if (block.value(size_of(id)) != label(era, version_, id)) return Buffer::garbled;
+  }
+  return era;
+}
+
+int State::save() {
+  ++version_;
+  for (auto& [id, block] : blocks_) block.fill(label(era_, version_, id), size_of(id));
+  client_.log.write("checkpoint", 0, version_);
+  const int code = tocsin_checkpoint(client_.groups[0].comm, version_);
+  for (auto& [id, block] : blocks_) block.poison();
+  return conclude(code);
+}
+
+int State::wait(int level) {
+  client_.log.write("wait", 0, version_, level);
+  return conclude(tocsin_wait(client_.groups[0].comm, level));
+}
+
+std::int64_t State::observe() {
+  tocsin_status status;
+  tocsin_get_status(&status);
+  const std::pair now{status.in_memory, status.on_disk};
+  if (now != confirmed_) client_.log.write("confirmed", now.first, now.second);
+  confirmed_ = now;
+  return status.in_memory;
+}
+
+int State::conclude(int code, std::int64_t version, std::int64_t era) {
+  client_.log.write("=", outcome_of(code), version, era);
+  if (code == MPI_SUCCESS) return code;
+  client_.troubled = true;
+  client_.revoke(client_.groups[0]);
+  return code;
+}
+
+}  // namespace history
