@@ -1,0 +1,88 @@
+# Checkpoints
+
+## The problem
+
+Promise 12, at a cost of at most 3% for a checkpoint every 5 s. The disk may be shared or each
+machine's own, and the next job may have other nodes and another rank count. Except where there are
+numbers, the options below were weighed by reasoning and not built.
+
+## Who commits
+
+| Option | |
+|---|---|
+| The ranks, by `MPIX_Comm_agree` | Nothing new to write, but ranks can vote only when the program calls in. A checkpoint would be confirmed one interval late, and on disk two; or else the program must poll with an agreement in every step. |
+| **The keepers, by a unanimous commit in two phases over a tree** | `src/store/commit.cpp`. The program saves and forgets. |
+
+It needs no ballots, because there is nothing to choose between. "Every part has three copies" is a
+fact, and is never taken back, so what the nodes know can be merged by taking maxima and a new root
+simply carries on. The second phase is for honesty: the program hears "confirmed" only when every node
+knows, so any survivor can tell that an older version is not the newest.
+
+A restore takes the newest version that is whole, confirmed or not. Taking the newest confirmed one
+would let the next be confirmed just afterwards, behind the program's back.
+
+## Where the copies go
+
+On the next two nodes, a lost rack or a resume on half of the machines takes all three copies of some
+part. They lie a third of the job apart instead. One rule moves them: whoever has a part offers it to
+its holders. It makes the first copies, replaces lost ones, and spreads what a new job reads from
+disk, so none of these has code of its own.
+
+## Memory
+
+Each part is a sealed memory file that the rank writes and hands to its keeper. Processor time to put
+4 MiB there, by `bench/checkpoint_memory.cpp`:
+
+| | 1 thread | 8 threads |
+|---|---|---|
+| Copy into a new mapping | 2.94 ms | 2.99 ms |
+| **Write to a new file** | 1.41 ms | 1.55 ms |
+| Write over the old file | 0.55 ms | 0.58 ms |
+
+Reuse is the cheapest, and `perf` agrees: in a job of 128 ranks, 28% of all samples were allocating
+these files' pages and 10% freeing them. It was not taken, because a file that is reused cannot be
+sealed, and a rank that has checked a part must be sure that it does not change before it is copied
+out. It is the first thing to try if the cost has to come down.
+
+## Disk
+
+Every node writes the copies that it holds, a file each, and reads whatever it can see. On a shared
+file system that is three times the writing that is needed. In return no node has to find out which
+kind it has, and a damaged file has two stand-ins on both.
+
+Files are not renamed into place. Each attempt has a new folder, each file proves itself by its
+checksums, and the atomic step is the creation of an empty commit record. This also disarms a fenced
+node without a lock: it can only add right bytes to an old folder, or remove what is older than a
+version that really was confirmed.
+
+## Cost
+
+128 ranks on 16 local nodes, 4 MiB each; processor time of the whole job, by `/usr/bin/time` around
+`mpiexec … recovery 20 1000 4 EVERY 0 FOLDER` (`bench/recovery.cpp`), one run each:
+
+| | Processor time | For each |
+|---|---|---|
+| No checkpoint | 1.3 s | |
+| Ten, in memory | 26.5 s | 2.5 s |
+| One, drained to disk | 6.8 s | 5.5 s |
+
+In 5 s, 32 cores have 160 s. So memory takes 1.6% and draining every version would make that 3.4%,
+which is why the disk rests for twenty times as long as a drain took.
+
+**The slowdown itself has not been measured.** `bench/recovery.py overhead --checkpoints 3` was run
+only while other work held the load average above 100: three pairs took 16.6 against 24.2 s, 32.1
+against 16.9 s and 13.1 against 12.9 s, which says nothing. Their processor times rose by 11%, 14% and
+4%. These short runs drain two of their three checkpoints, the first and the last, but that is still
+more than the table predicts, so 3% should not be assumed until it is run on a quiet machine.
+
+## Bugs found
+
+The keepers' links survived resets but not silence. With the existing connections of one node
+dropped by a firewall, no checkpoint was confirmed and the next one waited. A connection that makes no
+progress for 5 s is now dialled again (`test_copies_get_past_connections_that_are_reset_or_fall_silent`).
+
+## Limits
+
+- A rank that needs one block of a remote part fetches the whole part.
+- Power loss has been tested only as the killing of every process, which does not drop the page cache.
+- A drain that an eviction or a kill cuts short stays on disk until a later one is confirmed.

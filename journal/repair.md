@@ -1,0 +1,48 @@
+# Repair
+
+## The problem
+
+After a crash the job needs a communicator of the old size, with new processes in the old places.
+Anyone may die on the way, the replacements too, and nobody may be left waiting. From a crash to the
+first completed step should take under 100 ms at 128 ranks on 16 local nodes with 4 MiB a rank.
+
+## Options
+
+Only the last was built; the others were set aside by reasoning.
+
+| Option | Why not, or why |
+|---|---|
+| ULFM's recipe: shrink, spawn, merge, split, with an agreement after each | Every stage waits for the replacements to start, and each can fail at some ranks only. |
+| Spare ranks that wait from the beginning | No start-up to wait for, but they run out, and may be on the wrong node: the dead rank's checkpoint is in its own node's memory. |
+| Spawn, then agree together with the replacements | A replacement that is welcomed before the survivors agree may hold a communicator that nobody else ever adopts. |
+| **Spawn, let the survivors agree, then welcome** | Two agreements and a broadcast, during which the replacements are starting. |
+
+The idea that keeps it short is that a repair does not need the replacements to be alive. It promises
+a communicator that all survivors share, and one with a dead member is a case that the program
+handles already. So there is one rule for orphans: a newcomer whose sponsor dies before the welcome
+exits. If the survivors had agreed, it is a dead member; if not, nobody ever knew of it.
+
+## Measured
+
+`bench/recovery.py crash --crashes 20`: 128 ranks, 16 local nodes, 4 MiB a rank. **The machine's 32
+cores were shared with other work, at a load average of 150 to 270**, so these are upper bounds.
+
+| From SIGKILL until the last rank has | Median | 90% | Worst |
+|---|---|---|---|
+| left `tocsin_recover` | 10.0 ms | 17.8 | 18.4 |
+| restored | 51.9 ms | 259.7 | 459.1 |
+| completed a step | 52.9 ms | 262.2 | 461.9 |
+
+The median is within the target and the tail is not. The tail is all in the restore, whose first
+allreduce also waits for the replacement's new links. Whether it is the load or a timer is not known.
+An earlier run with a checkpoint every 40 steps instead of 150 had a median of 138 ms; there the
+copying of the last checkpoint, 1 GiB over loopback, was probably still under way at each crash.
+
+`TOCSIN_STORMS=200 pytest tests/jobs/test_repair.py -k storm` kills ranks a few milliseconds apart,
+and nodes, with a checkpoint at every step. All 200 jobs ended right and left no process behind. Their
+logs hold 12,805 kills, 3,713 repairs, and 748 newcomers that exited because their sponsor had died,
+which shows that the kills do land inside repairs.
+
+## Left to try
+
+Replacements kept warm, and dialling a replacement's neighbours while it starts.
