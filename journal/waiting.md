@@ -1,0 +1,57 @@
+# Spinning, yielding and sleeping
+
+A rank may have a core to itself, share it with ranks that are waiting too, or share it with one
+that is computing. No one way to wait suits all three.
+
+`bench/crowded.c` times an 8-byte allreduce, a step of uneven work with halos, and *busy*: the
+allreduce among one rank in four while the others compute. Figures are means in microseconds, as the
+range over two or three runs of `taskset -c CORES mpiexec -n N crowded`. The machine was loaded with
+other work, so we used four cores at a raised priority. The variants differ only in the constants of
+`patience.cpp`.
+
+| Way to wait | 4 ranks, 4 cores: allreduce | 16 ranks, 4 cores: allreduce | step | busy | 8 ranks, 1 core: allreduce |
+|---|---|---|---|---|---|
+| Always sleep | 41-43 | 166-185 | 973-1,083 | 136-317 | 60-154 |
+| Always yield | 4-6 | 28-33 | 686-740 | 7,177-8,220 | 40 |
+| Yield for 1 ms, then sleep | 2-4 | 29-44 | 754-933 | 4,240-7,975 | 50-51 |
+| The same, and no yields for 20 ms after a slow one | 3-10 | 24-43 | 677-896 | 94-885 | 34-40 |
+| **The same, resting from 10 to 640 ms** | 3-4 | 22-24 | 654-747 | 108-274 | 35-39 |
+| Open MPI 5.0.10 with `mpi_yield_when_idle`, one run | | 45 | 874 | 11,864 | 69 |
+
+In the last three of our rows a rank with its own core spins. The last two timed 1,000 busy
+allreduces, and the other rows 200, which weighs the first slow yield more.
+
+We had planned simply to sleep when cores are shared. That is six times slower than yielding while
+everybody waits, because each hop pays for a wake-up. But a yield to a rank that computes gives it a
+whole time slice, and there yielding is over twenty times slower than sleeping. A time limit on
+yielding does not help: the first yield is the one that costs.
+
+So the rank times its yields. One that took over 2 ms met a computing process, and for a while the
+rank sleeps at once instead. The fixed rest (f6a3791) pays for a new try every 20 ms, for as long as
+the other computes; the growing one (d01cd80) replaced it. The two are within the noise of each
+other above, and we kept the growing one for its worst run, and because it loses about 1% of a long
+computation to its tries.
+
+## Other jobs on the machine
+
+The agent says whether this job has more ranks than cores, but it cannot know of other jobs. On a
+machine at load 70, a 16-rank allreduce took 340 us. We put that down to each rank spinning for 50
+us at each hop while its partner had no core. Now a spinning rank yields every 20 us, and if
+somebody took the core it stops spinning until a yield comes straight back. Two jobs of 4 ranks on
+the same 4 cores, 8-byte allreduce, two runs:
+
+| | Mean, us |
+|---|---|
+| Spin, with a yield every 20 us | 46, 110 |
+| Stop spinning once a yield is taken | 9, 10 |
+
+## One sleep for everything
+
+A rank with only shared-memory links sleeps on a futex; one with sockets sleeps in epoll, with its
+doorbell and the node's bell as eventfds. A sender makes a system call only if the doorbell says
+that its owner is asleep. With several threads in the library, one sleeps there and the others queue
+behind it. Nobody else may poll the sockets meanwhile, since that would take the edge-triggered
+event that was meant to wake the sleeper.
+
+Not measured yet: 128 ranks on 32 quiet cores. Four ranks to a core on four cores has the same
+ratio, but not the same tree.
