@@ -15,8 +15,8 @@ const Lender& Lender::this_process() {
     prctl(PR_SET_PTRACER, getppid(), 0, 0, 0);
     std::random_device random;
     // No byte of it is small, so that half of it cannot be taken for a state.
-    const std::uint64_t token = std::uint64_t{random()} << 32 | random() | 0x8080808080808080;
-    return Lender{getpid(), token, &self.token};
+    const std::uint64_t word = std::uint64_t{random()} << 32 | random() | 0x8080808080808080;
+    return Lender{getpid(), word, &self.token};
   }();
   return self;
 }
