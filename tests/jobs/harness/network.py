@@ -117,6 +117,15 @@ class Network:
         self._nft(*(f"add rule ip faults losses {end} numgen random mod 100 < {percent} "
                     "counter name harmed drop" for end in ends))
 
+    def duplicate(self, percent):
+        """Sends this share of all packets twice."""
+        self._nft(*(f"add rule ip faults losses ip daddr {address} numgen random mod 100 < {percent} "
+                    f"counter name harmed dup to {address}" for address in self.addresses))
+
+    def end_losses(self):
+        """Ends `lose`, `duplicate` and `black_hole_tcp`, and nothing else."""
+        self._nft("flush chain ip faults losses")
+
     def delay(self, milliseconds, jitter=0):
         """Holds back every packet from now on, and each by up to `jitter` more, out of order."""
         script = Path(__file__).with_name("delay_line.py")

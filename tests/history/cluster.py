@@ -1,0 +1,116 @@
+"""history-client on hosts in network namespaces, each with a disk of its own."""
+
+import json
+import signal
+
+from harness import Job, processes, tool
+
+
+class Tail:
+    """The whole lines that have been added to a file."""
+
+    def __init__(self, path):
+        self._path, self._offset = path, 0
+
+    def read(self):
+        self._path.touch()
+        with self._path.open("rb") as file:
+            file.seek(self._offset)
+            whole, newline, _ = file.read().rpartition(b"\n")
+        self._offset += len(whole + newline)
+        return whole.decode().splitlines()
+
+
+class Cluster:
+    def __init__(self, folder, network, flags, arguments):
+        self.job, self.network = Job(folder), network
+        self.records = self.job.folder / "records"
+        self.records.mkdir()
+        self.job.make_key("key")
+        self._flags, self._arguments = flags, arguments
+        self._progress = Tail(self.records / "progress")
+        self.run = -1
+        self.rounds = 0
+        self.harmed_nodes, self.harmed_pids = set(), set()
+
+    def disk(self, node):
+        return self.job.folder / f"disk{node}"
+
+    def start(self, ranks):
+        """Starts a new job on all hosts, which resumes from whatever their disks hold."""
+        self.run += 1
+        self.ranks, self.live = ranks, list(self.network.nodes)
+        self.evictions, self.version, self.has_drained = {}, -1, False
+        self._event_file = self.job.folder / f"events{self.run}.jsonl"
+        self._events = Tail(self._event_file)
+        self.agents = [self.start_node(node) for node in self.live]
+
+    def start_node(self, node):
+        self.disk(node).mkdir(exist_ok=True)
+        return self.job.launch(
+            *self.network.enter(node), "env", "-C", self.disk(node), tool("mpiexec"), "-n", self.ranks,
+            "--hosts", ",".join(self.network.addresses), "--node-index", node,
+            "--key-file", self.job.folder / "key", "--events", self._event_file, *self._flags,
+            tool("history-client"), self.records, "--run", self.run, *self._arguments)
+
+    def rank_pids(self, nodes):
+        pids = (pid for node in nodes for pid in processes.children(self.agents[node].pid))
+        return [pid for pid in pids if processes.read(pid, "comm") == "history-client\n"]
+
+    def node_pids(self, nodes):
+        """Agents first, so that they can tell nobody."""
+        return [self.agents[node].pid for node in nodes] + self.rank_pids(nodes)
+
+    def kill_ranks(self, pids):
+        self.harmed_pids.update(pids)
+        processes.send(pids, signal.SIGKILL)
+
+    def condemn(self, nodes):
+        """Declares that a fault is about to cost these nodes their place."""
+        self.harmed_nodes.update((self.run, node) for node in nodes)
+        self.live = [node for node in self.live if node not in nodes]
+
+    def harmed(self, process):
+        return process.pid in self.harmed_pids or (process.run, process.node) in self.harmed_nodes
+
+    def wait_until(self, condition, what):
+        def updated():
+            self._update()
+            return condition()
+
+        self.job.wait_until(updated, what)
+
+    def wait_for_rounds(self):
+        """Until a round has gone well after this call. No new fault may let a hung call off."""
+        self._update()
+        target = self.rounds + 2
+        self.wait_until(lambda: self.rounds >= target, "progress (no hang)")
+
+    def wait_for_checkpoint(self):
+        """Until one that began after this call is confirmed in memory."""
+        self.wait_for_rounds()
+        target = self.version + 2
+        self.wait_until(lambda: self.version >= target, "a checkpoint (no hang)")
+
+    def _update(self):
+        for line in self._progress.read():
+            self.rounds += 1
+            self.version = int(line.split()[-1])
+        for line in self._events.read():
+            if '"on_disk"' in line:
+                self.has_drained = True
+            elif '"event":"eviction"' in line:
+                event = json.loads(line)
+                node, view = event["subject"], event["view"]
+                assert (self.run, node) in self.harmed_nodes, f"a healthy node was evicted: {line}"
+                assert self.evictions.setdefault(node, view) == view, f"views differ: {line}"
+        for node in self.live:
+            ended = self.agents[node].poll()
+            assert ended is None or (self.records / "stop").exists(), f"node {node} exited with {ended}"
+
+    def finish(self):
+        (self.records / "stop").touch()
+        self.job.wait()
+        self._update()
+        statuses = {node: self.agents[node].returncode for node in self.live}
+        assert not any(statuses.values()), f"the job succeeded, but its statuses are {statuses}"

@@ -1,0 +1,216 @@
+"""Faults, drawn from a seed, in bursts whose later members strike the recovery from the earlier.
+
+A burst is any of: weather, which the job must not notice; the loss of nodes; and kills of ranks.
+The job must make progress again before the next.
+"""
+
+import contextlib
+import shutil
+import signal
+import time
+from collections import Counter
+
+from harness import FENCED_STATUS, processes
+
+WEATHER = {"pause nodes": 3, "pause ranks": 2, "pause agents": 2, "partition": 3, "one-way cut": 2,
+           "loss": 4, "duplication": 3, "connection reset": 8, "no majority": 0.2, "dead connections": 0.2}
+NODE_LOSSES = {"kill agent": 4, "kill node": 4, "reboot": 3, "leave": 3, "power off": 2,
+               "split off": 2, "mute": 1, "deaf": 1, "freeze": 0.5}
+# These leave the node running, so it must find out that it is fenced.
+ZOMBIES = {"split off", "mute", "deaf", "freeze"}
+
+
+class Nemesis:
+    def __init__(self, cluster, dice, keeps_checkpoints, longest_silence):
+        self.cluster, self.network, self.dice = cluster, cluster.network, dice
+        self.keeps_checkpoints, self.longest_silence = keeps_checkpoints, longest_silence
+        self.faults = Counter()
+        self._silence_ended = 0
+
+    def record(self, kind, *details, count=1):
+        self.faults[kind] += count
+        with (self.cluster.job.folder / "faults").open("a") as file:
+            print(f"{time.time():.3f}", kind, *details, file=file)
+
+    def choose(self, weights):
+        return self.dice.choices(list(weights), list(weights.values()))[0]
+
+    def some(self, members):
+        return self.dice.sample(members, self.dice.choice([1, self.dice.randint(1, len(members))]))
+
+    def burst(self):
+        kind = self.choose({"ranks": 60, "weather": 24, "nodes": 8, "all": 2, "stall": 0.3})
+        if kind == "all" or len(self.cluster.rank_pids(self.cluster.live)) < 8:
+            self.black_out() if self.dice.random() < 0.6 else self.kill_all_ranks()
+        elif kind == "stall":
+            self.stall_rank()
+        elif kind == "nodes" and (victims := self.choose_victims()):
+            self.lose_nodes(victims)
+        elif kind == "weather":
+            with self.weather(self.choose(WEATHER)):
+                self.kill_ranks(self.dice.randint(0, 3))
+        else:
+            self.kill_ranks(self.dice.randint(1, 4))
+        self.cluster.wait_for_rounds()
+
+    def kill_ranks(self, count):
+        for _ in range(count):
+            time.sleep(self.dice.choice([0, 0.002, 0.01, 0.04]) * self.dice.random())
+            pids = sorted(self.cluster.rank_pids(self.cluster.live))
+            # The newest is often a replacement that has yet to join.
+            pid = pids[-1] if self.dice.random() < 0.25 else self.dice.choice(pids)
+            if pid not in self.cluster.harmed_pids:
+                self.record("kill rank", pid)
+                self.cluster.kill_ranks([pid])
+
+    def stall_rank(self):
+        pid = self.dice.choice(self.cluster.rank_pids(self.cluster.live))
+        self.record("stall rank", pid)
+        self.cluster.harmed_pids.add(pid)
+        processes.send([pid], signal.SIGSTOP)
+
+    @contextlib.contextmanager
+    def weather(self, kind):
+        live, network = self.cluster.live, self.network
+        nodes, stopped = self.some(live), []
+        others = [node for node in live if node not in nodes] or nodes
+        seconds = self.longest_silence if self.dice.random() < 0.1 else self.dice.uniform(0.02, 0.6)
+        silences = kind not in ("loss", "duplication", "pause ranks")
+        if silences:
+            time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
+        if kind == "pause nodes":
+            stopped = self.cluster.node_pids(nodes)
+        elif kind == "pause agents":
+            stopped = [self.cluster.agents[node].pid for node in nodes]
+        elif kind == "pause ranks":
+            stopped = self.some(self.cluster.rank_pids(live))
+        elif kind == "partition":
+            network.partition(nodes, others, seconds=seconds)
+        elif kind == "one-way cut":
+            network.drop(*self.dice.sample([nodes, others], 2), seconds=seconds)
+        elif kind == "loss":
+            network.lose(10)
+        elif kind == "duplication":
+            network.duplicate(20)
+        elif kind == "connection reset":
+            network.reset_connections(nodes, live, seconds=(seconds := seconds / 3))
+        elif kind == "no majority":
+            network.isolate(*live, seconds=(seconds := 7))
+        elif kind == "dead connections":
+            with contextlib.suppress(AssertionError):  # The node may have none.
+                network.black_hole_connections(nodes[0])
+        self.record(kind, nodes, f"{seconds:.2f}")
+        processes.send(stopped, signal.SIGSTOP)
+        ends = time.monotonic() + seconds
+        yield
+        time.sleep(max(0, ends - time.monotonic()))
+        processes.send(stopped, signal.SIGCONT)
+        if kind in ("loss", "duplication"):
+            network.end_losses()
+        elif kind == "dead connections":
+            self.cluster.wait_for_rounds()
+            network.heal()
+        if silences:
+            self._silence_ended = time.monotonic()
+
+    def choose_victims(self):
+        """As many as the promises allow, at most. The lowest node has duties, so it goes often."""
+        live = self.cluster.live
+        most = min(2 if self.keeps_checkpoints else len(live), len(live) // 2, len(live) - 3)
+        if most < 1:
+            return []
+        victims = self.dice.sample(live, self.dice.choice([1, most]))
+        if self.dice.random() < 0.3 and live[0] not in victims:
+            victims[0] = live[0]
+        if 2 * len(victims) == len(live) and live[0] in victims:
+            victims.pop()
+        spared = [node for node in live if node not in victims]
+        return victims if len(self.cluster.rank_pids(spared)) >= 6 else []
+
+    def lose_nodes(self, victims):
+        cluster, kind = self.cluster, self.choose(NODE_LOSSES)
+        self.kill_ranks(self.dice.randint(0, 1))
+        time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
+        cluster.condemn(victims)
+        self.record(kind, victims, count=1 if kind == "split off" else len(victims))
+        pids = self.strike_nodes(kind, victims)
+        rebooted = [cluster.start_node(node) for node in victims] if kind == "reboot" else []
+        with self.weather(self.choose(WEATHER | {"no majority": 0, "dead connections": 0})
+                          ) if self.dice.random() < 0.3 else contextlib.nullcontext():
+            self.kill_ranks(self.dice.randint(0, 1))
+        cluster.wait_until(lambda: cluster.evictions.keys() >= set(victims), f"the eviction of {victims}")
+        self.kill_ranks(self.dice.randint(0, 1))
+
+        # What the fenced have to say arrives during the recovery, or after it.
+        if self.dice.random() < 0.5:
+            cluster.wait_for_rounds()
+        self.network.heal()
+        processes.send(reversed(pids), signal.SIGCONT)
+        for node in victims:
+            status = cluster.job.wait_for_exit(cluster.agents[node])
+            if kind in ZOMBIES:
+                assert status == FENCED_STATUS, f"the fenced node {node} exited with {status}"
+                assert cluster.agents[node].errors.read_text(), f"node {node} did not say why it left"
+        if not rebooted and self.dice.random() < 0.3:
+            self.record("restart a lost node", victims[0])
+            rebooted = [cluster.start_node(victims[0])]
+        for launcher in rebooted:
+            assert cluster.job.wait_for_exit(launcher) != 0, "a restarted node took part in the job"
+        self.wait_until_safe()
+
+    def strike_nodes(self, kind, victims):
+        """Returns the processes that are to be woken later."""
+        cluster, network = self.cluster, self.network
+        pids = cluster.node_pids(victims)
+        if kind in ("power off", "split off"):
+            network.partition(victims, cluster.live)
+        elif kind == "mute":
+            network.drop(victims, network.nodes)
+        elif kind == "deaf":
+            network.drop(network.nodes, victims)
+        elif kind == "freeze":
+            processes.send(pids, signal.SIGSTOP)
+            return pids
+        if kind in ("kill agent", "leave"):
+            processes.send(pids[: len(victims)], signal.SIGTERM if kind == "leave" else signal.SIGKILL)
+        elif kind not in ZOMBIES:
+            processes.send(pids, signal.SIGKILL)
+            for node in victims:
+                cluster.agents[node].wait()
+        return []
+
+    def wait_until_safe(self):
+        """More nodes may be lost only when there is a checkpoint with all its copies."""
+        if self.keeps_checkpoints:
+            self.cluster.wait_for_checkpoint()
+        else:
+            self.cluster.wait_for_rounds()
+
+    def kill_all_ranks(self):
+        """--max-restarts starts them again, and the checkpoints in memory must still be there."""
+        cluster = self.cluster
+        self.record("kill all ranks")
+        processes.send(cluster.rank_pids(cluster.live), signal.SIGSTOP)
+        cluster.kill_ranks(cluster.rank_pids(cluster.live))
+
+    def black_out(self):
+        """All nodes die at once. Up to two come back with an empty disk, or with an old one."""
+        cluster = self.cluster
+        nodes = cluster.live
+        cluster.condemn(nodes)
+        self.record("kill all nodes")
+        processes.send(cluster.node_pids(nodes), signal.SIGKILL)
+        cluster.job.wait()
+        # Until this run has drained a version, the disks may still lack what the last one lost.
+        for node in self.dice.sample(nodes, self.dice.randint(0, 2) if cluster.has_drained else 0):
+            old = cluster.disk(node).with_suffix(".old")
+            shutil.rmtree(cluster.disk(node))
+            if old.exists() and self.dice.random() < 0.7:
+                old.rename(cluster.disk(node))
+            self.record("old disk" if cluster.disk(node).exists() else "empty disk", node)
+        for node in nodes:
+            old = cluster.disk(node).with_suffix(".old")
+            if cluster.disk(node).exists() and not old.exists():
+                shutil.copytree(cluster.disk(node), old)
+        cluster.start(max(len(self.network.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))
+        self.wait_until_safe()

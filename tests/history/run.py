@@ -1,0 +1,65 @@
+#!/usr/bin/python3
+"""Runs jobs under random faults, and checks their records. Needs root, for network namespaces.
+
+$TOCSIN_BUILD names the build folder. A seed decides the traffic and the choice of faults, though
+not their timing. The folder of a job that fails is kept.
+"""
+
+import argparse
+import itertools
+import shutil
+import sys
+import tempfile
+from collections import Counter
+from concurrent.futures import FIRST_COMPLETED, ProcessPoolExecutor, wait
+from pathlib import Path
+
+sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "jobs"))
+from checker import describe  # noqa: E402
+from trial import run_trial  # noqa: E402
+
+
+def judge(parent, seed, bursts):
+    folder = parent / f"seed{seed}"
+    verdict = run_trial(folder, seed, bursts)
+    if verdict.violations:
+        (folder / "violations").write_text(describe(verdict.violations, most=1000))
+        print(f"seed {seed} FAILED, see {folder}\n{describe(verdict.violations)}", flush=True)
+    else:
+        shutil.rmtree(folder)
+        print(f"seed {seed} passed {verdict.faults.total()} faults", flush=True)
+    return verdict
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--faults", type=int, default=10_000, help="start jobs until this many have struck")
+    parser.add_argument("--first", type=int, default=1, help="the first job's seed")
+    parser.add_argument("--bursts", type=int, default=40, help="of faults, for each job")
+    parser.add_argument("--jobs", type=int, default=4, help="at a time; each keeps about two cores busy")
+    parser.add_argument("--keep-going", action="store_true", help="start more jobs after a violation")
+    options = parser.parse_args()
+
+    parent = Path(tempfile.mkdtemp(prefix="tocsin-history-"))
+    seeds, running = itertools.count(options.first), set()
+    faults, totals = Counter(), Counter()
+    with ProcessPoolExecutor(options.jobs) as pool:
+        while True:
+            wants_more = faults.total() < options.faults and (options.keep_going or not totals["failed jobs"])
+            while wants_more and len(running) < options.jobs:
+                running.add(pool.submit(judge, parent, next(seeds), options.bursts))
+            if not running:
+                break
+            done, running = wait(running, return_when=FIRST_COMPLETED)
+            for verdict in (future.result() for future in done):
+                faults += verdict.faults
+                totals += verdict.totals + Counter({"jobs": 1, "failed jobs": bool(verdict.violations)})
+
+    print(f"{faults.total()} faults: {dict(faults.most_common())}\n{dict(totals)}")
+    if not totals["failed jobs"]:
+        parent.rmdir()
+    return totals["failed jobs"] > 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())
