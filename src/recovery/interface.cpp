@@ -1,7 +1,6 @@
 // The functions of tocsin/recovery.h.
 #include <fmt/format.h>
 
-#include <filesystem>
 #include <mutex>
 
 #pragma GCC visibility push(default)
@@ -71,20 +70,13 @@ int enter(const char* call, Body body) {
   }
 }
 
-// The keeper does not share the program's working directory.
-std::string resolve(const char* folder) {
-  if (folder == nullptr || *folder == '\0') return {};
-  const std::filesystem::path path = std::filesystem::absolute(folder);
-  return path.has_filename() ? path : path.parent_path();
-}
-
 void start(int policy, const char* folder, MPI_Comm* comm) {
   require(started == nullptr, "it was called before");
   require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
           "policy is neither TOCSIN_REPAIR nor TOCSIN_SHRINK");
   require(comm != nullptr, "comm is null");
   started = new State{policy == TOCSIN_REPAIR ? Policy::repair : Policy::shrink,
-                      Checkpoints(mpi::engine(), resolve(folder))};
+                      Checkpoints(mpi::engine(), folder == nullptr ? "" : folder)};
 
   Communicator& world = to_comm(MPI_COMM_WORLD);
   mpi::Errhandler& handler = mpi::decorations(world).errhandler;

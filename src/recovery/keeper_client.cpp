@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "recovery/trouble.hpp"
+#include "store/folder.hpp"
 
 namespace tocsin::recovery {
 namespace {
@@ -25,7 +26,10 @@ Descriptor open_store(messaging::Engine& engine) {
 }  // namespace
 
 KeeperClient::KeeperClient(messaging::Engine& engine, std::string folder)
-    : engine_(engine), folder_(std::move(folder)), channel_(open_store(engine)) {}
+    : engine_(engine),
+      folder_(store::resolve_folder(folder)),
+      folder_as_given_(std::move(folder)),
+      channel_(open_store(engine)) {}
 
 std::vector<KeeperClient::Reply> KeeperClient::ask(std::vector<Inquiry> inquiries,
                                                    const messaging::Context& watched) {
@@ -39,7 +43,8 @@ store::Answer KeeperClient::ask_here(Subject subject, std::span<const int> descr
 }
 
 void KeeperClient::send(Inquiry inquiry, std::span<const int> descriptors) {
-  const store::Question question{next_ticket_++, inquiry.node, folder_, std::move(inquiry.subject)};
+  const store::Question question{next_ticket_++, inquiry.node, folder_, std::move(inquiry.subject),
+                                 folder_as_given_};
   channel_.send(wire::encode(question), descriptors);
 }
 

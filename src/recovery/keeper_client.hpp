@@ -38,7 +38,8 @@ class KeeperClient {
   void pause();
 
   messaging::Engine& engine_;
-  std::string folder_;
+  std::string folder_;  // In full, since the program may change its directory.
+  std::string folder_as_given_;
   board::Channel channel_;
   std::uint64_t next_ticket_ = 0;
 };

@@ -18,7 +18,7 @@ Disk::Disk(NodeId self, EventLoop& keeper_loop, Host& host, Commit& commit, Shel
 
 void Disk::use_folder(const std::string& folder, bool from_own_rank) {
   if (folder.empty()) return;
-  if (from_own_rank || folder_.empty()) folder_ = folder;
+  if (from_own_rank || folder_.empty()) folder_ = resolve_folder(folder);
   commit_.merge({.folder = folder});
 }
 

@@ -62,6 +62,13 @@ bool take(std::string_view& text, std::string_view prefix, Number& number, int b
 
 }  // namespace
 
+std::string resolve_folder(const std::string& name) {
+  std::error_code error;
+  const fs::path path = fs::absolute(name, error);
+  if (error) return name;
+  return path.has_filename() ? path : path.parent_path();
+}
+
 std::string name_of(const Drain& drain) {
   return fmt::format("version-{}.ranks-{}.{:x}.{:x}", drain.version.label, drain.version.part_count,
                      drain.version.stamp, drain.begun);

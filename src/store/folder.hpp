@@ -20,6 +20,9 @@
 
 namespace tocsin::store {
 
+// The full path of a folder that is named from this process's directory. Empty stays empty.
+[[nodiscard]] std::string resolve_folder(const std::string& name);
+
 [[nodiscard]] std::string name_of(const Drain& drain);
 [[nodiscard]] std::optional<Drain> parse_drain_name(std::string_view name);
 

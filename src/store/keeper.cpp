@@ -108,6 +108,11 @@ void Keeper::on_rank_question(ProcessId process, Question question, Descriptor p
       rank->second.send(answer, part);
     }
   };
+  // Other nodes may run in other directories. One that has no rank yet must use the folder that its
+  // ranks will, so a name that is relative to this node's directory travels as it is.
+  if (resolve_folder(question.folder_as_given) == question.folder) {
+    question.folder = question.folder_as_given;
+  }
   disk_.use_folder(question.folder, true);
   if (question.node == self_) return consider(std::move(question), std::move(payload), respond);
   if (!view_.is_live(question.node)) return respond({}, nullptr);

@@ -60,8 +60,9 @@ struct Question {
   NodeId node{};  // Whose keeper is to answer. A rank's own keeper passes it on.
   std::string folder;
   std::variant<GetMarks, Keep, Await, ListMemory, ListDisk, Load, Fetch, Recheck> subject;
+  std::string folder_as_given;  // By the program, which may not be in the keeper's directory.
   static auto fields(auto& self) {
-    return std::tie(self.ticket, self.node, self.folder, self.subject);
+    return std::tie(self.ticket, self.node, self.folder, self.subject, self.folder_as_given);
   }
 };
 

@@ -71,6 +71,22 @@ def test_nodes_come_back_with_an_old_disk_and_an_empty_one(save, resume, tmp_pat
     assert resume(tmp_path / "node%", ranks=6, nodes=3) == 20
 
 
+def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path):
+    def run_in_directories(steps, spares):
+        job = new_job().plan(*checkpoints(folder="saved", steps=steps, wait=2), ranks=3, nodes=3)
+        for node in range(3):
+            (tmp_path / f"node{node}").mkdir(exist_ok=True)
+            job.start_node(node, flags=["--spare-nodes", spares, "--wdir", tmp_path / f"node{node}",
+                                        "--key-file", job.folder / "key"])
+        assert job.wait() == 0
+        return {record["version"] for record in job.records("restored")}
+
+    run_in_directories(steps=10, spares=0)
+    for node in (0, 1):
+        shutil.rmtree(tmp_path / f"node{node}" / "saved")
+    assert run_in_directories(steps=0, spares=1) == {10}
+
+
 def test_damaged_short_and_stale_copies_are_passed_over(save, resume, tmp_path):
     folder = tmp_path / "shared"
     save(10, folder, ranks=6, nodes=3)
