@@ -64,7 +64,9 @@ def no_false_death(record):
 def no_false_revoke(record):
     """A notice for another group, older or merely related, would show here."""
     for group in record.groups:
-        if any(record.is_silent(group, rank) for rank in range(group.size)):
+        # A member at which the making of a group fails revokes it, and has no seat in it.
+        half_made = group.birth and len(group.seats) < group.size
+        if half_made or any(record.is_silent(group, rank) for rank in range(group.size)):
             continue
         rounds = [call.round for seat in group.seats for call in seat.noted("revoke")]
         for seat in group.seats:

@@ -76,6 +76,8 @@ void run_round(Client& client, Dice dice) {
   create_group(client, replaced, dice.fork(6));
   // This notice may overtake the making of the group at the other members.
   if (dice.one_in(6)) revoke_on_purpose(client, replaced, dice.fork(7));
+  // Its making may have failed at other members, who will never join in.
+  if (dice.one_in(2) && replaced.comm != MPI_COMM_NULL) run_barrier(client, replaced);
 }
 
 int save_sometimes(const Client& client, State& state, int round, Dice dice) {
