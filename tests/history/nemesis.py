@@ -12,6 +12,9 @@ from collections import Counter
 
 from harness import FENCED_STATUS, processes
 
+# Deaths of ranks are mended in milliseconds, so "ranks" gets through the most faults in an hour.
+MIXES = {"ranks": {"ranks": 60, "weather": 24, "nodes": 8, "all": 2, "stall": 0.3},
+         "nodes": {"ranks": 15, "weather": 35, "nodes": 40, "all": 10, "stall": 1}}
 WEATHER = {"pause nodes": 3, "pause ranks": 2, "pause agents": 2, "partition": 3, "one-way cut": 2,
            "loss": 4, "duplication": 3, "connection reset": 8, "no majority": 0.2, "dead connections": 0.2}
 NODE_LOSSES = {"kill agent": 4, "kill node": 4, "reboot": 3, "leave": 3, "power off": 2,
@@ -38,8 +41,8 @@ class Nemesis:
     def some(self, members):
         return self.dice.sample(members, self.dice.choice([1, self.dice.randint(1, len(members))]))
 
-    def burst(self):
-        kind = self.choose({"ranks": 60, "weather": 24, "nodes": 8, "all": 2, "stall": 0.3})
+    def burst(self, mix):
+        kind = self.choose(MIXES[mix])
         if kind == "all" or len(self.cluster.rank_pids(self.cluster.live)) < 8:
             self.black_out() if self.dice.random() < 0.6 else self.kill_all_ranks()
         elif kind == "stall":

@@ -16,12 +16,13 @@ from pathlib import Path
 
 sys.path.insert(0, str(Path(__file__).resolve().parents[1] / "jobs"))
 from checker import describe  # noqa: E402
+from nemesis import MIXES  # noqa: E402
 from trial import run_trial  # noqa: E402
 
 
-def judge(parent, seed, bursts):
+def judge(parent, seed, options):
     folder = parent / f"seed{seed}"
-    verdict = run_trial(folder, seed, bursts)
+    verdict = run_trial(folder, seed, options.bursts, options.mix)
     if verdict.violations:
         (folder / "violations").write_text(describe(verdict.violations, most=1000))
         print(f"seed {seed} FAILED, see {folder}\n{describe(verdict.violations)}", flush=True)
@@ -36,6 +37,7 @@ def main():
     parser.add_argument("--faults", type=int, default=10_000, help="start jobs until this many have struck")
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--bursts", type=int, default=40, help="of faults, for each job")
+    parser.add_argument("--mix", choices=MIXES, default="ranks", help="what most faults strike")
     parser.add_argument("--jobs", type=int, default=4, help="at a time; each keeps about two cores busy")
     parser.add_argument("--keep-going", action="store_true", help="start more jobs after a violation")
     options = parser.parse_args()
@@ -47,7 +49,7 @@ def main():
         while True:
             wants_more = faults.total() < options.faults and (options.keep_going or not totals["failed jobs"])
             while wants_more and len(running) < options.jobs:
-                running.add(pool.submit(judge, parent, next(seeds), options.bursts))
+                running.add(pool.submit(judge, parent, next(seeds), options))
             if not running:
                 break
             done, running = wait(running, return_when=FIRST_COMPLETED)

@@ -17,7 +17,7 @@ class Verdict:
     violations: dict
 
 
-def run_trial(folder, seed, bursts):
+def run_trial(folder, seed, bursts, mix):
     dice = random.Random(seed)
     nodes = dice.choice([4, 5, 6, 7, 8, 9, 12, 14])
     delay = dice.choice([0] * 20 + [1, 1, 2, 5, 100])
@@ -42,7 +42,7 @@ def run_trial(folder, seed, bursts):
             cluster.start(dice.randint(max(nodes, 12), 24))
             nemesis.wait_until_safe()
             for _ in range(bursts if delay < 100 else 2):
-                nemesis.burst()
+                nemesis.burst(mix)
             cluster.finish()
         except AssertionError as error:
             found["seen from outside"] = [str(error)]
