@@ -1,0 +1,257 @@
+// What communication costs while nothing fails. It runs on any MPI, and checks its answers.
+//
+// Usage: fault_free SECONDS CASE:BYTES...     such as: fault_free 1 latency:8 allreduce:1048576
+//
+// Each case runs for about SECONDS, in batches. A batch lasts as long as its slowest rank, and a
+// line of JSON gives the batches' times in microseconds a call. The cases are in `cases`, below.
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+
+enum { batches_max = 10000, window = 32, neighbors = 4 };
+
+static MPI_Comm comm;
+static int rank, size;
+static int count;  // Of doubles, in a message or in one rank's block.
+static double *sent, *received;
+static MPI_Datatype every_other;
+
+static void check(int right) {
+  if (right) return;
+  fprintf(stderr, "fault_free: rank %d got a wrong answer\n", rank);
+  MPI_Abort(MPI_COMM_WORLD, 1);
+}
+
+// Every call sends its own number at both ends of the message, so stale data cannot pass. Between
+// the ends a rank sends its rank.
+static void stamp(double* block, double number) { block[0] = block[count - 1] = number; }
+
+static void expect(const double* block, double ends, double middle) {
+  check(block[0] == ends && block[count - 1] == ends && (count < 3 || block[count / 2] == middle));
+}
+
+static double* block_of(double* all, int index) { return all + (size_t)index * count; }
+static double sum_of_ranks(void) { return size * (size - 1.0) / 2; }
+
+// A fixed amount of arithmetic, of about a nanosecond a round, however often it is interrupted.
+static void work(long rounds) {
+  static volatile double kept = 1;
+  double value = kept;
+  for (long round = 0; round < rounds; ++round) value += 1;
+  kept = value;
+}
+
+// One way of a round trip between the first rank and the last.
+static void pass(int number, int items, MPI_Datatype type, int rewrite) {
+  const int from = number % 2 == 0 ? 0 : size - 1;
+  if (rank == from) {
+    for (int index = 0; rewrite && index < count; ++index) sent[index] = rank;
+    stamp(sent, number);
+    MPI_Send(sent, items, type, size - 1 - from, 0, comm);
+  } else if (rank == size - 1 - from) {
+    MPI_Recv(received, items, type, from, 0, comm, MPI_STATUS_IGNORE);
+    check(received[0] == number);
+    if (type == MPI_DOUBLE) expect(received, number, from);
+  }
+}
+
+static void latency(int number) { pass(number, count, MPI_DOUBLE, 0); }
+static void fresh(int number) { pass(number, count, MPI_DOUBLE, 1); }
+static void strided(int number) { pass(number, 1, every_other, 0); }
+
+static void stream(int number) {
+  MPI_Request requests[window];
+  MPI_Status statuses[window];
+  if (rank == 0) {
+    stamp(sent, number);
+    for (int index = 0; index < window; ++index) {
+      MPI_Isend(sent, count, MPI_DOUBLE, size - 1, 0, comm, &requests[index]);
+    }
+    MPI_Waitall(window, requests, statuses);
+    MPI_Recv(NULL, 0, MPI_BYTE, size - 1, 0, comm, MPI_STATUS_IGNORE);
+  } else if (rank == size - 1) {
+    // All into one buffer, as the usual bandwidth tests do.
+    for (int index = 0; index < window; ++index) {
+      MPI_Irecv(received, count, MPI_DOUBLE, 0, 0, comm, &requests[index]);
+    }
+    MPI_Waitall(window, requests, statuses);
+    expect(received, number, 0);
+    MPI_Send(NULL, 0, MPI_BYTE, 0, 0, comm);
+  }
+}
+
+static void barrier(int number) {
+  (void)number;
+  MPI_Barrier(comm);
+}
+
+static void allreduce(int number) {
+  stamp(sent, number);
+  MPI_Allreduce(sent, received, count, MPI_DOUBLE, MPI_SUM, comm);
+  expect(received, (double)number * size, sum_of_ranks());
+}
+
+static void reduce(int number) {
+  stamp(sent, number);
+  MPI_Reduce(sent, received, count, MPI_DOUBLE, MPI_SUM, 0, comm);
+  if (rank == 0) expect(received, (double)number * size, sum_of_ranks());
+}
+
+static void bcast(int number) {
+  stamp(sent, number);
+  MPI_Bcast(rank == 0 ? sent : received, count, MPI_DOUBLE, 0, comm);
+  if (rank != 0) expect(received, number, 0);
+}
+
+static void allgather(int number) {
+  stamp(sent, number);
+  MPI_Allgather(sent, count, MPI_DOUBLE, received, count, MPI_DOUBLE, comm);
+  for (int peer = 0; peer < size; ++peer) expect(block_of(received, peer), number, peer);
+}
+
+static void alltoall(int number) {
+  for (int peer = 0; peer < size; ++peer) stamp(block_of(sent, peer), number + peer);
+  MPI_Alltoall(sent, count, MPI_DOUBLE, received, count, MPI_DOUBLE, comm);
+  for (int peer = 0; peer < size; ++peer) expect(block_of(received, peer), number + rank, peer);
+}
+
+// Halos with four neighbours on a twisted torus, and a sum. Side s sends a `shrink`^s-th of
+// `count`.
+static void exchange_and_sum(int number, int shrink) {
+  int width = 1;
+  while (width * width < size) ++width;
+  const int offsets[neighbors] = {1, size - 1, width % size, size - width % size};
+  MPI_Request requests[2 * neighbors];
+  MPI_Status statuses[2 * neighbors];
+  int length = count;
+  for (int side = 0; side < neighbors; ++side, length = (length + shrink - 1) / shrink) {
+    double* halo = block_of(sent, side);
+    for (int index = 0; index < length; ++index) halo[index] = number;
+    const int from = (rank + offsets[side ^ 1]) % size, to = (rank + offsets[side]) % size;
+    MPI_Irecv(block_of(received, side), length, MPI_DOUBLE, from, side, comm, &requests[side]);
+    MPI_Isend(halo, length, MPI_DOUBLE, to, side, comm, &requests[neighbors + side]);
+  }
+  MPI_Waitall(2 * neighbors, requests, statuses);
+  length = count;
+  for (int side = 0; side < neighbors; ++side, length = (length + shrink - 1) / shrink) {
+    check(block_of(received, side)[0] == number && block_of(received, side)[length - 1] == number);
+  }
+  double sum = number;
+  MPI_Allreduce(MPI_IN_PLACE, &sum, 1, MPI_DOUBLE, MPI_SUM, comm);
+  check(sum == (double)number * size);
+}
+
+static void step(int number) { exchange_and_sum(number, 1); }
+
+static void uneven_step(int number) {
+  work((rank * 7919L + number * 104729L) % 100000);
+  exchange_and_sum(number, 4);
+}
+
+static const struct Case {
+  const char* name;
+  void (*call)(int number);
+  int messages;  // The time of a call is divided by this.
+  int busy;      // Whether only one rank in four takes part, while the others compute.
+} cases[] = {
+    {"latency", latency, 1},          // One way, from a buffer that hardly changes.
+    {"fresh", fresh, 1},              // The sender has just written all of it.
+    {"strided", strided, 1},          // Every other double.
+    {"stream", stream, window},       // Bandwidth is BYTES over the time.
+    {"step", step, 1},                // Equal halos and an allreduce, with no work.
+    {"uneven_step", uneven_step, 1},  // Up to 100 us of work first, and halos of four sizes.
+    {"busy", allreduce, 1, 1},
+    {"allreduce", allreduce, 1},
+    {"barrier", barrier, 1},
+    {"reduce", reduce, 1},
+    {"bcast", bcast, 1},
+    {"allgather", allgather, 1},
+    {"alltoall", alltoall, 1},
+};
+
+static double time_batch(const struct Case* chosen, int calls) {
+  static int number;
+  const double start = MPI_Wtime();
+  for (int call = 0; call < calls; ++call) chosen->call(number + call);
+  double seconds = MPI_Wtime() - start;
+  // Ranks that sat a case out have counted less.
+  double agreed[2] = {seconds, (number + calls) % 1000000};
+  MPI_Allreduce(MPI_IN_PLACE, agreed, 2, MPI_DOUBLE, MPI_MAX, comm);
+  number = (int)agreed[1];
+  return agreed[0];
+}
+
+static int ascending(const void* one, const void* other) {
+  return (*(const double*)one > *(const double*)other) -
+         (*(const double*)one < *(const double*)other);
+}
+
+static void measure(const struct Case* chosen, double seconds) {
+  static double times[batches_max];
+  MPI_Comm_rank(comm, &rank);
+  MPI_Comm_size(comm, &size);
+  const int has_blocks = chosen->call == allgather || chosen->call == alltoall;
+  const size_t room = (size_t)count * (has_blocks ? size : neighbors);
+  sent = malloc(room * sizeof *sent);
+  received = calloc(room, sizeof *received);
+  for (size_t index = 0; index < room; ++index) sent[index] = rank;
+  MPI_Type_vector(count, 1, 2, MPI_DOUBLE, &every_other);
+  MPI_Type_commit(&every_other);
+
+  // The warm-up also finds how many calls make a batch of some milliseconds.
+  int calls = 2;
+  time_batch(chosen, 0);
+  for (double spent = 0, last; spent < seconds / 4; spent += last) {
+    last = time_batch(chosen, calls);
+    if (last < 2e-3) calls *= 2;
+  }
+  int batches = 0;
+  double spent = 0;
+  while (spent < seconds && batches < batches_max)
+    spent += times[batches++] = time_batch(chosen, calls);
+
+  qsort(times, batches, sizeof *times, ascending);
+  const double scale = 1e6 / calls / chosen->messages;
+  if (rank == 0) {
+    printf(
+        "{\"case\": \"%s\", \"bytes\": %zu, \"ranks\": %d, \"median_us\": %.3f, \"mean_us\": %.3f, "
+        "\"p90_us\": %.3f, \"least_us\": %.3f}\n",
+        chosen->name, count * sizeof *sent, size, times[batches / 2] * scale,
+        spent / batches * scale, times[batches * 9 / 10] * scale, times[0] * scale);
+  }
+  MPI_Type_free(&every_other);
+  free(sent);
+  free(received);
+}
+
+static void measure_among_busy(const struct Case* chosen, double seconds) {
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  const int takes_part = rank % 4 == 0;
+  MPI_Comm_split(MPI_COMM_WORLD, takes_part, rank, &comm);
+  if (takes_part) measure(chosen, seconds);
+  MPI_Request everyone;
+  MPI_Ibarrier(MPI_COMM_WORLD, &everyone);
+  for (int done = 0; !done; MPI_Test(&everyone, &done, MPI_STATUS_IGNORE)) work(20000000);
+  MPI_Comm_free(&comm);
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  for (int index = 2; index < argc; ++index) {
+    char name[32] = "";
+    int bytes = 8;
+    sscanf(argv[index], "%31[^:]:%d", name, &bytes);
+    count = (bytes + 7) / 8;
+    const struct Case* chosen = cases;
+    const struct Case* const end = cases + sizeof cases / sizeof *cases;
+    while (chosen != end && strcmp(chosen->name, name) != 0) ++chosen;
+    if (chosen == end || count < 1) {
+      fprintf(stderr, "fault_free: %s is not CASE:BYTES; see bench/fault_free.c\n", argv[index]);
+      MPI_Abort(MPI_COMM_WORLD, 2);
+    }
+    comm = MPI_COMM_WORLD;
+    (chosen->busy ? measure_among_busy : measure)(chosen, atof(argv[1]));
+  }
+  return MPI_Finalize();
+}
