@@ -54,4 +54,9 @@ def run_trial(folder, seed, bursts, mix):
     judged = violations(record)
     if found:  # The job was cut short, so its processes had no chance to end.
         judged.pop("only the harmed die", None)
+        waiting = judged.pop("no hang", [])
+        if found["seen from outside"][0].startswith("waited"):
+            found = {"no hang": waiting + found["seen from outside"]}
+    if cluster.wrong_evictions:
+        found["right evictions"] = cluster.wrong_evictions
     return Verdict(+nemesis.faults, Counter(record.summary()), found | judged)

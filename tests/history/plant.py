@@ -1,0 +1,75 @@
+#!/usr/bin/python3
+"""Shows that the history checker can fail: plants one bug at a time in a scratch copy of the tree,
+and runs jobs until one is caught. Prints a row for docs/verification.md for each.
+"""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+from planted_bugs import BUGS
+
+ROOT = Path(__file__).resolve().parents[2]
+
+
+def edited(edits):
+    """The text of each file that the edits touch, after them."""
+    texts = {}
+    for name, old, new in edits:
+        text = texts.get(name) or (ROOT / "src" / name).read_text()
+        assert old in text, f"src/{name} no longer has {old!r}: update planted_bugs.py"
+        texts[name] = text.replace(old, new, 1)
+    return texts
+
+
+def hunt(scratch, options):
+    """Returns the first seed that fails, and the checks that it fails."""
+    subprocess.run(["ninja", "-C", scratch / "build", f"-j{options.cores}", "tocsin", "history-client"],
+                   check=True, stdout=sys.stderr)
+    environment = {**os.environ, "TOCSIN_BUILD": str(scratch / "build"), "TMPDIR": str(scratch),
+                   "TOCSIN_HANG_LIMIT": "30"}
+    for mix in ("ranks", "nodes"):
+        command = [ROOT / "tests/history/run.py", "--mix", mix, "--bursts", 20, "--faults", options.faults,
+                   "--jobs", max(1, options.cores // 2)]
+        output = subprocess.run([str(word) for word in command], env=environment, stdout=subprocess.PIPE,
+                                text=True).stdout
+        print(output, file=sys.stderr)
+        if seeds := re.findall(r"^seed (\d+) FAILED", output, re.MULTILINE):
+            checks = sorted(set(re.findall(r"^VIOLATED: (.*) \(", output, re.MULTILINE)))
+            return f"{mix} {min(map(int, seeds))}", ", ".join(checks)
+    return None
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("bugs", nargs="*", default=BUGS, help=f"any of {', '.join(BUGS)}")
+    parser.add_argument("--faults", type=int, default=1000, help="give up on a mix after this many")
+    parser.add_argument("--cores", type=int, default=6)
+    options = parser.parse_args()
+
+    missed = []
+    with tempfile.TemporaryDirectory(prefix="tocsin-planted-") as folder:
+        scratch = Path(folder)
+        shutil.copytree(ROOT, scratch, dirs_exist_ok=True, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
+        subprocess.run(["cmake", "-G", "Ninja", "-S", scratch, "-B", scratch / "build"],
+                       check=True, stdout=sys.stderr)
+        for bug in options.bugs:
+            description, edits = BUGS[bug]
+            texts = edited(edits)
+            for name, text in texts.items():
+                (scratch / "src" / name).write_text(text)
+            if not (caught := hunt(scratch, options)):
+                missed.append(bug)
+            print(f"| `{bug}` | {description} | {' | '.join(caught or ('', 'MISSED'))} |", flush=True)
+            for name in texts:
+                shutil.copyfile(ROOT / "src" / name, scratch / "src" / name)
+    return bool(missed)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

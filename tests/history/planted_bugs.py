@@ -1,0 +1,60 @@
+"""Bugs for plant.py, each as edits to src/: a file, some text in it, and what replaces that."""
+
+BUGS = {
+    "overtaking": ("An unexpected message is queued before the earlier ones", [
+        ("messaging/engine/matcher.cpp", "queues.unexpected.push_back(keep(", "queues.unexpected.push_front(keep(")]),
+    "repeats": ("What is sent again on a new connection is delivered again", [
+        ("transport/tcp/tcp_link.cpp", "  if (ahead != 0) return",
+         "  if (ahead < 0 && preamble.kind == RecordKind::sent) inbox_.on_frame(preamble.header, payload);\n"
+         "  if (ahead != 0) return")]),
+    "late-read": ("A resend reads the buffer of a send that has completed", [
+        ("transport/tcp/tcp_link.cpp", "backlog_.copy_newest();", "")]),
+    "late-write": ("A long message still lands after a revoke has failed its receive", [
+        ("messaging/engine/peer.cpp", "}  // namespace\n",
+         "std::map<std::pair<Peer*, std::uint32_t>, std::byte*> orphans;\n}  // namespace\n"),
+        ("messaging/engine/peer.cpp", "#include <utility>", "#include <map>\n#include <utility>"),
+        ("messaging/engine/peer.cpp", "    if (!group || receive.context_->key() == group) receive.fail(why);",
+         "    if (receive.context_->key() == group) orphans[{this, receive.transfer_}] = receive.buffer_.data();\n"
+         "    if (!group || receive.context_->key() == group) receive.fail(why);"),
+        ("messaging/engine/peer.cpp", "return receive == nullptr ? nullptr :",
+         "return receive == nullptr ? std::exchange(orphans[{this, Frame::from(header).transfer}], nullptr) :")]),
+    "no-fence": ("Messages of a process that has been reported dead stay in the queue", [
+        ("messaging/engine/news.cpp", "if (is_dead(process)) matcher_.drop", "if (!is_dead(process)) matcher_.drop")]),
+    "wait-for-dead": ("A posted receive is not failed when its sender dies", [
+        ("messaging/engine/news.cpp", "Matcher::on_members_failed(*context);", "")]),
+    "blame-all": ("A death fails the receives from every rank", [
+        ("messaging/engine/matcher.cpp", "if (context.engine().is_dead(sender)) receive", "receive")]),
+    "partial-sum": ("A collective goes on without the part of a dead rank", [
+        ("messaging/collectives/collective.cpp", "    if (!status.ok()) outcome_ =",
+         "    if (status.failure == Failure::process_failed) continue;\n    if (!status.ok()) outcome_ =")]),
+    "split-order": ("MPI_Comm_split ignores its keys", [
+        ("messaging/groups/blueprint.cpp", "return table[each].choice.order;", "return each;")]),
+    "same-epoch": ("An id is lent again with the same epoch", [
+        ("protocol/registry/lender.cpp", "key.epoch + 1", "key.epoch")]),
+    "early-notice": ("A revoke that arrives before its group exists is not looked for", [
+        ("messaging/engine/engine.cpp", "if (is_revoked_on_board(context.key())) {", "if (false) {")]),
+    "revoke-spreads": ("A revoke reaches derived communicators unasked", [
+        ("messaging/groups/communicator.hpp", "revokes_derived = false", "revokes_derived = true")]),
+    "send-on-revoked": ("A send does not look whether its group is revoked", [
+        ("messaging/engine/send.cpp", "if (context.revoked()) return",
+         "if (context.revoked() && data.size() > 8) return")]),
+    "lost-vote": ("An agreement drops the flags of a node that reports a death", [
+        ("protocol/agreement/round.cpp", "into->vote.flags & other.vote.flags",
+         "into->vote.flags & (other.dead.empty() ? other.vote.flags : other.vote.flags | 0xffff0)")]),
+    "local-error": ("Each rank decides the error of an agreement by its own acknowledgements", [
+        ("messaging/groups/agreement.cpp", "[&flags, read_half]", "[&flags, &comm, read_half]"),
+        ("messaging/groups/agreement.cpp", "return decision.all_acknowledged ?",
+         "return comm.acknowledged() >= decision.dead.size() ?")]),
+    "impatience": ("A node is evicted after half of the pause tolerance", [
+        ("protocol/detector/timing.hpp", "return settings.pause_tolerance + answer_margin;",
+         "return settings.pause_tolerance / 2;")]),
+    "no-majority": ("A minority may evict", [
+        ("protocol/membership/electorate.hpp", "return 2 * count > total ||", "return count > 0 ||")]),
+    "two-copies": ("A checkpoint has two copies, not three", [
+        ("store/view.hpp", "copies_max = 3", "copies_max = 2")]),
+    "disk-first": ("A restore prefers the disk to a newer version in memory", [
+        ("recovery/survey.cpp", "  if (!version) version = search_disk(reach);",
+         "  floor_ = 0;\n  if (auto older = search_disk(reach)) version = older;")]),
+    "same-stamp": ("A version that is saved again after a rollback has the name of the first", [
+        ("recovery/checkpoints.cpp", "version{next_stamp_++,", "version{static_cast<store::Stamp>(label + 1),")]),
+}
