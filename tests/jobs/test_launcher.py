@@ -114,6 +114,15 @@ def test_what_a_dead_node_left_running_is_ended(job):
     assert job.wait() != 0
 
 
+def test_a_lost_node_fails_a_job_that_never_chose_to_handle_it(job):
+    job.start(*shell("echo ready; until test -e stop; do sleep 0.05; done"), ranks=4, nodes=4)
+    job.wait_for_output("ready", count=4)
+    job.kill_nodes(1)
+    job.wait_until(lambda: job.events("eviction"), "the eviction")
+    (job.folder / "stop").touch()
+    assert job.wait() == 1
+
+
 def test_many_jobs_run_at_once(new_job):
     jobs = [new_job() for _ in range(12)]
     for job in jobs:
