@@ -26,7 +26,8 @@ What it costs:
 
 ## Priority
 
-`mpiexec -n 128 --local-nodes NODES build/bench/unblock 21 [busy]`: milliseconds from the kill until the
+`mpiexec -n 128 --local-nodes NODES build/bench/unblock 21 [busy]` (since folded into `faults crash`):
+milliseconds from the kill until the
 last waiting rank is out of its call, median / worst, in two series (load 76, then 84 to 107). As root the
 agent gets SCHED_RR; the other columns ran as an ordinary user.
 

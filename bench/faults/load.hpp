@@ -1,0 +1,42 @@
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <vector>
+
+#include "crew.hpp"
+#include "options.hpp"
+
+namespace bench {
+
+// A model's time step: halos with four neighbours on a grid, then an allreduce, all checked.
+// With uneven traffic, one rank in sixteen sends 64 times what the others do.
+class Load {
+ public:
+  Load(const Crew& crew, const Options& options);
+  Load(const Load&) = delete;
+  Load& operator=(const Load&) = delete;
+  // After an interrupted step, revoke first: this waits for the transfers that were under way.
+  ~Load();
+
+  // Returns whether any rank wants to stop.
+  bool step(bool wants_to_stop);
+
+ private:
+  static constexpr int sides = 4;
+
+  [[nodiscard]] std::size_t halo_words(int rank) const;
+  [[nodiscard]] std::uint64_t stamp(int rank) const { return steps_ << 32 | rank; }
+  void exchange_halos();
+
+  const Crew& crew_;
+  const Options& options_;
+  double checksum_;
+  std::uint64_t steps_ = 0;
+  std::array<int, sides> neighbors_{};  // Opposite sides differ in the lowest bit.
+  std::vector<std::uint64_t> outgoing_;
+  std::array<std::vector<std::uint64_t>, sides> incoming_;
+  std::array<MPI_Request, 2 * std::size_t{sides}> requests_{};
+};
+
+}  // namespace bench

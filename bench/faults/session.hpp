@@ -1,0 +1,56 @@
+#pragma once
+
+#include <limits>
+#include <random>
+#include <vector>
+
+#include "clock.hpp"
+#include "crew.hpp"
+#include "options.hpp"
+#include "report.hpp"
+
+namespace bench {
+
+// The time given by a rank that has none to give.
+inline constexpr double never = std::numeric_limits<double>::quiet_NaN();
+
+// When the first and the last rank did something, on the shared clock.
+struct Spread {
+  double first;
+  double last;
+};
+
+// What every case works with.
+struct Session {
+  explicit Session(const Options& given)
+      : options(given),
+        clock(given.one_clock),
+        report(given.name, crew.rank() == 0),
+        random(given.seed),
+        lead(given.lead) {}
+
+  // Collective. A time on the shared clock that is `lead` after the last rank came here.
+  double plan();
+  // Collective. Takes local times.
+  [[nodiscard]] std::vector<Spread> spreads(const std::vector<double>& times) const;
+  // From 0 to below `limit`. Every rank draws the same.
+  int draw(int limit) { return static_cast<int>(random() % limit); }
+
+  Options options;
+  Crew crew;
+  SharedClock clock;
+  Report report;
+  std::mt19937 random;
+  double lead;
+};
+
+inline double milliseconds(double from, double to) { return (to - from) * 1000; }
+
+void run_crash(Session& session);
+void run_revoke(Session& session);
+void run_grid(Session& session);
+void run_shrink(Session& session);
+void run_outage(Session& session);
+void run_floor(Session& session);
+
+}  // namespace bench
