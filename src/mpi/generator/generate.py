@@ -1,10 +1,13 @@
-"""Turns the API table into the C binding: generate.py SOURCE_ROOT BUILD_ROOT."""
+"""Turns the API table into the C and Fortran bindings: generate.py SOURCE_ROOT BUILD_ROOT."""
 
 import sys
 from pathlib import Path
 
 import c_header
 import entry_points
+import fortran_entry_points
+import fortran_interfaces
+import support_page
 import table
 
 
@@ -27,6 +30,16 @@ def main(source_root, build_root):
     write(generated / "error_classes.inc", entry_points.error_classes(constants))
     for chapter in chapters:
         write(generated / f"calls/{chapter.name}.hpp", entry_points.prototypes(chapter))
+    write(build_root / "generated/mpi-support.md", support_page.page(chapters))
+
+    template = (source_root / "include/mpif.h.in").read_text()
+    generated = build_root / "generated/fortran"
+    write(build_root / "include/mpif.h", fortran_interfaces.include_file(template, constants, chapters))
+    write(generated / "entry_points.cpp", fortran_entry_points.source(chapters))
+    write(generated / "mpi_handles.f90", fortran_interfaces.handles_module())
+    for suffix, f08 in (("", False), ("_f08", True)):
+        write(generated / f"constants{suffix}.inc", fortran_interfaces.constants_text(constants, f08))
+        write(generated / f"interfaces{suffix}.inc", fortran_interfaces.interfaces_text(chapters, f08))
 
 
 if __name__ == "__main__":

@@ -29,7 +29,7 @@ def checked_rank(check):
 
 
 def callback(name):
-    return Kind(f"MPI_{name}_function*", "external", f"procedure(MPI_{name}_function)")
+    return Kind(f"MPI_{name}_function*", "external")
 
 
 ADDRESS_KIND = "integer(kind=MPI_ADDRESS_KIND)"

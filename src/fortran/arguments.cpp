@@ -1,0 +1,40 @@
+#include "fortran/arguments.hpp"
+
+#include <algorithm>
+
+// Aligned as widely as any compiler aligns a common block, or the linker would warn.
+alignas(64) MarksOne mpipriv1_;
+alignas(64) MarksTwo mpipriv2_;
+alignas(64) CharacterMarks mpiprivc_;
+alignas(64) int mpifcmb5_;
+alignas(64) int mpifcmb9_;
+
+namespace tocsin::fortran {
+namespace {
+
+// C code that is handed a Fortran status compares it with these.
+[[gnu::constructor]] void publish_marks() {
+  MPI_F_STATUS_IGNORE = &mpipriv1_.status_ignore.count_lo;
+  MPI_F_STATUSES_IGNORE = &mpipriv2_.statuses_ignore.count_lo;
+}
+
+}  // namespace
+
+int* to_array(int* array) {
+  if (array == &mpifcmb5_) return MPI_UNWEIGHTED;
+  if (array == &mpifcmb9_) return MPI_WEIGHTS_EMPTY;
+  return array == &mpipriv2_.errcodes_ignore ? MPI_ERRCODES_IGNORE : array;
+}
+
+void count_from_one(int* indices, int count, int error) {
+  // A call that refused its arguments has written neither the indices nor their count.
+  if (error != MPI_SUCCESS) PMPI_Error_class(error, &error);
+  if (error == MPI_ERR_ARG || error == MPI_ERR_COUNT || error == MPI_ERR_REQUEST) return;
+  for (int at = 0; at < count; ++at) indices[at] += indices[at] >= 0;
+}
+
+std::vector<MPI_Aint> widened(const int* addresses, int count) {
+  return {addresses, addresses + std::max(count, 0)};
+}
+
+}  // namespace tocsin::fortran

@@ -1,0 +1,76 @@
+// Turns Fortran's arguments into C's, and back.
+#pragma once
+
+#include <mpi.h>
+
+#include <vector>
+
+// A tool replaces the `mpi_` names with its own, and reaches us by the `pmpi_` ones.
+#define TOCSIN_FORTRAN_ALIAS(name, defined) \
+  __attribute__((weak, alias(#defined))) decltype(defined) name
+// Given `pmpi_<call>_`, makes the call's other names.
+#define TOCSIN_FORTRAN_NAMES(call)                         \
+  TOCSIN_FORTRAN_ALIAS(mpi_##call##_, pmpi_##call##_);     \
+  TOCSIN_FORTRAN_ALIAS(mpi_##call##_f08_, pmpi_##call##_); \
+  TOCSIN_FORTRAN_ALIAS(pmpi_##call##_f08_, pmpi_##call##_)
+
+// The common blocks of mpif.h. Fortran has no null, so it says "none" with these addresses.
+extern "C" {
+extern struct MarksOne {
+  int bottom;
+  int in_place;
+  MPI_Status status_ignore;
+} mpipriv1_;
+extern struct MarksTwo {
+  MPI_Status statuses_ignore;
+  int errcodes_ignore;
+} mpipriv2_;
+extern struct CharacterMarks {
+  char argvs_null;
+  char argv_null;
+} mpiprivc_;
+extern int mpifcmb5_;  // MPI_UNWEIGHTED.
+extern int mpifcmb9_;  // MPI_WEIGHTS_EMPTY.
+}
+
+namespace tocsin::fortran {
+
+using RankRange = int[3];
+
+inline void report(int error, int* ierror) {
+  if (ierror != nullptr) *ierror = error;
+}
+
+inline void* to_buffer(void* buffer) {
+  if (buffer == &mpipriv1_.in_place) return MPI_IN_PLACE;
+  return buffer == &mpipriv1_.bottom ? MPI_BOTTOM : buffer;
+}
+
+inline MPI_Status* to_status(MPI_Status* status) {
+  const bool ignored = status == &mpipriv1_.status_ignore || status == &mpipriv2_.statuses_ignore;
+  return ignored ? MPI_STATUS_IGNORE : status;
+}
+
+inline void* to_pointer(MPI_Aint value) { return reinterpret_cast<void*>(value); }
+
+[[nodiscard]] int* to_array(int* array);
+
+// For the indices that a call which returned `error` has written. `count` may be MPI_UNDEFINED.
+void count_from_one(int* indices, int count, int error);
+
+// MPI-1 held addresses in default integers.
+[[nodiscard]] std::vector<MPI_Aint> widened(const int* addresses, int count);
+
+// Hands its value to Fortran when it is destroyed, at the end of the statement that makes the call.
+class OutputAddress {
+ public:
+  explicit OutputAddress(int* target) : target_(target) {}
+  ~OutputAddress() { *target_ = static_cast<int>(value_); }
+  MPI_Aint* data() { return &value_; }
+
+ private:
+  int* target_;
+  MPI_Aint value_ = 0;
+};
+
+}  // namespace tocsin::fortran

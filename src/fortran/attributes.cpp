@@ -1,0 +1,154 @@
+// Attributes. Fortran's are integers where C's are pointers: as wide as an address, or in MPI-1's
+// calls a default integer. Its callbacks take everything by address and end with an `ierror`.
+
+#include <mutex>
+#include <set>
+#include <tuple>
+
+#include "fortran/arguments.hpp"
+
+namespace tocsin::fortran {
+namespace {
+
+template <typename Value>
+using Copy = void(int* handle, int* keyval, Value* extra, Value* in, Value* out, int* flag,
+                  int* ierror);
+template <typename Value>
+using Delete = void(int* handle, int* keyval, Value* value, Value* extra, int* ierror);
+
+template <typename Value>
+Value to_value(void* pointer) {
+  return static_cast<Value>(reinterpret_cast<MPI_Aint>(pointer));
+}
+
+template <typename Value>
+struct Callbacks {
+  Copy<Value>* on_copy;
+  Delete<Value>* on_delete;
+  Value extra;
+
+  [[nodiscard]] auto key() const {
+    return std::tuple(reinterpret_cast<MPI_Aint>(on_copy), reinterpret_cast<MPI_Aint>(on_delete),
+                      extra);
+  }
+  bool operator<(const Callbacks& other) const { return key() < other.key(); }
+
+  static int copy(int handle, int keyval, void* state, void* in, void* out, int* flag) {
+    Callbacks self = *static_cast<Callbacks*>(state);
+    auto original = to_value<Value>(in);
+    Value duplicate = 0;
+    int error = MPI_SUCCESS;
+    self.on_copy(&handle, &keyval, &self.extra, &original, &duplicate, flag, &error);
+    *static_cast<void**>(out) = to_pointer(duplicate);
+    return error;
+  }
+  static int erase(int handle, int keyval, void* pointer, void* state) {
+    Callbacks self = *static_cast<Callbacks*>(state);
+    auto value = to_value<Value>(pointer);
+    int error = MPI_SUCCESS;
+    self.on_delete(&handle, &keyval, &value, &self.extra, &error);
+    return error;
+  }
+};
+
+template <typename Value>
+int create_keyval(decltype(PMPI_Comm_create_keyval)* create, Callbacks<Value> callbacks,
+                  int* keyval) {
+  // Nothing tells us when a key has been used for the last time, so equal ones share a record.
+  static std::mutex mutex;
+  static auto& known = *new std::set<Callbacks<Value>>;
+  std::unique_lock lock(mutex);
+  const auto* kept = &*known.insert(callbacks).first;
+  lock.unlock();
+  return create(Callbacks<Value>::copy, Callbacks<Value>::erase, keyval,
+                const_cast<Callbacks<Value>*>(kept));
+}
+
+// A predefined key is C's plus one, and yields the number that C is given the address of.
+template <typename Value>
+int get_attribute(decltype(PMPI_Comm_get_attr)* get, int handle, int keyval, Value* value,
+                  int* flag) {
+  const bool is_predefined = keyval > MPI_TAG_UB && keyval <= MPI_WIN_MODEL + 1;
+  keyval -= is_predefined;
+  void* found = nullptr;
+  const int error = get(handle, keyval, &found, flag);
+  if (error != MPI_SUCCESS || *flag == 0) return error;
+  if (!is_predefined || keyval == MPI_WIN_BASE) {
+    *value = to_value<Value>(found);
+  } else {
+    *value = keyval == MPI_WIN_SIZE ? static_cast<Value>(*static_cast<MPI_Aint*>(found))
+                                    : *static_cast<int*>(found);
+  }
+  return error;
+}
+
+template <typename Value>
+void duplicate(const Value* in, Value* out, int* flag, int* ierror) {
+  *out = *in;
+  *flag = 1;
+  *ierror = MPI_SUCCESS;
+}
+
+}  // namespace
+
+extern "C" {
+
+void pmpi_comm_create_keyval_(Copy<MPI_Aint>* copy, Delete<MPI_Aint>* erase, int* keyval,
+                              const MPI_Aint* extra, int* ierror) {
+  report(create_keyval<MPI_Aint>(PMPI_Comm_create_keyval, {copy, erase, *extra}, keyval), ierror);
+}
+void pmpi_type_create_keyval_(Copy<MPI_Aint>* copy, Delete<MPI_Aint>* erase, int* keyval,
+                              const MPI_Aint* extra, int* ierror) {
+  report(create_keyval<MPI_Aint>(PMPI_Type_create_keyval, {copy, erase, *extra}, keyval), ierror);
+}
+void pmpi_keyval_create_(Copy<int>* copy, Delete<int>* erase, int* keyval, const int* extra,
+                         int* ierror) {
+  report(create_keyval<int>(PMPI_Keyval_create, {copy, erase, *extra}, keyval), ierror);
+}
+
+void pmpi_comm_get_attr_(const int* comm, const int* keyval, MPI_Aint* value, int* flag,
+                         int* ierror) {
+  report(get_attribute(PMPI_Comm_get_attr, *comm, *keyval, value, flag), ierror);
+}
+void pmpi_type_get_attr_(const int* type, const int* keyval, MPI_Aint* value, int* flag,
+                         int* ierror) {
+  report(get_attribute(PMPI_Type_get_attr, *type, *keyval, value, flag), ierror);
+}
+void pmpi_win_get_attr_(const int* win, const int* keyval, MPI_Aint* value, int* flag,
+                        int* ierror) {
+  report(get_attribute(PMPI_Win_get_attr, *win, *keyval, value, flag), ierror);
+}
+void pmpi_attr_get_(const int* comm, const int* keyval, int* value, int* flag, int* ierror) {
+  report(get_attribute(PMPI_Attr_get, *comm, *keyval, value, flag), ierror);
+}
+
+TOCSIN_FORTRAN_NAMES(comm_create_keyval);
+TOCSIN_FORTRAN_NAMES(type_create_keyval);
+TOCSIN_FORTRAN_NAMES(keyval_create);
+TOCSIN_FORTRAN_NAMES(comm_get_attr);
+TOCSIN_FORTRAN_NAMES(type_get_attr);
+TOCSIN_FORTRAN_NAMES(win_get_attr);
+TOCSIN_FORTRAN_NAMES(attr_get);
+
+// The predefined callbacks.
+void mpi_dup_fn_(int*, int*, int*, const int* in, int* out, int* flag, int* ierror) {
+  duplicate(in, out, flag, ierror);
+}
+void mpi_comm_dup_fn_(int*, int*, void*, const MPI_Aint* in, MPI_Aint* out, int* flag,
+                      int* ierror) {
+  duplicate(in, out, flag, ierror);
+}
+void mpi_null_copy_fn_(int*, int*, void*, void*, void*, int* flag, int* ierror) {
+  *flag = 0;
+  *ierror = MPI_SUCCESS;
+}
+void mpi_null_delete_fn_(int*, int*, void*, void*, int* ierror) { *ierror = MPI_SUCCESS; }
+
+TOCSIN_FORTRAN_ALIAS(mpi_type_dup_fn_, mpi_comm_dup_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_comm_null_copy_fn_, mpi_null_copy_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_type_null_copy_fn_, mpi_null_copy_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_comm_null_delete_fn_, mpi_null_delete_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_type_null_delete_fn_, mpi_null_delete_fn_);
+}
+
+}  // namespace tocsin::fortran

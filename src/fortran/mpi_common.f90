@@ -1,0 +1,37 @@
+! What `use mpi` and `use mpi_f08` have alike, so that one program unit can see both.
+module mpi_common
+  implicit none
+
+  integer, parameter :: MPI_STATUS_SIZE = 5, MPI_SOURCE = 3, MPI_TAG = 4, MPI_ERROR = 5
+  integer, parameter :: MPI_INTEGER_KIND = 4, MPI_ADDRESS_KIND = 8
+  integer, parameter :: MPI_OFFSET_KIND = 8, MPI_COUNT_KIND = 8
+  logical, parameter :: MPI_SUBARRAYS_SUPPORTED = .false., MPI_ASYNC_PROTECTS_NONBLOCKING = .false.
+
+  ! The library knows these by their addresses. Each module adds the blocks that hold a status.
+  integer :: MPI_UNWEIGHTED(1), MPI_WEIGHTS_EMPTY(1)
+  character :: MPI_ARGVS_NULL(1, 1), MPI_ARGV_NULL(1)
+  common /mpiprivc/ MPI_ARGVS_NULL, MPI_ARGV_NULL
+  common /mpifcmb5/ MPI_UNWEIGHTED
+  common /mpifcmb9/ MPI_WEIGHTS_EMPTY
+
+  external :: MPI_COMM_NULL_COPY_FN, MPI_COMM_NULL_DELETE_FN, MPI_COMM_DUP_FN
+  external :: MPI_TYPE_NULL_COPY_FN, MPI_TYPE_NULL_DELETE_FN, MPI_TYPE_DUP_FN
+
+  interface
+    subroutine MPI_F_sync_reg(buf)
+      !GCC$ attributes no_arg_check :: buf
+      type(*), dimension(*) :: buf
+    end subroutine
+  end interface
+
+contains
+
+  subroutine MPI_Sizeof(x, size, ierror)
+    class(*), dimension(..), intent(in) :: x
+    integer, intent(out) :: size
+    integer, optional, intent(out) :: ierror
+    size = storage_size(x) / 8
+    if (present(ierror)) ierror = 0
+  end subroutine
+
+end module

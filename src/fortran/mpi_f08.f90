@@ -1,0 +1,59 @@
+module mpi_f08
+  use, intrinsic :: iso_c_binding, only: c_int, c_ptr
+  use mpi_common
+  use mpi_handles
+  implicit none
+  private :: c_int
+
+  include 'constants_f08.inc'
+
+  type, bind(C) :: MPI_Status
+    integer(c_int) :: count_lo, count_hi_and_cancelled
+    integer(c_int) :: MPI_SOURCE, MPI_TAG, MPI_ERROR
+  end type
+
+  integer :: MPI_BOTTOM, MPI_IN_PLACE, MPI_ERRCODES_IGNORE(1)
+  type(MPI_Status) :: MPI_STATUS_IGNORE, MPI_STATUSES_IGNORE(1)
+  common /mpipriv1/ MPI_BOTTOM, MPI_IN_PLACE, MPI_STATUS_IGNORE
+  common /mpipriv2/ MPI_STATUSES_IGNORE, MPI_ERRCODES_IGNORE
+
+  include 'interfaces_f08.inc'
+
+  abstract interface
+    subroutine MPI_User_function(invec, inoutvec, len, datatype)
+      import
+      type(c_ptr), value :: invec, inoutvec
+      integer :: len
+      type(MPI_Datatype) :: datatype
+    end subroutine
+    subroutine MPI_Comm_errhandler_function(comm, error_code)
+      import
+      type(MPI_Comm) :: comm
+      integer :: error_code
+    end subroutine
+  end interface
+
+contains
+
+  subroutine MPI_Status_f2f08(f_status, f08_status, ierror)
+    integer, intent(in) :: f_status(MPI_STATUS_SIZE)
+    type(MPI_Status), intent(out) :: f08_status
+    integer, optional, intent(out) :: ierror
+    f08_status = transfer(f_status, f08_status)
+    if (present(ierror)) ierror = MPI_SUCCESS
+  end subroutine
+
+  subroutine MPI_Status_f082f(f08_status, f_status, ierror)
+    type(MPI_Status), intent(in) :: f08_status
+    integer, intent(out) :: f_status(MPI_STATUS_SIZE)
+    integer, optional, intent(out) :: ierror
+    f_status = transfer(f08_status, f_status)
+    if (present(ierror)) ierror = MPI_SUCCESS
+  end subroutine
+
+end module
+
+! Open MPI keeps the calls for faults here, so programs written for it name this module.
+module mpi_f08_ext
+  use mpi_f08
+end module

@@ -1,0 +1,69 @@
+// The few calls, besides those for attributes, whose Fortran form the table cannot describe.
+#include <memory>
+
+#include "fortran/arguments.hpp"
+
+namespace tocsin::fortran {
+namespace {
+
+struct GeneralizedRequest {
+  using Query = void(MPI_Aint* extra, MPI_Status* status, int* ierror);
+  using Free = void(MPI_Aint* extra, int* ierror);
+  using Cancel = void(MPI_Aint* extra, int* complete, int* ierror);
+
+  Query* on_query;
+  Free* on_free;
+  Cancel* on_cancel;
+  MPI_Aint* extra;  // The program's own variable, which its callbacks may count in.
+
+  static int query(void* state, MPI_Status* status) {
+    const auto* self = static_cast<GeneralizedRequest*>(state);
+    int error = MPI_SUCCESS;
+    self->on_query(self->extra, status, &error);
+    return error;
+  }
+  static int free(void* state) {
+    const std::unique_ptr<GeneralizedRequest> self(static_cast<GeneralizedRequest*>(state));
+    int error = MPI_SUCCESS;
+    self->on_free(self->extra, &error);
+    return error;
+  }
+  static int cancel(void* state, int complete) {
+    const auto* self = static_cast<GeneralizedRequest*>(state);
+    int error = MPI_SUCCESS;
+    self->on_cancel(self->extra, &complete, &error);
+    return error;
+  }
+};
+
+}  // namespace
+
+extern "C" {
+
+void pmpi_grequest_start_(GeneralizedRequest::Query* query, GeneralizedRequest::Free* free,
+                          GeneralizedRequest::Cancel* cancel, MPI_Aint* extra, MPI_Request* request,
+                          int* ierror) {
+  auto* state = new GeneralizedRequest{query, free, cancel, extra};
+  const int error = PMPI_Grequest_start(GeneralizedRequest::query, GeneralizedRequest::free,
+                                        GeneralizedRequest::cancel, state, request);
+  if (error != MPI_SUCCESS) delete state;
+  report(error, ierror);
+}
+TOCSIN_FORTRAN_NAMES(grequest_start);
+
+// Only mpi_f08 has a pointer to put the address in.
+void pmpi_buffer_detach_f08_(void* address, int* size, int* ierror) {
+  report(PMPI_Buffer_detach(address, size), ierror);
+}
+void pmpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
+  void* address = nullptr;
+  pmpi_buffer_detach_f08_(&address, size, ierror);
+}
+TOCSIN_FORTRAN_ALIAS(mpi_buffer_detach_f08_, pmpi_buffer_detach_f08_);
+TOCSIN_FORTRAN_ALIAS(mpi_buffer_detach_, pmpi_buffer_detach_);
+
+// Being out of the compiler's sight is all that it has to do.
+void mpi_f_sync_reg_(void* /*buffer*/) {}
+}
+
+}  // namespace tocsin::fortran

@@ -1,0 +1,41 @@
+#include "fortran/strings.hpp"
+
+#include <algorithm>
+#include <cstring>
+
+#include "fortran/arguments.hpp"
+
+namespace tocsin::fortran {
+
+std::string without_padding(const char* text, std::size_t length) {
+  while (length > 0 && text[length - 1] == ' ') --length;
+  return {text, length};
+}
+
+std::string trimmed(const char* text, std::size_t length) {
+  std::string kept = without_padding(text, length);
+  return kept.erase(0, kept.find_first_not_of(' '));
+}
+
+// It starts as a copy, so a call that writes nothing changes nothing.
+OutputString::OutputString(char* text, std::size_t length, int room)
+    : target_(text, length), buffer_(text, length) {
+  buffer_.resize(std::max<std::size_t>(length, std::max(room, 0)) + 1);
+}
+
+OutputString::~OutputString() {
+  const std::size_t used = strnlen(buffer_.data(), target_.size());
+  std::fill(std::copy_n(buffer_.begin(), used, target_.begin()), target_.end(), ' ');
+}
+
+Arguments::Arguments(const char* strings, std::size_t length) {
+  for (; strings != &mpiprivc_.argv_null; strings += length) {
+    std::string argument = trimmed(strings, length);
+    if (argument.empty()) break;
+    strings_.push_back(std::move(argument));
+  }
+  for (std::string& argument : strings_) pointers_.push_back(argument.data());
+  pointers_.push_back(nullptr);
+}
+
+}  // namespace tocsin::fortran

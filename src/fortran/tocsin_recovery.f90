@@ -1,0 +1,92 @@
+! Repair and checkpoints, as include/tocsin/recovery.h describes them. A communicator is an integer
+! here: with mpi_f08, pass comm%MPI_VAL. Protected memory must be contiguous, and a target.
+module tocsin_recovery
+  use, intrinsic :: iso_c_binding
+  implicit none
+  private
+  public :: tocsin_start, tocsin_recover, tocsin_error_text, tocsin_protect, tocsin_unprotect_all
+  public :: tocsin_restore, tocsin_restore_older, tocsin_checkpoint, tocsin_wait, tocsin_get_status
+
+  integer, parameter, public :: TOCSIN_AGAIN = -1, TOCSIN_ERR_USAGE = -2, TOCSIN_ERR_LOST = -3
+  integer, parameter, public :: TOCSIN_ERR_MISMATCH = -4, TOCSIN_ERR_DISK = -5
+  integer, parameter, public :: TOCSIN_ERR_SYSTEM = -6, TOCSIN_ERR_GAVE_UP = -7
+  integer, parameter, public :: TOCSIN_REPAIR = 1, TOCSIN_SHRINK = 2, TOCSIN_NO_VERSION = -1
+  integer, parameter, public :: TOCSIN_IN_MEMORY = 1, TOCSIN_ON_DISK = 2
+  integer, parameter, public :: TOCSIN_ORIGINAL = 0, TOCSIN_SURVIVOR = 1, TOCSIN_REPLACEMENT = 2
+
+  type, bind(C), public :: tocsin_status
+    integer(c_int64_t) :: in_memory, on_disk
+    integer(c_int) :: role, recoveries
+  end type
+
+  abstract interface
+    integer(c_int) function restoration(comm, version) bind(C)
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), intent(out) :: version
+    end function
+  end interface
+  procedure(restoration), bind(C) :: tocsin_restore, tocsin_restore_older
+
+  interface
+    integer(c_int) function start(policy, folder, comm) bind(C, name='tocsin_start')
+      import
+      integer(c_int), value :: policy
+      character(kind=c_char), intent(in) :: folder(*)
+      integer(c_int), intent(out) :: comm
+    end function
+    integer(c_int) function tocsin_recover(comm, error) bind(C)
+      import
+      integer(c_int), intent(inout) :: comm
+      integer(c_int), value :: error
+    end function
+    type(c_ptr) function error_text() bind(C, name='tocsin_error_text')
+      import
+    end function
+    integer(c_int) function tocsin_protect(id, data, size) bind(C)
+      import
+      integer(c_int64_t), value :: id
+      !GCC$ attributes no_arg_check :: data
+      type(*), dimension(*), target :: data
+      integer(c_size_t), value :: size
+    end function
+    integer(c_int) function tocsin_unprotect_all() bind(C)
+      import
+    end function
+    integer(c_int) function tocsin_checkpoint(comm, version) bind(C)
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), value :: version
+    end function
+    integer(c_int) function tocsin_wait(comm, level) bind(C)
+      import
+      integer(c_int), value :: comm, level
+    end function
+    integer(c_int) function tocsin_get_status(status) bind(C)
+      import
+      type(tocsin_status), intent(out) :: status
+    end function
+    integer(c_size_t) function strlen(text) bind(C)
+      import
+      type(c_ptr), value :: text
+    end function
+  end interface
+
+contains
+
+  integer function tocsin_start(policy, folder, comm)
+    integer, intent(in) :: policy
+    character(len=*), intent(in) :: folder
+    integer, intent(out) :: comm
+    tocsin_start = start(policy, trim(folder) // c_null_char, comm)
+  end function
+
+  function tocsin_error_text() result(text)
+    character(len=:), allocatable :: text
+    character(kind=c_char), pointer :: letters(:)
+    call c_f_pointer(error_text(), letters, [strlen(error_text())])
+    allocate (character(len=size(letters)) :: text)
+    text = transfer(letters, text)
+  end function
+
+end module

@@ -1,0 +1,100 @@
+"""Renders the C++ functions that Fortran calls.
+
+gfortran passes everything by address, and each string's length after the last argument. A handle of
+mpi_f08 is one integer and an absent `ierror` is null, so one function serves all three interfaces.
+"""
+
+from dataclasses import dataclass
+
+from entry_points import NOTICE
+
+# src/fortran/attributes.cpp and special_calls.cpp have these.
+HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Keyval_create", "Grequest_start",
+                "Comm_get_attr", "Type_get_attr", "Win_get_attr", "Attr_get", "Buffer_detach"}
+
+
+@dataclass(frozen=True)
+class Argument:
+    c: str  # The type that Fortran passes.
+    expression: str  # What C is given.
+    afterwards: str = ""
+
+
+def fortran_calls(chapters):
+    return [call for chapter in chapters for call in chapter.calls if "c_only" not in call.flags]
+
+
+def fortran_parameters(call):
+    return [parameter for parameter in call.parameters if parameter.kind.fortran]
+
+
+def has_ierror(call):
+    return not call.returns and "variadic" not in call.flags
+
+
+def argument(call, parameter):
+    name, kind, c = parameter.name, parameter.kind_name, parameter.kind.c
+    is_input = parameter.direction == "in"
+    if kind == "buffer":
+        return Argument("void*", f"to_buffer({name})")
+    if kind == "string" and is_input:
+        trim = "trimmed" if call.name.startswith("Info") else "without_padding"
+        return Argument("const char*", f"{trim}({name}, {name}_length).c_str()")
+    if kind == "string":
+        room = parameter.length if parameter.length.startswith("MPI") else f"*{parameter.length}"
+        return Argument("char*", f"OutputString({name}, {name}_length, {room}).data()")
+    if kind == "arguments":
+        return Argument("const char*", f"Arguments({name}, {name}_length).data()")
+    if kind == "status":
+        return Argument("MPI_Status*", f"to_status({name})")
+    if kind == "index":
+        count = "*outcount" if parameter.is_array else "1"
+        return Argument("int*", name, f"count_from_one({name}, {count}, error);")
+    if kind == "rank_range":
+        return Argument("RankRange*", name)
+    if kind == "legacy_aint" and parameter.is_array:
+        return Argument("const int*", f"widened({name}, *{parameter.length}).data()")
+    if kind == "legacy_aint":
+        return Argument("int*", f"*{name}" if is_input else f"OutputAddress({name}).data()")
+    if kind in ("pointer", "legacy_pointer"):
+        return Argument("const MPI_Aint*" if kind == "pointer" else "const int*", f"to_pointer(*{name})")
+    if kind == "base_pointer" or parameter.kind.fortran == "external":
+        return Argument(c, name)
+    if parameter.is_array and c == "int":
+        return Argument("int*", f"to_array({name})")
+    return Argument(f"{c}*", f"*{name}" if is_input and not parameter.is_array else name)
+
+
+def aliases(call):
+    defined = f"pmpi_{call.name.lower()}_"
+    names = [f"{twin}{prefix}{call.name}{form}_".lower() for prefix in call.prefixes
+             for twin in ("", "p") for form in ("", "_f08")]
+    return [f"TOCSIN_FORTRAN_ALIAS({name}, {defined});" for name in names if name != defined]
+
+
+def entry_point(call):
+    arguments = {p.name: argument(call, p) for p in fortran_parameters(call)}
+    formals = [f"{each.c} {name}" for name, each in arguments.items()]
+    formals += ["int* ierror"] * has_ierror(call)
+    formals += [f"std::size_t {p.name}_length" for p in call.parameters
+                if p.kind_name in ("string", "arguments")]
+    actuals = [arguments[p.name].expression if p.name in arguments else "nullptr"
+               for p in call.parameters]
+    invocation = f"PMPI_{call.name}({', '.join(actuals)});"
+    if has_ierror(call):
+        body = [f"const int error = {invocation}"]
+        body += [each.afterwards for each in arguments.values() if each.afterwards]
+        body += ["report(error, ierror);"]
+    else:
+        body = [f"return {invocation}" if call.returns else invocation]
+    returns = call.returns.c if call.returns else "void"
+    opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formals)}) {{"
+    return "\n".join([opening, *(f"  {line}" for line in body), "}", *aliases(call)]) + "\n"
+
+
+def source(chapters):
+    entries = "\n".join(entry_point(c) for c in fortran_calls(chapters) if c.name not in HAND_WRITTEN)
+    return (
+        f'{NOTICE}#include "fortran/arguments.hpp"\n#include "fortran/strings.hpp"\n\n'
+        f'using namespace tocsin::fortran;\n\nextern "C" {{\n\n{entries}\n}}\n'
+    )

@@ -1,0 +1,102 @@
+"""Renders what Fortran programs see: mpif.h, and the parts of the two modules that follow the table."""
+
+from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
+from kinds import KINDS
+
+NOTICE = "! Generated from src/mpi/api. Change the table, not this file.\n"
+PREDEFINED_KEYS = range(0x64400000, 0x67000000)
+
+
+def value_of(constant, constants):
+    if constant.value.startswith("MPI"):
+        return value_of(next(each for each in constants if each.name == constant.value), constants)
+    value = int(constant.value, 0)
+    # As in MPICH: a Fortran string has no terminator, and a predefined key says who is asking.
+    if constant.name.startswith("MPI_MAX_"):
+        return value - 1
+    if constant.kind_name == "int" and value in PREDEFINED_KEYS:
+        return value + 1
+    return value - 2**32 if value >= 2**31 else value
+
+
+def constants_text(constants, f08):
+    """Lines that suit fixed and free form alike."""
+    lines = []
+    for constant in constants:
+        if constant.name.startswith("MPI_F_"):
+            continue
+        name, value = constant.name, value_of(constant, constants)
+        handle = f08 and constant.kind_name != "error" and KINDS[constant.kind_name].f08
+        if handle:
+            lines.append(f"      {handle}, parameter :: {name} = {handle[5:-1]}({value})")
+        else:
+            lines += [f"      integer {name}", f"      parameter({name}={value})"]
+    return NOTICE + "\n".join(lines) + "\n"
+
+
+def declaration(call, parameter, f08):
+    name, kind = parameter.name, parameter.kind
+    spelling = f08 and kind.f08 or kind.fortran
+    # Outside mpi_f08, memory is handed out as an integer or as a C pointer, as the caller likes.
+    if spelling == "choice" or (parameter.kind_name == "base_pointer" and not f08):
+        return [f"!GCC$ attributes no_arg_check :: {name}", f"type(*), dimension(*) :: {name}"]
+    if kind.fortran == "external":
+        return [f"external :: {name}"]
+    extents = []
+    if spelling in ("integer(MPI_STATUS_SIZE)", "integer(3)"):
+        spelling, extents = "integer", [spelling[8:-1]]
+    elif parameter.kind_name == "arguments":
+        spelling, extents = "character(len=*)", ["*"]
+    extents += ["*"] * parameter.is_array
+    # No output is intent(out), which would let a compiler discard what a failed call leaves alone.
+    intent = ", intent(in)" * (parameter.direction == "in")
+    return [f"{spelling}{intent} :: {name}" + f"({', '.join(extents)})" * bool(extents)]
+
+
+def interface(call, name, f08):
+    parameters = fortran_parameters(call)
+    names = [p.name for p in parameters] + ["ierror"] * has_ierror(call)
+    body = ["import", *(line for p in parameters for line in declaration(call, p, f08))]
+    if has_ierror(call):
+        body.append("integer, optional :: ierror" if f08 else "integer :: ierror")
+    specific, unit = name + "_f08" * f08, "function" if call.returns else "subroutine"
+    if call.returns:
+        body.append(f"{call.returns.fortran} :: {specific}")
+    lines = [f"interface {name * f08}", f"  {unit} {specific}({', '.join(names)})"]
+    return lines + [f"    {line}" for line in body] + [f"  end {unit}", "end interface"]
+
+
+def names_of(call):
+    return [twin + prefix + call.name for prefix in call.prefixes for twin in ("", "P")]
+
+
+def interfaces_text(chapters, f08):
+    calls = [call for call in fortran_calls(chapters) if not (f08 and "deprecated" in call.flags)]
+    lines = [line for call in calls for name in names_of(call) for line in interface(call, name, f08)]
+    return NOTICE + "\n".join(lines) + "\n"
+
+
+def handles_module():
+    """The handle types of mpi_f08, with the comparisons that Fortran does not give a type."""
+    types = sorted({kind.f08[5:-1] for kind in KINDS.values() if kind.c == (kind.f08 or "")[5:-1]})
+    types.remove("MPI_Status")
+    declarations, bodies = [], []
+    for name in types:
+        declarations += [f"type, bind(C) :: {name}", "  integer :: MPI_VAL", "end type"]
+        for symbol, word in (("==", "equal"), ("/=", "unequal")):
+            function = f"{name}_{word}"
+            declarations += [f"interface operator({symbol})", f"  module procedure {function}",
+                             "end interface", f"private :: {function}"]
+            bodies += [f"elemental logical function {function}(left, right)",
+                       f"  type({name}), intent(in) :: left, right",
+                       f"  {function} = left%MPI_VAL {symbol} right%MPI_VAL", "end function"]
+    lines = ["module mpi_handles", "implicit none", *declarations, "contains", *bodies, "end module"]
+    return NOTICE + "\n".join(lines) + "\n"
+
+
+def include_file(template, constants, chapters):
+    functions = "".join(
+        f"      {call.returns.fortran} {name}\n      external {name}\n"
+        for call in fortran_calls(chapters) if call.returns for name in names_of(call))
+    text = constants_text(constants, f08=False).removeprefix(NOTICE)
+    return template.replace("@CONSTANTS@\n", text).replace("@FUNCTIONS@\n", functions)

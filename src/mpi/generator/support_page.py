@@ -1,0 +1,40 @@
+"""Renders docs/mpi-support.md."""
+
+import textwrap
+
+OPENING = """\
+# What of MPI is there
+
+<!-- Generated from src/mpi/api: the build leaves a fresh copy in build/generated. -->
+
+Tocsin follows MPI 3.1, and adds the fault tolerance of ULFM. It has MPICH's binary interface, in C and
+in `mpif.h`. What is missing is neither declared nor exported, so a program that needs it fails to link,
+and the linker names the call.
+
+## Not there
+
+- One-sided communication, other than shared-memory windows and their synchronisation
+- File input and output (`MPI_File_*`)
+- `MPI_Comm_spawn_multiple`, ports and name publishing. `MPI_Comm_spawn` starts only the job's own program
+- The tool interface (`MPI_T_*`), and what came with MPI 4: sessions, large counts, partitioned and
+  persistent collective operations
+
+## Fortran
+
+`mpif.h`, `use mpi` and `use mpi_f08` have every call below that is not marked \\*, and
+`use tocsin_recovery` has [repair and checkpoints](recovery.md). The modules are for gfortran.
+`MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays. An attribute that was
+set in Fortran reads in C as its value, not as a pointer to it.
+
+## There
+
+Names leave out `MPI_`. Each has its `PMPI_` twin, and those for faults also go by `MPIX_`.
+"""
+
+
+def page(chapters):
+    sections = []
+    for chapter in chapters:
+        names = sorted(f"`{call.name}`" + "\\*" * ("c_only" in call.flags) for call in chapter.calls)
+        sections.append(f"\n### {chapter.title}\n\n{textwrap.fill(', '.join(names), width=100)}\n")
+    return OPENING + "".join(sections)

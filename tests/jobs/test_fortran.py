@@ -1,0 +1,49 @@
+"""The three Fortran interfaces, and the page that says what is there."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from harness import BUILD, SANITIZED, tool
+from harness.job import ROOT
+
+SOURCES = ROOT / "tests" / "fortran"
+
+
+def compiled(compiler, name, folder):
+    subprocess.run([compiler, SOURCES / name, "-o", "program"], cwd=folder, check=True)
+    return folder / "program"
+
+
+@pytest.mark.parametrize("name, survivors", [("include_file.f", 5), ("module.f90", 5), ("module_f08.f90", 4)])
+def test_an_interface_works_across_nodes(run, tmp_path, name, survivors):
+    job = run(compiled(tool("mpifort"), name, tmp_path), ranks=5, nodes=2)
+    assert (job.status, job.stdout) == (0, "passed\n" * survivors)
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_a_fortran_binary_of_mpichs_runs_as_it_is(run, tmp_path):
+    job = run(compiled("mpifort.mpich", "include_file.f", tmp_path), ranks=4, nodes=2)
+    assert (job.status, job.stdout) == (0, "passed\n" * 4)
+
+
+def test_the_fortran_example_survives_a_crash(run):
+    example = BUILD / "examples" / "repair_fortran"
+    calm, crashed = (run(example, *victim, ranks=8, nodes=4) for victim in ([], [5]))
+    assert crashed.status == 0
+    assert "rank 5 is back" in crashed.stdout
+    assert re.fullmatch(r"heat=[\d.]+\n", calm.stdout) and calm.stdout in crashed.stdout
+
+
+def test_the_recovery_module_has_all_that_its_header_has():
+    def names(path):
+        text = (ROOT / path).read_text()
+        return {*re.findall(r"TOCSIN_\w+ = -?\d+", text), *re.findall(r"\btocsin_(?!recovery)\w+", text)}
+
+    assert names("include/tocsin/recovery.h") <= names("src/fortran/tocsin_recovery.f90")
+
+
+def test_the_page_of_supported_calls_is_up_to_date():
+    fresh = BUILD / "generated" / "mpi-support.md"
+    assert (ROOT / "docs" / "mpi-support.md").read_text() == fresh.read_text(), f"copy {fresh} to docs/"
