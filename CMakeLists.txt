@@ -22,6 +22,7 @@ add_subdirectory(src/fortran)
 add_subdirectory(src/cli)
 add_subdirectory(examples)
 add_subdirectory(bench)
+include(cmake/install.cmake)
 
 if(TOCSIN_TESTS)
   enable_testing()
