@@ -5,6 +5,8 @@ import signal
 
 from harness import Job, processes, tool
 
+ERAS_PER_ATTEMPT = 100_000  # See client/main.cpp.
+
 
 class Tail:
     """The whole lines that have been added to a file."""
@@ -30,8 +32,9 @@ class Cluster:
         self._flags, self._arguments = flags, arguments
         self._progress = Tail(self.records / "progress")
         self.run = -1
-        self.rounds = 0
+        self.rounds = self.era = 0
         self.harmed_nodes, self.harmed_pids = set(), set()
+        self.harmed_attempts = set()
         self.wrong_evictions = []
 
     def disk(self, node):
@@ -72,7 +75,8 @@ class Cluster:
         self.live = [node for node in self.live if node not in nodes]
 
     def harmed(self, process):
-        return process.pid in self.harmed_pids or (process.run, process.node) in self.harmed_nodes
+        return (process.pid in self.harmed_pids or (process.run, process.node) in self.harmed_nodes
+                or process.era // ERAS_PER_ATTEMPT in self.harmed_attempts)
 
     def wait_until(self, condition, what):
         def updated():
@@ -96,7 +100,7 @@ class Cluster:
     def _update(self):
         for line in self._progress.read():
             self.rounds += 1
-            self.version = int(line.split()[-1])
+            self.era, _, self.version = map(int, line.split()[1:])
         for line in self._events.read():
             if '"on_disk"' in line:
                 self.has_drained = True
@@ -111,9 +115,11 @@ class Cluster:
             ended = self.agents[node].poll()
             assert ended is None or (self.records / "stop").exists(), f"node {node} exited with {ended}"
 
-    def finish(self):
+    def stop(self):
         (self.records / "stop").touch()
+
+    def wait_for_end(self):
+        """Returns the statuses of the nodes that should have lived to see it."""
         self.job.wait()
         self._update()
-        statuses = {node: self.agents[node].returncode for node in self.live}
-        assert not any(statuses.values()), f"the job succeeded, but its statuses are {statuses}"
+        return {self.agents[node].returncode for node in self.live}

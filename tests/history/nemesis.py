@@ -5,11 +5,13 @@ The job must make progress again before the next.
 """
 
 import contextlib
+import random
 import shutil
 import signal
 import time
 from collections import Counter
 
+from cluster import ERAS_PER_ATTEMPT
 from harness import FENCED_STATUS, processes
 
 # Deaths of ranks are mended in milliseconds, so "ranks" gets through the most faults in an hour.
@@ -29,6 +31,33 @@ class Nemesis:
         self.keeps_checkpoints, self.longest_silence = keeps_checkpoints, longest_silence
         self.faults = Counter()
         self._silence_ended = 0
+        self._edge_dice = random.Random(str(dice.getstate()))  # For the start and the end of a job.
+
+    def start(self, ranks):
+        """Starts a job, and may kill a rank in or around MPI_Init."""
+        cluster = self.cluster
+        cluster.start(ranks)
+        is_struck = self._edge_dice.random() < 0.5
+        if is_struck:
+            cluster.job.wait_until(lambda: cluster.rank_pids(cluster.live), "the first rank")
+            self.kill_any_rank("kill rank at the start")
+        self.wait_until_safe()
+        # A death that comes before any error handler is fatal, and all ranks are started again.
+        if is_struck and (attempt := cluster.era // ERAS_PER_ATTEMPT) % 100 == 1:
+            cluster.harmed_attempts.add(attempt - 1)
+
+    def finish(self):
+        """Ends the job, and may kill a rank in or around MPI_Finalize. Returns the job's statuses."""
+        self.cluster.stop()
+        if self._edge_dice.random() < 0.7:
+            time.sleep(self._edge_dice.uniform(0, 0.04))
+            self.kill_any_rank("kill rank at the end")
+        return self.cluster.wait_for_end()
+
+    def kill_any_rank(self, kind):
+        if pids := self.cluster.rank_pids(self.cluster.live):
+            self.record(kind, pid := self._edge_dice.choice(pids))
+            self.cluster.kill_ranks([pid])
 
     def record(self, kind, *details, count=1):
         self.faults[kind] += count
@@ -215,5 +244,4 @@ class Nemesis:
             old = cluster.disk(node).with_suffix(".old")
             if cluster.disk(node).exists() and not old.exists():
                 shutil.copytree(cluster.disk(node), old)
-        cluster.start(max(len(self.network.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))
-        self.wait_until_safe()
+        self.start(max(len(self.network.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))

@@ -30,7 +30,7 @@ def run_trial(folder, seed, bursts, mix):
                  "--checkpoint-dir", "checkpoints", "--round-ms", dice.choice([0, 10, 30]),
                  *dice.choice([[], [], [], ["--shrink"]])]
 
-    found = {}
+    found, statuses = {}, {0}
     with Network(nodes) as network:
         cluster = Cluster(folder, network, flags, arguments)
         nemesis = Nemesis(cluster, dice, keeps_checkpoints, longest_silence=2 if delay else 3)
@@ -39,11 +39,10 @@ def run_trial(folder, seed, bursts, mix):
             if delay:
                 network.delay(delay, jitter=min(delay, 5))
                 nemesis.record("delay and reordering", delay)
-            cluster.start(dice.randint(max(nodes, 12), 24))
-            nemesis.wait_until_safe()
+            nemesis.start(dice.randint(max(nodes, 12), 24))
             for _ in range(bursts if delay < 100 else 2):
                 nemesis.burst(mix)
-            cluster.finish()
+            statuses = nemesis.finish()
         except AssertionError as error:
             found["seen from outside"] = [str(error)]
         finally:
@@ -57,6 +56,10 @@ def run_trial(folder, seed, bursts, mix):
         waiting = judged.pop("no hang", [])
         if found["seen from outside"][0].startswith("waited"):
             found = {"no hang": waiting + found["seen from outside"]}
+    # A rank that is killed once it has finalized fails the job, and every node must say the same.
+    killed_late = any(p.final_code is not None and p.pid in cluster.harmed_pids for p in record.processes)
+    if statuses != {0} and not (killed_late and len(statuses) == 1):
+        found["true status"] = [f"the job succeeded, but its nodes exited with {statuses}"]
     if cluster.wrong_evictions:
         found["right evictions"] = cluster.wrong_evictions
     return Verdict(+nemesis.faults, Counter(record.summary()), found | judged)

@@ -19,6 +19,7 @@ CHECKS = {
     "right messages": messages.right_messages,
     "nothing from the dead": messages.nothing_from_the_dead,
     "right collectives": collectives.right_collectives,
+    "uniform errors": collectives.uniform_errors,
     "right groups": collectives.right_groups,
     "uniform agreement": collectives.uniform_agreement,
     "honest agreement": collectives.honest_agreement,

@@ -4,7 +4,7 @@ from functools import reduce
 from itertools import accumulate
 from operator import or_
 
-from .records import CREATIONS, SUCCESS
+from .records import CREATIONS, PEER_FAILED, SUCCESS
 
 
 def definition(name, root, values):
@@ -51,6 +51,14 @@ def right_collectives(record):
                     yield f"{call}, though ranks {missing} never made the call"
             elif call.results and call.results[0] != result:
                 yield f"{call}, in place of {result}"
+
+
+def uniform_errors(record):
+    """Under mpi_error_uniform, a death fails a blocking collective at all members or at none."""
+    for _, first, calls in meetings(record, lambda name: name not in (*CREATIONS, "iallreduce")):
+        outcomes = {call.outcome: call for call in calls.values()}
+        if {SUCCESS, PEER_FAILED} <= outcomes.keys() and first.seat.noted("mpi_error_uniform"):
+            yield f"{outcomes[SUCCESS]}; but {outcomes[PEER_FAILED]}"
 
 
 def right_groups(record):

@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .records import ANY, CANCELLED, CHECKPOINT_CALLS, PEER_FAILED, REVOKED, SUCCESS
+from .records import ANY, CANCELLED, CHECKPOINT_CALLS, NOTES, PEER_FAILED, REVOKED, SUCCESS
 
 
 def no_hang(record):
@@ -68,6 +68,9 @@ def no_false_revoke(record):
         half_made = group.birth and len(group.seats) < group.size
         if half_made or any(record.is_silent(group, rank) for rank in range(group.size)):
             continue
+        if any(seat.noted("mpi_error_range") for seat in group.seats) and not all(
+                seat.process.outlived(group.era) for seat in group.seats):
+            continue
         rounds = [call.round for seat in group.seats for call in seat.noted("revoke")]
         for seat in group.seats:
             for call in seat.calls():
@@ -87,7 +90,7 @@ def revoked_for_good(record):
             if call.name in ("agree", "shrink"):
                 if call.outcome == REVOKED:
                     yield f"{call}, though it must work on a revoked group"
-            elif call.name not in ("revoke", "dead", "confirmed", *CHECKPOINT_CALLS):
+            elif call.name == "free" or call.name not in NOTES | CHECKPOINT_CALLS:
                 if call.began > since and call.outcome == SUCCESS:
                     yield f"{call}, though line {since} shows the group revoked"
 

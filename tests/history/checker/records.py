@@ -9,6 +9,7 @@ A history has one line for each thing that its process was about to do, or had j
     omitted RANK                  group SLOT RANK SIZE          (how a creation succeeds)
     revoke SLOT                   free SLOT IS_REVOKED          dead SLOT RANK
     confirmed MEMORY DISK         touched                       doomed
+    mpi_error_uniform SLOT        mpi_error_range SLOT          (set to coll, and to group)
     recover                       finalize CODE                 end
 """
 
@@ -21,6 +22,7 @@ from pathlib import Path
 SUCCESS, PEER_FAILED, REVOKED, CANCELLED = range(4)
 ANY = GARBLED = NO_VERSION = -1
 CREATIONS = {"dup", "idup", "shrink", "split", "create", "create_group"}
+NOTES = {"revoke", "free", "dead", "confirmed", "mpi_error_uniform", "mpi_error_range"}
 CHECKPOINT_CALLS = {"restore", "checkpoint", "wait"}
 
 
@@ -131,7 +133,7 @@ class Process:
                 call.ended, call.outcome, call.results = number, SUCCESS, (*rest, tuple(omitted))
                 omitted = []
                 take_seat(first, (turn, call.arguments[0]), *rest)
-            elif word in ("revoke", "free", "dead", "confirmed"):
+            elif word in NOTES:
                 seat, values = (slots[0], (first, *rest)) if word == "confirmed" else (slots[first], rest)
                 outcome = REVOKED if word == "free" and rest[0] else SUCCESS
                 seat.notes.append(Call(seat, word, values, turn, number, number, outcome))

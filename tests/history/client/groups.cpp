@@ -54,6 +54,15 @@ void record_the_omitted(const Client& client, const Group& parent, const Group& 
   }
 }
 
+void set_hint(const Client& client, const Group& group, const char* key, const char* value) {
+  client.log.write(key, group.slot);
+  MPI_Info info;
+  MPI_Info_create(&info);
+  MPI_Info_set(info, key, value);
+  MPI_Comm_set_info(group.comm, info);
+  MPI_Info_free(&info);
+}
+
 }  // namespace
 
 void create_group(Client& client, Group& group, Dice dice) {
@@ -72,6 +81,8 @@ void create_group(Client& client, Group& group, Dice dice) {
     if (way == shrink) record_the_omitted(client, parent, group);
     client.log.write("group", group.slot, group.rank, group.size);
     if (way == shrink && group.size < parent.size) client.troubled = true;
+    if (dice.one_in(5)) set_hint(client, group, "mpi_error_uniform", "coll");
+    if (dice.one_in(8)) set_hint(client, group, "mpi_error_range", "group");
   } else {
     client.log.write("=", outcome);
   }
