@@ -22,7 +22,7 @@ from trial import run_trial  # noqa: E402
 
 def judge(parent, seed, options):
     folder = parent / f"seed{seed}"
-    verdict = run_trial(folder, seed, options.bursts, options.mix)
+    verdict = run_trial(folder, seed, options.bursts, options.mix, options.more_nodes)
     if verdict.violations:
         (folder / "violations").write_text(describe(verdict.violations, most=1000))
         print(f"seed {seed} FAILED, see {folder}\n{describe(verdict.violations)}", flush=True)
@@ -38,6 +38,7 @@ def main():
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--bursts", type=int, default=40, help="of faults, for each job")
     parser.add_argument("--mix", choices=MIXES, default="ranks", help="what most faults strike")
+    parser.add_argument("--more-nodes", type=int, default=0, help="beyond the usual 4 to 14")
     parser.add_argument("--jobs", type=int, default=4, help="at a time; each keeps about two cores busy")
     parser.add_argument("--keep-going", action="store_true", help="start more jobs after a violation")
     options = parser.parse_args()

@@ -17,15 +17,15 @@ class Verdict:
     violations: dict
 
 
-def run_trial(folder, seed, bursts, mix):
+def run_trial(folder, seed, bursts, mix, more_nodes=0):
     dice = random.Random(seed)
-    nodes = dice.choice([4, 5, 6, 7, 8, 9, 12, 14])
+    nodes = dice.choice([4, 5, 6, 7, 8, 9, 12, 14]) + more_nodes
     delay = dice.choice([0] * 20 + [1, 1, 2, 5, 100])
     keeps_checkpoints = dice.random() < 0.8
     flags = ["--spare-nodes", dice.choice([0, 0, 1, 2]), "--max-restarts", 99, "--stall-timeout", "10s",
              *dice.choice([[], [], ["--overlay-degree", 4]])]
     # The delay line is slow, so it gets no large messages.
-    arguments = ["--seed", seed, "--blocks", 61, "--die-every", 12, "--largest", 1 << (16 if delay else 26),
+    arguments = ["--seed", seed, "--blocks", 61 + more_nodes, "--die-every", 12, "--largest", 1 << (16 if delay else 26),
                  "--checkpoint-every", dice.choice([1, 2, 4]) if keeps_checkpoints else 0,
                  "--checkpoint-dir", "checkpoints", "--round-ms", dice.choice([0, 10, 30]),
                  *dice.choice([[], [], [], ["--shrink"]])]
@@ -39,7 +39,7 @@ def run_trial(folder, seed, bursts, mix):
             if delay:
                 network.delay(delay, jitter=min(delay, 5))
                 nemesis.record("delay and reordering", delay)
-            nemesis.start(dice.randint(max(nodes, 12), 24))
+            nemesis.start(dice.randint(max(nodes, 12), 24 + more_nodes))
             for _ in range(bursts if delay < 100 else 2):
                 nemesis.burst(mix)
             statuses = nemesis.finish()
