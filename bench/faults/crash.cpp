@@ -1,10 +1,17 @@
 // From a rank's death until the survivors are out of their calls, and until they work again.
 //
-// The kernel kills the victim at a time that all know beforehand, wherever it then is. Under load
-// it is also the one that sleeps between steps, so every survivor is inside a call at that time.
+// A timer strikes the victim wherever it then is. Its handler notes the time and raises SIGKILL.
+// Under load the victim is also the one that sleeps between steps, so that every survivor is inside
+// a call at that time.
+#include <fcntl.h>
+#include <sys/mman.h>
+#include <sys/time.h>
+#include <unistd.h>
+
+#include <algorithm>
 #include <csignal>
-#include <ctime>
 #include <optional>
+#include <string>
 
 #include "load.hpp"
 #include "session.hpp"
@@ -14,22 +21,49 @@ namespace {
 
 constexpr double computing_before_crash = 0.030;
 
+// In memory that the ranks of a node share, so that it outlives the victim.
+volatile double* time_of_death = nullptr;
+
+void share_time_of_death(const Crew& crew) {
+  MPI_Comm node = MPI_COMM_NULL;
+  check(MPI_Comm_split_type(crew.comm(), MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node));
+  int first_pid = getpid();
+  check(MPI_Bcast(&first_pid, 1, MPI_INT, 0, node));
+  const std::string name = "/faults-" + std::to_string(first_pid);
+  const int file = shm_open(name.c_str(), O_RDWR | O_CREAT, 0600);
+  require(file >= 0 && ftruncate(file, sizeof(double)) == 0, "shared memory can be made");
+  time_of_death = static_cast<double*>(
+      mmap(nullptr, sizeof(double), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
+  *time_of_death = never;
+  close(file);
+  check(MPI_Barrier(node));
+  shm_unlink(name.c_str());
+  MPI_Comm_free(&node);
+}
+
 void die_after(double seconds) {
-  sigevent event{};
-  event.sigev_notify = SIGEV_SIGNAL;
-  event.sigev_signo = SIGKILL;
-  timer_t timer{};
-  const auto nanoseconds = static_cast<long>(seconds * 1e9) + 1;
-  const itimerspec when{.it_value = {nanoseconds / 1'000'000'000, nanoseconds % 1'000'000'000}};
-  require(timer_create(CLOCK_MONOTONIC, &event, &timer) == 0 &&
-              timer_settime(timer, 0, &when, nullptr) == 0,
-          "a timer can be set");
+  std::signal(SIGALRM, [](int) {
+    *time_of_death = local_time();
+    kill(getpid(), SIGKILL);
+  });
+  const long microseconds = std::max(static_cast<long>(seconds * 1e6), 1L);
+  const itimerval when{.it_value = {microseconds / 1'000'000, microseconds % 1'000'000}};
+  setitimer(ITIMER_REAL, &when, nullptr);
+}
+
+// Never rank 0, which prints, nor the last of a node, whose time of death nobody could read.
+int draw_victim(Session& session) {
+  std::vector<int> candidates;
+  for (const std::vector<int>& ranks : session.crew.nodes()) {
+    if (ranks.size() > 1) candidates.insert(candidates.end(), ranks.begin(), ranks.end());
+  }
+  std::erase(candidates, 0);
+  require(!candidates.empty(), "some node still has two ranks");
+  return candidates[session.draw(static_cast<int>(candidates.size()))];
 }
 
 [[noreturn]] void be_victim(Session& session, std::optional<Load>& load, double crash) {
-  const double left = crash - session.clock.now();
-  if (left <= 0) throw Interrupted{};  // Too late: call this one off.
-  die_after(left);
+  die_after(crash - session.clock.now());
   for (double due = local_time();;) {
     due += session.options.period;
     nap(due - local_time());
@@ -37,10 +71,16 @@ void die_after(double seconds) {
   }
 }
 
-[[noreturn]] void be_survivor(Session& session, std::optional<Load>& load) {
+[[noreturn]] void be_survivor(const Session& session, std::optional<Load>& load, int victim) {
+  const Crew& crew = session.crew;
   while (load) load->step(false);
-  sum_of_names(session.crew, session.crew.comm());
-  require(false, "an allreduce fails if a member never joins it");
+  if (session.options.blocked_in == "receive") {
+    const int sender = crew.rank() == 0 ? victim : 0;
+    check(MPI_Recv(nullptr, 0, MPI_BYTE, sender, 0, crew.comm(), MPI_STATUS_IGNORE));
+  } else {
+    sum_of_names(crew, crew.comm());
+  }
+  require(false, "a call fails if what it waits for never comes");
   throw Interrupted{};
 }
 
@@ -63,7 +103,7 @@ double meet_crash(Session& session, int victim, double crash) {
       session.clock.nap_until(crash - computing_before_crash);
       while (session.clock.now() < crash + options.computing) continue;
     }
-    be_survivor(session, load);
+    be_survivor(session, load, victim);
   } catch (const Interrupted&) {
     const double out = local_time();
     MPIX_Comm_revoke(crew.comm());
@@ -76,10 +116,10 @@ double meet_crash(Session& session, int victim, double crash) {
 void run_crash(Session& session) {
   const Options& options = session.options;
   Crew& crew = session.crew;
-  require(options.samples <= crew.size() - 2, "there are more ranks than crashes");
+  share_time_of_death(crew);
   while (session.report.count() < options.samples) {
     const int size_before = crew.size();
-    const int victim = 1 + session.draw(size_before - 1);
+    const int victim = draw_victim(session);
     const std::size_t ballast_bytes = static_cast<std::size_t>(options.victim_mebibytes) << 20;
     const std::vector<char> ballast(crew.rank() == victim ? ballast_bytes : 0, 1);
     asm volatile("" : : "r"(ballast.data()) : "memory");  // Or the compiler would drop it.
@@ -95,16 +135,15 @@ void run_crash(Session& session) {
 
     crew.take_stock();
     require(sum == crew.checksum(), "the first allreduce has every survivor's share");
-    if (crew.size() == size_before) {
-      session.lead *= 1.5;
-      continue;
-    }
     require(crew.size() == size_before - 1, "only the victim is lost");
-    const std::vector<Spread> times = session.spreads({out, shrunk, working});
-    session.report.add({{"first_out", milliseconds(crash, times[0].first)},
-                        {"last_out", milliseconds(crash, times[0].last)},
-                        {"shrunk", milliseconds(crash, times[1].last)},
-                        {"allreduce", milliseconds(crash, times[2].last)}});
+    const std::vector<Spread> times = session.spreads({*time_of_death, out, shrunk, working});
+    *time_of_death = never;
+    const double died = times[0].last;
+    session.report.add({{"timer_to_death", milliseconds(crash, died)},
+                        {"first_out", milliseconds(died, times[1].first)},
+                        {"last_out", milliseconds(died, times[1].last)},
+                        {"shrunk", milliseconds(died, times[2].last)},
+                        {"allreduce", milliseconds(died, times[3].last)}});
   }
 }
 

@@ -10,6 +10,7 @@ Usage: faults CASE [OPTIONS]
 
   crash    A rank is killed; the rest get an error, revoke, shrink and allreduce.
              --load none|even|uneven   --victim-mib 0   --computing-ms 0
+             --blocked-in allreduce|receive   (with no load; only a revoke ends the receive)
   revoke   A group is revoked under its blocked members.                --by one|all
   grid     Every row and column of a square grid is revoked at once.    --by one|all
   shrink   A revoked group is shrunk.
@@ -47,6 +48,8 @@ void set(Options& options, const std::string& flag, const std::string& value) {
     options.victim_mebibytes = std::stoi(value);
   } else if (flag == "--computing-ms") {
     options.computing = milliseconds();
+  } else if (flag == "--blocked-in" && (value == "allreduce" || value == "receive")) {
+    options.blocked_in = value;
   } else if (flag == "--by" && (value == "one" || value == "all")) {
     options.by = value;
   } else if (flag == "--seconds") {

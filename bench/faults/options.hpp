@@ -19,6 +19,7 @@ struct Options {
 
   int victim_mebibytes = 0;
   double computing = 0;
+  std::string blocked_in = "allreduce";
   std::string by = "one";
   double duration = 60;
 
