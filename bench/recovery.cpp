@@ -23,9 +23,9 @@ struct Settings {
   std::int64_t crash_every;
 };
 
-// All ranks must be on one machine for these to be comparable.
+// The clock of the event log. All ranks must be on one machine for its times to be comparable.
 double now() {
-  return std::chrono::duration<double>(std::chrono::steady_clock::now().time_since_epoch()).count();
+  return std::chrono::duration<double>(std::chrono::system_clock::now().time_since_epoch()).count();
 }
 
 class Model {
@@ -56,7 +56,11 @@ class Model {
     while (step_ < settings_.steps) {
       crash_if_due(status.recoveries);
       if (const int error = advance(comm)) return error;
-      if (settings_.checkpoint_every == 0 || step_ % settings_.checkpoint_every != 0) continue;
+      if (settings_.checkpoint_every == 0) continue;
+      if (rank_ == 0 && 2 * step_ % settings_.checkpoint_every == 0) {
+        std::printf("half step=%ld time=%.6f\n", step_, now());
+      }
+      if (step_ % settings_.checkpoint_every != 0) continue;
       if (const int error = tocsin_checkpoint(comm, step_)) return error;
     }
     if (rank_ == 0) std::printf("ended checksum=%lx time=%.6f\n", checksum_, now());

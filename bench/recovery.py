@@ -9,7 +9,6 @@ Every run's checksum is held against that of a run without faults or checkpoints
 
 import argparse
 import json
-import resource
 import statistics
 import subprocess
 import tempfile
@@ -25,10 +24,8 @@ class Run:
                 options.build / "bin" / "mpiexec", "-n", options.ranks, "--local-nodes",
                 options.nodes, "--events", f"{folder}/events", f"{scratch}/recovery", steps, work,
                 options.mebibytes, checkpoint_every, crash_every, "" if options.no_disk else folder]
-            before = processor_seconds()
             self.output = subprocess.run(
                 map(str, command), check=True, stdout=subprocess.PIPE, text=True).stdout
-            self.processor_seconds = processor_seconds() - before
             self.events = [json.loads(line) for line in open(f"{folder}/events")]
         (ended,) = self.records("ended")
         self.checksum = ended["checksum"]
@@ -40,11 +37,6 @@ class Run:
 
     def checkpoints(self, state):
         return sum(event.get("state") == state for event in self.events)
-
-
-def processor_seconds():
-    usage = resource.getrusage(resource.RUSAGE_CHILDREN)
-    return usage.ru_utime + usage.ru_stime
 
 
 def crash(options, scratch):
@@ -65,19 +57,23 @@ def crash(options, scratch):
 
 
 def overhead(options, scratch):
+    """A machine's speed drifts between runs by more than checkpoints cost. So this compares, within
+    one run, the half of each interval that holds a checkpoint with the quiet half that follows."""
     work = 1 << 22
-    interval = round(5 * 40 / Run(options, scratch, 40, work).seconds)
-    steps = options.checkpoints * interval + interval * 9 // 10
-    print(f"{steps} steps, with a checkpoint every {interval}")
-    ratios = []
-    for _ in range(options.pairs):
-        plain, saved = (Run(options, scratch, steps, work, every) for every in (0, interval))
-        assert saved.checksum == plain.checksum, "the answer is wrong"
-        ratios.append(saved.seconds / plain.seconds)
-        print(f"  without {plain.seconds:.2f} s ({plain.processor_seconds:.1f} s of processor), "
-              f"with {saved.seconds:.2f} s ({saved.processor_seconds:.1f}); "
-              f"{saved.checkpoints('in_memory')} in memory, {saved.checkpoints('on_disk')} on disk")
-    print(f"slower by a median of {(statistics.median(ratios) - 1) * 100:.1f}%")
+    interval = 2 * round(2.5 * 40 / Run(options, scratch, 40, work).seconds)
+    steps = (options.checkpoints + 1) * interval
+    run = Run(options, scratch, steps, work, interval)
+    assert run.checksum == Run(options, scratch, steps, work).checksum, "the answer is wrong"
+
+    times = [float(record["time"]) for record in run.records("half")][1:]
+    intervals = list(zip(times[0::2], times[1::2], times[2::2]))
+    shares = [((middle - start) / (end - middle) - 1) * 50 for start, middle, end in intervals]
+    confirmed = [event["time_ns"] / 1e9 for event in run.events if event["event"] == "checkpoint"]
+    late = sum(middle < time < end for time in confirmed for _, middle, end in intervals)
+    print(f"{len(intervals)} intervals of {(times[-1] - times[0]) / len(intervals):.1f} s; "
+          f"{run.checkpoints('on_disk')} checkpoints on disk; {late} confirmed in a quiet half")
+    print(f"slower by {statistics.mean(shares):.1f}%, with a standard error of "
+          f"{statistics.stdev(shares) / len(shares) ** 0.5:.1f}")
 
 
 def main():
@@ -86,7 +82,7 @@ def main():
     parser.add_argument("what", choices=["crash", "overhead"])
     parser.add_argument("--build", type=Path, default=ROOT / "build")
     for name, default in dict(ranks=128, nodes=16, mebibytes=4, crashes=30, interval=150,
-                              checkpoints=6, pairs=3).items():
+                              checkpoints=12).items():
         parser.add_argument(f"--{name}", type=int, default=default)
     parser.add_argument("--no-disk", action="store_true", help="keep checkpoints in memory only")
     options = parser.parse_args()
