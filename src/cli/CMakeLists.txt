@@ -1,4 +1,5 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp)
+file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
+list(FILTER sources EXCLUDE REGEX /main/main.cpp$)
 add_library(tocsin_cli STATIC ${sources})
 target_link_libraries(tocsin_cli PUBLIC tocsin_agent)
 target_compile_definitions(tocsin_cli PRIVATE TOCSIN_VERSION="${PROJECT_VERSION}")

@@ -1,15 +1,18 @@
 #include "cli/addresses.hpp"
 
 #include <fmt/format.h>
+#include <ifaddrs.h>
 #include <netdb.h>
 #include <netinet/in.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <cstring>
 #include <future>
 #include <map>
 #include <memory>
+#include <set>
 #include <thread>
 
 #include "base/error.hpp"
@@ -23,6 +26,7 @@ using agent::NodeAddress;
 constexpr std::size_t lookups_at_once = 8;
 constexpr int lookup_attempts = 3;
 constexpr int free_port_attempts = 100;
+constexpr std::size_t spare_ports = 63;
 
 // The port is at the same place in both families' addresses.
 in_port_t& port_field(Address& address) {
@@ -32,15 +36,6 @@ in_port_t& port_field(Address& address) {
 std::string without_port(Address address) {
   port_field(address) = 0;
   return {reinterpret_cast<const char*>(&address.storage), address.length};
-}
-
-bool is_loopback(const NodeAddress& node) {
-  const sockaddr_storage& storage = node.address.storage;
-  if (storage.ss_family == AF_INET6) {
-    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
-  }
-  return ntohl(reinterpret_cast<const sockaddr_in&>(storage).sin_addr.s_addr) >> 24 ==
-         IN_LOOPBACKNET;
 }
 
 // Prefers IPv4, so that machines which order a name's addresses differently still agree.
@@ -106,6 +101,25 @@ int try_to_bind(Address& address, agent::Resources& sockets) {
   return bound ? 0 : errno;
 }
 
+// Behind address translation, the listed address is not our own.
+int bind_near(Address& address, agent::Resources& sockets) {
+  const int error = try_to_bind(address, sockets);
+  if (error != EADDRNOTAVAIL) return error;
+  address = on_every_interface(address);
+  return try_to_bind(address, sockets);
+}
+
+[[noreturn]] void throw_port_error(int error, std::uint16_t port, const std::string& host) {
+  if (error == EADDRINUSE) {
+    throw Error(fmt::format(
+        "port {0} is in use on {1}\n  `ss -lntup 'sport = {0}'` shows by what. End that, or "
+        "choose another --port on every machine.",
+        port, host));
+  }
+  errno = error;
+  throw_system_error(fmt::format("use port {} on {}", port, host));
+}
+
 }  // namespace
 
 std::vector<NodeAddress> locate_nodes(const std::vector<std::string>& hosts,
@@ -133,6 +147,15 @@ std::vector<NodeAddress> locate_nodes(const std::vector<std::string>& hosts,
   return nodes;
 }
 
+bool is_loopback(const NodeAddress& node) {
+  const sockaddr_storage& storage = node.address.storage;
+  if (storage.ss_family == AF_INET6) {
+    return IN6_IS_ADDR_LOOPBACK(&reinterpret_cast<const sockaddr_in6&>(storage).sin6_addr);
+  }
+  return ntohl(reinterpret_cast<const sockaddr_in&>(storage).sin_addr.s_addr) >> 24 ==
+         IN_LOOPBACKNET;
+}
+
 bool all_on_loopback(const std::vector<NodeAddress>& nodes) {
   return std::ranges::all_of(nodes, is_loopback);
 }
@@ -152,22 +175,66 @@ agent::Resources bind_node(std::vector<NodeAddress>& nodes, NodeId node) {
   int error = EADDRINUSE;
   for (int left = port == 0 ? free_port_attempts : 1; left > 0 && error == EADDRINUSE; --left) {
     Address address = misleading ? on_every_interface(listed.address) : listed.address;
-    error = try_to_bind(address, sockets);
-    if (error == EADDRNOTAVAIL) {  // Behind address translation, the listed one is not our own.
-      address = on_every_interface(address);
-      error = try_to_bind(address, sockets);
-    }
+    error = bind_near(address, sockets);
     if (error == 0) port_field(listed.address) = port_field(address);
   }
-  if (error == EADDRINUSE) {
-    throw Error(fmt::format(
-        "port {0} is in use on {1}\n  `ss -lntup 'sport = {0}'` shows by what. End that, or "
-        "choose another --port on every machine.",
-        port, listed.name));
-  }
-  errno = error;
-  if (error != 0) throw_system_error(fmt::format("use port {} on {}", port, listed.name));
+  if (error != 0) throw_port_error(error, port, listed.name);
   return sockets;
 }
+
+PortRange ports_for(std::optional<std::uint16_t> chosen, std::size_t node_count) {
+  const std::uint16_t first = chosen.value_or(default_first_port);
+  const std::size_t last = first + node_count - 1 + (chosen ? 0 : spare_ports);
+  return {first, static_cast<std::uint16_t>(std::min<std::size_t>(last, UINT16_MAX))};
+}
+
+agent::Resources listen_in_range(NodeAddress& node, PortRange ports) {
+  agent::Resources sockets;
+  int error = EADDRINUSE;
+  for (std::uint32_t port = ports.first; port <= ports.last && error == EADDRINUSE; ++port) {
+    set_port(node.address, static_cast<std::uint16_t>(port));
+    Address address = is_loopback(node) ? on_every_interface(node.address) : node.address;
+    error = bind_near(address, sockets);
+  }
+  if (error != 0) throw_port_error(error, ports.first, node.name);
+  checked(::listen(sockets.stream_socket.get(), SOMAXCONN), "listen for connections");
+  return sockets;
+}
+
+bool is_this_machine(Address address) {
+  set_port(address, 0);
+  const Descriptor socket(::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ::bind(socket.get(), address.get(), address.length) == 0;
+}
+
+Address address_of_interface(const std::string& name) {
+  ifaddrs* found = nullptr;
+  checked(::getifaddrs(&found), "list the network interfaces");
+  const std::unique_ptr<ifaddrs, decltype(&::freeifaddrs)> owner(found, ::freeifaddrs);
+  std::set<std::string> usable;
+  for (const int family : {AF_INET, AF_INET6}) {
+    for (const ifaddrs* entry = found; entry != nullptr; entry = entry->ifa_next) {
+      if (entry->ifa_addr == nullptr || entry->ifa_addr->sa_family != family) continue;
+      Address address{.length = static_cast<socklen_t>(family == AF_INET ? sizeof(sockaddr_in)
+                                                                         : sizeof(sockaddr_in6))};
+      std::memcpy(&address.storage, entry->ifa_addr, address.length);
+      if (entry->ifa_name == name) return address;
+      usable.insert(entry->ifa_name);
+    }
+  }
+  throw Error(fmt::format("there is no interface {} with an address\n  These have one: {}.", name,
+                          fmt::join(usable, ", ")));
+}
+
+std::string in_numbers(const Address& address) {
+  std::array<char, NI_MAXHOST> text{};
+  ::getnameinfo(address.get(), address.length, text.data(), text.size(), nullptr, 0,
+                NI_NUMERICHOST);
+  return text.data();
+}
+
+std::uint16_t port_of(Address address) { return ntohs(port_field(address)); }
+
+void set_port(Address& address, std::uint16_t port) { port_field(address) = htons(port); }
 
 }  // namespace tocsin::cli

@@ -9,7 +9,6 @@
 #include <cstdlib>
 #include <sstream>
 
-#include "base/descriptor.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::cli {
@@ -64,6 +63,26 @@ Bytes read_key_file(const std::string& path) {
 void prepare_event_log(const std::string& path, bool shared) {
   const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (shared ? 0 : O_TRUNC);
   const Descriptor file(checked(::open(path.c_str(), flags, 0666), "write events to " + path));
+}
+
+std::string prepare_output_folder(const std::string& path) {
+  std::error_code ignored;  // Other hosts may be making it too.
+  std::filesystem::create_directories(path, ignored);
+  checked(::access(path.c_str(), W_OK | X_OK), "write output to " + path);
+  return std::filesystem::absolute(path);
+}
+
+Descriptor create_file(const std::string& path) {
+  return Descriptor(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666),
+                            "create " + path));
+}
+
+std::string working_folder() {
+  const char* named = std::getenv("PWD");
+  std::error_code ignored;
+  const bool is_current =
+      named != nullptr && named[0] == '/' && std::filesystem::equivalent(named, ".", ignored);
+  return is_current ? named : std::filesystem::current_path().string();
 }
 
 std::string find_program(const std::string& program) {

@@ -4,6 +4,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/descriptor.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::cli {
@@ -15,6 +16,13 @@ namespace tocsin::cli {
 
 // Starts the log afresh, unless other machines may be appending to the same file already.
 void prepare_event_log(const std::string& path, bool shared);
+
+// Makes it if need be, and returns its absolute path.
+[[nodiscard]] std::string prepare_output_folder(const std::string& path);
+[[nodiscard]] Descriptor create_file(const std::string& path);
+
+// By the name that the shell knows it by: what that resolves to may exist on this machine alone.
+[[nodiscard]] std::string working_folder();
 
 // Checks that `program` can be run, seeking it in PATH and then in the working directory, and
 // returns the name to run it by.

@@ -1,12 +1,10 @@
 #include "cli/local_nodes.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
-#include <array>
 #include <atomic>
 #include <csignal>
 #include <map>
@@ -16,6 +14,7 @@
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
 #include "base/error.hpp"
+#include "base/pipe.hpp"
 #include "cli/messages.hpp"
 
 namespace tocsin::cli {
@@ -60,18 +59,6 @@ class Outcomes {
   std::span<Slot> slots_;
 };
 
-struct Pipe {
-  Pipe() {
-    std::array<int, 2> ends{};
-    checked(::pipe2(ends.data(), O_CLOEXEC), "make a pipe");
-    reading.reset(ends[0]);
-    writing.reset(ends[1]);
-  }
-
-  Descriptor reading;
-  Descriptor writing;
-};
-
 class Supervisor {
  public:
   Supervisor(std::vector<agent::Resources> nodes, Duration patience, const NodeRunner& run_node)
@@ -80,7 +67,7 @@ class Supervisor {
         patience_(patience),
         run_node_(run_node) {}
 
-  int run() {
+  agent::Outcome run() {
     agent::adopt_orphans();
     agent::block_signals();
     for (std::size_t node = 0; node < nodes_.size(); ++node) start(node);
@@ -105,8 +92,8 @@ class Supervisor {
 
  private:
   void start(std::size_t node) {
-    Pipe printed;
-    Pipe errors;
+    Pipe printed = make_pipe();
+    Pipe errors = make_pipe();
     const pid_t supervisor = ::getpid();
     const pid_t pid = checked(::fork(), "start a node");
     if (pid == 0) {
@@ -174,17 +161,17 @@ class Supervisor {
     }
   }
 
-  int conclude(agent::OutputForwarder& output) const {
-    if (const std::optional<agent::Outcome> outcome = outcomes_.best()) return outcome->status;
-    if (interruption_) return 128 + *interruption_;
+  agent::Outcome conclude(agent::OutputForwarder& output) const {
+    if (const std::optional<agent::Outcome> outcome = outcomes_.best()) return *outcome;
+    if (interruption_) return {128 + *interruption_};
     if (last_exit_.signal != 0) output.print(as_message("every node on this machine was killed"));
-    return last_exit_.as_number();
+    return {last_exit_.as_number()};
   }
 
   std::vector<agent::Resources> nodes_;
   std::vector<std::pair<Descriptor, Descriptor>> pipes_;
   // Closed once all are forked. Agents outrank this process, and the first would starve it.
-  Pipe gate_;
+  Pipe gate_ = make_pipe();
   Outcomes outcomes_;
   Duration patience_;
   const NodeRunner& run_node_;
@@ -197,8 +184,8 @@ class Supervisor {
 
 }  // namespace
 
-int run_local_nodes(std::vector<agent::Resources> nodes, Duration patience,
-                    const NodeRunner& run_node) {
+agent::Outcome run_local_nodes(std::vector<agent::Resources> nodes, Duration patience,
+                               const NodeRunner& run_node) {
   return Supervisor(std::move(nodes), patience, run_node).run();
 }
 

@@ -3,6 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <iterator>
+#include <numeric>
+#include <set>
+#include <sstream>
 
 #include "base/error.hpp"
 #include "cli/hosts.hpp"
@@ -22,6 +26,10 @@ Examples:
       64 ranks on this machine, however many cores it has.
   {0} -n 64 --local-nodes 8 --events run.jsonl ./model
       The same as eight nodes, any of which can be killed, with a log of what happened.
+  {0} -n 4096 --hosts 'h[0-511]' --output-dir logs ./model
+      On 512 machines, which are started through ssh.
+  {0} --spare-nodes 2 ./model
+      Inside sbatch or salloc: on the nodes and with the counts that Slurm has given.
   {0} -n 4096 --hosts 'h[0-511]' --node-index $I --key-file ~/job.key ./model
       On each of 512 machines, in any order, with I from 0 to 511.
       Make the key with: (umask 077; head -c 32 /dev/urandom > ~/job.key)
@@ -36,6 +44,8 @@ struct Given {
   RunOptions options;
   std::optional<std::uint32_t> ranks;
   std::optional<std::uint32_t> ranks_per_node;
+  std::optional<std::uint32_t> local_nodes;
+  std::function<std::vector<std::string>()> read_hosts;  // A file may be on the launcher alone.
   bool help = false;
   bool version = false;
 };
@@ -63,11 +73,19 @@ std::vector<Flag> flags_for(Given& given) {
     {{"-ppn", "-N", "--npernode"}, {"RANKS"}, "How many to start on each node, in place of -n",
      number_into(given.ranks_per_node, 1, rank_count_max)},
     {{"--local-nodes"}, {"COUNT"}, "Run this many nodes on each machine (1)",
-     number_into(options.local_nodes, 1, node_count_max)},
+     number_into(given.local_nodes, 1, node_count_max)},
     {{"--hosts", "--host", "-H"}, {"LIST"}, "The machines: names, addresses and ranges, as in a,h[0-7]",
-     [&](Words values) { options.hosts = parse_hosts(values[0]); }},
+     [&](Words values) { given.read_hosts = [hosts = parse_hosts(values[0])] { return hosts; }; }},
     {{"--hostfile", "--machinefile", "-f"}, {"FILE"}, "The same, from a file",
-     [&](Words values) { options.hosts = read_host_file(values[0]); }},
+     [&](Words values) { given.read_hosts = std::bind_front(read_host_file, values[0]); }},
+    {{"--ssh"}, {"COMMAND"}, "How to log in to them, as in 'ssh -l me -p 2222' (ssh)",
+     [&](Words values) {
+       std::istringstream words(values[0]);
+       options.ssh.assign(std::istream_iterator<std::string>(words), {});
+       if (options.ssh.empty()) throw Error("the command is empty");
+     }},
+    {{"--interface", "-iface"}, {"NAME"}, "The network to run on, such as ib0 (that of the hosts' names)",
+     text_into(options.interface)},
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
@@ -90,6 +108,8 @@ std::vector<Flag> flags_for(Given& given) {
      number_into(job.overlay_degree, 2, node_count_max)},
     {{"--events"}, {"FILE"}, "Log every suspicion, death, eviction and revoke as JSON lines",
      text_into(job.events_path)},
+    {{"--output-dir"}, {"FOLDER"}, "Also keep each node's output there, on the node's own machine",
+     text_into(options.output_folder)},
     {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",
      [&](Words values) {
        if (values[0].find('=') != std::string::npos) job.environment.push_back(values[0]);
@@ -118,6 +138,11 @@ void check_hosts(const RunOptions& options) {
   }
   if (!options.host_index) return;
   if (options.hosts.empty()) throw Error("--node-index needs --hosts or --hostfile");
+  if (!options.interface.empty()) {
+    throw Error(
+        "with --node-index, the nodes find each other by the host list alone\n"
+        "  In place of --interface, list the names or addresses that they have on that network.");
+  }
   if (*options.host_index >= options.hosts.size()) {
     throw Error(fmt::format("--node-index is {}, but the {} hosts are numbered from 0 to {}",
                             *options.host_index, options.hosts.size(), options.hosts.size() - 1));
@@ -128,6 +153,35 @@ void check_hosts(const RunOptions& options) {
         "  Make one with `(umask 077; head -c 32 /dev/urandom > job.key)`, and copy it to every "
         "machine.");
   }
+}
+
+// Returns the tasks that Slurm has given to each host, if srun can start them all.
+std::vector<std::uint32_t> take_hosts_from(const Allocation& allocation, Given& given) {
+  RunOptions& options = given.options;
+  if (options.host_index || (given.local_nodes && options.hosts.empty())) return {};
+  if (options.hosts.empty()) options.hosts = allocation.hosts;
+  std::vector<std::uint32_t> tasks;
+  for (const std::string& host : options.hosts) {
+    const auto found = std::ranges::find(allocation.hosts, host);
+    if (found == allocation.hosts.end()) return {};
+    tasks.push_back(allocation.tasks[static_cast<std::size_t>(found - allocation.hosts.begin())]);
+  }
+  options.through_slurm =
+      std::set(options.hosts.begin(), options.hosts.end()).size() == tasks.size();
+  return options.through_slurm ? tasks : std::vector<std::uint32_t>();
+}
+
+void take_ranks_from(std::vector<std::uint32_t> tasks, Given& given) {
+  const std::size_t spare_hosts = given.options.job.spare_nodes / given.options.local_nodes;
+  if (given.ranks || given.ranks_per_node || spare_hosts >= tasks.size()) return;
+  tasks.resize(tasks.size() - spare_hosts);
+  given.ranks = ranks_that_fit(tasks);
+  const std::uint32_t offered = std::accumulate(tasks.begin(), tasks.end(), 0U);
+  if (given.ranks == offered) return;
+  given.options.warning = fmt::format(
+      "Slurm has spread {} tasks unevenly, and equal blocks leave room for only {} ranks\n"
+      "  Ask Slurm for --ntasks-per-node, or say -n {} to crowd the smaller nodes.",
+      offered, *given.ranks, offered);
 }
 
 std::uint32_t count_ranks(const Given& given) {
@@ -147,7 +201,8 @@ std::uint32_t count_ranks(const Given& given) {
 
 }  // namespace
 
-RunOptions parse_run_options(std::string_view command, Words words) {
+RunOptions parse_run_options(std::string_view command, Words words,
+                             const Surroundings& surroundings) {
   Given given;
   const std::vector<Flag> flags = flags_for(given);
   const Words program = parse_flags(flags, words);
@@ -163,6 +218,11 @@ RunOptions parse_run_options(std::string_view command, Words words) {
   if (colon != program.end() && colon + 1 != program.end() && colon[1].starts_with("-n")) {
     throw Error("a job runs one program, so `:` cannot be followed by another");
   }
+  given.options.local_nodes = given.local_nodes.value_or(1);
+  given.options.hosts =
+      surroundings.hosts.empty() && given.read_hosts ? given.read_hosts() : surroundings.hosts;
+  if (surroundings.allocation)
+    take_ranks_from(take_hosts_from(*surroundings.allocation, given), given);
   check_hosts(given.options);
   given.options.job.rank_count = count_ranks(given);
   given.options.job.command.assign(program.begin(), program.end());

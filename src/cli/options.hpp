@@ -8,6 +8,7 @@
 
 #include "agent/agent.hpp"
 #include "cli/flags.hpp"
+#include "cli/slurm.hpp"
 
 namespace tocsin::cli {
 
@@ -22,6 +23,13 @@ struct RunOptions {
   std::optional<std::uint16_t> first_port;
   Duration start_timeout = 10min;
   std::string working_folder;
+  std::string output_folder;
+
+  // For starting the other hosts.
+  bool through_slurm = false;
+  std::vector<std::string> ssh{"ssh"};
+  std::string interface;
+  std::string warning;
 
   std::string answer;  // Text to print in place of running anything: the help or the version.
 
@@ -30,8 +38,14 @@ struct RunOptions {
   }
 };
 
+struct Surroundings {
+  std::optional<Allocation> allocation;
+  std::vector<std::string> hosts;  // If there are any, they stand in for those that the flags name.
+};
+
 // `command` is how the user called us. Throws Error.
-[[nodiscard]] RunOptions parse_run_options(std::string_view command, Words words);
+[[nodiscard]] RunOptions parse_run_options(std::string_view command, Words words,
+                                           const Surroundings& surroundings = {});
 
 [[nodiscard]] std::string version_line();
 

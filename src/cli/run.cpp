@@ -41,15 +41,6 @@ void raise_descriptor_limit() {
   ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
-void prepare_process() {
-  open_standard_streams();
-  raise_descriptor_limit();
-  // A shell starts background commands with SIGINT ignored; one that ignores SIGCHLD loses
-  // statuses.
-  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) std::signal(number, SIG_DFL);
-  if (sodium_init() < 0) throw Error("cannot start libsodium");
-}
-
 // A program that was built against MPICH, or a copy of this build, then finds this libmpi.
 void put_our_library_first(std::vector<std::string>& environment) {
   constexpr std::string_view prefix = "LD_LIBRARY_PATH=";
@@ -80,22 +71,7 @@ std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
   }
   const std::uint16_t first_port = options.first_port.value_or(0);
   if (options.hosts.empty()) return nodes_on_this_machine(options.local_nodes, first_port);
-  std::vector<agent::NodeAddress> nodes =
-      locate_nodes(options.hosts, options.local_nodes, first_port);
-  if (!all_on_loopback(nodes)) {
-    throw Error(
-        "this version does not log in to other machines\n  Run the same command on each of the "
-        "hosts, adding its --node-index and a --key-file.");
-  }
-  return nodes;
-}
-
-// A job on one machine needs no rendezvous: its nodes inherit their identity from this process.
-void draw_identity(agent::Settings& job) {
-  randombytes_buf(&job.job, sizeof job.job);
-  if (!job.key.empty()) return;
-  job.key.resize(fresh_key_size);
-  randombytes_buf(job.key.data(), job.key.size());
+  return locate_nodes(options.hosts, options.local_nodes, first_port);
 }
 
 std::vector<agent::Term> terms_of(const agent::Settings& job) {
@@ -135,6 +111,10 @@ agent::Outcome run_node(const RunOptions& options, std::size_t index, agent::Res
         });
     resources.answer_rendezvous = std::bind_front(&agent::Rendezvous::answer, &*rendezvous);
   }
+  if (!options.output_folder.empty()) {
+    const std::string stem = fmt::format("{}/node-{}", options.output_folder, index);
+    output.keep_copies(create_file(stem + ".out"), create_file(stem + ".err"));
+  }
   agent::block_signals();
   resources.input.reset(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
   resources.forward_output = [&](std::optional<std::uint32_t>, Descriptor printed,
@@ -147,25 +127,67 @@ agent::Outcome run_node(const RunOptions& options, std::size_t index, agent::Res
 
 }  // namespace
 
-int run_job(RunOptions options) {
-  prepare_process();
+void prepare_process() {
+  open_standard_streams();
+  raise_descriptor_limit();
+  // A shell starts background commands with SIGINT ignored; one that ignores SIGCHLD loses
+  // statuses.
+  for (const int number : {SIGINT, SIGTERM, SIGCHLD}) std::signal(number, SIG_DFL);
+  if (sodium_init() < 0) throw Error("cannot start libsodium");
+}
+
+void draw_identity(agent::Settings& job) {
+  randombytes_buf(&job.job, sizeof job.job);
+  if (!job.key.empty()) return;
+  job.key.resize(fresh_key_size);
+  randombytes_buf(job.key.data(), job.key.size());
+}
+
+void prepare_to_run(RunOptions& options) {
   agent::Settings& job = options.job;
-  if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
+  if (!options.output_folder.empty())
+    options.output_folder = prepare_output_folder(options.output_folder);
   if (!options.working_folder.empty()) {
     checked(::chdir(options.working_folder.c_str()), "enter " + options.working_folder);
   }
   job.command.front() = find_program(job.command.front());
   put_our_library_first(job.environment);
+}
+
+agent::Outcome run_nodes(RunOptions options, std::size_t first,
+                         std::vector<agent::Resources> nodes) {
+  agent::Settings& job = options.job;
+  job.nodes_on_machine = static_cast<std::uint32_t>(std::ranges::count_if(
+      job.nodes,
+      [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
+  if (nodes.size() == 1) {
+    agent::OutputForwarder output;
+    return run_node(options, first, std::move(nodes.front()), output);
+  }
+  return run_local_nodes(
+      std::move(nodes), job.pause_tolerance + 2s,
+      [&](std::size_t local, agent::Resources resources, agent::OutputForwarder& output) {
+        return run_node(options, first + local, std::move(resources), output);
+      });
+}
+
+bool needs_other_hosts(const RunOptions& options) {
+  if (options.host_index || options.hosts.empty()) return false;
+  return options.through_slurm || !all_on_loopback(locate_nodes(options.hosts, 1, 0));
+}
+
+int run_job(RunOptions options) {
+  prepare_process();
+  agent::Settings& job = options.job;
+  if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
+  prepare_to_run(options);
   job.nodes = nodes_of(options);
   job.sigterm_leaves = options.host_index.has_value();
   if (!options.host_index) draw_identity(job);
 
   const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
   const std::size_t count = options.host_index ? options.local_nodes : job.nodes.size();
-  job.nodes_on_machine = static_cast<std::uint32_t>(std::ranges::count_if(
-      job.nodes,
-      [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
   std::vector<agent::Resources> nodes;
   for (std::size_t index = first; index < first + count; ++index) {
     nodes.push_back(bind_node(job.nodes, node_at(index)));
@@ -176,15 +198,7 @@ int run_job(RunOptions options) {
   }
   if (!job.events_path.empty()) prepare_event_log(job.events_path, options.host_index.has_value());
 
-  if (count == 1) {
-    agent::OutputForwarder output;
-    return run_node(options, first, std::move(nodes.front()), output).status;
-  }
-  return run_local_nodes(
-      std::move(nodes), job.pause_tolerance + 2s,
-      [&](std::size_t local, agent::Resources resources, agent::OutputForwarder& output) {
-        return run_node(options, first + local, std::move(resources), output);
-      });
+  return run_nodes(options, first, std::move(nodes)).status;
 }
 
 int adopt_singleton(pid_t pid) {

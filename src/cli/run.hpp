@@ -6,8 +6,19 @@
 
 namespace tocsin::cli {
 
+// Whether it is for `launch_job` to start this job. Throws Error.
+[[nodiscard]] bool needs_other_hosts(const RunOptions& options);
+
 // Runs this machine's part of a job, and returns the exit status. Throws Error.
 [[nodiscard]] int run_job(RunOptions options);
+
+// The steps of `run_job`, which a deputy takes at the launcher's pace. These throw Error.
+void prepare_process();
+// Nodes that inherit the job's id and key from one process need no rendezvous. Keeps a given key.
+void draw_identity(agent::Settings& job);
+void prepare_to_run(RunOptions& options);
+[[nodiscard]] agent::Outcome run_nodes(RunOptions options, std::size_t first,
+                                       std::vector<agent::Resources> nodes);
 
 // Is the agent of a program that was started without a launcher, as a job of one. The
 // channel to that program is our standard input.

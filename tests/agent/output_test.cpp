@@ -35,8 +35,9 @@ TEST(Lines, AreHeldUntilTheyAreWhole) {
   Pipe first;
   Pipe second;
   LineSink sink(out.writing.get());
-  LineSource one(std::move(first.reading), sink, 1);
-  LineSource other(std::move(second.reading), sink, 2);
+  LineSink no_copy(-1);
+  LineSource one(std::move(first.reading), sink, no_copy, 1);
+  LineSource other(std::move(second.reading), sink, no_copy, 2);
 
   first.put("a\nhalf");
   one.forward();

@@ -16,7 +16,7 @@ A test that fails shows the end of each job's output and events, and a hang show
 import contextlib
 
 import pytest
-from harness import HANG_LIMIT, Job, Network, program
+from harness import HANG_LIMIT, Job, Network, Site, program
 
 
 @pytest.fixture
@@ -57,6 +57,15 @@ def new_network():
         pytest.skip(reason)
     with contextlib.ExitStack() as networks:
         yield lambda size: networks.enter_context(Network(size))
+
+
+@pytest.fixture
+def new_site(new_network, tmp_path):
+    """Makes a cluster of so many hosts and a login machine, with no daemon started yet."""
+    if reason := Site.unavailable():
+        pytest.skip(reason)
+    with contextlib.ExitStack() as sites:
+        yield lambda size: sites.enter_context(Site(tmp_path / "site", new_network(size + 1)))
 
 
 @pytest.hookimpl(hookwrapper=True)

@@ -139,7 +139,7 @@ def test_many_jobs_run_at_once(new_job):
     (["--events", "no/such/folder", "true"], "cannot write events"),
     (["--key-file", "/etc/passwd", "true"], "chmod 600"),
     (["--key-file", "short", "true"], "holds 5 bytes"),
-    (["--hosts", "198.18.0.1,198.18.0.2", "true"], "--node-index"),
+    (["--hosts", "localhost", "--node-index", 0, "--interface", "lo", "true"], "--interface"),
 ])
 def test_a_mistake_is_named_once(job, arguments, message):
     (job.folder / job.make_key("short")).write_text("short")

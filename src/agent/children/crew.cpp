@@ -5,10 +5,10 @@
 #include <sched.h>
 
 #include <algorithm>
-#include <array>
 
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "base/pipe.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -20,17 +20,6 @@ constexpr std::size_t descriptors_for_the_rest = 64;
 // What a rank left running, such as a `tee`, gets a moment to finish.
 constexpr Duration leftover_grace = 500ms;
 constexpr Duration sweep_interval = 20ms;
-
-struct Pipe {
-  Descriptor reading;
-  Descriptor writing;
-};
-
-Pipe make_pipe() {
-  std::array<int, 2> ends{};
-  checked(::pipe2(ends.data(), O_CLOEXEC), "make a pipe for a rank's output");
-  return {Descriptor(ends[0]), Descriptor(ends[1])};
-}
 
 void check_descriptor_limit(std::size_t rank_count) {
   const std::size_t needed = rank_count * descriptors_per_process + descriptors_for_the_rest;

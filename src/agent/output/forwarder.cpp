@@ -39,6 +39,11 @@ OutputForwarder::~OutputForwarder() {
   thread_.join();
 }
 
+void OutputForwarder::keep_copies(Descriptor output, Descriptor errors) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.copies = {std::move(output), std::move(errors)};
+}
+
 void OutputForwarder::adopt(Descriptor output, Descriptor errors) {
   const std::scoped_lock lock(mutex_);
   inbox_.pipes.push_back({std::move(output), std::move(errors)});
@@ -75,6 +80,9 @@ void OutputForwarder::forward() {
   LineSink output_sink(output_);
   LineSink separate_error_sink(errors_);
   LineSink& error_sink = same_file(output_, errors_) ? output_sink : separate_error_sink;
+  Pipes files;
+  LineSink output_copy(-1);
+  LineSink error_copy(-1);
   std::vector<LineSource> sources;
   std::uint64_t last_author = own_author;
   std::vector<pollfd> waits;
@@ -91,15 +99,21 @@ void OutputForwarder::forward() {
     if (waits.back().revents == 0) continue;
 
     Inbox inbox = take_inbox();
+    if (inbox.copies) {
+      files = std::move(*inbox.copies);
+      output_copy = LineSink(files.output.get());
+      error_copy = LineSink(files.errors.get());
+    }
     for (Pipes& pipes : inbox.pipes) {
-      sources.emplace_back(std::move(pipes.output), output_sink, ++last_author);
-      sources.emplace_back(std::move(pipes.errors), error_sink, ++last_author);
+      sources.emplace_back(std::move(pipes.output), output_sink, output_copy, ++last_author);
+      sources.emplace_back(std::move(pipes.errors), error_sink, error_copy, ++last_author);
     }
     if (inbox.lines.empty() && !inbox.closing) continue;
     for (LineSource& source : sources) {
       if (source.open()) source.forward();
       if (inbox.closing) source.close();
     }
+    error_copy.write(own_author, inbox.lines);
     error_sink.write(own_author, inbox.lines);
     if (inbox.closing) return;
   }

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <mutex>
+#include <optional>
 #include <string>
 #include <string_view>
 #include <thread>
@@ -23,6 +24,9 @@ class OutputForwarder {
   // child's own children may keep them open.
   ~OutputForwarder();
 
+  // From now on, writes everything to these files first. Call it before adopting any child.
+  void keep_copies(Descriptor output, Descriptor errors);
+
   // Takes the reading ends of a child's pipes.
   void adopt(Descriptor output, Descriptor errors);
 
@@ -36,6 +40,7 @@ class OutputForwarder {
   };
   struct Inbox {
     std::vector<Pipes> pipes;
+    std::optional<Pipes> copies;
     std::string lines;
     bool closing = false;
   };

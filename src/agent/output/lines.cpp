@@ -12,7 +12,7 @@
 namespace tocsin::agent {
 
 void LineSink::write(std::uint64_t author, std::string_view text) {
-  if (text.empty()) return;
+  if (text.empty() || descriptor_ < 0) return;
   if (author_in_mid_line_.value_or(author) != author) write_all("\n");
   write_all(text);
   author_in_mid_line_ = text.back() == '\n' ? std::nullopt : std::optional(author);
@@ -34,8 +34,8 @@ void LineSink::write_all(std::string_view text) {
   }
 }
 
-LineSource::LineSource(Descriptor pipe, LineSink& sink, std::uint64_t author)
-    : pipe_(std::move(pipe)), sink_(&sink), author_(author) {
+LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t author)
+    : pipe_(std::move(pipe)), sink_(&sink), copy_(&copy), author_(author) {
   ::fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
 }
 
@@ -52,14 +52,19 @@ void LineSource::forward() {
   const std::size_t newline = std::string_view(unfinished_).substr(held).rfind('\n');
   std::size_t whole = newline == std::string_view::npos ? 0 : held + newline + 1;
   if (unfinished_.size() - whole > line_size_max) whole = unfinished_.size();
-  sink_->write(author_, std::string_view(unfinished_).substr(0, whole));
+  write(std::string_view(unfinished_).substr(0, whole));
   unfinished_.erase(0, whole);
 
   if (ended || sink_->broken()) close();
 }
 
+void LineSource::write(std::string_view text) {
+  copy_->write(author_, text);
+  sink_->write(author_, text);
+}
+
 void LineSource::close() {
-  sink_->write(author_, std::exchange(unfinished_, {}));
+  write(std::exchange(unfinished_, {}));
   pipe_.reset();
 }
 

@@ -13,6 +13,7 @@ namespace tocsin::agent {
 
 class LineSink {
  public:
+  // With a negative descriptor, it writes nothing.
   explicit LineSink(int descriptor) : descriptor_(descriptor) {}
 
   // Blocks until `text` is written. A line that another author left unfinished is ended first.
@@ -32,7 +33,7 @@ class LineSource {
   // A longer line is passed on in pieces, so that binary output needs no more memory than this.
   static constexpr std::size_t line_size_max = std::size_t{1} << 20;
 
-  LineSource(Descriptor pipe, LineSink& sink, std::uint64_t author);
+  LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t author);
 
   [[nodiscard]] int pipe() const { return pipe_.get(); }
   [[nodiscard]] bool open() const { return static_cast<bool>(pipe_); }
@@ -43,8 +44,11 @@ class LineSource {
   void close();
 
  private:
+  void write(std::string_view text);
+
   Descriptor pipe_;
   LineSink* sink_;
+  LineSink* copy_;
   std::uint64_t author_;
   std::string unfinished_;
 };

@@ -6,6 +6,8 @@
 
 #include "base/error.hpp"
 #include "cli/messages.hpp"
+#include "cli/remote/deputy.hpp"
+#include "cli/remote/launch.hpp"
 #include "cli/run.hpp"
 
 namespace tocsin::cli {
@@ -29,8 +31,9 @@ int show(std::string_view text) {
 }
 
 int run(std::string_view command, Words words) {
-  RunOptions options = parse_run_options(command, words);
-  return options.answer.empty() ? run_job(std::move(options)) : show(options.answer);
+  RunOptions options = parse_run_options(command, words, {.allocation = slurm_allocation()});
+  if (!options.answer.empty()) return show(options.answer);
+  return needs_other_hosts(options) ? launch_job(options, words) : run_job(std::move(options));
 }
 
 int dispatch(Words words) {
@@ -41,6 +44,8 @@ int dispatch(Words words) {
   if (command == "--help" || command == "-h" || command == "help") return show(help_text);
   if (command == "--version") return show(version_line());
   if (command == "run") return run("tocsin run", words.subspan(1));
+  // Only a launcher says this, through ssh or srun.
+  if (command == "deputy" && words.size() >= 2) return serve_as_deputy(words[1], words.subspan(2));
   // Only MPI_Init says this, in a program that was started without a launcher.
   if (command == "adopt" && words.size() == 2) {
     return adopt_singleton(static_cast<pid_t>(parse_number(words[1], 1, INT_MAX)));

@@ -3,5 +3,6 @@
 from .job import BUILD, FENCED_STATUS, HANG_LIMIT, SANITIZED, Job, program, tool
 from .load import Load
 from .network import Network
+from .site import Site
 
-__all__ = ["BUILD", "FENCED_STATUS", "HANG_LIMIT", "SANITIZED", "Job", "Load", "Network", "program", "tool"]
+__all__ = ["BUILD", "FENCED_STATUS", "HANG_LIMIT", "SANITIZED", "Job", "Load", "Network", "Site", "program", "tool"]

@@ -90,6 +90,17 @@ class Network:
         """What to put before a command to run it on a host."""
         return self._inside(self._hosts[node])
 
+    def namespace(self, node):
+        return os.stat(f"/run/netns/{self._hosts[node]}").st_ino
+
+    def add_second_network(self):
+        """Gives each host an `eth1`, on a switch that no fault reaches."""
+        self._ip(self._router, "link add switch type bridge", "link set switch up")
+        for node, host in enumerate(self._hosts):
+            self._ip(self._router, f"link add second{node} type veth peer name eth1 netns {host}",
+                     f"link set second{node} master switch up")
+            self._ip(host, f"address add 198.19.1.{node + 1}/24 dev eth1", "link set eth1 up")
+
     # Faults. Those with `seconds` are ended by the kernel, so they last just that long.
 
     def drop(self, senders, receivers, seconds=None):
@@ -103,6 +114,11 @@ class Network:
     def isolate(self, *nodes, seconds=None):
         """Cuts each of these off from all others."""
         self._add("cut", self._pairs(nodes, self.nodes) + self._pairs(self.nodes, nodes), seconds)
+
+    def block(self, node, protocol, port):
+        """Drops what is sent to one port of a host, as a firewall does."""
+        self._nft(f"add rule ip faults losses ip daddr {self.addresses[node]} {protocol} dport {port} "
+                  "counter name harmed drop")
 
     def unplug(self, node):
         """Takes the link down, which the host notices, and the router reports to the others."""

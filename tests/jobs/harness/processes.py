@@ -39,9 +39,18 @@ def variable(pid, name):
     return None
 
 
+def everyone():
+    return [int(entry) for entry in os.listdir("/proc") if entry.isdigit()]
+
+
+def network_namespace(pid):
+    with contextlib.suppress(OSError):
+        return os.stat(f"/proc/{pid}/ns/net").st_ino
+    return None
+
+
 def with_variable(name, value):
-    pids = (int(entry) for entry in os.listdir("/proc") if entry.isdigit())
-    return [pid for pid in pids if variable(pid, name) == value]
+    return [pid for pid in everyone() if variable(pid, name) == value]
 
 
 def send(pids, signal):

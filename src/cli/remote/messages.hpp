@@ -1,0 +1,109 @@
+// What the launcher and its deputies, one on each host, say to each other through ssh or srun.
+//
+//   launcher   Briefing           Directory           Go   Pulse, Input, Stop ...
+//   deputy               Ready               Checked       Output, InputTaken ...  Ended
+//
+// No rank starts until every host is ready and has reached its neighbours, so a launch that fails
+// has nothing to undo. From Go onwards the job does not need the launcher.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "agent/agent.hpp"
+
+namespace tocsin::cli {
+
+using HostIndex = std::uint32_t;
+
+struct Endpoint {
+  std::string address;  // In numbers. Empty if the host's name has to be looked up.
+  std::uint16_t port = 0;
+
+  static auto fields(auto& self) { return std::tie(self.address, self.port); }
+};
+
+// The program and the flags are not here, but on the deputy's own command line.
+struct Briefing {
+  std::string version;
+  JobId job{};
+  Bytes key;
+  std::vector<std::string> hosts;
+  std::uint32_t rank_count = 0;
+  std::string folder;
+  std::vector<std::string> environment;
+
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
+                    self.environment);
+  }
+};
+
+struct Directory {
+  std::vector<Endpoint> nodes;     // The port is 0 for those of a host that is not ready.
+  std::uint32_t hosts_to_try = 0;  // Each host tries to reach this many of those after it.
+
+  static auto fields(auto& self) { return std::tie(self.nodes, self.hosts_to_try); }
+};
+
+struct Go {};
+struct Pulse {};  // Tells a launcher that is slow to take output from one that is gone.
+struct Stop {};
+
+// For rank 0. Each waits for the InputTaken of the last, so that a Stop never queues behind them.
+struct Input {
+  std::string text;  // Empty at the end.
+
+  static auto fields(auto& self) { return std::tie(self.text); }
+};
+
+using Order = std::variant<Briefing, Directory, Go, Pulse, Stop, Input>;
+
+struct Ready {
+  std::vector<Endpoint> nodes;
+
+  static auto fields(auto& self) { return std::tie(self.nodes); }
+};
+
+struct Refusal {
+  std::string reason;
+
+  static auto fields(auto& self) { return std::tie(self.reason); }
+};
+
+struct Blockage {
+  NodeId node{};
+  bool udp = false;
+  bool tcp = false;
+
+  static auto fields(auto& self) { return std::tie(self.node, self.udp, self.tcp); }
+};
+
+struct Checked {
+  std::vector<Blockage> blockages;
+
+  static auto fields(auto& self) { return std::tie(self.blockages); }
+};
+
+struct Output {
+  bool is_error = false;
+  std::string text;
+
+  static auto fields(auto& self) { return std::tie(self.is_error, self.text); }
+};
+
+struct InputTaken {};
+
+struct Ended {
+  agent::Outcome outcome;
+
+  static auto fields(auto& self) { return std::tie(self.outcome.status, self.outcome.job_is_over); }
+};
+
+using Report = std::variant<Ready, Refusal, Checked, Output, InputTaken, Ended>;
+
+}  // namespace tocsin::cli

@@ -1,0 +1,80 @@
+#include "cli/remote/port_check.hpp"
+
+#include <array>
+
+namespace tocsin::cli {
+namespace {
+
+constexpr Duration question_interval = 50ms;
+
+struct Echo {
+  JobId job{};
+  NodeId asked{};
+  bool is_answer = false;
+
+  static auto fields(auto& self) { return std::tie(self.job, self.asked, self.is_answer); }
+};
+
+void send(int socket, const agent::Address& to, const Echo& echo) {
+  const Bytes datagram = wire::encode(echo);
+  ::sendto(socket, datagram.data(), datagram.size(), MSG_DONTWAIT, to.get(), to.length);
+}
+
+}  // namespace
+
+PortCheck::PortCheck(EventLoop& loop, JobId job, NodeId first,
+                     const std::vector<agent::Resources>& sockets)
+    : loop_(loop), job_(job), next_question_(loop, [this] { ask(); }) {
+  for (const agent::Resources& node : sockets) {
+    const int socket = node.datagram_socket.get();
+    const NodeId self = node_at(index_of(first) + sockets_.size());
+    sockets_.emplace_back(loop, socket, EPOLLIN,
+                          [this, socket, self](std::uint32_t) { on_readable(socket, self); });
+  }
+}
+
+void PortCheck::try_to_reach(NodeId node, const agent::Address& address) {
+  Target& target = targets_.emplace_back();
+  target.address = address;
+  target.blockage = {.node = node, .udp = true, .tcp = true};
+  target.connector.emplace(loop_, target.address, [&target](Descriptor socket) {
+    target.blockage.tcp = !socket;
+    if (socket) agent::abandon(std::move(socket));
+  });
+  next_question_.start(Duration::zero());
+}
+
+std::vector<Blockage> PortCheck::blockages() const {
+  std::vector<Blockage> blockages;
+  for (const Target& target : targets_) {
+    if (target.blockage.udp || target.blockage.tcp) blockages.push_back(target.blockage);
+  }
+  return blockages;
+}
+
+void PortCheck::ask() {
+  for (const Target& target : targets_) {
+    if (!target.blockage.udp) continue;
+    send(sockets_.front().get(), target.address, {job_, target.blockage.node});
+    next_question_.start(question_interval);
+  }
+}
+
+void PortCheck::on_readable(int socket, NodeId self) {
+  std::array<std::byte, 32> buffer;
+  agent::Address sender{.length = sizeof(sockaddr_storage)};
+  const ssize_t size = ::recvfrom(socket, buffer.data(), buffer.size(), MSG_DONTWAIT,
+                                  reinterpret_cast<sockaddr*>(&sender.storage), &sender.length);
+  if (size < 0) return;
+  const auto echo = wire::decode<Echo>(std::span(buffer).first(static_cast<std::size_t>(size)));
+  if (!echo || echo->job != job_) return;
+  if (!echo->is_answer) {
+    if (echo->asked == self) send(socket, sender, {job_, self, true});
+    return;
+  }
+  for (Target& target : targets_) {
+    if (target.blockage.node == echo->asked) target.blockage.udp = false;
+  }
+}
+
+}  // namespace tocsin::cli

@@ -1,0 +1,172 @@
+"""A small cluster with Debian's own sshd and Slurm: the machine `login`, and the hosts h0, h1...
+
+They are namespaces. What they have of their own in /usr, /etc and /run, such as the daemons, their
+keys and root's home, is laid over this machine's and seen by nobody else.
+"""
+
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from . import processes
+from .job import HANG_LIMIT, ROOT, tool
+from .network import Network, execute
+
+DAEMONS = ROOT / "build" / "daemons"
+DAEMON_NAMES = ("sshd", "munged", "slurmctld", "slurmscriptd", "slurmd")
+
+SSHD_CONFIG = """
+UsePAM no
+StrictModes no
+PasswordAuthentication no
+KbdInteractiveAuthentication no
+"""
+SLURM_CONFIG = """
+ClusterName=test
+SlurmctldHost=login
+SlurmUser=root
+StateSaveLocation=/run/slurm-state
+SlurmdSpoolDir=/run/slurm-%n
+SlurmctldPidFile=/run/slurmctld.pid
+SlurmdPidFile=/run/slurmd-%n.pid
+ProctrackType=proctrack/linuxproc
+TaskPlugin=task/none
+MailProg=/bin/true
+SelectType=select/cons_tres
+SelectTypeParameters=CR_CPU
+SlurmdParameters=config_overrides
+SchedulerParameters=batch_sched_delay=0,sched_min_interval=0
+NodeName=h[0-{last}] CPUs=4
+PartitionName=all Nodes=ALL Default=YES
+"""
+
+
+class Site:
+    @staticmethod
+    def unavailable():
+        """Why there can be no such cluster here, or None."""
+        if reason := Network.unavailable():
+            return reason
+        if not (DAEMONS / "packages.txt").exists():
+            return "sshd and Slurm are missing: run scripts/unpack-daemons"
+        try:
+            execute("unshare", "--mount", "sh", "-c", overlay(DAEMONS / "usr", "/usr"))
+        except AssertionError as error:
+            return f"overlay mounts do not work here: {error}"
+        return None
+
+    def __init__(self, folder, network):
+        """The last node of `network` is the login machine."""
+        self.folder, self.network = Path(folder), network
+        self.login = network.nodes[-1]
+        self.hosts = network.nodes[:-1]
+        self.names = [f"h{host}" for host in self.hosts] + ["login"]
+        self.home = self.folder / "home"
+        self._daemons = []
+
+    def __enter__(self):
+        entries = "".join(f"{a} {name}\n" for a, name in zip(self.network.addresses, self.names))
+        self._write("etc/hosts", "127.0.0.1 localhost\n" + entries)
+        self._write("etc/nsswitch.conf", "hosts: files\n")
+        self._write("etc/passwd", f"root:x:0:0::{self.home}:/bin/bash\nsshd:x:99:99::/run/sshd:/bin/false\n")
+        self._write("etc/shadow", "root:*:1::::::\n")
+        self._write("etc/ssh/sshd_config", SSHD_CONFIG)
+        self._write("etc/ssh/ssh_config", "")
+        self._write("etc/slurm/slurm.conf", SLURM_CONFIG.format(last=self.hosts[-1]))
+        self._write("home/.bashrc", "")
+        script = (f"{overlay(DAEMONS / 'usr', '/usr')} && {overlay(self.folder / 'etc', '/etc')} && "
+                  "mount -t tmpfs -o mode=755 run /run && mkdir /run/sshd /run/munge && echo && exec cat")
+        self._mounts = subprocess.Popen(["unshare", "--mount", "sh", "-c", script],
+                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        assert self._mounts.stdout.readline(), "the cluster's files could not be mounted"
+        return self
+
+    def __exit__(self, *_):
+        self.kill(*self.network.nodes)
+        for process in [self._mounts, *self._daemons]:
+            process.kill()
+            process.communicate()
+
+    def enter(self, node, folder="/"):
+        """What to put before a command to run it on a machine."""
+        return [*self.network.enter(node), f"--mount=/proc/{self._mounts.pid}/ns/mnt", "unshare", "--uts",
+                "sh", "-c", 'hostname $0 && cd "$1" && shift && exec "$@"', self.names[node], str(folder)]
+
+    def on_login(self, *command):
+        return execute(*self.enter(self.login), *command)
+
+    def start_sshd(self):
+        (self.home / ".ssh").mkdir()
+        host_key, user_key = self.folder / "host_key", self.home / ".ssh/id_ed25519"
+        for key in (host_key, user_key):
+            self.on_login("ssh-keygen", "-q", "-t", "ed25519", "-N", "", "-f", str(key))
+        self._write("home/.ssh/authorized_keys", user_key.with_suffix(".pub").read_text())
+        self._write("home/.ssh/known_hosts", "* " + host_key.with_suffix(".pub").read_text())
+        for host in self.hosts:
+            self._start(host, "/usr/sbin/sshd", "-D", "-e", "-h", host_key)
+        self.wait_until(lambda: self.logs().count("listening on 0.0.0.0") == len(self.hosts), "sshd")
+        return self
+
+    def start_slurm(self):
+        self.on_login("/usr/sbin/mungekey", "--keyfile=/run/munge/key")
+        self._start(self.login, "/usr/sbin/munged", "--foreground", "--force", "--key-file=/run/munge/key",
+                    "--seed-file=/run/munge/seed")
+        self.wait_until(Path(f"/proc/{self._mounts.pid}/root/run/munge/munge.socket.2").exists, "munged")
+        self._start(self.login, "/usr/sbin/slurmctld-wlm", "-D")
+        self.wait_until(lambda: "Running as primary" in self.logs(), "slurmctld")
+        for host in self.hosts:
+            self._start(host, "/usr/sbin/slurmd-wlm", "-D", "-d", "/usr/sbin/slurmstepd-wlm")
+        self.wait_until(lambda: self.on_login("sinfo", "-ho", "%t").split() == ["idle"], "slurmd")
+        return self
+
+    def launch(self, job, *command, node=None, **options):
+        """Runs a command of `job`, on the login machine unless another is named."""
+        path = f"{tool('mpiexec').parent}:{os.environ['PATH']}"
+        options["env"] = {"PATH": path, **options.get("env", {})}
+        return job.launch(*self.enter(self.login if node is None else node, job.folder), *command, **options)
+
+    def pids(self, *nodes):
+        spaces = {self.network.namespace(node) for node in nodes}
+        return [pid for pid in processes.everyone() if processes.network_namespace(pid) in spaces]
+
+    def leftovers(self):
+        names = (processes.read(pid, "comm").strip() for pid in self.pids(*self.network.nodes))
+        return [name for name in names if name and not name.startswith(DAEMON_NAMES)]
+
+    def wait_until_clean(self):
+        self.wait_until(lambda: not self.leftovers(), "all processes but the daemons to end")
+
+    def kill(self, *nodes):
+        while pids := self.pids(*nodes):
+            processes.send(pids, signal.SIGKILL)
+
+    def power_off(self, *nodes):
+        self.network.isolate(*nodes)
+        self.kill(*nodes)
+
+    def logs(self):
+        return "".join(processes.text_of(path) for path in sorted(self.folder.glob("*.log")))
+
+    def wait_until(self, condition, what):
+        """Unlike a job's, this goes on when the launcher is gone."""
+        deadline = time.monotonic() + HANG_LIMIT
+        while not (result := condition()):
+            assert time.monotonic() < deadline, f"waited for {what}\n{self.leftovers()}\n{self.logs()[-4000:]}"
+            time.sleep(0.05)
+        return result
+
+    def _start(self, node, *command):
+        with (self.folder / f"{self.names[node]}.log").open("a") as log:
+            self._daemons.append(subprocess.Popen(
+                [*self.enter(node), *command], stdin=subprocess.DEVNULL, stdout=log, stderr=log,
+                env={"PATH": "/usr/sbin:/usr/bin:/sbin:/bin"}))
+
+    def _write(self, name, text):
+        (self.folder / name).parent.mkdir(parents=True, exist_ok=True)
+        (self.folder / name).write_text(text)
+
+
+def overlay(upper, place):
+    return f"mount -t overlay -o lowerdir={upper}:{place} site {place}"
