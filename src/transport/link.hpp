@@ -19,16 +19,17 @@ using Header = std::array<std::byte, 32>;
 // The most that `Link::send` takes.
 inline constexpr std::size_t payload_max = std::size_t{64} << 10;
 
-// Where a link delivers. None of these may call the link.
+// Where a link delivers. None of these may call the link. Those that return false have found the
+// frame to be nonsense and have changed nothing, so the link may bring it again.
 class Inbox {
  public:
   // A frame from `Link::send`. The payload lasts only as long as the call.
-  virtual void on_frame(const Header& header, ByteView payload) = 0;
+  [[nodiscard]] virtual bool on_frame(const Header& header, ByteView payload) = 0;
 
   // Where a frame from `Link::lend` is to go, or null to drop it. The link asks again before each
   // write, so a receiver can take its buffer back at any time.
   virtual std::byte* landing(const Header& header, std::size_t size) = 0;
-  virtual void on_landed(const Header& header, std::size_t size) = 0;
+  [[nodiscard]] virtual bool on_landed(const Header& header, std::size_t size) = 0;
 
  protected:
   ~Inbox() = default;

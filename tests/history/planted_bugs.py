@@ -5,7 +5,7 @@ BUGS = {
         ("messaging/engine/matcher.cpp", "queues.unexpected.push_back(keep(", "queues.unexpected.push_front(keep(")]),
     "repeats": ("What is sent again on a new connection is delivered again", [
         ("transport/tcp/tcp_link.cpp", "  if (ahead != 0) return",
-         "  if (ahead < 0 && preamble.kind == RecordKind::sent) inbox_.on_frame(preamble.header, payload);\n"
+         "  if (ahead < 0 && preamble.kind == RecordKind::sent) (void)inbox_.on_frame(preamble.header, payload);\n"
          "  if (ahead != 0) return")]),
     "late-read": ("A resend reads the buffer of a send that has completed", [
         ("transport/tcp/tcp_link.cpp", "backlog_.copy_newest();", "")]),
@@ -16,8 +16,9 @@ BUGS = {
         ("messaging/engine/peer.cpp", "    if (!group || receive.context_->key() == group) receive.fail(why);",
          "    if (receive.context_->key() == group) orphans[{this, receive.transfer_}] = receive.buffer_.data();\n"
          "    if (!group || receive.context_->key() == group) receive.fail(why);"),
-        ("messaging/engine/peer.cpp", "return receive == nullptr ? nullptr :",
-         "return receive == nullptr ? std::exchange(orphans[{this, Frame::from(header).transfer}], nullptr) :")]),
+        ("messaging/engine/peer.cpp", "if (receive == nullptr || size >",
+         "if (receive == nullptr) return std::exchange(orphans[{this, Frame::from(header).transfer}], nullptr);\n"
+         "  if (size >")]),
     "no-fence": ("Messages of a process that has been reported dead stay in the queue", [
         ("messaging/engine/news.cpp", "if (is_dead(process)) matcher_.drop", "if (!is_dead(process)) matcher_.drop")]),
     "wait-for-dead": ("A posted receive is not failed when its sender dies", [

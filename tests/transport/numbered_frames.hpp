@@ -37,21 +37,30 @@ class CheckingInbox final : public Inbox {
  public:
   [[nodiscard]] std::uint64_t count() const { return count_; }
 
-  void on_frame(const Header& header, ByteView payload) override {
-    ASSERT_EQ(header, header_of(count_));
-    ASSERT_TRUE(std::ranges::equal(payload, payload_of(count_))) << "frame " << count_;
+  // Takes the next frame for nonsense, this many times.
+  void refuse(int times) { refusals_left_ = times; }
+
+  bool on_frame(const Header& header, ByteView payload) override {
+    if (refusals_left_ > 0) {
+      --refusals_left_;
+      return false;
+    }
+    EXPECT_EQ(header, header_of(count_));
+    EXPECT_TRUE(std::ranges::equal(payload, payload_of(count_))) << "frame " << count_;
     ++count_;
+    return true;
   }
   std::byte* landing(const Header& header, std::size_t /*size*/) override {
     EXPECT_EQ(header, header_of(count_));
     return landed_.data();
   }
-  void on_landed(const Header& header, std::size_t size) override {
-    on_frame(header, ByteView(landed_).first(size));
+  bool on_landed(const Header& header, std::size_t size) override {
+    return on_frame(header, ByteView(landed_).first(size));
   }
 
  private:
   std::uint64_t count_ = 0;
+  int refusals_left_ = 0;
   Bytes landed_ = Bytes(payload_max);
 };
 

@@ -41,7 +41,8 @@ class Pair {
   struct End {
     End(Pair& pair, bool odd)
         : link(
-              inbox, poller, odd, [&pair](std::uint32_t number) { pair.connect(number); }, [] {}) {}
+              inbox, poller, odd, [&pair](std::uint32_t number) { pair.connect(number); },
+              [this] { ++complaints; }) {}
 
     bool send_next() {
       const ByteView payload = payload_of(sent);
@@ -55,6 +56,7 @@ class Pair {
     Poller poller;
     TcpLink link;
     std::uint64_t sent = 0;
+    int complaints = 0;
     std::vector<std::pair<std::uint32_t, Descriptor>> mail;
   };
 
@@ -145,6 +147,24 @@ TEST(TcpLink, AFirstFrameLeavesWhileItsReceiverIsBusy) {
 
   EXPECT_TRUE(pair.first.link.send(header_of(0), payload_of(0)));
   EXPECT_TRUE(pair.first.link.has_left(pair.first.link.mark()));
+}
+
+TEST(TcpLink, AFrameThatMadeNoSenseComesAgainOnANewConnection) {
+  Pair pair;
+  pair.second.inbox.refuse(1);
+  for (int step = 0; step < 5000; ++step) pair.step(20);
+
+  EXPECT_EQ(pair.second.inbox.count(), 20U);
+  EXPECT_EQ(pair.second.complaints, 0);
+}
+
+TEST(TcpLink, AFrameThatNeverMakesSenseIsComplainedOf) {
+  Pair pair;
+  pair.second.inbox.refuse(1'000'000);
+  for (int step = 0; step < 5000; ++step) pair.step(20);
+
+  EXPECT_EQ(pair.second.inbox.count(), 0U);
+  EXPECT_GT(pair.second.complaints, 0);
 }
 
 TEST(TcpLink, ARecalledBufferIsNotReadAgain) {

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <utility>
 
-#include "base/error.hpp"
-
 namespace tocsin::messaging {
 namespace {
 
@@ -149,35 +147,37 @@ void Peer::fail(const Status& why, std::optional<GroupKey> group) {
   }
 }
 
-void Peer::on_frame(const transport::Header& header, ByteView payload) {
+bool Peer::on_frame(const transport::Header& header, ByteView payload) {
   const Frame frame = Frame::from(header);
+  if (static_cast<std::size_t>(frame.lane) >= lane_count) return false;
+  if (payload.size() != (frame.kind == FrameKind::whole ? frame.size : 0)) return false;
   switch (frame.kind) {
     case FrameKind::whole:
     case FrameKind::offer:
-      return on_message(frame, payload);
+      on_message(frame, payload);
+      return true;
     case FrameKind::accept:
       return on_accepted(frame);
     case FrameKind::retract:
       if (matcher_.retract(process_, frame)) {
         answer({.kind = FrameKind::retracted, .transfer = frame.transfer});
       }
-      return;
+      return true;
     case FrameKind::retracted:
       if (Send* send = find_offered(frame.transfer)) finish(*send, {.cancelled = true});
-      return;
+      return true;
     case FrameKind::throttle:
     case FrameKind::release:
       throttled_by_peer_ = frame.kind == FrameKind::throttle;
-      return;
+      return true;
     case FrameKind::piece:  // Pieces are lent, so they come to `landing`.
-      return;
+      break;
   }
+  return false;
 }
 
 void Peer::on_message(const Frame& envelope, ByteView payload) {
   const bool whole = envelope.kind == FrameKind::whole;
-  TOCSIN_ASSERT(static_cast<std::size_t>(envelope.lane) < lane_count);
-  TOCSIN_ASSERT(payload.size() == (whole ? envelope.size : 0));
   if (Receive* receive = matcher_.match_or_keep(process_, envelope, payload)) {
     return whole ? receive->take_whole(envelope, payload) : accept(*receive, envelope);
   }
@@ -187,26 +187,33 @@ void Peer::on_message(const Frame& envelope, ByteView payload) {
   }
 }
 
-void Peer::on_accepted(const Frame& acceptance) {
+bool Peer::on_accepted(const Frame& acceptance) {
   Send* send = find_offered(acceptance.transfer);
-  if (send == nullptr) return;
-  TOCSIN_ASSERT(acceptance.size <= send->unsent_.size());
-  if (acceptance.size == 0) return finish(*send);
-  send->unsent_ = send->unsent_.first(acceptance.size);
-  move_to(streaming_, *send);
-  become_busy();
+  if (send == nullptr) return true;
+  if (acceptance.size > send->unsent_.size()) return false;
+  if (acceptance.size == 0) {
+    finish(*send);
+  } else {
+    send->unsent_ = send->unsent_.first(acceptance.size);
+    move_to(streaming_, *send);
+    become_busy();
+  }
+  return true;
 }
 
 std::byte* Peer::landing(const transport::Header& header, std::size_t size) {
-  Receive* receive = find_landing(header, size);
-  return receive == nullptr ? nullptr : receive->buffer_.data() + receive->landed_;
+  Receive* receive = find_landing(header);
+  if (receive == nullptr || size > receive->room().size()) return nullptr;
+  return receive->room().data();
 }
 
-void Peer::on_landed(const transport::Header& header, std::size_t size) {
-  Receive* receive = find_landing(header, size);
-  if (receive == nullptr) return;
+bool Peer::on_landed(const transport::Header& header, std::size_t size) {
+  Receive* receive = find_landing(header);
+  if (receive == nullptr) return true;
+  if (size > receive->room().size()) return false;
   receive->landed_ += size;
-  if (receive->landed_ == receive->buffer_.size()) receive->finish();
+  if (receive->room().empty()) receive->finish();
+  return true;
 }
 
 // Both searches nearly always end at the first item, since transfers mostly go in order.
@@ -217,12 +224,10 @@ Send* Peer::find_offered(std::uint32_t transfer) {
   return nullptr;
 }
 
-Receive* Peer::find_landing(const transport::Header& piece, std::size_t size) {
+Receive* Peer::find_landing(const transport::Header& piece) {
   const std::uint32_t transfer = Frame::from(piece).transfer;
   for (Receive& receive : landing_) {
-    if (receive.transfer_ != transfer) continue;
-    TOCSIN_ASSERT(size <= receive.buffer_.size() - receive.landed_);
-    return &receive;
+    if (receive.transfer_ == transfer) return &receive;
   }
   return nullptr;
 }

@@ -46,14 +46,14 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   void fail(const Status& why, std::optional<GroupKey> group = std::nullopt);
 
  private:
-  void on_frame(const transport::Header& header, ByteView payload) override;
+  bool on_frame(const transport::Header& header, ByteView payload) override;
   std::byte* landing(const transport::Header& header, std::size_t size) override;
-  void on_landed(const transport::Header& header, std::size_t size) override;
+  bool on_landed(const transport::Header& header, std::size_t size) override;
 
   void on_message(const Frame& envelope, ByteView payload);
-  void on_accepted(const Frame& acceptance);
+  bool on_accepted(const Frame& acceptance);
   [[nodiscard]] Send* find_offered(std::uint32_t transfer);
-  [[nodiscard]] Receive* find_landing(const transport::Header& piece, std::size_t size);
+  [[nodiscard]] Receive* find_landing(const transport::Header& piece);
 
   bool flush_answers();
   bool post(Send& send);

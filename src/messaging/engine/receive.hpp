@@ -39,6 +39,8 @@ class Receive : public Request, public Listed<Receive> {
   void take_whole(const Frame& envelope, ByteView payload);
   // Notes which message this is for, and cuts the buffer to the part that will be written.
   void match(const Frame& envelope);
+  // The part of the buffer that is still to be written.
+  [[nodiscard]] std::span<std::byte> room() const { return buffer_.subspan(landed_); }
   void finish();
   void fail(Status why);
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/copy_bytes.hpp"
+#include "base/error.hpp"
 
 namespace tocsin::transport {
 namespace {
@@ -95,7 +96,7 @@ void RingReader::collect(Slot& slot, Inbox& inbox) {
   std::byte* landing = inbox.landing(slot.header, slot.size);
   if (landing == nullptr) return;
   const Loan::Outcome outcome = slot.loan.collect(ring_->lender, landing, slot.size);
-  if (outcome == Loan::Outcome::collected) inbox.on_landed(slot.header, slot.size);
+  if (outcome == Loan::Outcome::collected) TOCSIN_ASSERT(inbox.on_landed(slot.header, slot.size));
   if (outcome == Loan::Outcome::refused) ring_->refusal.store(frames_read_ + 1);
 }
 
@@ -105,10 +106,10 @@ void RingReader::deliver(const Slot& slot, Inbox& inbox) {
   const ByteView payload = in_slot ? ByteView(slot.bytes).first(size)
                                    : area_.subspan(slot.position & (area_.size() - 1), size);
   if (slot.carriage == Carriage::sent) {
-    inbox.on_frame(slot.header, payload);
+    TOCSIN_ASSERT(inbox.on_frame(slot.header, payload));  // No network lies in between.
   } else if (std::byte* landing = inbox.landing(slot.header, size)) {
     copy_bytes(payload, landing);
-    inbox.on_landed(slot.header, size);
+    TOCSIN_ASSERT(inbox.on_landed(slot.header, size));
   }
   if (!in_slot) {
     ring_->position_read.store(round_up(slot.position + size, 64), std::memory_order_release);

@@ -16,6 +16,7 @@ constexpr std::size_t sent_window = std::size_t{1} << 20;
 // Receipts usually ride on traffic the other way. One is sent by itself before a window can fill.
 constexpr std::size_t unreported_max = sent_window / 2;
 constexpr int silences_max = 2;
+constexpr int refusals_max = 2;
 
 }  // namespace
 
@@ -100,6 +101,8 @@ void TcpLink::on_silence() {
 }
 
 void TcpLink::tend() {
+  // A new connection brings a good copy of a frame that was damaged on the way, but not this one.
+  if (refusals_ > refusals_max) return complain_();
   if (socket_ < 0) {
     // Not dialling the moment that it broke gives news of the peer's death time to come first.
     if (highest_opened_ != 0) dial();
@@ -160,6 +163,11 @@ std::byte* TcpLink::landing(const Preamble& preamble) {
 bool TcpLink::on_record(const Preamble& preamble, ByteView payload) {
   const auto ahead = static_cast<std::int32_t>(preamble.number - received_);
   if (ahead != 0) return ahead < 0;  // A repeat is skipped. A connection never starts with a gap.
+  if (!deliver(preamble, payload)) {
+    ++refusals_;
+    return false;
+  }
+  refusals_ = 0;
   ++received_;
   const std::uint64_t forgotten = backlog_.forgotten();
   backlog_.on_receipt(preamble.received);
@@ -168,12 +176,13 @@ bool TcpLink::on_record(const Preamble& preamble, ByteView payload) {
 
   weight_unreported_ += weight_of(preamble);
   receipt_wanted_ |= preamble.kind == RecordKind::last_lent || weight_unreported_ >= unreported_max;
-  if (preamble.kind == RecordKind::sent) {
-    inbox_.on_frame(preamble.header, payload);
-  } else {
-    inbox_.on_landed(preamble.header, preamble.size);
-  }
   return true;
+}
+
+bool TcpLink::deliver(const Preamble& preamble, ByteView payload) {
+  if (preamble.kind == RecordKind::receipt) return true;
+  return preamble.kind == RecordKind::sent ? inbox_.on_frame(preamble.header, payload)
+                                           : inbox_.on_landed(preamble.header, preamble.size);
 }
 
 }  // namespace tocsin::transport

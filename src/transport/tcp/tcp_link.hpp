@@ -58,6 +58,7 @@ class TcpLink final : public Link,
   std::byte* landing(const Preamble& preamble) override;
   bool on_record(const Preamble& preamble, ByteView payload) override;
 
+  bool deliver(const Preamble& preamble, ByteView payload);
   bool has_room(std::size_t window);
   void push(RecordKind kind, const Header& header = {}, ByteView payload = {});
   void write();
@@ -82,6 +83,7 @@ class TcpLink final : public Link,
   int silences_ = 0;     // Connections replaced for their silence since anything last got through.
 
   std::uint32_t received_ = 0;
+  int refusals_ = 0;  // How often the next record has come and made no sense.
   std::size_t weight_unreported_ = 0;
   bool receipt_wanted_ = false;
   bool receipt_overdue_ = false;
