@@ -57,6 +57,11 @@ inline constexpr GroupKey welcome_group{3, 1};
 // The MPI_COMM_WORLD of a replacement, which is alone in it. This key never leaves it either.
 inline constexpr GroupKey lone_world_group{4, 1};
 
+// Every process uses these keys for groups of its own, so no agent or board can speak for them.
+[[nodiscard]] constexpr bool is_private(GroupKey group) {
+  return group == self_group || group == welcome_group || group == lone_world_group;
+}
+
 }  // namespace tocsin
 
 template <>

@@ -108,7 +108,9 @@ void Node::dispatch(NodeId from, Message message) {
 bool Node::is_well_formed(const Fact& fact) const {
   return std::visit(
       Overloaded{
-          [&](GroupKey group) { return group.id < group_id_limit(settings_.node_count); },
+          [&](GroupKey group) {
+            return group.id < group_id_limit(settings_.node_count) && !is_private(group);
+          },
           [&](const Death& death) { return index_of(death.process.node) < settings_.node_count; },
           [](const Announcement&) { return true; },
       },

@@ -25,7 +25,9 @@ class Overlay {
 
   void remove(std::span<const NodeId> nodes);
 
-  [[nodiscard]] bool contains(NodeId node) const { return present_[index_of(node)]; }
+  [[nodiscard]] bool contains(NodeId node) const {
+    return index_of(node) < present_.size() && present_[index_of(node)];
+  }
   // This node's, sorted.
   [[nodiscard]] std::span<const NodeId> neighbors() const { return neighbors_; }
   // Those of any node that is present, sorted.

@@ -6,14 +6,6 @@
 #include "messaging/engine/engine.hpp"
 
 namespace tocsin::messaging {
-namespace {
-
-// Every process uses these keys for groups of its own, so the board cannot speak for them.
-bool is_private(GroupKey key) {
-  return key == self_group || key == welcome_group || key == lone_world_group;
-}
-
-}  // namespace
 
 void Engine::await_lease() {
   while (lease_lapsed()) {
