@@ -83,7 +83,8 @@ void EventLoop::run_once() {
   checked(count, "wait for events");
 
   for (int i = 0; i < count; ++i) {
-    const auto found = handlers_.find(events[i].data.u64);
+    const std::uint64_t token = events[i].data.u64;  // Packed, so no reference may bind to it.
+    const auto found = handlers_.find(token);
     if (found == handlers_.end()) continue;
     const auto handler = found->second;  // Kept alive, in case it ends its own watch.
     (*handler)(events[i].events);
