@@ -72,7 +72,8 @@ std::vector<std::string> expand(std::string_view pattern) {
       endings = {std::string(rest.substr(0, rest.find('[', 1)))};
       rest.remove_prefix(endings.front().size());
     }
-    if (!std::ranges::all_of(endings.front(), fits_in_a_name) ||
+    // ssh would take a name that begins with a dash for a flag.
+    if (pattern.starts_with('-') || !std::ranges::all_of(endings.front(), fits_in_a_name) ||
         names.back().size() + endings.back().size() > name_size_max) {
       throw Error(fmt::format("`{}` is not a host, nor a range such as h[0-7]", pattern));
     }

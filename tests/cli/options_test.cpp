@@ -79,8 +79,9 @@ TEST(Hosts, FilesMayHaveCommentsAndEqualSlotCounts) {
 }
 
 TEST(Hosts, NonsenseIsRefusedWithoutBeingExpanded) {
-  for (const char* bad : {"", " , ", "h[", "h]", "h[]", "h[3-1]", "h[a-b]", "h[1-]", "h[[1]]",
-                          "a/b", "h[0-999999999]", "h[0-9999][0-9999][0-9999]", "a:2,b:4"}) {
+  for (const char* bad :
+       {"", " , ", "h[", "h]", "h[]", "h[3-1]", "h[a-b]", "h[1-]", "h[[1]]", "a/b",
+        "h[0-999999999]", "h[0-9999][0-9999][0-9999]", "a:2,b:4", "-Fconfig"}) {
     EXPECT_THROW((void)parse_hosts(bad), Error) << bad;
   }
 }
