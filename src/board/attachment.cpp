@@ -1,6 +1,5 @@
 #include "board/attachment.hpp"
 
-#include <fcntl.h>
 #include <poll.h>
 
 #include <cstdlib>
@@ -8,6 +7,7 @@
 #include "base/error.hpp"
 #include "board/fatal_signals.hpp"
 #include "board/own_agent.hpp"
+#include "board/reception.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -30,17 +30,12 @@ void await(const Channel& channel, short events) {
 }
 
 Descriptor find_channel() {
-  const char* number = std::getenv(channel_variable);
-  if (number == nullptr) return start_own_agent();
-  Descriptor inherited(std::atoi(number));
+  const char* variable = std::getenv(channel_variable);
+  if (variable == nullptr) return start_own_agent();
+  const std::string directions = variable;
   // A program that this one runs is not a member of the job.
   unsetenv(channel_variable);
-  if (fcntl(inherited.get(), F_SETFD, FD_CLOEXEC) < 0) {
-    throw Error(
-        "the descriptor that mpiexec gave this process was closed before MPI_Init\n"
-        "  A wrapper between mpiexec and the program must pass on open descriptors.");
-  }
-  return inherited;
+  return claim_channel(directions);
 }
 
 }  // namespace

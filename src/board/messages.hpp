@@ -14,9 +14,6 @@
 
 namespace tocsin::board {
 
-// The environment variable that holds the number of a process's channel descriptor.
-inline constexpr const char* channel_variable = "TOCSIN_CHANNEL";
-
 // The process holds its life lock. Behind a wrapper script, `pid` is not the agent's own child.
 struct Attached {
   std::int32_t pid = 0;

@@ -43,6 +43,7 @@ Crew::Crew(const Context& context, Resources& resources, Program& program,
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
       board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
+      reception_(context.loop, std::bind_front(&Crew::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next_rank(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
@@ -67,10 +68,10 @@ void Crew::start_ranks() {
 
 void Crew::start_next_rank() {
   if (unstarted_.empty()) return;
-  const Unstarted next = std::move(unstarted_.front());
+  Unstarted next = std::move(unstarted_.front());
   unstarted_.pop_front();
   try {
-    start(*next.process, next.channel.get(), std::nullopt);
+    start(*next.process, std::move(next.channel), std::nullopt);
   } catch (const Error& error) {
     on_start_failure_(error.what());
   }
@@ -81,7 +82,7 @@ ProcessId Crew::spawn(ProcessId sponsor, const board::Spawn& request) {
   auto [ours, theirs] = board::Channel::make_pair();
   Process& process = add(std::move(ours), request.rank, sponsor);
   try {
-    start(process, theirs.get(), request.arguments);
+    start(process, std::move(theirs), request.arguments);
   } catch (const Error&) {
     process.dismiss();
     throw;
@@ -108,11 +109,11 @@ Process& Crew::add(Descriptor channel, std::optional<std::uint32_t> rank,
       .first->second;
 }
 
-void Crew::start(Process& process, int channel,
+void Crew::start(Process& process, Descriptor channel,
                  const std::optional<std::vector<std::string>>& arguments) {
   const std::optional<std::uint32_t> first_rank = placement_.rank_of(process.id());
   std::vector<std::string> variables = {
-      fmt::format("{}={}", board::channel_variable, channel),
+      fmt::format("{}={}", board::channel_variable, reception_.directions_to(channel.get())),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
       fmt::format("TOCSIN_LOCAL_RANK={}", process.id().serial),
@@ -126,11 +127,11 @@ void Crew::start(Process& process, int channel,
       .input = first_rank == 0 && resources_.input ? resources_.input.get() : nothing.get(),
       .output = output.writing.get(),
       .errors = errors.writing.get(),
-      .channel = channel};
+      .channel = channel.get()};
 
   const pid_t child = program_.start(streams, variables, arguments);
   children_.emplace(child, &process);
-  process.on_started(child);
+  process.on_started(child, std::move(channel));
   if (resources_.forward_output) {
     resources_.forward_output(first_rank, std::move(output.reading), std::move(errors.reading));
   }
@@ -138,6 +139,11 @@ void Crew::start(Process& process, int channel,
   Event event{"start", first_rank ? "launched" : "spawned", {{"pid", child}}};
   describe(process.id(), process.rank(), event);
   context_.log.record(std::move(event));
+}
+
+int Crew::channel_of_descendant(pid_t pid) const {
+  const auto child = children_.find(child_above(pid));
+  return child == children_.end() ? -1 : child->second->unclaimed_channel();
 }
 
 void Crew::update_crowded() {

@@ -9,6 +9,7 @@
 #include "agent/children/process.hpp"
 #include "agent/children/program.hpp"
 #include "agent/job/placement.hpp"
+#include "board/reception.hpp"
 
 namespace tocsin::agent {
 
@@ -53,9 +54,10 @@ class Crew {
 
   Process& add(Descriptor channel, std::optional<std::uint32_t> rank,
                std::optional<ProcessId> sponsor);
-  void start(Process& process, int channel,
+  void start(Process& process, Descriptor channel,
              const std::optional<std::vector<std::string>>& arguments);
   void start_next_rank();
+  [[nodiscard]] int channel_of_descendant(pid_t pid) const;
   void update_crowded();
   void sweep();
 
@@ -70,6 +72,7 @@ class Crew {
   std::shared_ptr<board::Board> board_;
   std::map<std::uint32_t, Process> processes_;  // By seat.
   std::unordered_map<pid_t, Process*> children_;
+  board::Reception reception_;
   std::uint32_t next_serial_ = 0;
   std::deque<Unstarted> unstarted_;
   Timer starter_;

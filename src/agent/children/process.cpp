@@ -46,7 +46,8 @@ Process::Process(const Context& context, Observer& observer, std::shared_ptr<boa
   send(welcome, std::array{board_->memory_descriptor(), doorbell(), board_->bell_descriptor()});
 }
 
-void Process::on_started(pid_t child) {
+void Process::on_started(pid_t child, Descriptor own_end) {
+  own_end_ = std::move(own_end);
   fate_.pid = child_ = child;
   group_ = Tether::to_group(child);
 }
@@ -112,13 +113,7 @@ void Process::read(std::size_t requests_max) {
       on_request(std::move(*request), std::move(parcel->descriptors));
     }
   }
-  if (has_ended() || !channel_->closed()) return;
-  // A program that does not use MPI is free to close what it inherited.
-  if (stage() == Stage::started && !adopted_) {
-    channel_watch_.reset();
-  } else {
-    end();
-  }
+  if (!has_ended() && channel_->closed()) end();
 }
 
 void Process::on_request(board::Request request, std::vector<Descriptor> descriptors) {
@@ -144,6 +139,7 @@ void Process::on_request(board::Request request, std::vector<Descriptor> descrip
 void Process::on_attached(pid_t pid) {
   if (stage() != Stage::started) return;
   fate_.stage = Stage::attached;
+  own_end_.reset();
   attached_at_ = Clock::now();
   life_watch_.emplace(context_.loop, std::shared_ptr<board::LifeLock>(board_, &seat_.life),
                       [this] { on_life_over(); });
@@ -151,7 +147,7 @@ void Process::on_attached(pid_t pid) {
 
   fate_.wrapped = true;
   // In a container the number means some other process to us; then the group has to do.
-  if (!descends_from_us(pid)) return;
+  if (child_above(pid) == 0) return;
   fate_.pid = pid;
   wrapped_program_ = Tether::to_process(pid);
   stall_watch_.watch(pid);
@@ -175,6 +171,7 @@ void Process::end() {
   backlog_timer_.stop();
   stall_watch_.stop();
   channel_.reset();
+  own_end_.reset();
   seat_.doorbell.finish();  // Or each wake_all would go on waking it.
 
   observer_.on_ended(*this);

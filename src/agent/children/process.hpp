@@ -41,7 +41,7 @@ class Process {
           const board::Welcome& welcome, std::optional<std::uint32_t> rank, Descriptor channel);
   Process(const Process&) = delete;
 
-  void on_started(pid_t child);
+  void on_started(pid_t child, Descriptor own_end);
   // It is not the agent's child but its parent, so it is never killed and never reaped.
   void on_adopted(pid_t pid);
   void on_child_stopped();
@@ -65,6 +65,8 @@ class Process {
   [[nodiscard]] std::uint32_t seat_index() const { return seat_index_; }
   [[nodiscard]] const board::Seat& seat() const { return seat_; }
   [[nodiscard]] int doorbell() const { return doorbell_.get(); }
+  // The process's own end of the channel, until it has attached. After that, -1.
+  [[nodiscard]] int unclaimed_channel() const { return own_end_.get(); }
   [[nodiscard]] Fate::Stage stage() const { return fate_.stage; }
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_dismissed() const { return dismissed_; }
@@ -92,6 +94,7 @@ class Process {
   board::Seat& seat_;
   Descriptor doorbell_;
   std::optional<board::Channel> channel_;
+  Descriptor own_end_;
   Watch channel_watch_;
   Timer backlog_timer_;
   std::deque<std::function<void()>> held_back_;

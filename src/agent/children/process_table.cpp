@@ -63,10 +63,14 @@ void kill_children(const std::function<bool(pid_t)>& spared) {
   }
 }
 
-bool descends_from_us(pid_t pid) {
+pid_t child_above(pid_t pid) {
   const pid_t self = ::getpid();
-  while (pid > 1 && pid != self) pid = read_status(pid).parent;
-  return pid == self;
+  while (pid > 1) {
+    const pid_t parent = read_status(pid).parent;
+    if (parent == self) return pid;
+    pid = parent;
+  }
+  return 0;
 }
 
 std::optional<std::uint64_t> stop_mark(pid_t pid) {

@@ -31,7 +31,8 @@ void adopt_orphans();
 // Their children then become ours, so repeating this until there are none ends every descendant.
 void kill_children(const std::function<bool(pid_t)>& spared = nullptr);
 
-[[nodiscard]] bool descends_from_us(pid_t pid);
+// The child of ours that `pid` is or descends from, or 0 if there is none.
+[[nodiscard]] pid_t child_above(pid_t pid);
 
 // Empty unless the process is stopped by a signal; one that a debugger holds does not count. Two
 // calls give the same number only if it has not run in between.
