@@ -101,6 +101,7 @@ void NodeAgent::turn() {
   flush();
   if (!is_over()) {
     attempt_->ending().advance();
+    if (const auto notice = attempt_->ending().take_notice()) say(*notice);
     if (const std::optional<Verdict>& verdict = attempt_->ending().verdict()) conclude(*verdict);
   }
   if (is_over()) attempt_->crew().tidy();

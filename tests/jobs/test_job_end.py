@@ -151,3 +151,13 @@ def test_machines_that_were_started_apart_share_one_message_and_one_status(job):
     job.wait()
     assert [launcher.returncode for launcher in job.launchers] == [139] * 4
     assert f"rank {VICTIM} " in the_message(job)
+
+
+def test_a_failure_is_told_while_the_ranks_of_a_program_without_mpi_go_on(job):
+    job.start("sh", "-c", f'test "$TOCSIN_RANK" != {VICTIM} || exit 42; '
+              "until test -e go; do sleep 0.1; done; echo finished", **LAYOUT)
+    job.wait_for_output(rf"^mpiexec: rank {VICTIM} .* status 42 .*\n  The other ranks go on")
+    (job.folder / "go").touch()
+    assert job.wait() == 42
+    assert job.stdout.count("finished") == 7
+    assert job.stderr.count("The other ranks go on") == 1

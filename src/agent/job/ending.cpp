@@ -9,6 +9,8 @@ namespace {
 constexpr Duration patience = 1s;
 // How long a program has, after a death and after MPI_Init, to show that it handles errors.
 constexpr Duration backstop_delay = 1s;
+// How long after a death the user is told that no rank has called MPI_Init to deal with it.
+constexpr Duration notice_delay = 10s;
 
 }  // namespace
 
@@ -20,7 +22,8 @@ Ending::Ending(const Context& context, std::uint16_t attempt, const std::set<Nod
       spawner_(spawner),
       inquest_(inquest),
       patience_(context.loop, [this] { out_of_patience_ = true; }),
-      backstop_(context.loop, [this] { check_backstop(); }) {
+      backstop_(context.loop, [this] { check_backstop(); }),
+      notice_timer_(context.loop, [this] { write_notice(); }) {
   for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
     if (!evicted.contains(node_at(index))) voters_.push_back(voter(node_at(index)));
   }
@@ -104,6 +107,7 @@ void Ending::on_loss(ProcessId victim) {
   if (first_victim_) return;
   first_victim_ = victim;
   backstop_.start(backstop_delay);
+  notice_timer_.start(notice_delay);
 }
 
 // A fatal error handler ends the job at the first call that fails. This is for when the survivors
@@ -120,6 +124,20 @@ void Ending::check_backstop() {
                  "  To survive a crash, set MPI_ERRORS_RETURN on the communicator, then revoke and "
                  "shrink it.",
        .victim = first_victim_});
+}
+
+// Other launchers end such a job. Here it may be one that starts slowly, and will survive the
+// death.
+void Ending::write_notice() {
+  const Findings found = inquest_.findings();
+  if (found.has(Finding::handles_errors) || found.cut_short() || released_) return;
+  if (!found.has(Finding::died)) return notice_timer_.start(notice_delay);
+  const auto speaker = std::ranges::find_if(
+      voters_, [this](ProcessId candidate) { return !context_.node.is_evicted(candidate.node); });
+  if (speaker == voters_.end() || speaker->node != context_.settings.self) return;
+  notice_ = inquest_.crash() +
+            "\n  The other ranks go on, since they may yet call MPI_Init and handle that. To end "
+            "them,\n  interrupt mpiexec.";
 }
 
 }  // namespace tocsin::agent

@@ -1,6 +1,8 @@
 #pragma once
 
 #include <optional>
+#include <string>
+#include <utility>
 #include <vector>
 
 #include "agent/children/crew.hpp"
@@ -34,6 +36,8 @@ class Ending {
   void on_loss(ProcessId victim);
 
   [[nodiscard]] const std::optional<Verdict>& verdict() const { return verdict_; }
+  // Something for the user that cannot wait for the verdict.
+  [[nodiscard]] std::optional<std::string> take_notice() { return std::exchange(notice_, {}); }
   // The agents vote under this id, which is no real process's.
   [[nodiscard]] ProcessId voter(NodeId node) const { return {node, attempt_, 0xffffffff}; }
 
@@ -47,6 +51,7 @@ class Ending {
   void vote(Findings found);
   void conclude();
   void check_backstop();
+  void write_notice();
 
   const Context& context_;
   std::uint16_t attempt_;
@@ -68,6 +73,8 @@ class Ending {
 
   std::optional<ProcessId> first_victim_;
   Timer backstop_;
+  Timer notice_timer_;
+  std::optional<std::string> notice_;
 };
 
 }  // namespace tocsin::agent
