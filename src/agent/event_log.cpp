@@ -30,7 +30,7 @@ void describe(ProcessId process, std::optional<std::uint32_t> rank, Event& event
 
 EventLog::EventLog(const std::string& path, NodeId node) : node_(node) {
   if (path.empty()) return;
-  file_.reset(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0666),
+  file_.reset(checked(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644),
                       "open the event log " + path));
   writer_ = std::thread([this] { write_until_closed(); });
 }

@@ -62,7 +62,7 @@ Bytes read_key_file(const std::string& path) {
 
 void prepare_event_log(const std::string& path, bool shared) {
   const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (shared ? 0 : O_TRUNC);
-  const Descriptor file(checked(::open(path.c_str(), flags, 0666), "write events to " + path));
+  const Descriptor file(checked(::open(path.c_str(), flags, 0644), "write events to " + path));
 }
 
 std::string prepare_output_folder(const std::string& path) {

@@ -18,9 +18,10 @@ namespace fs = std::filesystem;
 
 constexpr const char* commit_record = "committed";
 
+// A checkpoint is the program's memory, so like a core dump it is private whatever the umask.
 Descriptor open_file(const fs::path& path, int flags) {
   const std::string action = "open " + path.string();
-  return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, 0666), action));
+  return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, 0600), action));
 }
 
 void sync(int file, const fs::path& path) {
@@ -40,7 +41,7 @@ void make_folder(const fs::path& path) {
   const fs::path parent = path.parent_path();
   if (std::error_code error; !fs::exists(parent, error) && parent != path) make_folder(parent);
   const std::string action = "make the folder " + path.string();
-  if (::mkdir(path.c_str(), 0777) < 0 && errno != EEXIST) throw_system_error(action);
+  if (::mkdir(path.c_str(), 0700) < 0 && errno != EEXIST) throw_system_error(action);
   if (::access(parent.c_str(), R_OK) == 0) sync_folder(parent);
 }
 
@@ -116,14 +117,17 @@ void Folder::record_commit(const Drain& drain) const {
 }
 
 void Folder::remove(const Drain& drain) const {
+  // Never through a link, which another user could have aimed at any folder of ours.
+  const Descriptor folder(
+      ::open(path_of(drain).c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!folder) return;
   // Not remove_all, which gives up when another node takes a file from under it.
   std::error_code error;
-  std::error_code ignored;
   for (fs::directory_iterator file(path_of(drain), error), end; !error && file != end;
        file.increment(error)) {
-    fs::remove(file->path(), ignored);
+    ::unlinkat(folder.get(), file->path().filename().c_str(), 0);
   }
-  fs::remove(path_of(drain), ignored);
+  ::rmdir(path_of(drain).c_str());
 }
 
 void Folder::remove_older_than(const Drain& drain) const {

@@ -1,0 +1,118 @@
+"""Promise 13, against another user of the same machine."""
+
+import base64
+import os
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+import pytest
+from harness import HANG_LIMIT, processes
+from recovering import checkpoints, finish, wait_for_checkpoint
+
+NOBODY = 65534
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
+
+# Each of these prints whatever it could get at.
+OPEN_EACH = """
+for path in sys.argv[1:]:
+    with contextlib.suppress(OSError):
+        os.close(os.open(path, os.O_RDONLY | os.O_NONBLOCK))
+        print(path)
+"""
+BIND_THE_PORT = """
+for kind in socket.SOCK_DGRAM, socket.SOCK_STREAM:
+    for address in sys.argv[1], "0.0.0.0":
+        with contextlib.suppress(OSError), socket.socket(type=kind) as thief:
+            for option in socket.SO_REUSEADDR, socket.SO_REUSEPORT:
+                thief.setsockopt(socket.SOL_SOCKET, option, 1)
+            thief.bind((address, 7470))
+            print(kind, address)
+"""
+ASK_FOR_THE_CHANNEL = """
+desk = socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET)
+desk.connect("\\0" + sys.argv[1].split()[-1])
+print(*socket.recv_fds(desk, 64, 4)[1])
+"""
+
+
+def python(script):
+    return [sys.executable, "-c", "import contextlib, os, socket, sys\n" + script]
+
+
+def loot(script, *arguments, user=NOBODY):
+    return subprocess.run([*python(script), *arguments], user=user, group=user, extra_groups=[], cwd="/",
+                          stdout=subprocess.PIPE, text=True, check=True, timeout=HANG_LIMIT).stdout.strip()
+
+
+@pytest.fixture
+def public_folder():
+    with tempfile.TemporaryDirectory(dir="/tmp") as folder:
+        os.chmod(folder, 0o755)
+        yield Path(folder)
+
+
+def test_the_key_shows_nowhere_and_no_rank_holds_it(job):
+    job.start_nodes(*checkpoints(folder="disk", steps=10**9), ranks=4, nodes=2)
+    wait_for_checkpoint(job, "on_disk")
+    key = job.folder / "key"
+    places = [Path(f"/proc/{pid}/{name}") for pid in job.pids() for name in ("cmdline", "environ")]
+    contents = [place.read_bytes() for place in places]
+    for pid in job.pids():
+        assert str(key) not in map(os.path.realpath, Path(f"/proc/{pid}/fd").iterdir())
+    finish(job, 4)
+
+    contents += [file.read_bytes() for file in job.folder.rglob("*") if file.is_file() and file != key]
+    piece = key.read_bytes()[:9]
+    for form in piece, piece.hex().encode(), piece.hex().upper().encode(), base64.b64encode(piece):
+        assert not any(form in content for content in contents)
+
+
+@needs_root
+def test_another_user_reaches_no_board_channel_port_or_checkpoint(job, public_folder):
+    job.plan(*checkpoints(folder=public_folder / "disk", steps=10**9), ranks=4, nodes=2)
+    for node in range(2):
+        job.start_node(node, umask=0)
+    wait_for_checkpoint(job, "on_disk")
+
+    doors = [f"/proc/{pid}/{name}" for pid in job.pids() for name in ("mem", "environ")]
+    doors += [f"/proc/{pid}/{folder}/{entry}" for pid in job.pids() for folder in ("fd", "map_files")
+              for entry in os.listdir(f"/proc/{pid}/{folder}")]
+    assert loot(OPEN_EACH, "/proc/self/stat", *doors) == "/proc/self/stat"
+    assert loot(BIND_THE_PORT, job.hosts[0]) == ""
+    finish(job, 4)
+
+    written = [public_folder / "disk", *(public_folder / "disk").rglob("*")]
+    assert any(path.name.startswith("part-") for path in written)
+    assert loot(OPEN_EACH, public_folder, *written) == str(public_folder)
+    assert not (job.folder / "events.jsonl").stat().st_mode & 0o002
+
+
+def test_a_link_planted_among_checkpoints_deletes_nothing(run, tmp_path):
+    precious = tmp_path / "precious"
+    precious.mkdir()
+    (precious / "thesis").touch()
+    (tmp_path / "disk").mkdir()
+    (tmp_path / "disk" / "version-0.ranks-2.1.1").symlink_to(precious)
+
+    job = run(*checkpoints(folder=tmp_path / "disk", steps=40, wait=2), ranks=2, nodes=2)
+    assert job.status == 0
+    assert (precious / "thesis").exists()
+
+
+@needs_root
+def test_only_a_ranks_own_descendants_are_given_its_channel(job):
+    ask = 'exec "$@" "$TOCSIN_CHANNEL"'
+    as_nobody = f"setpriv --reuid {NOBODY} --regid {NOBODY} --clear-groups"
+    job.start("sh", "-c", f'''echo own "$({ask})"; echo other "$(set -- {as_nobody} "$@"; {ask})"
+                              until test -e go; do sleep 0.05; done''',
+              "wrapper", *python(ASK_FOR_THE_CHANNEL))
+    assert job.wait_for_output(r"^other (.*)\n") == [""]
+    assert job.wait_for_output(r"^own \d+$")
+
+    directions = processes.variable(job.rank_pid(0), "TOCSIN_CHANNEL")
+    assert loot(ASK_FOR_THE_CHANNEL, directions) == ""
+    assert loot(ASK_FOR_THE_CHANNEL, directions, user=0) == ""
+    (job.folder / "go").touch()
+    assert job.wait() == 0
