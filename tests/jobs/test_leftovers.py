@@ -2,9 +2,10 @@
 
 import os
 import signal
+import time
 
 import pytest
-from harness import processes, program
+from harness import HANG_LIMIT, processes, program
 
 MISHAP = program("mishap")
 # One grandchild stays in the rank's process group; the other makes a session of its own.
@@ -26,6 +27,20 @@ def test_killing_the_launcher_kills_wrapped_ranks_that_never_call_mpi_again(job,
     job.wait_for_output("^running", count=4)
     job.launchers[0].kill()
     assert job.wait() == -signal.SIGKILL
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_killing_the_launcher_spares_only_a_daemon_that_left_the_ranks_group(job, nodes):
+    # The one exception, which docs/running.md states: no process is left to go looking for it.
+    job.start("sh", "-c", """sleep 1000 & setsid sh -c 'echo daemon pid=$$; exec sleep 1000' & exec "$@" """,
+              "wrapper", MISHAP, "compute", 0, "after_init", "never", ranks=2, nodes=nodes)
+    job.wait_for_output("^(running|daemon)", count=4)
+    daemons = {record["pid"] for record in job.records("daemon")}
+    job.launchers[0].kill()
+    deadline = time.monotonic() + HANG_LIMIT
+    while left := set(job.pids()) - daemons:
+        assert time.monotonic() < deadline, f"processes were left behind: {left}"
+        time.sleep(0.02)
 
 
 def test_a_job_makes_no_file_that_could_be_left(job, tmp_path):

@@ -23,7 +23,7 @@ HANG_LIMIT = int(os.environ.get("TOCSIN_HANG_LIMIT", 180))
 
 # Every process of a job inherits this variable, which is how leftovers are found.
 MARK = "TOCSIN_TEST_JOB"
-SANITIZER_REPORT = re.compile(r"ERROR: \w+Sanitizer|runtime error: |tocsin: internal error")
+SANITIZER_REPORT = re.compile(r"(ERROR|WARNING): \w+Sanitizer|runtime error: |tocsin: internal error")
 
 
 def tool(name):

@@ -4,14 +4,18 @@ Packets are dropped on the way and not at either end, so a sender sees what it w
 network: nothing. No namespace has a link to the outside.
 """
 
+import ctypes
 import functools
 import itertools
 import os
+import socket
 import subprocess
 import sys
 import uuid
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
+LIBC = ctypes.CDLL(None)
 ROUTER_ADDRESS = "198.19.0.1"
 RULES = """
 table ip faults {
@@ -100,6 +104,16 @@ class Network:
             self._ip(self._router, f"link add second{node} type veth peer name eth1 netns {host}",
                      f"link set second{node} master switch up")
             self._ip(host, f"address add 198.19.1.{node + 1}/24 dev eth1", "link set eth1 up")
+
+    def socket(self, node, *arguments):
+        """A socket on a host, for the test's own use. A thread goes there to make it."""
+        def make():
+            with open(f"/run/netns/{self._hosts[node]}") as namespace:
+                assert LIBC.setns(namespace.fileno(), 0) == 0
+            return socket.socket(*arguments)
+
+        with ThreadPoolExecutor(1) as thread:
+            return thread.submit(make).result()
 
     # Faults. Those with `seconds` are ended by the kernel, so they last just that long.
 
