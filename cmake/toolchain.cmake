@@ -28,6 +28,14 @@ if(TOCSIN_SANITIZE)
   add_compile_options(-fsanitize=${TOCSIN_SANITIZE} -fno-sanitize-recover=all
                       -fno-omit-frame-pointer -O1)
   add_link_options(-fsanitize=${TOCSIN_SANITIZE})
+  # Instrumented loops cannot be vectorised, and TSan has no model of a fence. The only fences are
+  # between processes, which it does not see anyway.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-pass-failed>
+                      $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
+endif()
+if(TOCSIN_SANITIZE MATCHES fuzzer)
+  # ASan misses an index that lands inside some other object, and an empty optional that is read.
+  add_compile_definitions(_GLIBCXX_ASSERTIONS)
 endif()
 
 find_program(CCACHE ccache)

@@ -1,0 +1,108 @@
+// Any frames, in well-formed records, at a real engine that has sends and receives under way.
+#include <cstdlib>
+#include <list>
+
+#include "board/reception.hpp"
+#include "input.hpp"
+#include "messaging/engine/engine.hpp"
+#include "sockets.hpp"
+
+using namespace tocsin;
+using namespace tocsin::messaging;
+
+namespace {
+
+constexpr ProcessId self{NodeId{0}};
+constexpr ProcessId peer{NodeId{1}};
+
+// As much of an agent as an engine needs. A process attaches once, so this serves every input.
+class Agent {
+ public:
+  Agent() {
+    auto [ours, theirs] = board::Channel::make_pair();
+    channel_.emplace(std::move(ours));
+    EventLoop loop;
+    const board::Reception reception(loop, nullptr);
+    ::setenv(board::channel_variable, reception.directions_to(theirs.release()).c_str(), 1);
+    board_.set_lease(Instant::max());
+    tell(board::Welcome{.self = self, .node_count = 2, .world = {{self.node, 1}, {peer.node, 1}}},
+         std::array{board_.memory_descriptor(), doorbell_.get(), board_.bell_descriptor()});
+  }
+
+  void tell(const board::Reply& reply, std::span<const int> descriptors) {
+    while (channel_->receive()) {
+    }
+    channel_->send(wire::encode(reply), descriptors);
+    ++seat_.mail;
+  }
+
+ private:
+  board::Board board_ = board::Board::create(2);
+  board::Seat& seat_ = board_.open_seat(0);
+  Descriptor doorbell_{board::make_bell()};
+  std::optional<board::Channel> channel_;
+};
+
+template <typename Transfer>
+struct Buffered {
+  Bytes buffer;
+  Transfer transfer;
+};
+
+void write_frame(fuzz::Input& input, const fuzz::FarEnd& far_end, std::uint32_t number) {
+  using transport::RecordKind;
+  const Frame frame{.kind = input.draw<FrameKind>(),
+                    .lane = input.draw<Lane>(),
+                    .transfer = input.draw<std::uint32_t>(),
+                    .group = input.draw<GroupKey>(),
+                    .source = input.draw<std::int32_t>(),
+                    .tag = input.draw<std::int32_t>(),
+                    .size = input.draw<std::uint64_t>()};
+  const Bytes payload(input.draw<std::uint8_t>());
+  const transport::Preamble preamble{input.draw<bool>() ? RecordKind::lent : RecordKind::sent,
+                                     static_cast<std::uint32_t>(payload.size()), number,
+                                     input.draw<std::uint32_t>(), frame.header()};
+  far_end.write(std::as_bytes(std::span(&preamble, 1)));
+  far_end.write(payload);
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static Agent& agent = *new Agent;
+  fuzz::Input input(data, size);
+  Engine engine(board::Attachment::attach());
+  const Members members = std::make_shared<std::vector<ProcessId>>(std::vector{self, peer});
+  Context context(engine, world_group(0), members, 0);
+  std::optional<Context> latecomer;
+  const std::uint64_t creation = engine.begin_creation();
+  std::list<Buffered<Send>> sends;
+  std::list<Buffered<Receive>> receives;
+
+  fuzz::FarEnd far_end;
+  agent.tell(board::LinkOpened{.peer = peer, .dial_number = 1},
+             std::array{far_end.connect().get()});
+  engine.progress();
+
+  for (std::uint32_t records = 0; !input.empty(); engine.progress()) {
+    const std::size_t choice = input.below(8);
+    Context& chosen = latecomer && input.draw<bool>() ? *latecomer : context;
+    if (choice < 4) {
+      write_frame(input, far_end, records++);
+    } else if (choice == 4) {
+      auto& [buffer, send] = sends.emplace_back();
+      buffer.resize(input.draw<std::uint8_t>());
+      send.start(chosen, {.rank = 1}, buffer, static_cast<SendMode>(input.below(2)));
+    } else if (choice == 5) {
+      auto& [buffer, receive] = receives.emplace_back();
+      buffer.resize(input.draw<std::uint8_t>());
+      receive.start(chosen, {input.draw<bool>() ? any_source : 1, any_tag}, buffer);
+    } else if (choice == 6 && !sends.empty()) {
+      input.draw<bool>() ? sends.back().transfer.cancel() : sends.pop_back();
+    } else if (!latecomer) {
+      latecomer.emplace(engine, GroupKey{1, 1}, members, 0);
+      engine.end_creation(creation, latecomer->key());
+    }
+  }
+  return 0;
+}

@@ -1,0 +1,80 @@
+// Any messages, in well-formed frames, at a real keeper with its threads and a folder.
+#include "store/keeper.hpp"
+
+#include <poll.h>
+
+#include <filesystem>
+
+#include "board/channel.hpp"
+#include "input.hpp"
+#include "sockets.hpp"
+#include "store/files.hpp"
+#include "store/frames.hpp"
+#include "store/messages.hpp"
+
+using namespace tocsin;
+using namespace tocsin::store;
+
+namespace {
+
+struct IdleHost final : Host {
+  void dial_keeper(NodeId /*node*/) override {}
+  void log(Event /*event*/) override {}
+};
+
+// A keeper that hangs is found by the fuzzer's own time limit.
+void await_input(int socket) {
+  pollfd readable{.fd = socket, .events = POLLIN};
+  while (::poll(&readable, 1, -1) < 0) {
+  }
+}
+
+Bytes draw_frame(fuzz::Input& input, std::uint64_t number) {
+  const auto message = input.draw<PeerMessage>();
+  Bytes payload = input.draw<Bytes>();
+  if (const auto* copy = std::get_if<CopyMessage>(&message); copy && input.draw<bool>()) {
+    const Descriptor part = encode_part(copy->key, input.draw<NodeId>(), {{0, payload}});
+    const Mapping mapping(part.get());
+    payload.assign(mapping.bytes().begin(), mapping.bytes().end());
+  }
+  Bytes frame = encode_frame(number, wire::encode(message), payload.size());
+  frame.insert(frame.end(), payload.begin(), payload.end());
+  return frame;
+}
+
+void try_keeper(fuzz::Input input, const std::string& folder) {
+  IdleHost host;
+  const NodeId self = node_at(input.below(2));
+  const NodeId peer = node_at(1 - index_of(self));
+  const std::unique_ptr<Guest> keeper = start_keeper(host, self, 2 + input.below(3));
+  auto [ours, theirs] = board::Channel::make_pair();
+  board::Channel rank(std::move(ours));
+  keeper->adopt_process({self}, std::move(theirs));
+  const auto wait_for_the_disk = [&] {
+    rank.send(wire::encode(Question{.node = self, .folder = folder, .subject = ListDisk{}}));
+    while (!rank.receive()) await_input(rank.descriptor());
+  };
+  // A rank's folder prevails over any that a peer names, so the fuzzer writes nowhere else.
+  wait_for_the_disk();
+
+  fuzz::FarEnd far_end;
+  keeper->adopt_connection(peer, far_end.connect(), false);
+  for (std::uint64_t number = 1; !input.empty(); ++number) {
+    far_end.write(draw_frame(input, number));
+    await_input(far_end.socket());
+    std::byte acknowledgement{};
+    TOCSIN_ASSERT(::recv(far_end.socket(), &acknowledgement, 1, 0) == 1);
+    if (input.below(16) == 15) keeper->on_eviction(NodeId{2});
+  }
+  wait_for_the_disk();
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  std::string folder = "/dev/shm/tocsin-fuzz-XXXXXX";  // Where a sync costs nothing.
+  TOCSIN_ASSERT(::mkdtemp(folder.data()) != nullptr);
+  try_keeper({data, size}, folder);
+  std::filesystem::remove_all(folder);
+  return 0;
+}

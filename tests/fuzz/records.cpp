@@ -1,0 +1,68 @@
+// The stream of a TCP link, in pieces of any size, over connections that come and go.
+#include "input.hpp"
+#include "sockets.hpp"
+#include "transport/tcp/tcp_link.hpp"
+
+using namespace tocsin;
+using namespace tocsin::transport;
+
+namespace {
+
+// Its room is exact, so that ASan sees any write beyond the size that the link announced.
+class ExactInbox final : public Inbox {
+  bool on_frame(const Header& header, ByteView payload) override {
+    TOCSIN_ASSERT(payload.size() <= payload_max);
+    room_ = Bytes(payload.begin(), payload.end());
+    return header[0] != std::byte{2};
+  }
+  std::byte* landing(const Header& header, std::size_t size) override {
+    TOCSIN_ASSERT(size <= lent_record_max);
+    if (room_.size() != size) room_ = Bytes(size);
+    return header[0] == std::byte{1} ? nullptr : room_.data();
+  }
+  bool on_landed(const Header& header, std::size_t /*size*/) override {
+    return header[0] != std::byte{2};
+  }
+
+  Bytes room_;
+};
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static Poller poller;
+  static const Bytes payload(3000);
+  fuzz::Input input(data, size);
+  ExactInbox inbox;
+  TcpLink link(
+      inbox, poller, true, [](std::uint32_t) {}, [] {});
+  std::array<fuzz::FarEnd, 2> far_ends;
+  const auto connect = [&](fuzz::FarEnd& far_end, std::uint32_t number) {
+    std::vector<Descriptor> sockets;
+    sockets.push_back(far_end.connect());
+    link.open({.dial_number = number}, std::move(sockets));
+  };
+  connect(far_ends[0], 1);
+
+  while (!input.empty()) {
+    fuzz::FarEnd& far_end = far_ends[input.below(2)];
+    const std::size_t choice = input.below(8);
+    if (choice < 3) {
+      const Preamble preamble{input.draw<RecordKind>(), input.draw<std::uint32_t>(),
+                              input.draw<std::uint32_t>(), input.draw<std::uint32_t>(),
+                              Header{input.draw<std::byte>()}};
+      far_end.write(std::as_bytes(std::span(&preamble, 1)));
+    } else if (choice == 3) {
+      far_end.write(input.draw<Bytes>());
+    } else if (choice == 4) {
+      connect(far_end, input.draw<std::uint32_t>());
+    } else if (choice == 5) {
+      (void)(input.draw<bool>() ? link.send({}, payload) : link.lend({}, payload) > 0);
+    } else {
+      link.receive();
+      link.tend();
+    }
+  }
+  link.receive();
+  return 0;
+}
