@@ -167,6 +167,16 @@ def test_a_program_that_cannot_be_started_again_is_an_error(job):
     assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
 
 
+def test_a_program_that_no_longer_reaches_mpi_init_is_an_error(job):
+    job.start("sh", "-c", 'test -e broken && exit 127; exec "$@"', "wrapper", program("checkpoints"),
+              ranks=4, nodes=2)
+    ranks = latest_restore(job)
+    (job.folder / "broken").touch()
+    os.kill(ranks[1]["pid"], signal.SIGKILL)
+    assert job.wait() == 128 + signal.SIGKILL
+    assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
+
+
 def test_a_partition_leaves_one_job_and_its_checkpoints(job, new_network, tmp_path):
     network = new_network(7)
     job.start_nodes(*checkpoints(folder=tmp_path / "shared"), ranks=14, nodes=7, network=network)

@@ -102,6 +102,7 @@ void Attempt::on_request(Process& process, board::Request request,
           [&](const board::CreationBegan& began) { node.on_creation_began(id, began.ticket); },
           [&](const board::CreationEnded& ended) {
             node.on_creation_ended(id, ended.ticket, ended.group);
+            if (ended.ticket == 0) spawner_.on_arrival();
           },
           [&](const board::BorrowGroup& wanted) { lend_group(process, wanted); },
           [&](const board::ReleaseGroup& release) { node.release_key(id, release.group); },
@@ -169,6 +170,7 @@ void Attempt::on_ended(Process& process) {
 
 void Attempt::on_fate(const Fate& fate) {
   inquest_.on_fate(fate);
+  if (!placement_.rank_of(fate.process)) spawner_.on_fate(fate);
   if (fate.kind() == Fate::Kind::succeeded) return;
   Event event{
       fate.kind() == Fate::Kind::died ? "death" : "exit", fate.cause(), {{"pid", fate.pid}}};

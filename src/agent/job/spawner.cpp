@@ -1,8 +1,17 @@
 #include "agent/job/spawner.hpp"
 
+#include <csignal>
+
 #include "base/error.hpp"
 
 namespace tocsin::agent {
+namespace {
+
+// A program that runs but cannot reach MPI_Init, say for want of a library, would else be replaced
+// for ever.
+constexpr int stillbirths_max = 16;
+
+}  // namespace
 
 Spawner::Spawner(const Context& context, Crew& crew, std::uint16_t attempt)
     : context_(context), crew_(crew), attempt_(attempt) {}
@@ -23,6 +32,9 @@ void Spawner::on_wanted(const SpawnWanted& wanted) {
   if (wanted.sponsor.attempt == attempt_ && !crew_.is_dismissed() &&
       !context_.node.is_dead(wanted.sponsor)) {
     try {
+      if (stillbirths_ >= stillbirths_max) {
+        throw Error("the processes started here keep ending before MPI_Init");
+      }
       done.reply.process = crew_.spawn(wanted.sponsor, wanted.request);
       context_.node.on_creation_began(*done.reply.process, 0);
     } catch (const Error& error) {
@@ -35,6 +47,11 @@ void Spawner::on_wanted(const SpawnWanted& wanted) {
 void Spawner::on_done(const SpawnDone& done) {
   pending_.erase({done.sponsor, done.reply.ticket});
   if (Process* sponsor = crew_.find(done.sponsor)) sponsor->send(done.reply);
+}
+
+void Spawner::on_fate(const Fate& fate) {
+  // SIGKILL comes from outside, and says nothing of the program.
+  if (fate.stage == Fate::Stage::started && fate.job_status() != 128 + SIGKILL) ++stillbirths_;
 }
 
 void Spawner::on_eviction(NodeId node) {

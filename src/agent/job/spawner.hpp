@@ -17,6 +17,9 @@ class Spawner {
   void request(ProcessId sponsor, board::Spawn request);
   void on_wanted(const SpawnWanted& wanted);
   void on_done(const SpawnDone& done);
+  // Of a spawned process: it has ended, or it has come through MPI_Init.
+  void on_fate(const Fate& fate);
+  void on_arrival() { stillbirths_ = 0; }
   void on_eviction(NodeId node);
 
   // Some node has yet to say whether it started a process.
@@ -30,6 +33,7 @@ class Spawner {
   std::uint16_t attempt_;
   std::map<std::pair<ProcessId, std::uint64_t>, NodeId> pending_;  // By sponsor and ticket.
   bool sponsored_ = false;
+  int stillbirths_ = 0;  // Since the last arrival.
 };
 
 }  // namespace tocsin::agent
