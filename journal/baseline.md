@@ -26,4 +26,4 @@ That is within the 100 ms that we wanted. Three quarters of it is the restore.
 | Slower by | 7.8% | −7.3% | 0.8% |
 
 The median is under the 3% that we wanted, but the machine's own swings are larger than that, so these runs
-do not show it.
+do not show it. A better method, on the same recovery code, gave 0.7 to 2.0% ([checkpoints.md](checkpoints.md)).

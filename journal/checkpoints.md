@@ -69,11 +69,12 @@ version that really was confirmed.
 In 5 s, 32 cores have 160 s. So memory takes 1.6% and draining every version would make that 3.4%,
 which is why the disk rests for twenty times as long as a drain took.
 
-**The slowdown itself has not been measured.** `bench/recovery.py overhead --checkpoints 3` was run
-only while other work held the load average above 100: three pairs took 16.6 against 24.2 s, 32.1
-against 16.9 s and 13.1 against 12.9 s, which says nothing. Their processor times rose by 11%, 14% and
-4%. These short runs drain two of their three checkpoints, the first and the last, but that is still
-more than the table predicts, so 3% should not be assumed until it is run on a quiet machine.
+We first compared whole runs with and without checkpoints. On a busy machine that said nothing (16.6
+against 24.2 s, then 32.1 against 16.9), and on an idle one little more ([baseline.md](baseline.md)).
+`bench/recovery.py overhead --checkpoints 7` now compares the half of each 5 s that holds a checkpoint with
+the half that follows. Three runs on an idle 32-core machine, at `ba4d2b2`: **1.6%, 0.7% and 2.0%**, with
+standard errors of 0.5 to 0.8. About half of the checkpoints were drained. One drain of ten ended in a quiet
+half, so the first figure is a little low.
 
 ## Bugs found
 
@@ -84,5 +85,6 @@ progress for 5 s is now dialled again (`test_copies_get_past_connections_that_ar
 ## Limits
 
 - A rank that needs one block of a remote part fetches the whole part.
-- Power loss has been tested only as the killing of every process, which does not drop the page cache.
+- In the tests, power loss is the killing of every process, which does not drop the page cache. Real
+  power loss was tried [once](real-machines.md).
 - A drain that an eviction or a kill cuts short stays on disk until a later one is confirmed.

@@ -30,3 +30,11 @@ ended with the fault-free checksum, `81d068e0227efde2`.
 160 ranks checkpointed to each machine's own disk. Version 500 was confirmed on disk and 650 in memory
 when every machine lost its power and its unsynced writes. We also emptied one machine's disk. A new job of
 120 ranks resumed from 500, and ended with the fault-free checksum, `80fe92be2a288093`.
+
+## The history checker
+
+Commit 8be2387, on 32 machines with 256 ranks, with 3 to 6 ms of added delay, and 1% each of loss,
+duplication and reordering. Over 140 s: a 3 s pause of one machine and of all, a short partition, two power
+losses, two machines cut off for 10 s, one that could not send for 10 s, and 14 ranks that killed
+themselves. `tests/history/check.py` found no violation in 412,075 calls, of which 57,456 had failed. The
+five harmed machines were evicted, and no other.
