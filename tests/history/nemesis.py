@@ -106,7 +106,9 @@ class Nemesis:
         live, network = self.cluster.live, self.network
         nodes, stopped = self.some(live), []
         others = [node for node in live if node not in nodes] or nodes
-        seconds = self.longest_silence if self.dice.random() < 0.1 else self.dice.uniform(0.02, 0.6)
+        # Cuts are what come nearest to an eviction, so they often last as long as is allowed.
+        is_long = self.dice.random() < (0.6 if kind in ("partition", "one-way cut") else 0.1)
+        seconds = self.longest_silence if is_long else self.dice.uniform(0.02, 0.6)
         silences = kind not in ("loss", "duplication", "pause ranks")
         if silences:
             time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
