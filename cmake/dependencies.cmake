@@ -4,6 +4,7 @@ find_package(Boost REQUIRED)
 find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
+find_path(HWLOC_HEADERS hwloc.h REQUIRED)  # The library is loaded on demand, where there is one.
 
 if(TOCSIN_TESTS)
   find_package(GTest REQUIRED)

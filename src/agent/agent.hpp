@@ -2,6 +2,7 @@
 // for them to the other nodes.
 #pragma once
 
+#include <sched.h>
 #include <sys/socket.h>
 #include <sys/types.h>
 
@@ -49,8 +50,12 @@ struct Settings {
   NodeId self{};
   std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
   std::string events_path;               // Appended to, so nodes can share it. Empty means none.
-  std::uint32_t nodes_on_machine = 1;    // With it, ranks tell whether each has a core to itself.
   bool sigterm_leaves = false;           // SIGTERM takes this node out, and the job goes on.
+
+  // With these two, ranks tell whether each has a core to itself.
+  std::uint32_t nodes_on_machine = 1;
+  std::size_t usable_cores = 1;
+  std::vector<cpu_set_t> core_shares;  // To bind this node's ranks to, one each. May be empty.
 };
 
 struct Resources {

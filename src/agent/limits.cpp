@@ -15,6 +15,13 @@ void raise_priority() {
 
 std::size_t descriptor_limit() { return ::sysconf(_SC_OPEN_MAX); }
 
+std::size_t descriptors_needed(std::size_t rank_count) {
+  // A channel, a doorbell, two for output and two for each tether.
+  constexpr std::size_t for_each_process = 8;
+  constexpr std::size_t for_the_rest = 64;
+  return rank_count * for_each_process + for_the_rest;
+}
+
 bool descriptors_are_scarce() {
   // The kernel gives out the lowest free number, so a high one is open only if all below it were.
   // Several are tried because a descriptor that is held only briefly leaves a gap.

@@ -10,6 +10,8 @@ namespace tocsin::agent {
 void raise_priority();
 
 [[nodiscard]] std::size_t descriptor_limit();
+// By the agent of a node with so many ranks.
+[[nodiscard]] std::size_t descriptors_needed(std::size_t rank_count);
 // Whether most of them are in use.
 [[nodiscard]] bool descriptors_are_scarce();
 

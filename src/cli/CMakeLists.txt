@@ -1,7 +1,8 @@
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp)
 list(FILTER sources EXCLUDE REGEX /main/main.cpp$)
 add_library(tocsin_cli STATIC ${sources})
-target_link_libraries(tocsin_cli PUBLIC tocsin_agent)
+target_link_libraries(tocsin_cli PUBLIC tocsin_agent ${CMAKE_DL_LIBS})
+target_include_directories(tocsin_cli SYSTEM PRIVATE ${HWLOC_HEADERS})
 target_compile_definitions(tocsin_cli PRIVATE TOCSIN_VERSION="${PROJECT_VERSION}")
 
 add_executable(tocsin main/main.cpp)

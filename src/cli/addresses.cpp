@@ -201,10 +201,17 @@ agent::Resources listen_in_range(NodeAddress& node, PortRange ports) {
   return sockets;
 }
 
-bool is_this_machine(Address address) {
-  set_port(address, 0);
-  const Descriptor socket(::socket(address.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return ::bind(socket.get(), address.get(), address.length) == 0;
+// The kernel would send to one of its own addresses from that very address. Nothing is sent.
+bool is_this_machine(const NodeAddress& node) {
+  Address target = node.address;
+  set_port(target, default_first_port);
+  Address source{.length = sizeof(sockaddr_storage)};
+  const Descriptor socket(::socket(target.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return is_loopback(node) ||
+         (::connect(socket.get(), target.get(), target.length) == 0 &&
+          ::getsockname(socket.get(), reinterpret_cast<sockaddr*>(&source.storage),
+                        &source.length) == 0 &&
+          without_port(source) == without_port(target));
 }
 
 Address address_of_interface(const std::string& name) {

@@ -36,7 +36,7 @@ struct PortRange {
 // Takes the first port that is free, and fills it in.
 [[nodiscard]] agent::Resources listen_in_range(agent::NodeAddress& node, PortRange ports);
 
-[[nodiscard]] bool is_this_machine(agent::Address address);
+[[nodiscard]] bool is_this_machine(const agent::NodeAddress& node);
 [[nodiscard]] agent::Address address_of_interface(const std::string& name);
 
 [[nodiscard]] std::string in_numbers(const agent::Address& address);

@@ -63,6 +63,13 @@ auto text_into(std::string& target) {
   return [&target](Words values) { target = values[0]; };
 }
 
+Binding parse_binding(std::string_view word) {
+  if (word == "share") return Binding::share;
+  if (word == "core") return Binding::core;
+  if (word == "none") return Binding::none;
+  throw Error(fmt::format("`{}` is not one of share, core and none", word));
+}
+
 std::vector<Flag> flags_for(Given& given) {
   RunOptions& options = given.options;
   agent::Settings& job = options.job;
@@ -104,6 +111,8 @@ std::vector<Flag> flags_for(Given& given) {
      number_into(job.spare_nodes, 0, node_count_max)},
     {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
      number_into(job.max_restarts, 0, 65534)},
+    {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share)",
+     [&](Words values) { options.binding = parse_binding(values[0]); }},
     {{"--overlay-degree"}, {"LINKS"}, "For tests: so few links per node that notices take many hops",
      number_into(job.overlay_degree, 2, node_count_max)},
     {{"--events"}, {"FILE"}, "Log every suspicion, death, eviction and revoke as JSON lines",
@@ -124,10 +133,6 @@ std::vector<Flag> flags_for(Given& given) {
     {{"--with-ft"}, {"KIND"}},
     {{"-disable-auto-cleanup", "--oversubscribe", "--allow-run-as-root", "-genvall"}},
     {{"--mca"}, {"NAME", "VALUE"}},
-    {{"--bind-to"}, {"none"}, "",
-     [](Words values) {
-       if (values[0] != "none") throw Error("ranks are not bound to cores; use taskset or numactl");
-     }},
   };
   // clang-format on
 }
@@ -207,10 +212,11 @@ RunOptions parse_run_options(std::string_view command, Words words,
   const std::vector<Flag> flags = flags_for(given);
   const Words program = parse_flags(flags, words);
   if (given.version) return {.answer = version_line()};
+  if (given.help && !surroundings.help.empty()) return {.answer = std::string(surroundings.help)};
   if (given.help) {
     return {.answer = fmt::format(help_text, command, describe_flags(flags), agent::fenced_status)};
   }
-  if (program.empty()) {
+  if (program.empty() && surroundings.needs_program) {
     throw Error(
         fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));
   }

@@ -12,6 +12,8 @@
 
 namespace tocsin::cli {
 
+enum class Binding { share, core, none };
+
 struct RunOptions {
   // All but the job id, the key, the nodes and what depends on which node this is.
   agent::Settings job;
@@ -24,6 +26,7 @@ struct RunOptions {
   Duration start_timeout = 10min;
   std::string working_folder;
   std::string output_folder;
+  Binding binding = Binding::share;
 
   // For starting the other hosts.
   bool through_slurm = false;
@@ -41,6 +44,8 @@ struct RunOptions {
 struct Surroundings {
   std::optional<Allocation> allocation;
   std::vector<std::string> hosts;  // If there are any, they stand in for those that the flags name.
+  bool needs_program = true;
+  std::string_view help;  // For a command that is not `run`.
 };
 
 // `command` is how the user called us. Throws Error.

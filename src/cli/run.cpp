@@ -15,6 +15,8 @@
 #include "agent/rendezvous/rendezvous.hpp"
 #include "base/error.hpp"
 #include "cli/addresses.hpp"
+#include "cli/cores/allowance.hpp"
+#include "cli/cores/shares.hpp"
 #include "cli/files.hpp"
 #include "cli/local_nodes.hpp"
 #include "cli/messages.hpp"
@@ -64,16 +66,6 @@ std::vector<agent::NodeAddress> nodes_on_this_machine(std::uint32_t count,
   return nodes;
 }
 
-std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
-  if (options.host_index) {
-    return locate_nodes(options.hosts, options.local_nodes,
-                        options.first_port.value_or(default_first_port));
-  }
-  const std::uint16_t first_port = options.first_port.value_or(0);
-  if (options.hosts.empty()) return nodes_on_this_machine(options.local_nodes, first_port);
-  return locate_nodes(options.hosts, options.local_nodes, first_port);
-}
-
 std::vector<agent::Term> terms_of(const agent::Settings& job) {
   const auto seconds = [](Duration duration) {
     return fmt::format("{}", std::chrono::duration<double>(duration));
@@ -95,10 +87,12 @@ void unblock_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
-agent::Outcome run_node(const RunOptions& options, std::size_t index, agent::Resources resources,
+agent::Outcome run_node(const RunOptions& options, std::size_t index,
+                        const std::vector<cpu_set_t>& shares, agent::Resources resources,
                         agent::OutputForwarder& output) {
   agent::Settings settings = options.job;
   settings.self = node_at(index);
+  settings.core_shares = shares;
   const bool first_on_host = index % options.local_nodes == 0;
 
   std::optional<agent::Rendezvous> rendezvous;
@@ -143,6 +137,16 @@ void draw_identity(agent::Settings& job) {
   randombytes_buf(job.key.data(), job.key.size());
 }
 
+std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
+  if (options.host_index) {
+    return locate_nodes(options.hosts, options.local_nodes,
+                        options.first_port.value_or(default_first_port));
+  }
+  const std::uint16_t first_port = options.first_port.value_or(0);
+  if (options.hosts.empty()) return nodes_on_this_machine(options.local_nodes, first_port);
+  return locate_nodes(options.hosts, options.local_nodes, first_port);
+}
+
 void prepare_to_run(RunOptions& options) {
   agent::Settings& job = options.job;
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
@@ -161,14 +165,17 @@ agent::Outcome run_nodes(RunOptions options, std::size_t first,
   job.nodes_on_machine = static_cast<std::uint32_t>(std::ranges::count_if(
       job.nodes,
       [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
+  job.usable_cores = usable_processors();
+  const std::vector<std::vector<cpu_set_t>> shares = plan_shares(options, first);
   if (nodes.size() == 1) {
     agent::OutputForwarder output;
-    return run_node(options, first, std::move(nodes.front()), output);
+    return run_node(options, first, shares[first], std::move(nodes.front()), output);
   }
   return run_local_nodes(
       std::move(nodes), job.pause_tolerance + 2s,
       [&](std::size_t local, agent::Resources resources, agent::OutputForwarder& output) {
-        return run_node(options, first + local, std::move(resources), output);
+        return run_node(options, first + local, shares[first + local], std::move(resources),
+                        output);
       });
 }
 
@@ -206,7 +213,8 @@ int adopt_singleton(pid_t pid) {
       checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, STDERR_FILENO + 1), "take the channel"));
   ::close(STDIN_FILENO);
   prepare_process();
-  agent::Settings settings{.nodes = nodes_on_this_machine(1, 0)};
+  agent::Settings settings{.nodes = nodes_on_this_machine(1, 0),
+                           .usable_cores = usable_processors()};
   draw_identity(settings);
   std::istringstream words(read_file(fmt::format("/proc/{}/cmdline", pid)));
   for (std::string word; std::getline(words, word, '\0');) settings.command.push_back(word);

@@ -12,10 +12,11 @@ namespace tocsin::cli {
 // Runs this machine's part of a job, and returns the exit status. Throws Error.
 [[nodiscard]] int run_job(RunOptions options);
 
-// The steps of `run_job`, which a deputy takes at the launcher's pace. These throw Error.
+// The steps of `run_job`, which a deputy or the doctor takes one at a time. These throw Error.
 void prepare_process();
 // Nodes that inherit the job's id and key from one process need no rendezvous. Keeps a given key.
 void draw_identity(agent::Settings& job);
+[[nodiscard]] std::vector<agent::NodeAddress> nodes_of(const RunOptions& options);
 void prepare_to_run(RunOptions& options);
 [[nodiscard]] agent::Outcome run_nodes(RunOptions options, std::size_t first,
                                        std::vector<agent::Resources> nodes);

@@ -92,6 +92,12 @@ def test_long_lines_the_status_and_a_choice_of_hosts_come_through(site, job):
     assert "rank 1" in job.stderr and "h1" in job.stderr
 
 
+def test_a_slow_reader_loses_nothing(site, job):
+    site.launch(job, "sh", "-c", "salloc -Q -N2 -n2 mpiexec seq 3000000 | (sleep 13; wc -l)")
+    assert job.wait() == 0
+    assert (job.stdout, job.stderr) == ("6000000\n", "")
+
+
 def test_sigint_ends_the_job(site, job):
     launcher = site.launch(job, "salloc", "-Q", "-N4", "--ntasks-per-node=2", "mpiexec", program("load"))
     job.wait_for_output("^running", count=8)

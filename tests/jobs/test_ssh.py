@@ -77,6 +77,12 @@ def test_the_job_ends_when_its_output_has_no_reader(site, job):
     assert job.stdout == "y\n"
 
 
+def test_a_reader_that_is_slow_for_longer_than_a_lost_launcher_is_waited_for_loses_nothing(site, job):
+    site.launch(job, "sh", "-c", "mpiexec --hosts h0,h1,h0 --port 7000 seq 2000000 | (sleep 13; wc -l)")
+    assert finish(site, job) == 0
+    assert (job.stdout, job.stderr) == ("6000000\n", "")
+
+
 def test_the_key_is_in_no_command_line_or_environment(site, job):
     key = os.urandom(16).hex()
     (job.folder / job.make_key("key")).write_text(key)

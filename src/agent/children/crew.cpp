@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sched.h>
 
 #include <algorithm>
 
@@ -13,16 +12,12 @@
 namespace tocsin::agent {
 namespace {
 
-// A channel, a doorbell, two for output and two for each tether.
-constexpr std::size_t descriptors_per_process = 8;
-constexpr std::size_t descriptors_for_the_rest = 64;
-
 // What a rank left running, such as a `tee`, gets a moment to finish.
 constexpr Duration leftover_grace = 500ms;
 constexpr Duration sweep_interval = 20ms;
 
 void check_descriptor_limit(std::size_t rank_count) {
-  const std::size_t needed = rank_count * descriptors_per_process + descriptors_for_the_rest;
+  const std::size_t needed = descriptors_needed(rank_count);
   if (descriptor_limit() >= needed) return;
   throw Error(
       fmt::format("too few file descriptors: {} ranks on a node need {}, and the limit is {}\n"
@@ -129,7 +124,7 @@ void Crew::start(Process& process, Descriptor channel,
       .errors = errors.writing.get(),
       .channel = channel.get()};
 
-  const pid_t child = program_.start(streams, variables, arguments);
+  const pid_t child = program_.start(streams, variables, arguments, take_share(process.id()));
   children_.emplace(child, &process);
   process.on_started(child, std::move(channel));
   if (resources_.forward_output) {
@@ -146,9 +141,26 @@ int Crew::channel_of_descendant(pid_t pid) const {
   return child == children_.end() ? -1 : child->second->unclaimed_channel();
 }
 
+// A process that is spawned gets the cores of one that has ended, or else is not bound.
+const cpu_set_t* Crew::take_share(ProcessId process) {
+  const std::vector<cpu_set_t>& shares = context_.settings.core_shares;
+  const std::size_t first_ranks = placement_.ranks_on(process.node).count;
+  if (first_ranks > shares.size()) return nullptr;  // A restart has packed the ranks more tightly.
+  if (process.serial < first_ranks) return &shares[process.serial];
+  for (std::uint32_t index = 0; index < shares.size(); ++index) {
+    const auto heir = share_heirs_.find(index);
+    const bool is_held =
+        heir != share_heirs_.end()
+            ? find(heir->second) != nullptr
+            : index < first_ranks && find({process.node, attempt_, index}) != nullptr;
+    if (is_held) continue;
+    share_heirs_[index] = process;
+    return &shares[index];
+  }
+  return nullptr;
+}
+
 void Crew::update_crowded() {
-  cpu_set_t allowed;
-  if (::sched_getaffinity(0, sizeof allowed, &allowed) < 0) return;
   // The other nodes of this machine are taken to be as full as any was at the start.
   const Settings& settings = context_.settings;
   const std::size_t working = std::ranges::count_if(
@@ -156,8 +168,7 @@ void Crew::update_crowded() {
   const std::size_t on_machine =
       std::min<std::size_t>(settings.rank_count, std::size_t{placement_.blocks().front().count} *
                                                      settings.nodes_on_machine);
-  board_->set_crowded(std::max(working, on_machine) >
-                      static_cast<std::size_t>(CPU_COUNT(&allowed)));
+  board_->set_crowded(std::max(working, on_machine) > settings.usable_cores);
 }
 
 void Crew::on_child_change(const ChildChange& change) {

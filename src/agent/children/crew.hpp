@@ -58,6 +58,7 @@ class Crew {
              const std::optional<std::vector<std::string>>& arguments);
   void start_next_rank();
   [[nodiscard]] int channel_of_descendant(pid_t pid) const;
+  [[nodiscard]] const cpu_set_t* take_share(ProcessId process);
   void update_crowded();
   void sweep();
 
@@ -73,6 +74,7 @@ class Crew {
   std::map<std::uint32_t, Process> processes_;  // By seat.
   std::unordered_map<pid_t, Process*> children_;
   board::Reception reception_;
+  std::map<std::uint32_t, ProcessId> share_heirs_;  // By index into the settings' shares.
   std::uint32_t next_serial_ = 0;
   std::deque<Unstarted> unstarted_;
   Timer starter_;

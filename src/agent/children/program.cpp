@@ -48,12 +48,14 @@ std::vector<char*> pointers_to(std::vector<std::string>& strings) {
 }
 
 // Runs in the child, on the parent's memory, so it makes nothing but system calls.
-bool prepare_child(const Program::Streams& streams, pid_t parent) {
+bool prepare_child(const Program::Streams& streams, const cpu_set_t* cores, pid_t parent) {
   if (::prctl(PR_SET_PDEATHSIG, SIGKILL) < 0 || ::getppid() != parent) return false;
   // A group, not a session: the scheduler may give each session a share of its own.
   if (::setpgid(0, 0) < 0) return false;
   // Shedding the agent's priority has also shed whatever `nice` the job was started with.
   ::setpriority(PRIO_PROCESS, 0, ::getpriority(PRIO_PROCESS, parent));
+  // If these cores have been taken from us since, it runs on whichever are left.
+  if (cores != nullptr) ::sched_setaffinity(0, sizeof *cores, cores);
   // Outside the foreground group, reading one's controlling terminal would stop the process.
   ::ioctl(streams.input, TIOCNOTTY);
 
@@ -71,13 +73,13 @@ bool prepare_child(const Program::Streams& streams, pid_t parent) {
 // posix_spawn cannot ask for the parent-death signal, and fork would copy the page tables of every
 // checkpoint that the agent holds. Returns -1 and sets errno on failure.
 [[gnu::noinline]] pid_t vfork_and_exec(char** arguments, char** environment,
-                                       const Program::Streams& streams) {
+                                       const Program::Streams& streams, const cpu_set_t* cores) {
   const pid_t parent = ::getpid();
   volatile int child_error = 0;
   const pid_t child = ::vfork();
   if (child == 0) {
     // Unlike execve, this hands a script with no #! line to the shell.
-    if (prepare_child(streams, parent)) ::execvpe(arguments[0], arguments, environment);
+    if (prepare_child(streams, cores, parent)) ::execvpe(arguments[0], arguments, environment);
     child_error = errno;
     ::_exit(127);
   }
@@ -98,7 +100,8 @@ Program::Program(std::vector<std::string> command, std::span<const std::string> 
 }
 
 pid_t Program::start(const Streams& streams, std::span<const std::string> additions,
-                     const std::optional<std::vector<std::string>>& other_arguments) {
+                     const std::optional<std::vector<std::string>>& other_arguments,
+                     const cpu_set_t* cores) {
   std::vector<std::string> environment = environment_;
   set_variables(environment, additions);
   std::vector<std::string> command = command_;
@@ -109,7 +112,7 @@ pid_t Program::start(const Streams& streams, std::span<const std::string> additi
 
   std::vector<char*> arguments = pointers_to(command);
   std::vector<char*> variables = pointers_to(environment);
-  const pid_t child = vfork_and_exec(arguments.data(), variables.data(), streams);
+  const pid_t child = vfork_and_exec(arguments.data(), variables.data(), streams, cores);
   if (child >= 0) return child;
   const int error = errno;
   throw Error(fmt::format("cannot run '{}': {}{}", command_.front(),

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <sched.h>
 #include <sys/types.h>
 
 #include <optional>
@@ -25,8 +26,10 @@ class Program {
 
   // Starts it as the leader of a new process group; it dies with the calling thread. The cost does
   // not depend on how much memory the agent holds. Throws Error if the program cannot be run.
+  // It is bound to `cores`, unless that is null.
   [[nodiscard]] pid_t start(const Streams& streams, std::span<const std::string> additions,
-                            const std::optional<std::vector<std::string>>& other_arguments);
+                            const std::optional<std::vector<std::string>>& other_arguments,
+                            const cpu_set_t* cores);
 
  private:
   std::vector<std::string> command_;

@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/error.hpp"
+#include "cli/doctor/doctor.hpp"
 #include "cli/messages.hpp"
 #include "cli/remote/deputy.hpp"
 #include "cli/remote/launch.hpp"
@@ -18,6 +19,7 @@ constexpr std::string_view help_text = R"(Usage: tocsin COMMAND [ARGUMENTS]
 Tocsin runs MPI programs through crashes, pauses and partitions.
 
   run        Start a job; `mpiexec` and `mpirun` are the same. See `tocsin run --help`.
+  doctor     Check ports, limits, the key and the hosts before a long run
   --help     Show this
   --version  Show the version
 
@@ -44,13 +46,14 @@ int dispatch(Words words) {
   if (command == "--help" || command == "-h" || command == "help") return show(help_text);
   if (command == "--version") return show(version_line());
   if (command == "run") return run("tocsin run", words.subspan(1));
+  if (command == "doctor") return run_doctor(words.subspan(1));
   // Only a launcher says this, through ssh or srun.
   if (command == "deputy" && words.size() >= 2) return serve_as_deputy(words[1], words.subspan(2));
   // Only MPI_Init says this, in a program that was started without a launcher.
   if (command == "adopt" && words.size() == 2) {
     return adopt_singleton(static_cast<pid_t>(parse_number(words[1], 1, INT_MAX)));
   }
-  constexpr std::array<std::string_view, 3> commands{"run", "--help", "--version"};
+  constexpr std::array<std::string_view, 4> commands{"run", "doctor", "--help", "--version"};
   throw Error(fmt::format("there is no command `{}`.{}\n  `tocsin --help` lists the commands.",
                           command, suggestion(command, commands)));
 }

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "cli/addresses.hpp"
+#include "cli/doctor/examination.hpp"
 #include "cli/files.hpp"
 #include "cli/remote/port_check.hpp"
 #include "cli/remote/relay.hpp"
@@ -41,7 +42,9 @@ class Deputy {
   Deputy(EventLoop& loop, Uplink& uplink, const Briefing& briefing, Words words)
       : loop_(loop),
         uplink_(uplink),
-        options_(parse_run_options("tocsin run", words, {.hosts = briefing.hosts})),
+        options_(parse_run_options(
+            "tocsin run", words,
+            {.hosts = briefing.hosts, .needs_program = !briefing.is_examination})),
         first_(std::size_t{uplink.host()} * options_.local_nodes) {
     options_.job.job = briefing.job;
     options_.job.key = briefing.key;
@@ -52,11 +55,16 @@ class Deputy {
   }
 
   // False if the launcher calls the job off.
-  bool make_ready() {
-    prepare_to_run(options_);
-    // No node writes to the log yet, so each may start it afresh, whether they share it or not.
-    if (!options_.job.events_path.empty()) prepare_event_log(options_.job.events_path, false);
-    uplink_.send(open_ports());
+  bool make_ready(bool is_examination) {
+    Ready ready{open_ports()};
+    if (is_examination) {
+      ready.findings = examine_machine(options_);
+    } else {
+      prepare_to_run(options_);
+      // No node writes to the log yet, so each may start it afresh, whether they share it or not.
+      if (!options_.job.events_path.empty()) prepare_event_log(options_.job.events_path, false);
+    }
+    uplink_.send(ready);
 
     PortCheck check(loop_, options_.job.job, node_at(first_), sockets_);
     const std::optional<Directory> directory = uplink_.await<Directory>(options_.start_timeout);
@@ -87,21 +95,20 @@ class Deputy {
                     folder));
   }
 
-  Ready open_ports() {
+  std::vector<Endpoint> open_ports() {
     const agent::Address own = options_.interface.empty()
                                    ? locate_nodes({host_name()}, 1, 0).front().address
                                    : address_of_interface(options_.interface);
-    // A host that is named twice has two deputies, whose ports follow each other.
-    const auto earlier =
-        std::count(options_.hosts.begin(), options_.hosts.begin() + uplink_.host(), host_name());
-    const PortRange ports = ports_for(options_.first_port, options_.local_nodes * (earlier + 1));
-    Ready ready;
+    // A host that is named twice has two deputies, which take their ports from one range.
+    const auto deputies = static_cast<std::size_t>(std::ranges::count(options_.hosts, host_name()));
+    const PortRange ports = ports_for(options_.first_port, options_.local_nodes * deputies);
+    std::vector<Endpoint> endpoints;
     while (sockets_.size() < options_.local_nodes) {
       agent::NodeAddress node{host_name(), own};
       sockets_.push_back(listen_in_range(node, ports));
-      ready.nodes.push_back({is_loopback(node) ? "" : in_numbers(own), port_of(node.address)});
+      endpoints.push_back({is_loopback(node) ? "" : in_numbers(own), port_of(node.address)});
     }
-    return ready;
+    return endpoints;
   }
 
   void locate(const Directory& directory) {
@@ -158,7 +165,7 @@ int serve_as_deputy(std::string_view index, Words words) {
   int status = EXIT_SUCCESS;
   try {
     Deputy deputy(loop, uplink, *briefing, words);
-    if (deputy.make_ready()) status = deputy.run();
+    if (deputy.make_ready(briefing->is_examination)) status = deputy.run();
   } catch (const std::exception& error) {
     // With a failing status as well, srun would bury this under complaints of its own.
     uplink.send(Refusal{error.what()});

@@ -113,7 +113,10 @@ void Fleet::on_report(HostIndex index, Report report) {
   Host& host = hosts_[index];
   std::visit(Overloaded{
                  [&](Ready& ready) { host.ready = std::move(ready); },
-                 [&](Refusal& refusal) { host.trouble = std::move(refusal.reason); },
+                 [&](Refusal& refusal) {
+                   if (started_) say(fmt::format("on {}, {}", host.name, refusal.reason));
+                   host.trouble = std::move(refusal.reason);
+                 },
                  [&](Checked& checked) { host.checked = std::move(checked); },
                  [&](const Output& output) { on_output(index, output); },
                  [&](InputTaken) { awaits_input_ = true; },

@@ -15,6 +15,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "cli/doctor/finding.hpp"
 
 namespace tocsin::cli {
 
@@ -36,10 +37,11 @@ struct Briefing {
   std::uint32_t rank_count = 0;
   std::string folder;
   std::vector<std::string> environment;
+  bool is_examination = false;  // By `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment);
+                    self.environment, self.is_examination);
   }
 };
 
@@ -65,8 +67,9 @@ using Order = std::variant<Briefing, Directory, Go, Pulse, Stop, Input>;
 
 struct Ready {
   std::vector<Endpoint> nodes;
+  std::vector<Finding> findings;
 
-  static auto fields(auto& self) { return std::tie(self.nodes); }
+  static auto fields(auto& self) { return std::tie(self.nodes, self.findings); }
 };
 
 struct Refusal {

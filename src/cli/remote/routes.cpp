@@ -102,7 +102,7 @@ std::vector<Route> plan_routes(const RunOptions& options, Words words) {
   std::vector<Route> routes;
   for (HostIndex host = 0; host < hosts.size(); ++host) {
     routes.push_back(
-        is_this_machine(hosts[host].address)
+        is_this_machine(hosts[host])
             ? Route{Route::Kind::direct, deputy_command(std::to_string(host), words), {host}}
             : by_ssh(options, host, words));
   }
