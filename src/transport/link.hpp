@@ -64,6 +64,9 @@ class Link {
   // Lets go of the memory lent under `header`. Those frames may be dropped, but none is garbled.
   virtual void recall(const Header& header) = 0;
 
+  // Ends the other end's sleep without a frame, if it is on this node.
+  virtual void wake_peer() {}
+
   // Delivers all that has arrived. Returns whether there was anything.
   virtual bool receive() = 0;
 };

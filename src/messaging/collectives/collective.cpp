@@ -99,6 +99,14 @@ void Collective::start() {
   if (!done()) engine.add(*this);
 }
 
+const Status& Collective::run() {
+  start();
+  Engine& engine = series_.context().engine();
+  // A rank that always comes last to the pool never waits, and its other transfers must still move.
+  if (done() && number_ % 16 == 0) engine.progress();
+  return engine.wait(*this);
+}
+
 void Collective::advance() {
   if (const auto outcome = take_steps()) return finish(*outcome);
   if (const auto obstacle = series_.obstacle(number_)) finish(*obstacle);
@@ -108,7 +116,7 @@ std::optional<Status> Collective::take_steps() {
   for (;; ++next_step_) {
     const bool at_end = next_step_ == schedule().steps().size();
     if (!at_end && schedule().steps()[next_step_].kind != Step::Kind::wait) {
-      take(schedule().steps()[next_step_]);
+      if (!take(schedule().steps()[next_step_])) return std::nullopt;
       continue;
     }
     if (!transfers_settled()) return std::nullopt;
@@ -117,28 +125,37 @@ std::optional<Status> Collective::take_steps() {
   }
 }
 
-void Collective::take(const Step& step) {
+bool Collective::take(const Step& step) {
   switch (step.kind) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
       send.data.assign(step.from);
-      return send.transfer.start(series_.context(), Series::address(number_, step.peer),
-                                 send.data.bytes());
+      send.transfer.start(series_.context(), Series::address(number_, step.peer),
+                          send.data.bytes());
+      break;
     }
     case Step::Kind::receive: {
       Incoming& receive = workspace_->receives.push();
       receive.data.assign(step.to);
-      return receive.transfer.start(series_.context(), Series::address(number_, step.peer),
-                                    receive.data.bytes());
+      receive.transfer.start(series_.context(), Series::address(number_, step.peer),
+                             receive.data.bytes());
+      break;
     }
     case Step::Kind::copy:
       if (step.from.size() > step.to.size()) outcome_.failure = Failure::truncated;
-      return copy(step.from, step.to);
+      copy(step.from, step.to);
+      break;
     case Step::Kind::combine:
-      return schedule().reduction().combine(step.from.base, step.right, step.to);
+      schedule().reduction().combine(step.from.base, step.right, step.to);
+      break;
+    case Step::Kind::pool:
+      return schedule().pool()->combine(schedule().reduction(), step.from.base, step.to);
+    case Step::Kind::share:
+      return schedule().pool()->share(step.to);
     case Step::Kind::wait:
-      return;
+      break;
   }
+  return true;
 }
 
 bool Collective::transfers_settled() {

@@ -25,10 +25,7 @@ class Collective : public Request, private Observer {
 
   // Takes the next number in the series. It may be done on return.
   void start();
-  const Status& run() {
-    start();
-    return series_.context().engine().wait(*this);
-  }
+  const Status& run();
 
  private:
   struct Workspace;
@@ -37,7 +34,8 @@ class Collective : public Request, private Observer {
   void advance() override;
   // Returns the outcome, or nothing if it has to wait.
   [[nodiscard]] std::optional<Status> take_steps();
-  void take(const Step& step);
+  // Returns false if the step is to be taken again later.
+  [[nodiscard]] bool take(const Step& step);
   // Whether every transfer that was begun is over, or one has failed, as `outcome_` then says.
   [[nodiscard]] bool transfers_settled();
   void finish(const Status& status);

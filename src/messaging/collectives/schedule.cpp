@@ -43,6 +43,7 @@ void Schedule::clear() {
   steps_.clear();
   types_.clear();
   reduction_ = {};
+  pool_ = nullptr;
   sequel_ = nullptr;
   scratch_.clear();
 }

@@ -14,8 +14,10 @@
 
 namespace tocsin::messaging::collectives {
 
+class Pool;
+
 struct Step {
-  enum class Kind : std::uint8_t { send, receive, wait, copy, combine };
+  enum class Kind : std::uint8_t { send, receive, wait, copy, combine, pool, share };
 
   Kind kind;
   int peer = 0;  // A place in the context's members.
@@ -49,11 +51,22 @@ class Schedule {
     keep(*result.type);
     steps_.push_back({.kind = Step::Kind::combine, .from = {left}, .right = right, .to = result});
   }
+  // Pool::combine and Pool::share. They hold up the steps that follow.
+  void combine_in_pool(const void* input, Buffer result) {
+    steps_.push_back({.kind = Step::Kind::pool, .from = {input}, .to = result});
+  }
+  void share_from_pool(Buffer result) {
+    steps_.push_back({.kind = Step::Kind::share, .to = result});
+  }
   // For steps that depend on what was received: `sequel` adds them when all the others are over.
   void then(Sequel sequel) { sequel_ = std::move(sequel); }
 
   void reduce_with(Reduction reduction) { reduction_ = std::move(reduction); }
   [[nodiscard]] const Reduction& reduction() const { return reduction_; }
+
+  // Null unless the collective may use one.
+  void offer(Pool* pool) { pool_ = pool; }
+  [[nodiscard]] Pool* pool() const { return pool_; }
 
   // Memory that lasts until `clear`.
   [[nodiscard]] Buffer scratch_bytes(std::size_t size);
@@ -75,6 +88,7 @@ class Schedule {
   std::vector<Step> steps_;
   std::vector<DatatypeRef> types_;
   Reduction reduction_;
+  Pool* pool_ = nullptr;
   Sequel sequel_;
   Scratch scratch_;
 };

@@ -41,6 +41,13 @@ Team Series::remote() {
   return {remote_, context_.rank()};
 }
 
+Pool* Series::pool() {
+  if (!pool_ && !context_.remote() && local().node().size() > 1) {
+    pool_ = std::make_unique<Pool>(context_, local());
+  }
+  return pool_.get();
+}
+
 Series::Number Series::open() {
   open_.push_back(next_);
   return next_++;

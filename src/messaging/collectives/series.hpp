@@ -9,10 +9,12 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <vector>
 
 #include "messaging/collectives/layout.hpp"
+#include "messaging/collectives/pool.hpp"
 #include "messaging/engine/address.hpp"
 #include "messaging/engine/context.hpp"
 
@@ -32,6 +34,8 @@ class Series {
   [[nodiscard]] const Layout& everyone();
   // The other group of an intercommunicator; `self` is this process's rank in its own.
   [[nodiscard]] Team remote();
+  // For blocking collectives. Null on an intercommunicator, and for a rank alone on its node.
+  [[nodiscard]] Pool* pool();
 
  private:
   friend class Collective;
@@ -59,6 +63,7 @@ class Series {
   std::optional<Layout> local_;
   std::optional<Layout> everyone_;
   std::vector<int> remote_;
+  std::unique_ptr<Pool> pool_;
 
   Number next_ = 0;
   std::vector<Number> open_;  // Oldest first.

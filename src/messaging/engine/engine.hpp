@@ -74,6 +74,12 @@ class Engine {
     return request.status();
   }
 
+  // Ends the sleep of a process of this node, after a write to memory that it watches. The two must
+  // have exchanged a message before.
+  void wake(ProcessId process) {
+    if (Peer* near = peer(process)) near->link().wake_peer();
+  }
+
   [[nodiscard]] bool is_dead(ProcessId process) const { return obituary_.contains(process); }
   // Grows with each death or eviction, but not with a withdrawal of last words.
   [[nodiscard]] std::size_t loss_count() const { return obituary_.count(); }
@@ -137,7 +143,7 @@ class Engine {
 
   // waiting.cpp
   void block(const std::function<bool()>& condition);
-  bool spin_on_memory();
+  bool spin_on_memory(const std::function<bool()>& condition);
   bool sleep_unless(const std::function<bool()>& condition);
 
   board::Attachment& attachment_;

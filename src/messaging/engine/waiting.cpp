@@ -41,7 +41,7 @@ void Engine::block(const std::function<bool()>& condition) {
     if (!idle_since) idle_since = now;
     switch (patience_.next_step(now, now - *idle_since, crowded)) {
       case Patience::Step::spin:
-        moved = spin_on_memory() || make_progress();
+        moved = spin_on_memory(condition) || make_progress();
         break;
       case Patience::Step::yield:
         gate_.step_aside(yield);
@@ -55,14 +55,17 @@ void Engine::block(const std::function<bool()>& condition) {
   }
 }
 
-// Polls only the rings for a moment, so that their latency does not include a whole round's.
-bool Engine::spin_on_memory() {
+// Polls only memory for a moment, so that its latency does not include a whole round's. Observers
+// may be watching memory of their own.
+bool Engine::spin_on_memory(const std::function<bool()>& condition) {
   if (!network_.has_memory_links() || !busy_peers_.empty()) return false;
   for (int round = 0; round < 16; ++round) {
-    if (network_.poll_memory()) {
-      const ScopedValue scope(calling_out_, true);
-      finish_round();
-      return true;
+    if (const bool arrived = network_.poll_memory(); arrived || !observers_.empty()) {
+      {
+        const ScopedValue scope(calling_out_, true);
+        finish_round();
+      }
+      if (arrived || condition()) return true;
     }
     relax_core();
   }

@@ -19,6 +19,7 @@ using collectives::Schedule;
 template <typename Write>
 Result run_collective(messaging::Communicator& comm, Write write) {
   collectives::Collective collective(comm.collectives());
+  collective.schedule().offer(comm.collectives().pool());
   write(collective.schedule());
   return outcome(comm, collective.run());
 }

@@ -15,7 +15,7 @@ namespace {
 
 using messaging::Communicator;
 using messaging::Status;
-using Lock = SharedSegment::Lock;
+using Lock = transport::SharedSegment::Lock;
 
 enum Signal { posted, completed };
 

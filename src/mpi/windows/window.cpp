@@ -27,12 +27,12 @@ Status share_memory(Window& window, const Window::Share& own) {
   std::size_t size = 1;  // No mapping can be empty.
   for (const Window::Share& share : window.shares) size += share.size;
 
-  SharedSegment::Invitation invitation;
-  if (comm.rank() == 0) window.segment = SharedSegment::make(size);
+  transport::SharedSegment::Invitation invitation;
+  if (comm.rank() == 0) window.segment = transport::SharedSegment::make(size);
   if (window.segment) invitation = window.segment->invitation();
   status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&invitation, 1)));
   if (!status.ok()) return status;
-  if (comm.rank() != 0) window.segment = SharedSegment::join(invitation, size);
+  if (comm.rank() != 0) window.segment = transport::SharedSegment::join(invitation, size);
 
   std::vector<int> mapped;
   status = gather_everywhere(comm, window.segment ? 1 : 0, mapped);

@@ -35,6 +35,7 @@ class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
     return loans_.empty() || loans_.front().frame >= mark;
   }
   void recall(const Header& header) override;
+  void wake_peer() override;
   bool receive() override {
     const bool settled = !loans_.empty() && settle_loans();
     return (was_opened() && reader_.has_frame() && drain()) || settled;
@@ -52,7 +53,6 @@ class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
   std::size_t lend_as_copy(const Header& header, ByteView payload);
   bool settle_loans();
   bool drain();
-  void wake_peer();
 
   std::span<std::byte> memory_;
   RingReader reader_;

@@ -1,12 +1,13 @@
-// Chosen for short messages, and for barriers. Each node combines up a tree; the leaders exchange
-// totals in cliques, whose reach multiplies in each round; each node passes the result down.
-// Costs log(nodes) / log(radix) network latencies, and a leader (radix - 1) peers for each.
-// On one node with a core for every rank, all ranks exchange and there is no tree.
+// Chosen for short messages, and for barriers. Each node combines in its pool, or else up a tree;
+// the leaders exchange totals in cliques, whose reach multiplies in each round; each node shares
+// the result. Costs log(nodes) / log(radix) network latencies, and a leader (radix - 1) peers for
+// each. On one node with a core for every rank, all ranks exchange what does not suit the pool.
 #include <algorithm>
 #include <array>
 #include <bit>
 
 #include "messaging/collectives/algorithms/patterns.hpp"
+#include "messaging/collectives/pool.hpp"
 
 namespace tocsin::messaging::collectives {
 namespace {
@@ -59,21 +60,36 @@ void exchange(Schedule& schedule, Team team, int radix, const void* input, Buffe
   send_down(schedule, lane, result);
 }
 
+// Cliques of four halve the rounds for half as many messages again. That pays where a message takes
+// longer to arrive than to send: in a job large enough to be on a real network.
+void exchange_among_leaders(Schedule& schedule, const Layout& layout, const void* input,
+                            Buffer result) {
+  const bool far_apart = layout.node_count() > 16 && result.size() <= short_message;
+  exchange(schedule, layout.leaders(), far_apart ? widest_clique : 2, input, result);
+}
+
 }  // namespace
 
 void allreduce_by_exchange(Schedule& schedule, const Layout& layout, const void* input,
                            Buffer result) {
-  if (layout.roomy() || !may_go_by_node(schedule, layout)) {
+  const bool suits_pool = Pool::holds(result);
+  const bool all_exchange = layout.roomy() && (layout.size() <= 2 || !suits_pool);
+  if (!may_go_by_node(schedule, layout) || all_exchange) {
     return exchange(schedule, layout.all(), 2, input, result);
+  }
+  const bool leads = layout.node().self == 0;
+  Pool* pool = suits_pool ? schedule.pool() : nullptr;
+  if (pool != nullptr && pool->is_open()) {
+    schedule.combine_in_pool(input, result);
+    if (leads && layout.node_count() > 1)
+      exchange_among_leaders(schedule, layout, result.base, result);
+    return schedule.share_from_pool(result);
   }
   const Tree node(layout.node(), radix_for(result.size()));
   input = reduce_up(schedule, node, input, result);
-  // Cliques of four halve the rounds for half as many messages again. That pays where a message
-  // takes longer to arrive than to send: in a job large enough to be on a real network.
-  const bool far_apart = layout.node_count() > 16 && result.size() <= short_message;
-  if (!node.parent)
-    exchange(schedule, layout.leaders(), far_apart ? widest_clique : 2, input, result);
+  if (leads) exchange_among_leaders(schedule, layout, input, result);
   send_down(schedule, node, result);
+  if (pool != nullptr) pool->approach(schedule, node);
 }
 
 }  // namespace tocsin::messaging::collectives

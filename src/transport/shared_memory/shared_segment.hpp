@@ -8,7 +8,7 @@
 
 #include "base/descriptor.hpp"
 
-namespace tocsin::mpi {
+namespace tocsin::transport {
 
 // Memory that processes of one node share. It has no name, so no crash can leave it behind, and its
 // locks are the kernel's, so none outlives its holder.
@@ -42,4 +42,4 @@ class SharedSegment {
   std::size_t size_;
 };
 
-}  // namespace tocsin::mpi
+}  // namespace tocsin::transport

@@ -1,4 +1,4 @@
-#include "mpi/windows/shared_segment.hpp"
+#include "transport/shared_memory/shared_segment.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -8,7 +8,7 @@
 #include <array>
 #include <utility>
 
-namespace tocsin::mpi {
+namespace tocsin::transport {
 namespace {
 
 ino_t inode_of(const Descriptor& file) {
@@ -25,7 +25,7 @@ std::unique_ptr<SharedSegment> map(Descriptor file, std::size_t size) {
 }  // namespace
 
 std::unique_ptr<SharedSegment> SharedSegment::make(std::size_t size) {
-  Descriptor file(::memfd_create("tocsin-window", MFD_CLOEXEC));
+  Descriptor file(::memfd_create("tocsin-segment", MFD_CLOEXEC));
   if (!file || ::ftruncate(file.get(), static_cast<off_t>(size)) != 0) return nullptr;
   return map(std::move(file), size);
 }
@@ -55,4 +55,4 @@ bool SharedSegment::try_lock(Lock lock, int first, int count) {
   return ::fcntl(file_.get(), F_OFD_SETLK, &range) == 0;
 }
 
-}  // namespace tocsin::mpi
+}  // namespace tocsin::transport

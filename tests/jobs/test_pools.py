@@ -1,0 +1,31 @@
+"""A node's ranks combine short allreduces in shared memory, and promises 2 and 3 still hold."""
+
+import pytest
+
+
+@pytest.mark.parametrize("scenario", [
+    "opening_changes_no_bit",
+    "sleepers_are_woken",
+    "their_number_is_bounded",
+    "one_rank_cannot_join",
+    "each_thread_has_its_own",
+    "the_last_to_come_still_serves_its_sends",
+])
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_without_faults(act, scenario, nodes):
+    act("pools", scenario, ranks=22, nodes=nodes)
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_a_kill_at_any_instruction_unblocks_everyone_and_spoils_no_sum(act, nodes, full):
+    for seed in range(40 if full else 2):
+        act("pools", "kills_at_random", seed, ranks=24, nodes=nodes, deaths=21)
+
+
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_so_does_a_revoke(act, nodes):
+    act("pools", "revokes_at_random", 1, ranks=12, nodes=nodes)
+
+
+def test_a_round_that_the_dead_had_finished_succeeds_at_sleeping_ranks(act):
+    act("pools", "last_words_spare_a_round", ranks=24, nodes=1, deaths=8)
