@@ -187,6 +187,17 @@ static int ascending(const void* one, const void* other) {
          (*(const double*)one < *(const double*)other);
 }
 
+// The most that any rank has had resident: the library, the buffers, and what is shared with peers.
+static double peak_resident_mib(void) {
+  long kib = 0;
+  char line[256];
+  FILE* status = fopen("/proc/self/status", "r");
+  while (status != NULL && fgets(line, sizeof line, status)) sscanf(line, "VmHWM: %ld", &kib);
+  if (status != NULL) fclose(status);
+  MPI_Allreduce(MPI_IN_PLACE, &kib, 1, MPI_LONG, MPI_MAX, comm);
+  return kib / 1024.0;
+}
+
 static void measure(const struct Case* chosen, double seconds) {
   static double times[batches_max];
   MPI_Comm_rank(comm, &rank);
@@ -201,7 +212,7 @@ static void measure(const struct Case* chosen, double seconds) {
 
   // The warm-up also finds how many calls make a batch of some milliseconds.
   int calls = 2;
-  time_batch(chosen, 0);
+  time_batch(chosen, 2);
   for (double spent = 0, last; spent < seconds / 4; spent += last) {
     last = time_batch(chosen, calls);
     if (last < 2e-3) calls *= 2;
@@ -213,12 +224,13 @@ static void measure(const struct Case* chosen, double seconds) {
 
   qsort(times, batches, sizeof *times, ascending);
   const double scale = 1e6 / calls / chosen->messages;
+  const double resident = peak_resident_mib();
   if (rank == 0) {
     printf(
         "{\"case\": \"%s\", \"bytes\": %zu, \"ranks\": %d, \"median_us\": %.3f, \"mean_us\": %.3f, "
-        "\"p90_us\": %.3f, \"least_us\": %.3f}\n",
+        "\"p90_us\": %.3f, \"least_us\": %.3f, \"resident_mib\": %.1f}\n",
         chosen->name, count * sizeof *sent, size, times[batches / 2] * scale,
-        spent / batches * scale, times[batches * 9 / 10] * scale, times[0] * scale);
+        spent / batches * scale, times[batches * 9 / 10] * scale, times[0] * scale, resident);
   }
   MPI_Type_free(&every_other);
   free(sent);
