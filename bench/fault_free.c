@@ -104,6 +104,19 @@ static void bcast(int number) {
   if (rank != 0) expect(received, number, 0);
 }
 
+static void gather(int number) {
+  stamp(sent, number);
+  MPI_Gather(sent, count, MPI_DOUBLE, received, count, MPI_DOUBLE, 0, comm);
+  for (int peer = 0; rank == 0 && peer < size; ++peer)
+    expect(block_of(received, peer), number, peer);
+}
+
+static void scatter(int number) {
+  for (int peer = 0; rank == 0 && peer < size; ++peer) stamp(block_of(sent, peer), number + peer);
+  MPI_Scatter(sent, count, MPI_DOUBLE, received, count, MPI_DOUBLE, 0, comm);
+  expect(received, number + rank, 0);
+}
+
 static void allgather(int number) {
   stamp(sent, number);
   MPI_Allgather(sent, count, MPI_DOUBLE, received, count, MPI_DOUBLE, comm);
@@ -166,6 +179,8 @@ static const struct Case {
     {"barrier", barrier, 1},
     {"reduce", reduce, 1},
     {"bcast", bcast, 1},
+    {"gather", gather, 1},
+    {"scatter", scatter, 1},
     {"allgather", allgather, 1},
     {"alltoall", alltoall, 1},
 };
@@ -202,7 +217,8 @@ static void measure(const struct Case* chosen, double seconds) {
   static double times[batches_max];
   MPI_Comm_rank(comm, &rank);
   MPI_Comm_size(comm, &size);
-  const int has_blocks = chosen->call == allgather || chosen->call == alltoall;
+  const int has_blocks = chosen->call == gather || chosen->call == scatter ||
+                         chosen->call == allgather || chosen->call == alltoall;
   const size_t room = (size_t)count * (has_blocks ? size : neighbors);
   sent = malloc(room * sizeof *sent);
   received = calloc(room, sizeof *received);
