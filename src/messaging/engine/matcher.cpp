@@ -42,14 +42,14 @@ void Matcher::add(Context& context) {
     Message& message = *next++;
     if (message.envelope.group != context.key()) continue;
     message.unlink();
-    context.queues(message.envelope.lane).unexpected.push_back(message);
+    context.queues(message.envelope.lane, message.envelope.source).unexpected.push_back(message);
   }
 }
 
 void Matcher::remove(Context& context) {
   contexts_.erase(context.key());
   recent_ = nullptr;
-  for (Context::Queues& queues : context.lanes_) drop_all(queues.unexpected);
+  context.each_queues([&](Context::Queues& queues) { drop_all(queues.unexpected); });
 }
 
 Context* Matcher::context(GroupKey key) const {
@@ -58,14 +58,14 @@ Context* Matcher::context(GroupKey key) const {
 }
 
 Message* Matcher::find(Context& context, const Address& from) {
-  for (Message& message : context.queues(from.lane).unexpected) {
+  for (Message& message : context.queues(from.lane, from.rank).unexpected) {
     if (from.admits(message.envelope.source, message.envelope.tag)) return &message;
   }
   return nullptr;
 }
 
 void Matcher::post(Receive& receive) {
-  receive.context_->queues(receive.from_.lane).posted.push_back(receive);
+  receive.context_->queues(receive.from_.lane, receive.from_.rank).posted.push_back(receive);
 }
 
 std::unique_ptr<Message> Matcher::remove(Message& message) {
@@ -89,13 +89,13 @@ Receive* Matcher::match_or_keep(ProcessId sender, const Frame& envelope, ByteVie
     strays_.push_back(stray);
     return nullptr;
   }
-  Context::Queues& queues = recent_->queues(envelope.lane);
+  Context::Queues& queues = recent_->queues(envelope.lane, envelope.source);
   for (Receive& receive : queues.posted) {
     if (!receive.from_.admits(envelope.source, envelope.tag)) continue;
     receive.unlink();
     return &receive;
   }
-  if (!queues.closed) queues.unexpected.push_back(keep(sender, envelope, payload));
+  if (!recent_->closed(envelope.lane)) queues.unexpected.push_back(keep(sender, envelope, payload));
   return nullptr;
 }
 
@@ -122,41 +122,45 @@ bool Matcher::retract(ProcessId sender, const Frame& offer) {
            message.envelope.transfer == offer.transfer;
   };
   if (Context* known = context(offer.group)) {
-    return drop_if(known->queues(offer.lane).unexpected, is_the_offer);
+    return drop_if(known->queues(offer.lane, offer.source).unexpected, is_the_offer);
   }
   drop_if(strays_, is_the_offer);
   return true;
 }
 
 void Matcher::close(Context& context, Lane lane) {
-  context.queues(lane).closed = true;
-  drop_all(context.queues(lane).unexpected);
+  context.closed(lane) = true;
+  context.each_queues([&](Context::Queues& queues) {
+    drop_if(queues.unexpected,
+            [&](const Message& message) { return message.envelope.lane == lane; });
+  });
 }
 
 void Matcher::on_revoked(Context& context) {
-  for (Context::Queues& queues : context.lanes_) {
+  context.closed_.fill(true);
+  context.each_queues([&](Context::Queues& queues) {
     while (!queues.posted.empty()) queues.posted.front().fail(Status::revocation());
-    queues.closed = true;
     drop_all(queues.unexpected);
-  }
+  });
 }
 
 void Matcher::on_members_failed(Context& context) {
-  for (Context::Queues& queues : context.lanes_) {
+  context.each_queues([&](Context::Queues& queues) {
     for (auto next = queues.posted.begin(); next != queues.posted.end();) {
       Receive& receive = *next++;
       if (receive.from_.rank == any_source) continue;
       const ProcessId sender = context.process_at(receive.from_);
       if (context.engine().is_dead(sender)) receive.fail(Status::death_of(sender));
     }
-  }
+  });
 }
 
 void Matcher::drop_messages_from(ProcessId sender) {
   const auto is_from_sender = [&](const Message& message) { return message.sender == sender; };
   drop_if(strays_, is_from_sender);
   for (const auto& [key, context] : contexts_) {
-    for (Context::Queues& queues : context->lanes_) drop_if(queues.unexpected, is_from_sender);
+    context->each_queues(
+        [&](Context::Queues& queues) { drop_if(queues.unexpected, is_from_sender); });
   }
 }
 
