@@ -74,7 +74,7 @@ class Algorithms : public testing::TestWithParam<Nodes> {
   // Runs a reduction in every way. `check` gets each rank's result, and the totals up to each rank.
   template <typename Write, typename Check>
   void reduce_in_every_way(Write write, Check check) {
-    for (const std::size_t count : {1, 3, 300, 4099}) {
+    for (const std::size_t count : {1, 3, 300, 4099, 8209}) {
       for (const int flags : {0, 1, 2, 3}) {
         const Way way{flags % 2 == 1, flags / 2 == 1, count};
         SCOPED_TRACE(testing::Message() << "count " << count << ", flags " << flags);

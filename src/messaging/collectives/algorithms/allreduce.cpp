@@ -8,7 +8,7 @@ void allreduce(Schedule& schedule, const Layout& layout, const void* input, Buff
   const std::size_t worth_halving = layout.node_count() == 1 ? 4 << 10 : 32 << 10;
   if (result.size() == 0) return;
   if (result.size() < worth_halving) return allreduce_by_exchange(schedule, layout, input, result);
-  allreduce_by_halving(schedule, layout, input, result);
+  reduce_by_halving(schedule, layout, Audience::everyone, input, result);
 }
 
 // Nobody has the result of an allreduce before everybody has entered it, even if that is empty.

@@ -1,6 +1,8 @@
 // A message goes down a tree that enters each node once: log(ranks) latencies, but the root sends
 // all of it log2(nodes) times. So a long one, among enough nodes, is scattered and then gathered by
 // all (van de Geijn's algorithm), in which nobody sends more than twice its size.
+#include <algorithm>
+
 #include "messaging/collectives/algorithms/patterns.hpp"
 
 namespace tocsin::messaging::collectives {
@@ -36,7 +38,9 @@ void broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root
   if (buffer.size() >= worth_scattering && layout.node_count() >= enough_nodes) {
     return scatter_and_gather(schedule, layout, buffer, root);
   }
-  send_down(schedule, layout.tree(root, radix_for(buffer.size())), buffer);
+  // Where every rank has a core, a hop costs little more than a send, so the tree is less flat.
+  const int radix = std::min(radix_for(buffer.size()), layout.roomy() ? 4 : 8);
+  send_down(schedule, layout.tree(root, radix), buffer);
 }
 
 }  // namespace tocsin::messaging::collectives

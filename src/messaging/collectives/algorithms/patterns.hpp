@@ -32,11 +32,13 @@ void circulate(Schedule& schedule, Team team, Buffer bytes, std::span<const std:
 void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstBlocks& to_each,
                      const Blocks& from_each);
 
-// Two ways to allreduce.
+// Two ways to reduce for everyone.
 void allreduce_by_exchange(Schedule& schedule, const Layout& layout, const void* input,
                            Buffer result);
-void allreduce_by_halving(Schedule& schedule, const Layout& layout, const void* input,
-                          Buffer result);
+// Every rank needs the room of a `result`, even if only the first is to get it.
+enum class Audience { everyone, first_rank };
+void reduce_by_halving(Schedule& schedule, const Layout& layout, Audience audience,
+                       const void* input, Buffer result);
 
 // Whether combining node by node gives the right answer.
 [[nodiscard]] inline bool may_go_by_node(const Schedule& schedule, const Layout& layout) {

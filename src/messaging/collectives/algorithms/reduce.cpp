@@ -1,12 +1,33 @@
 // Combines up a tree that enters each node once: log(ranks) latencies, and the whole message on
 // every edge. An operation that does not commute needs a tree in rank order, which ends at rank 0,
-// and so one more hop to any other root.
+// and so one more hop to any other root. So does halving, by which all ranks share a long message's
+// work.
 #include "messaging/collectives/algorithms/patterns.hpp"
 
 namespace tocsin::messaging::collectives {
+namespace {
+
+constexpr std::size_t worth_halving = 64 << 10;
+
+void reduce_long(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result,
+                 int root) {
+  const bool is_root = layout.self() == root;
+  const Buffer total =
+      is_root ? Buffer{result, input.count, input.type} : schedule.scratch_like(input);
+  reduce_by_halving(schedule, layout, Audience::first_rank, input.base, total);
+  if (root == 0) return;
+  if (layout.self() == 0) schedule.send(layout.all()[root], total);
+  if (is_root) schedule.receive(layout.all()[0], total);
+  schedule.wait();
+}
+
+}  // namespace
 
 void reduce(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result, int root) {
   if (input.size() == 0) return;
+  if (input.size() >= worth_halving && layout.size() > 2) {
+    return reduce_long(schedule, layout, input, result, root);
+  }
   const int radix = radix_for(input.size());
   const int top = schedule.reduction().commutative() ? root : 0;
   const Tree tree =

@@ -2,6 +2,7 @@
 // work, then half of that, first within the node and then across nodes, and retrace their steps
 // with the results. A rank sends about twice the message, and so does a node as a whole, to
 // log2(nodes) peers for each rank. Each item is computed in one place, so all get the same bits.
+#include <algorithm>
 #include <array>
 #include <bit>
 
@@ -10,14 +11,23 @@
 namespace tocsin::messaging::collectives {
 namespace {
 
-void run_stages(Schedule& schedule, std::span<const Lanes> stages, const void* input,
-                Buffer result);
+void run_stages(Schedule& schedule, std::span<const Lanes> stages, Audience audience,
+                const void* input, Buffer result);
+
+// Whether this rank was the lower of its pair in every round after the one at `distance`.
+bool gathers(std::span<const Lanes> stages, int distance) {
+  return stages.front().mine() < 2 * distance &&
+         std::ranges::all_of(stages.subspan(1), [](const Lanes& lanes) {
+           return lanes.mine() == 0 && lanes.my_lane().self == 0;
+         });
+}
 
 // Partners are near at first, so each partial result covers consecutive ranks.
-void halve(Schedule& schedule, std::span<const Lanes> stages, int distance, const void* input,
-           Buffer result) {
+void halve(Schedule& schedule, std::span<const Lanes> stages, Audience audience, int distance,
+           const void* input, Buffer result) {
   const Lanes& lanes = stages.front();
-  if (distance == lanes.count()) return run_stages(schedule, stages.subspan(1), input, result);
+  if (distance == lanes.count())
+    return run_stages(schedule, stages.subspan(1), audience, input, result);
 
   const int partner = lanes.head(lanes.mine() ^ distance);
   const bool is_lower = (lanes.mine() & distance) == 0;
@@ -41,20 +51,23 @@ void halve(Schedule& schedule, std::span<const Lanes> stages, int distance, cons
     schedule.combine(incoming.base, own, kept);
   }
 
-  halve(schedule, stages, distance * 2, kept.base, kept);
+  halve(schedule, stages, audience, distance * 2, kept.base, kept);
 
-  schedule.receive(partner, half(result, !is_lower));
-  schedule.send(partner, kept);
+  // On the way to the first rank alone, only those that still have results take part.
+  const bool to_all = audience == Audience::everyone;
+  if (!to_all && !gathers(stages, distance)) return;
+  if (to_all || is_lower) schedule.receive(partner, half(result, !is_lower));
+  if (to_all || !is_lower) schedule.send(partner, kept);
   schedule.wait();
 }
 
-void run_stages(Schedule& schedule, std::span<const Lanes> stages, const void* input,
-                Buffer result) {
+void run_stages(Schedule& schedule, std::span<const Lanes> stages, Audience audience,
+                const void* input, Buffer result) {
   if (stages.empty()) return schedule.copy({input, result.count, result.type}, result);
   const Tree lane(stages.front().my_lane(), 2);
   input = reduce_up(schedule, lane, input, result);
-  if (!lane.parent) halve(schedule, stages, 1, input, result);
-  send_down(schedule, lane, result);
+  if (!lane.parent) halve(schedule, stages, audience, 1, input, result);
+  if (audience == Audience::everyone) send_down(schedule, lane, result);
 }
 
 Lanes most_lanes(Team team) {
@@ -63,14 +76,14 @@ Lanes most_lanes(Team team) {
 
 }  // namespace
 
-void allreduce_by_halving(Schedule& schedule, const Layout& layout, const void* input,
-                          Buffer result) {
+void reduce_by_halving(Schedule& schedule, const Layout& layout, Audience audience,
+                       const void* input, Buffer result) {
   if (!may_go_by_node(schedule, layout)) {
-    return run_stages(schedule, std::array{most_lanes(layout.all())}, input, result);
+    return run_stages(schedule, std::array{most_lanes(layout.all())}, audience, input, result);
   }
   const std::array stages{Lanes(layout.node(), layout.lane_count()),
                           most_lanes(layout.lane_heads())};
-  run_stages(schedule, stages, input, result);
+  run_stages(schedule, stages, audience, input, result);
 }
 
 }  // namespace tocsin::messaging::collectives
