@@ -177,6 +177,17 @@ def test_a_program_that_no_longer_reaches_mpi_init_is_an_error(job):
     assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
 
 
+def test_the_first_death_is_blamed_even_if_its_replacements_are_reaped_sooner(job):
+    job.start("sh", "-c", 'test -e broken && echo >>broken && exit 127; "$@"; status=$?; '
+              'until test "$(wc -l <broken)" -ge 3; do sleep 0.01; done; exit $status',
+              "wrapper", program("checkpoints"), ranks=4, nodes=2)
+    ranks = latest_restore(job)
+    (job.folder / "broken").touch()
+    os.kill(ranks[1]["pid"], signal.SIGKILL)
+    assert job.wait() == 128 + signal.SIGKILL
+    assert "mpiexec: rank 1 " in job.stderr
+
+
 def test_a_partition_leaves_one_job_and_its_checkpoints(job, new_network, tmp_path):
     network = new_network(7)
     job.start_nodes(*checkpoints(folder=tmp_path / "shared"), ranks=14, nodes=7, network=network)

@@ -141,9 +141,13 @@ Inquest::Evidence Inquest::make_evidence(std::int64_t time_ns, std::uint8_t stat
 
 void Inquest::publish(protocol::AnnouncementKey key, const Evidence& evidence) {
   // What is known already came first, or near enough; the job is spared another flood.
-  if (announced_.emplace(key, evidence).second) {
-    context_.node.announce({key, wire::encode(evidence)});
-  }
+  // But a process may be reaped after one that ended later, and on one clock that is certain.
+  const auto [held, is_new] = announced_.emplace(key, evidence);
+  const bool came_first =
+      held->second.origin == evidence.origin && evidence.time < held->second.time;
+  if (!is_new && !came_first) return;
+  held->second = evidence;
+  context_.node.announce({key, wire::encode(evidence)});
 }
 
 void Inquest::answer_for_victim() {
