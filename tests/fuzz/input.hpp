@@ -27,7 +27,7 @@ class Input {
     return std::exchange(rest_, rest_.subspan(size)).first(size);
   }
   ByteView take_rest() { return take(rest_.size()); }
-  // For a `limit` of up to 256.
+  // At most 255, whatever the limit.
   std::size_t below(std::size_t limit) {
     return empty() ? 0 : static_cast<std::size_t>(take(1)[0]) % limit;
   }
