@@ -45,6 +45,16 @@ def test_a_program_builds_and_runs_with_the_copy(job, copy, wrapper, source):
     assert output_of(job.folder / "hello") == "size 1\n"
 
 
+def test_another_mpi_in_a_folder_of_the_programs_is_passed_over(tmp_path):
+    (tmp_path / "hello.c").write_text(SOURCE)
+    (tmp_path / "mpi.h").write_text("#error the other MPI's header")
+    for name in ("libmpi.so", "libmpi.so.12"):
+        (tmp_path / name).write_text("the other MPI's library")
+    theirs = [f"-I{tmp_path}", f"-L{tmp_path}", f"-Wl,-rpath,{tmp_path}"]
+    output_of(BUILD / "bin" / "mpicc", *theirs, "hello.c", "-o", "hello", cwd=tmp_path)
+    assert output_of(tmp_path / "hello") == "size 1\n"
+
+
 @pytest.mark.parametrize("wrapper", ["mpicc", "mpicxx", "mpic++", "mpifort", "mpif90", "mpif77"])
 def test_a_wrapper_shows_its_flags(copy, wrapper):
     path = copy / "bin" / wrapper
