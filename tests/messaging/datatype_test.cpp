@@ -121,6 +121,8 @@ TEST(Reduction, ExistsOnlyWhereItMakesSense) {
 TEST(Grid, FactorsAreAsCloseAsTheyCanBe) {
   EXPECT_THAT(*balanced_factors(72, 2), ElementsAre(9, 8));
   EXPECT_THAT(*balanced_factors(4096, 3), ElementsAre(16, 16, 16));
+  EXPECT_THAT(*balanced_factors(5040, 3), ElementsAre(21, 16, 15));  // Not 20, 18, 14.
+  EXPECT_THAT(*balanced_factors(98784, 5), ElementsAre(14, 14, 9, 8, 7));
   EXPECT_THAT(*balanced_factors(7, 3), ElementsAre(7, 1, 1));
   EXPECT_THAT(*balanced_factors(2095133040, 4), testing::SizeIs(4));
   EXPECT_THAT(*balanced_factors(1, 0), testing::IsEmpty());

@@ -144,6 +144,10 @@ void invalid_arguments() {
   CHECK_EQ(class_of(MPI_Cartdim_get(world, out)), MPI_ERR_TOPOLOGY);
   int lengths[] = {2, 0};
   CHECK_EQ(class_of(MPI_Dims_create(7, 2, lengths)), MPI_ERR_DIMS);
+  MPI_Comm grid = world;
+  const int too_many = 1000;
+  CHECK_EQ(class_of(MPI_Cart_create(world, 1, &too_many, lengths, 0, &grid)), MPI_ERR_ARG);
+  CHECK_EQ(grid, MPI_COMM_NULL);
   int position = 4;
   CHECK_EQ(class_of(MPI_Pack(in, 2, MPI_INT, out, 8, &position, world)), MPI_ERR_TRUNCATE);
   MPI_Type_free(&uncommitted);

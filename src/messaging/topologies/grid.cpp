@@ -11,8 +11,8 @@ std::optional<int> wrapped(Grid::Axis axis, long coordinate) {
   return static_cast<int>((coordinate % axis.length + axis.length) % axis.length);
 }
 
-// Tries the factorisations in order of their largest factor, then of their next, and so on, and
-// keeps the first with the least gap between largest and smallest.
+// Tries the factorisations, and keeps the one with the least gap between largest and smallest. Ties
+// go to the larger small factors, as in MPICH, so that a model is cut into the same pieces on both.
 class Factoring {
  public:
   Factoring(int product, std::size_t count) : trial_(count, 1) {
@@ -31,7 +31,7 @@ class Factoring {
   void search(std::size_t place, int rest) {
     if (rest == 1) {
       std::fill(trial_.begin() + static_cast<std::ptrdiff_t>(place), trial_.end(), 1);
-      if (!best || gap(trial_) < gap(*best)) best = trial_;
+      if (!best || is_evener(trial_, *best)) best = trial_;
       return;
     }
     const auto places_left = static_cast<double>(trial_.size() - place);
@@ -45,6 +45,11 @@ class Factoring {
   }
 
   static int gap(const std::vector<int>& factors) { return factors.front() - factors.back(); }
+
+  static bool is_evener(const std::vector<int>& one, const std::vector<int>& other) {
+    if (gap(one) != gap(other)) return gap(one) < gap(other);
+    return std::lexicographical_compare(other.rbegin(), other.rend(), one.rbegin(), one.rend());
+  }
 
   std::vector<int> divisors_;
   std::vector<int> trial_;

@@ -63,6 +63,7 @@ Result cart_map(Communicator& comm, int ndims, const int* dims, const int*, int&
 
 Result cart_create(Communicator& parent, int ndims, const int* dims, const int* periods, int,
                    MPI_Comm& newcomm) {
+  newcomm = MPI_COMM_NULL;
   int rank = 0;
   static_cast<void>(cart_map(parent, ndims, dims, periods, rank));
   if (rank == MPI_UNDEFINED) return create_with_topology(parent, MPI_UNDEFINED, {}, newcomm);
