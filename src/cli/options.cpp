@@ -70,6 +70,14 @@ Binding parse_binding(std::string_view word) {
   throw Error(fmt::format("`{}` is not one of share, core and none", word));
 }
 
+std::string initial_errhandler_setting(const std::string& name) {
+  if (name != "mpi_errors_are_fatal" && name != "mpi_errors_abort" && name != "mpi_errors_return") {
+    throw Error(fmt::format(
+        "`{}` is none of mpi_errors_are_fatal, mpi_errors_abort and mpi_errors_return", name));
+  }
+  return "TOCSIN_INITIAL_ERRHANDLER=" + name;
+}
+
 std::vector<Flag> flags_for(Given& given) {
   RunOptions& options = given.options;
   agent::Settings& job = options.job;
@@ -123,6 +131,8 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words values) {
        if (values[0].find('=') != std::string::npos) job.environment.push_back(values[0]);
      }},
+    {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
+     [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},
     {{"--wdir", "-wd"}, {"FOLDER"}, "Run in this folder", text_into(options.working_folder)},
     {{"--help", "-h"}, {}, "Show this", [&](Words) { given.help = true; }},
     {{"--version", "-V"}, {}, "Show the version", [&](Words) { given.version = true; }},

@@ -49,3 +49,10 @@ def test_kills_at_random_moments_cause_no_hang_and_no_wrong_sum(act, full):
     ]
     sums = sum(record["sums"] for job in jobs for record in job.records("checked"))
     print(f"{len(seeds) * deaths} kills; the survivors checked {sums} sums")
+
+
+def test_the_launcher_can_choose_the_first_error_handler(run):
+    flags = ["--initial-errhandler", "mpi_errors_return"]
+    job = run(program("unguarded"), ranks=2, nodes=2, flags=flags)
+    assert (job.status, job.stdout) == (0, "mpi_errors_return saw the death\n")
+    assert run(program("unguarded"), ranks=2, nodes=2).status != 0

@@ -3,11 +3,13 @@
 #include <array>
 #include <cerrno>
 #include <cstdio>
+#include <cstdlib>
 #include <thread>
 #include <utility>
 
 #include "board/attachment.hpp"
 #include "mpi/calls/environment.hpp"
+#include "mpi/calls/errors.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/arrival.hpp"
 #include "mpi/environment/process.hpp"
@@ -50,6 +52,19 @@ void describe_environment(int world_size) {
   info.set("thread_level", levels.at(thread_level));
 }
 
+// As `mpiexec --initial-errhandler` asks.
+void set_initial_errhandler() {
+  const char* given = std::getenv("TOCSIN_INITIAL_ERRHANDLER");
+  const std::string_view name = given != nullptr ? given : "mpi_errors_are_fatal";
+  to_info(MPI_INFO_ENV, "MPI_INFO_ENV").set("mpi_initial_errhandler", name);
+  const MPI_Errhandler handler = name == "mpi_errors_return"  ? MPI_ERRORS_RETURN
+                                 : name == "mpi_errors_abort" ? MPI_ERRORS_ABORT
+                                                              : MPI_ERRORS_ARE_FATAL;
+  for (const MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF, parent_handle()}) {
+    if (auto* comm = find_comm(handle)) static_cast<void>(comm_set_errhandler(*comm, handler));
+  }
+}
+
 }  // namespace
 
 Result init(int* argc, char*** argv) {
@@ -70,6 +85,7 @@ Result init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided)
   open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF", alone_in(self_group));
   open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD", find_world());
   describe_environment(to_comm(MPI_COMM_WORLD, "comm").size());
+  set_initial_errhandler();
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();
   phase = Phase::running;
