@@ -1,0 +1,54 @@
+"""Programs that Debian built against MPICH, as they are. With --full, every ScaLAPACK tester."""
+
+import re
+import shutil
+import sysconfig
+from pathlib import Path
+
+import pytest
+from harness import SANITIZED
+
+SCALAPACK = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "scalapack/mpich-tests")
+QUICK_TESTERS = ["xdlu", "xdllt", "xdqr", "xzinv"]
+TESTERS = sorted({*QUICK_TESTERS, *(path.name for path in SCALAPACK.glob("x[sdcz]*"))})
+
+pytestmark = pytest.mark.skipif(SANITIZED, reason="the sanitizer's runtime is not in these programs")
+needs_scalapack = pytest.mark.skipif(not SCALAPACK.exists(), reason="scalapack-mpi-test is missing")
+
+
+def pytest_generate_tests(metafunc):
+    if "tester" in metafunc.fixturenames:
+        metafunc.parametrize("tester", TESTERS if metafunc.config.getoption("--full") else QUICK_TESTERS)
+
+
+def run_tester(job, tester):
+    for data in tester.parent.glob("*.dat"):
+        shutil.copy(data, job.folder)
+    job.start(tester, ranks=4, nodes=2, env={"OPENBLAS_NUM_THREADS": "1"})
+    return job.wait()
+
+
+@pytest.mark.skipif(not shutil.which("NPmpich2"), reason="netpipe-mpich2 is missing")
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("mode", [[], ["-a"], ["-S"]], ids=["plain", "preposted", "synchronous"])
+def test_netpipe_finds_every_byte_intact(run, nodes, mode):
+    job = run("NPmpich2", "-i", "-n", 5, "-u", 2 << 20, *mode, ranks=2, nodes=nodes)
+    assert job.status == 0
+    verdicts = re.findall(r"Integrity check (\w+)", job.stdout + job.stderr)
+    assert len(verdicts) > 30 and set(verdicts) == {"passed"}
+
+
+@needs_scalapack
+def test_a_scalapack_tester_finds_no_failure(job, tester):
+    assert run_tester(job, SCALAPACK / tester) == 0
+    assert re.search("passed", job.stdout, re.IGNORECASE)
+    assert not re.search(r"[1-9]\d* tests completed and failed|\bFAILED\b", job.stdout)
+
+
+@needs_scalapack
+def test_the_blacs_tester_finds_no_failure(job):
+    # Its last test is of BLACS_ABORT.
+    assert run_tester(job, SCALAPACK / "BLACS" / "xFbtest") == 255
+    assert "called MPI_Abort with code -1" in job.stderr
+    failures = re.findall(r"SKIPPED, +(\d+) FAILED", job.stdout)
+    assert len(failures) >= 20 and set(failures) == {"0"}
