@@ -5,6 +5,8 @@
 
 #include <vector>
 
+#include "mpi/attributes/fortran_keys.hpp"
+
 // A tool replaces the `mpi_` names with its own, and reaches us by the `pmpi_` ones.
 #define TOCSIN_FORTRAN_ALIAS(name, defined) \
   __attribute__((weak, alias(#defined))) decltype(defined) name
@@ -35,6 +37,7 @@ extern int mpifcmb9_;  // MPI_WEIGHTS_EMPTY.
 
 namespace tocsin::fortran {
 
+using mpi::with_fortran_mark;
 using RankRange = int[3];
 
 inline void report(int error, int* ierror) {

@@ -71,7 +71,7 @@ int get_attribute(decltype(PMPI_Comm_get_attr)* get, int handle, int keyval, Val
   const bool is_predefined = keyval > MPI_TAG_UB && keyval <= MPI_WIN_MODEL + 1;
   keyval -= is_predefined;
   void* found = nullptr;
-  const int error = get(handle, keyval, &found, flag);
+  const int error = get(handle, with_fortran_mark(keyval), &found, flag);
   if (error != MPI_SUCCESS || *flag == 0) return error;
   if (!is_predefined || keyval == MPI_WIN_BASE) {
     *value = to_value<Value>(found);
@@ -101,6 +101,10 @@ void pmpi_type_create_keyval_(Copy<MPI_Aint>* copy, Delete<MPI_Aint>* erase, int
                               const MPI_Aint* extra, int* ierror) {
   report(create_keyval<MPI_Aint>(PMPI_Type_create_keyval, {copy, erase, *extra}, keyval), ierror);
 }
+void pmpi_win_create_keyval_(Copy<MPI_Aint>* copy, Delete<MPI_Aint>* erase, int* keyval,
+                             const MPI_Aint* extra, int* ierror) {
+  report(create_keyval<MPI_Aint>(PMPI_Win_create_keyval, {copy, erase, *extra}, keyval), ierror);
+}
 void pmpi_keyval_create_(Copy<int>* copy, Delete<int>* erase, int* keyval, const int* extra,
                          int* ierror) {
   report(create_keyval<int>(PMPI_Keyval_create, {copy, erase, *extra}, keyval), ierror);
@@ -124,6 +128,7 @@ void pmpi_attr_get_(const int* comm, const int* keyval, int* value, int* flag, i
 
 TOCSIN_FORTRAN_NAMES(comm_create_keyval);
 TOCSIN_FORTRAN_NAMES(type_create_keyval);
+TOCSIN_FORTRAN_NAMES(win_create_keyval);
 TOCSIN_FORTRAN_NAMES(keyval_create);
 TOCSIN_FORTRAN_NAMES(comm_get_attr);
 TOCSIN_FORTRAN_NAMES(type_get_attr);
@@ -145,10 +150,13 @@ void mpi_null_copy_fn_(int*, int*, void*, void*, void*, int* flag, int* ierror) 
 void mpi_null_delete_fn_(int*, int*, void*, void*, int* ierror) { *ierror = MPI_SUCCESS; }
 
 TOCSIN_FORTRAN_ALIAS(mpi_type_dup_fn_, mpi_comm_dup_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_win_dup_fn_, mpi_comm_dup_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_comm_null_copy_fn_, mpi_null_copy_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_type_null_copy_fn_, mpi_null_copy_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_win_null_copy_fn_, mpi_null_copy_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_comm_null_delete_fn_, mpi_null_delete_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_type_null_delete_fn_, mpi_null_delete_fn_);
+TOCSIN_FORTRAN_ALIAS(mpi_win_null_delete_fn_, mpi_null_delete_fn_);
 }
 
 }  // namespace tocsin::fortran

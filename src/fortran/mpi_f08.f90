@@ -31,6 +31,67 @@ module mpi_f08
       type(MPI_Comm) :: comm
       integer :: error_code
     end subroutine
+    subroutine MPI_Win_errhandler_function(win, error_code)
+      import
+      type(MPI_Win) :: win
+      integer :: error_code
+    end subroutine
+    subroutine MPI_Comm_copy_attr_function(owner, keyval, extra, original, copy, flag, ierror)
+      import
+      type(MPI_Comm) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: extra, original, copy
+      logical :: flag
+    end subroutine
+    subroutine MPI_Comm_delete_attr_function(owner, keyval, attribute, extra, ierror)
+      import
+      type(MPI_Comm) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: attribute, extra
+    end subroutine
+    subroutine MPI_Type_copy_attr_function(owner, keyval, extra, original, copy, flag, ierror)
+      import
+      type(MPI_Datatype) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: extra, original, copy
+      logical :: flag
+    end subroutine
+    subroutine MPI_Type_delete_attr_function(owner, keyval, attribute, extra, ierror)
+      import
+      type(MPI_Datatype) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: attribute, extra
+    end subroutine
+    subroutine MPI_Win_copy_attr_function(owner, keyval, extra, original, copy, flag, ierror)
+      import
+      type(MPI_Win) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: extra, original, copy
+      logical :: flag
+    end subroutine
+    subroutine MPI_Win_delete_attr_function(owner, keyval, attribute, extra, ierror)
+      import
+      type(MPI_Win) :: owner
+      integer :: keyval, ierror
+      integer(kind=MPI_ADDRESS_KIND) :: attribute, extra
+    end subroutine
+    subroutine MPI_Grequest_query_function(extra, status, ierror)
+      import
+      integer(kind=MPI_ADDRESS_KIND) :: extra
+      type(MPI_Status) :: status
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Grequest_free_function(extra, ierror)
+      import
+      integer(kind=MPI_ADDRESS_KIND) :: extra
+      integer :: ierror
+    end subroutine
+    subroutine MPI_Grequest_cancel_function(extra, complete, ierror)
+      import
+      integer(kind=MPI_ADDRESS_KIND) :: extra
+      logical :: complete
+      integer :: ierror
+    end subroutine
   end interface
 
 contains

@@ -22,6 +22,10 @@ def test_windows_of_shared_memory(act):
     act("windows", "loads_and_stores", nodes=2)
 
 
+def test_windows_have_attributes_and_names(act):
+    act("windows", "attributes_and_names", ranks=1, nodes=1)
+
+
 def test_a_death_ends_the_wait_for_a_lock(act):
     act("windows", "holder_dies", nodes=1, deaths=1)
 

@@ -22,6 +22,11 @@ def test_an_interface_works_across_nodes(run, tmp_path, name, survivors):
     assert (job.status, job.stdout) == (0, "passed\n" * survivors)
 
 
+def test_attributes_pass_between_fortran_and_c(run, tmp_path):
+    job = run(compiled(tool("mpifort"), "attributes_in_c.f90", tmp_path))
+    assert (job.status, job.stdout) == (0, "passed\n")
+
+
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
 def test_a_fortran_binary_of_mpichs_runs_as_it_is(run, tmp_path):
     job = run(compiled("mpifort.mpich", "include_file.f", tmp_path), ranks=4, nodes=2)

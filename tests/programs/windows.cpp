@@ -52,6 +52,39 @@ void loads_and_stores() {
   CHECK_OK(MPI_Win_free(&win));
 }
 
+void attributes_and_names() {
+  MPI_Win win = MPI_WIN_NULL;
+  allocate(MPI_COMM_SELF, win);
+  const auto count_deletion = [](MPI_Win, int, void* counter, void*) {
+    ++*static_cast<int*>(counter);
+    return MPI_SUCCESS;
+  };
+  int key = MPI_KEYVAL_INVALID;
+  int deletions = 0;
+  CHECK_OK(MPI_Win_create_keyval(MPI_WIN_DUP_FN, count_deletion, &key, nullptr));
+  CHECK_EQ(MPI_Comm_set_attr(MPI_COMM_WORLD, key, &deletions), MPI_ERR_KEYVAL);
+
+  int* value = nullptr;
+  int found = 0;
+  CHECK_OK(MPI_Win_set_attr(win, key, &deletions));
+  CHECK_OK(MPI_Win_get_attr(win, key, &value, &found));
+  CHECK_EQ(found != 0 && value == &deletions, true);
+  CHECK_OK(MPI_Win_delete_attr(win, key));
+  CHECK_OK(MPI_Win_get_attr(win, key, &value, &found));
+  CHECK_EQ(found, 0);
+
+  char name[MPI_MAX_OBJECT_NAME];
+  int length = 0;
+  CHECK_OK(MPI_Win_set_name(win, "depths "));
+  CHECK_OK(MPI_Win_get_name(win, name, &length));
+  CHECK_EQ(length, 6);
+
+  CHECK_OK(MPI_Win_set_attr(win, key, &deletions));
+  CHECK_OK(MPI_Win_free_keyval(&key));
+  CHECK_OK(MPI_Win_free(&win));
+  CHECK_EQ(deletions, 2);
+}
+
 void holder_dies() {
   MPI_Win win = MPI_WIN_NULL;
   allocate(MPI_COMM_WORLD, win);
@@ -67,5 +100,6 @@ void holder_dies() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return act(argc, argv, {SCENARIO(loads_and_stores), SCENARIO(holder_dies)});
+  return act(argc, argv,
+             {SCENARIO(loads_and_stores), SCENARIO(attributes_and_names), SCENARIO(holder_dies)});
 }

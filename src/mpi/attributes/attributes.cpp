@@ -1,8 +1,11 @@
 #include "mpi/attributes/attributes.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
+#include <vector>
 
+#include "mpi/attributes/fortran_keys.hpp"
 #include "mpi/entry/handle_table.hpp"
 
 int MPIR_Dup_fn(MPI_Comm /*comm*/, int /*keyval*/, void* /*extra_state*/, void* value_in,
@@ -29,7 +32,7 @@ constinit HandleTable<std::shared_ptr<Keyval>> keyvals(MPI_KEYVAL_INVALID, MPI_E
                                                        "an attribute key of the program's");
 
 std::shared_ptr<Keyval> to_keyval(AttributeOwner owner, int handle) {
-  auto keyval = keyvals.at(handle, "keyval");
+  auto keyval = keyvals.at(without_fortran_mark(handle), "keyval");
   if (keyval->owner != owner) reject(MPI_ERR_KEYVAL, "keyval is for another kind of object");
   return keyval;
 }
@@ -58,16 +61,17 @@ void free_keyval(AttributeOwner owner, int& keyval) {
   retire_if_unused(found);
 }
 
-std::optional<void*> Attributes::get(int keyval) const {
+std::optional<void*> Attributes::get(int keyval) {
   const auto found = std::ranges::find(entries_, to_keyval(owner_, keyval), &Entry::keyval);
   if (found == entries_.end()) return std::nullopt;
-  return found->value;
+  static_assert(std::endian::native == std::endian::little, "MPI-1's are read as an int");
+  return found->set_in_fortran && !has_fortran_mark(keyval) ? &found->value : found->value;
 }
 
 Result Attributes::set(int handle, int keyval, void* value) {
   auto found = to_keyval(owner_, keyval);
   Result result = remove(handle, found);
-  if (!result.failed()) entries_.push_back({std::move(found), value});
+  if (!result.failed()) entries_.push_back({std::move(found), value, has_fortran_mark(keyval)});
   return result;
 }
 
@@ -87,14 +91,15 @@ Result Attributes::clear(int handle) {
 }
 
 Result Attributes::copy_to(int handle, Attributes& duplicate) const {
-  for (const auto& [keyval, value] : std::vector(entries_)) {
+  for (const auto& [keyval, value, set_in_fortran] :
+       std::vector(entries_.begin(), entries_.end())) {
     if (keyval->on_copy == nullptr) continue;
     void* copy = nullptr;
     int wanted = 0;
     const int code =
         keyval->on_copy(handle, keyval->handle, keyval->extra_state, value, &copy, &wanted);
     if (code != MPI_SUCCESS) return callback_failure(code, "copy");
-    if (wanted != 0) duplicate.entries_.push_back({keyval, copy});
+    if (wanted != 0) duplicate.entries_.push_back({keyval, copy, set_in_fortran});
   }
   return {};
 }

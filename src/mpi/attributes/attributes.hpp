@@ -1,19 +1,19 @@
-// Values that a program caches on a communicator or a datatype. Both have integer handles, so their
-// callbacks have one type and one implementation serves both.
+// Values that a program caches on a communicator, a datatype or a window. All have integer handles,
+// so their callbacks have one type and one implementation serves them.
 #pragma once
 
 #include <mpi.h>
 
 #include <cstdint>
+#include <list>
 #include <memory>
 #include <optional>
-#include <vector>
 
 #include "mpi/entry/result.hpp"
 
 namespace tocsin::mpi {
 
-enum class AttributeOwner : std::uint8_t { comm, datatype };
+enum class AttributeOwner : std::uint8_t { comm, datatype, window };
 
 // It lasts, and keeps its handle, until the program has freed it and no attribute uses it.
 struct Keyval;
@@ -27,7 +27,7 @@ class Attributes {
  public:
   explicit Attributes(AttributeOwner owner) : owner_(owner) {}
 
-  [[nodiscard]] std::optional<void*> get(int keyval) const;
+  [[nodiscard]] std::optional<void*> get(int keyval);
   Result set(int handle, int keyval, void* value);
   Result erase(int handle, int keyval);
   // Deletes them all, the newest first.
@@ -39,12 +39,13 @@ class Attributes {
   struct Entry {
     std::shared_ptr<Keyval> keyval;
     void* value;
+    bool set_in_fortran;
   };
 
   Result remove(int handle, const std::shared_ptr<Keyval>& keyval);
 
   AttributeOwner owner_;
-  std::vector<Entry> entries_;
+  std::list<Entry> entries_;  // They stay put, since C may hold the address of a value.
 };
 
 }  // namespace tocsin::mpi

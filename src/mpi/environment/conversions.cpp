@@ -31,4 +31,14 @@ Result status_f2c(std::span<const MPI_Fint> f_status, MPI_Status& c_status) {
   return {};
 }
 
+Result status_c2f08(const MPI_Status& c_status, MPI_F08_status& f08_status) {
+  f08_status = c_status;
+  return {};
+}
+
+Result status_f082c(std::span<const MPI_F08_status> f08_status, MPI_Status& c_status) {
+  c_status = f08_status.front();
+  return {};
+}
+
 }  // namespace tocsin::mpi

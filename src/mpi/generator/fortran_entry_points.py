@@ -9,8 +9,9 @@ from dataclasses import dataclass
 from entry_points import NOTICE
 
 # src/fortran/attributes.cpp and special_calls.cpp have these.
-HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Keyval_create", "Grequest_start",
-                "Comm_get_attr", "Type_get_attr", "Win_get_attr", "Attr_get", "Buffer_detach"}
+HAND_WRITTEN = {"Comm_create_keyval", "Type_create_keyval", "Win_create_keyval", "Keyval_create",
+                "Comm_get_attr", "Type_get_attr", "Win_get_attr", "Attr_get", "Grequest_start",
+                "Buffer_detach"}
 
 
 @dataclass(frozen=True)
@@ -50,6 +51,8 @@ def argument(call, parameter):
     if kind == "index":
         count = "*outcount" if parameter.is_array else "1"
         return Argument("int*", name, f"count_from_one({name}, {count}, error);")
+    if kind == "attribute_key":
+        return Argument("int*", f"with_fortran_mark(*{name})")
     if kind == "rank_range":
         return Argument("RankRange*", name)
     if kind == "legacy_aint" and parameter.is_array:

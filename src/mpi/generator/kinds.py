@@ -39,6 +39,7 @@ KINDS = {
     "int": Kind("int"),
     "logical": Kind("int", "logical"),
     "index": Kind("int"),  # A position in an array: Fortran counts it from 1.
+    "attribute_key": Kind("int"),  # Of an attribute being set: Fortran marks it as its own.
     "aint": Kind("MPI_Aint", ADDRESS_KIND),
     "legacy_aint": Kind("MPI_Aint"),  # The same in MPI-1, where Fortran had only an INTEGER.
     "large_count": Kind("MPI_Count", "integer(kind=MPI_COUNT_KIND)"),
@@ -57,6 +58,7 @@ KINDS = {
     "buffer": Kind("void*", "choice"),
     "string": Kind("char*", "character(len=*)"),
     "status": Kind("MPI_Status", "integer(MPI_STATUS_SIZE)", "type(MPI_Status)"),
+    "f08_status": Kind("MPI_F08_status"),
     "pointer": Kind("void*", ADDRESS_KIND),  # Opaque to us, such as an attribute's value.
     "legacy_pointer": Kind("void*"),  # The same in MPI-1, where Fortran had only an INTEGER.
     "base_pointer": Kind("void*", ADDRESS_KIND, "type(c_ptr)"),  # Memory that we hand out.
@@ -89,6 +91,8 @@ KINDS = {
     "comm_delete_function": callback("Comm_delete_attr"),
     "type_copy_function": callback("Type_copy_attr"),
     "type_delete_function": callback("Type_delete_attr"),
+    "win_copy_function": callback("Win_copy_attr"),
+    "win_delete_function": callback("Win_delete_attr"),
     "grequest_query_function": callback("Grequest_query"),
     "grequest_free_function": callback("Grequest_free"),
     "grequest_cancel_function": callback("Grequest_cancel"),

@@ -23,8 +23,7 @@ and the linker names the call.
 
 `mpif.h`, `use mpi` and `use mpi_f08` have every call below that is not marked \\*, and
 `use tocsin_recovery` has [repair and checkpoints](recovery.md). The modules are for gfortran.
-`MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays. An attribute that was
-set in Fortran reads in C as its value, not as a pointer to it.
+`MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays.
 
 ## There
 

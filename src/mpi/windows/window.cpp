@@ -87,24 +87,6 @@ Result win_shared_query(Window& win, int rank, MPI_Aint& size, int& disp_unit, v
   return {};
 }
 
-Result win_get_attr(Window& win, int win_keyval, void*& attribute_val, int& flag) {
-  static int flavor = MPI_WIN_FLAVOR_SHARED;
-  static int model = MPI_WIN_UNIFIED;
-  Window::Share& own = win.shares[win.comm->rank()];
-  const std::pair<int, void*> attributes[] = {{MPI_WIN_BASE, own.base},
-                                              {MPI_WIN_SIZE, &own.size},
-                                              {MPI_WIN_DISP_UNIT, &own.unit},
-                                              {MPI_WIN_CREATE_FLAVOR, &flavor},
-                                              {MPI_WIN_MODEL, &model}};
-  for (const auto& [keyval, value] : attributes) {
-    if (keyval != win_keyval) continue;
-    attribute_val = value;
-    flag = 1;
-    return {};
-  }
-  reject(MPI_ERR_KEYVAL, "win_keyval is none of a window's attributes");
-}
-
 Result win_get_group(Window& win, MPI_Group& group) {
   group = add_group(win.comm->group());
   return {};
@@ -129,6 +111,7 @@ Result win_get_errhandler(Window& win, MPI_Errhandler& errhandler) {
 
 // It is freed even if a member has died. Each has its own mapping, so nobody's memory goes early.
 Result win_free(MPI_Win& win) {
+  if (Result deleted = to_win(win, "win").attributes.clear(win); deleted.failed()) return deleted;
   const auto window = windows.remove(win, "win");
   return outcome(*window->comm, synchronize(*window->comm));
 }

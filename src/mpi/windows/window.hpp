@@ -3,9 +3,11 @@
 #include <mpi.h>
 
 #include <memory>
+#include <string>
 #include <vector>
 
 #include "messaging/groups/communicator.hpp"
+#include "mpi/attributes/attributes.hpp"
 #include "mpi/entry/result.hpp"
 #include "transport/shared_memory/shared_segment.hpp"
 
@@ -26,6 +28,8 @@ struct Window {
   std::vector<Share> shares;  // By rank.
   std::vector<int> origins;   // Between MPI_Win_post and MPI_Win_wait.
   std::vector<int> targets;   // Between MPI_Win_start and MPI_Win_complete.
+  std::string name;
+  Attributes attributes{AttributeOwner::window};
 };
 
 // Null if `handle` is no window.
