@@ -34,6 +34,7 @@ void Engine::read_news() {
 void Engine::read_losses(std::span<const board::Loss> losses) {
   // A process may have sent its last message, over a link still in the mail, just before it died.
   if (attachment_.has_mail()) read_mail();
+  const std::size_t known_before = obituary_.count();
   std::vector<ProcessId> lost_peers;
   for (const board::Loss& loss : losses) {
     const ProcessId process = loss.death.process;
@@ -51,12 +52,12 @@ void Engine::read_losses(std::span<const board::Loss> losses) {
   // Every context learns before any is told, so that no hook sees a death only in part.
   std::vector<std::pair<GroupKey, ProcessId>> bereavements;
   for (const auto& [key, context] : matcher_.contexts()) {
-    std::vector<ProcessId> failed = obituary_.dead_among(context->members());
-    if (failed.size() == context->failed_.size()) continue;
-    for (const ProcessId process : std::span(failed).subspan(context->failed_.size())) {
+    const std::vector<ProcessId> failed = obituary_.dead_among(context->members(), known_before);
+    if (failed.empty()) continue;
+    for (const ProcessId process : failed) {
+      context->failed_.push_back(process);
       bereavements.emplace_back(key, process);
     }
-    context->failed_ = std::move(failed);
     Matcher::on_members_failed(*context);
   }
   for (const auto& [key, process] : bereavements) {

@@ -21,7 +21,9 @@ class Obituary {
   [[nodiscard]] std::size_t count() const { return count_; }
   [[nodiscard]] LastWords last_words(ProcessId process) const;
   // In order of death, and then of rank, so a later answer only ever extends an earlier one.
-  [[nodiscard]] std::vector<ProcessId> dead_among(std::span<const ProcessId> members) const;
+  // Leaves out those who were known to be dead when `count` was `since`.
+  [[nodiscard]] std::vector<ProcessId> dead_among(std::span<const ProcessId> members,
+                                                  std::size_t since = 0) const;
 
  private:
   struct Entry {
@@ -29,12 +31,14 @@ class Obituary {
     LastWords last_words;
   };
 
+  [[nodiscard]] bool is_bereaved(NodeId node, std::size_t since) const;
   [[nodiscard]] std::optional<std::size_t> place_of(ProcessId process) const;
 
   std::map<ProcessId, Entry> processes_;
   std::map<NodeId, std::size_t> nodes_;
-  // By node: whether it has lost anything. Most members of a large group get no further than this.
-  std::vector<bool> bereaved_;
+  // By node: `count_` after its latest loss. Most members of a large group get no further than
+  // this.
+  std::vector<std::size_t> bereaved_at_;
   std::size_t count_ = 0;
 };
 
