@@ -91,6 +91,7 @@ void Link::stamp(Instant now, Traffic& traffic) {
 }
 
 std::optional<Arrival> Link::receive(Instant now, Traffic traffic) {
+  const bool after_gap = replays_.would_skip(traffic.number);
   if (!replays_.admit(traffic.number)) return std::nullopt;
 
   peer_clock_ = {traffic.clock, now};
@@ -104,7 +105,7 @@ std::optional<Arrival> Link::receive(Instant now, Traffic traffic) {
   });
 
   peer_view_ = std::max(peer_view_, traffic.view);
-  Arrival arrival{.view = peer_view_};
+  Arrival arrival{.view = peer_view_, .after_gap = after_gap};
   for (Parcel& parcel : traffic.parcels) receive_parcel(now, std::move(parcel), arrival.messages);
   // These come last so that a node's farewell does not fence the notices that it sent with it.
   unpack(std::move(traffic.unreliable), arrival.messages);

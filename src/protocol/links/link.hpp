@@ -28,6 +28,7 @@ struct Arrival {
   // The highest that the sender has shown: an old datagram may fill a gap and free newer messages.
   std::uint32_t view = 0;
   std::vector<Bytes> messages;
+  bool after_gap = false;  // The datagram before this one has not come.
 };
 
 // One end of the conversation between two agents. It needs no handshake, because a node has only
@@ -45,6 +46,7 @@ class Link {
   // Instant::max() when the link is idle.
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] bool is_settled() const;
+  [[nodiscard]] bool has_stream_backlog() const { return !stream_.empty(); }
   // When the oldest unacknowledged parcel was first sent, or Instant::max().
   [[nodiscard]] Instant waiting_since() const;
   [[nodiscard]] std::size_t unordered_backlog() const { return unordered_.size(); }

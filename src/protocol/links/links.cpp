@@ -6,6 +6,18 @@
 #include "base/error.hpp"
 
 namespace tocsin::protocol {
+namespace {
+
+// At 1% loss, the heartbeats show a gap every few seconds.
+constexpr Duration loss_memory = 20s;
+
+// A notice has other ways to get there, and must cross a link only once.
+bool is_all_stream(const Traffic& traffic) {
+  const auto has_no_notice = [](const Parcel& parcel) { return parcel.unordered.empty(); };
+  return !traffic.parcels.empty() && std::ranges::all_of(traffic.parcels, has_no_notice);
+}
+
+}  // namespace
 
 Links::Links(const Settings& settings, ByteView secret, Counters& counters)
     : self_(settings.self),
@@ -22,7 +34,15 @@ void Links::flush(Instant now, std::uint32_t view, std::vector<Datagram>& out) {
   for (Peer* peer : active_) {
     while (auto traffic = peer->link.take_traffic(now, counters_)) {
       traffic->view = view;
-      emit({.from = self_, .to = peer->node, .body = std::move(*traffic)}, out);
+      // An agreement waits for each of its messages, so on a lossy network it would wait for a
+      // resend at every level of its tree. The receiver drops the second copy as a replay.
+      const bool twice =
+          is_lossy(now) && is_all_stream(*traffic) && !peer->link.has_stream_backlog();
+      const Packet packet{.from = self_, .to = peer->node, .body = std::move(*traffic)};
+      emit(packet, out);
+      if (!twice) continue;
+      emit(packet, out);
+      ++counters_.resends;
     }
     peer->is_active = peer->link.next_deadline() != Instant::max();
   }
@@ -62,6 +82,7 @@ std::optional<Arrival> Links::receive(Instant now, NodeId from, Traffic traffic)
   Link& link = activate(from);
   std::optional<Arrival> arrival = link.receive(now, std::move(traffic));
   if (!arrival) ++counters_.datagrams_repeated;
+  if (arrival && arrival->after_gap) lossy_until_ = now + loss_memory;
   latest_round_trip_ = link.round_trip();
   return arrival;
 }

@@ -38,6 +38,8 @@ class Links {
   void close(Eviction eviction);
 
   [[nodiscard]] Instant next_deadline() const;
+  // Whether any datagram for this node has lately gone missing.
+  [[nodiscard]] bool is_lossy(Instant now) const { return now < lossy_until_; }
   [[nodiscard]] bool is_settled() const;
   // The nodes that have yet to acknowledge something first sent before `cutoff`.
   [[nodiscard]] std::vector<NodeId> stuck_since(Instant cutoff) const;
@@ -61,6 +63,7 @@ class Links {
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> active_;  // Those that may have a deadline, in the order of their first need.
   std::vector<Eviction> to_fence_;
+  Instant lossy_until_ = Instant::min();
   RoundTrip latest_round_trip_;  // Of any link: the best guess for a new one.
 };
 

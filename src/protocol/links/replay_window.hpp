@@ -17,6 +17,7 @@ class ReplayWindow {
     seen_ |= std::uint64_t{1} << age;
     return true;
   }
+  [[nodiscard]] bool would_skip(std::uint64_t number) const { return number > highest_ + 1; }
 
  private:
   static constexpr std::uint64_t width = 64;
