@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 #include <utility>
+#include <variant>
 
 namespace tocsin::protocol {
 namespace {
@@ -14,68 +15,88 @@ constexpr std::size_t backlog_max = std::size_t{64} << 10;
 // A repeat is compared with only so much of the latest news. Missing it costs one needless notice.
 constexpr std::size_t news_searched_max = 256;
 
+// How far the flood stays behind the tree: until the ranks that the tree woke are out.
+constexpr Duration lag = 5ms;
+
 }  // namespace
 
-Flood::Flood(std::span<const NodeId> neighbors) {
-  for (const NodeId node : neighbors) neighbors_.push_back({node});
+Flood::Flood(NodeId self, const Overlay& overlay) : self_(self), shortcuts_(self, overlay) {
+  for (const NodeId node : overlay.neighbors()) neighbors_.push_back({node});
 }
 
-bool Flood::learn(NodeId from, const Fact& fact) {
+bool Flood::learn(NodeId from, const Fact& fact, NodeId origin) {
   if (facts_.add(fact)) {
-    news_.push_back({fact, {from}});
+    news_.push_back({fact, origin, {from}});
+    ++fresh_;
     return true;
   }
   for (News& news : news_ | std::views::reverse | std::views::take(news_searched_max)) {
     if (news.fact != fact) continue;
-    news.told_by.push_back(from);
+    news.informed.push_back(from);
     break;
   }
   return false;
 }
 
-void Flood::set_neighbors(std::span<const NodeId> neighbors) {
+void Flood::on_overlay_changed(const Overlay& overlay) {
+  shortcuts_.redraw(overlay);
   const std::vector<Neighbor> before = std::exchange(neighbors_, {});
-  for (const NodeId node : neighbors) {
+  for (const NodeId node : overlay.neighbors()) {
     const auto known = std::ranges::find(before, node, &Neighbor::node);
     neighbors_.push_back(known != before.end() ? *known : Neighbor{node, true});
   }
 }
 
-void Flood::flush(Outlet& outlet) {
-  if (!news_.empty()) forward_news(outlet);
+void Flood::flush(Instant now, Outlet& outlet) {
+  if (!news_.empty()) {
+    std::vector<NodeId> everyone;
+    for (Neighbor& neighbor : neighbors_) {
+      if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
+      everyone.push_back(neighbor.node);
+    }
+    for (News& news : news_ | std::views::drop(news_.size() - std::exchange(fresh_, 0))) {
+      // An announcement wakes no rank, and may be the last thing that a node says.
+      const bool by_tree = !std::holds_alternative<Announcement>(news.fact);
+      forward(news, by_tree ? shortcuts_.children(news.origin) : everyone, outlet);
+      news.due = now + lag;
+    }
+    for (; !news_.empty() && (in_a_hurry_ || news_.front().due <= now); news_.pop_front()) {
+      forward(news_.front(), everyone, outlet);
+    }
+  }
+  send_everything_owed(outlet);
+}
 
+void Flood::forward(News& news, std::span<const NodeId> candidates, Outlet& outlet) {
+  std::vector<NodeId> targets;
+  for (const NodeId node : candidates) {
+    if (std::ranges::count(news.informed, node) != 0) continue;
+    if (std::ranges::find(neighbors_, node, &Neighbor::node)->is_owed_everything) continue;
+    targets.push_back(node);
+    news.informed.push_back(node);
+  }
+  if (!targets.empty()) outlet.send_notice(targets, news.fact, news.origin);
+}
+
+void Flood::send_everything_owed(Outlet& outlet) {
   std::vector<NodeId> owed;
   for (Neighbor& neighbor : neighbors_) {
     if (!neighbor.is_owed_everything || outlet.notice_backlog(neighbor.node) > 0) continue;
     neighbor.is_owed_everything = false;
     owed.push_back(neighbor.node);
+    for (News& news : news_) news.informed.push_back(neighbor.node);
   }
   if (owed.empty()) return;
-  for (const Fact& fact : facts_.all()) outlet.send_notice(owed, fact);
+  for (const Fact& fact : facts_.all()) outlet.send_notice(owed, fact, self_);
 }
 
-void Flood::forward_news(Outlet& outlet) {
-  for (Neighbor& neighbor : neighbors_) {
-    if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
-  }
-  std::vector<NodeId> targets;
-  targets.reserve(neighbors_.size());
-  for (const News& news : news_) {
-    targets.clear();
-    for (const auto& [node, is_owed_everything] : neighbors_) {
-      if (!is_owed_everything && std::ranges::count(news.told_by, node) == 0) {
-        targets.push_back(node);
-      }
-    }
-    outlet.send_notice(targets, news.fact);
-  }
-  news_.clear();
-}
-
-bool Flood::wants_flush(const Outlet& outlet) const {
-  return !news_.empty() || std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
+Instant Flood::next_deadline(const Outlet& outlet) const {
+  const bool can_pay = std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
     return neighbor.is_owed_everything && outlet.notice_backlog(neighbor.node) == 0;
   });
+  if (can_pay || fresh_ > 0) return Instant::min();
+  if (news_.empty()) return Instant::max();
+  return in_a_hurry_ ? Instant::min() : news_.front().due;
 }
 
 }  // namespace tocsin::protocol

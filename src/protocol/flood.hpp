@@ -1,27 +1,36 @@
 #pragma once
 
 #include <cstddef>
+#include <deque>
 #include <span>
 #include <vector>
 
 #include "base/death.hpp"
 #include "base/ids.hpp"
+#include "base/time.hpp"
 #include "protocol/facts.hpp"
+#include "protocol/overlay.hpp"
+#include "protocol/shortcuts.hpp"
 
 namespace tocsin::protocol {
 
 // Spreads facts to every node. A node forwards a fact only on first sight, so it costs at most one
 // notice each way on each overlay link, whether one node started it or all did.
 //
+// Of those notices, one in sixteen brings news, and the rest take the processor from ranks that
+// have just been woken. So a node tells at once only its children in the origin's tree. The others
+// hear a moment later, which mends the tree wherever a loss or a death has broken it.
+//
 // Why nobody is missed: links deliver whatever they accept, and each neighbor has either told us a
-// fact, been sent it, or is marked to be sent everything. So a fact that one survivor knows crosses
-// every link between survivors, and evictions keep those links a connected graph.
+// fact, been sent it, is about to be, or is marked to be sent everything. So a fact that one
+// survivor knows crosses every link between survivors, and evictions keep those links a connected
+// graph.
 class Flood {
  public:
   // Where notices go.
   class Outlet {
    public:
-    virtual void send_notice(std::span<const NodeId> to, const Fact& fact) = 0;
+    virtual void send_notice(std::span<const NodeId> to, const Fact& fact, NodeId origin) = 0;
     // How many bytes of notices for that node have not even been sent once.
     [[nodiscard]] virtual std::size_t notice_backlog(NodeId to) const = 0;
 
@@ -29,16 +38,19 @@ class Flood {
     ~Outlet() = default;
   };
 
-  explicit Flood(std::span<const NodeId> neighbors);
+  Flood(NodeId self, const Overlay& overlay);
 
   // `from` is whoever told us, or this node. True on first sight.
-  bool learn(NodeId from, const Fact& fact);
+  bool learn(NodeId from, const Fact& fact, NodeId origin);
   // New neighbors are sent everything: an evicted forwarder may have been their only source.
-  void set_neighbors(std::span<const NodeId> neighbors);
+  void on_overlay_changed(const Overlay& overlay);
   std::vector<Death> forget_deaths_on(NodeId node) { return facts_.forget_deaths_on(node); }
 
-  void flush(Outlet& outlet);
-  [[nodiscard]] bool wants_flush(const Outlet& outlet) const;
+  void flush(Instant now, Outlet& outlet);
+  // In a hurry, all neighbors are told at once.
+  void set_hurry(bool in_a_hurry) { in_a_hurry_ = in_a_hurry; }
+  // Instant::max() if there is nothing to send.
+  [[nodiscard]] Instant next_deadline(const Outlet& outlet) const;
 
   [[nodiscard]] const Facts& facts() const { return facts_; }
 
@@ -49,14 +61,21 @@ class Flood {
   };
   struct News {
     Fact fact;
-    std::vector<NodeId> told_by;
+    NodeId origin{};
+    std::vector<NodeId> informed;  // Those who told us, or whom we told.
+    Instant due;                   // When the rest are to be told.
   };
 
-  void forward_news(Outlet& outlet);
+  void forward(News& news, std::span<const NodeId> candidates, Outlet& outlet);
+  void send_everything_owed(Outlet& outlet);
 
+  NodeId self_;
+  Shortcuts shortcuts_;
   Facts facts_;
   std::vector<Neighbor> neighbors_;
-  std::vector<News> news_;  // Since the last flush.
+  std::deque<News> news_;  // Oldest first.
+  std::size_t fresh_ = 0;  // How many of them have come since the last flush.
+  bool in_a_hurry_ = false;
 };
 
 }  // namespace tocsin::protocol

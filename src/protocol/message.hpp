@@ -15,8 +15,9 @@ namespace tocsin::protocol {
 
 struct Notice {
   Fact fact;
+  NodeId origin{};  // Whose tree it follows. It is no part of the fact's name.
 
-  static auto fields(auto& self) { return std::tie(self.fact); }
+  static auto fields(auto& self) { return std::tie(self.fact, self.origin); }
 };
 
 // Give these keys back when you no longer need them.

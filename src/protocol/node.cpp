@@ -14,7 +14,7 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
       links_(settings, secret, counters_),
       overlay_(settings),
       roster_(*this, settings, overlay_, now),
-      flood_(overlay_.neighbors()),
+      flood_(settings.self, overlay_),
       lender_(settings.self, settings.node_count),
       agreements_(*this, settings.self,
                   settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
@@ -26,7 +26,9 @@ void Node::flush(Instant now, Effects& out) {
     roster_.advance(now);
   }
   if (!has_stopped_) {
-    flood_.flush(*this);
+    // Some link of a large tree is always lost on a lossy network.
+    flood_.set_hurry(is_leaving_ || links_.is_lossy(now));
+    flood_.flush(now, *this);
     tell_agreements_of_losses();
     run_local_exchanges();
     links_.flush(now, view_, out.datagrams);
@@ -40,11 +42,10 @@ Instant Node::next_deadline() const {
   constexpr Instant at_once{};
   if (!events_.empty()) return at_once;
   if (has_stopped_) return Instant::max();
-  if (!to_self_.empty() || flood_.wants_flush(*this) || lender_.has_recalls() ||
-      borrower_.has_returns()) {
-    return at_once;
-  }
-  return std::max(std::min(links_.next_deadline(), roster_.next_deadline()), at_once);
+  if (!to_self_.empty() || lender_.has_recalls() || borrower_.has_returns()) return at_once;
+  const Instant earliest =
+      std::min({flood_.next_deadline(*this), links_.next_deadline(), roster_.next_deadline()});
+  return std::max(earliest, at_once);
 }
 
 void Node::on_datagram(Instant now, ByteView bytes) {
@@ -88,7 +89,7 @@ void Node::receive(Instant now, NodeId from, Traffic traffic) {
 
 void Node::dispatch(NodeId from, Message message) {
   std::visit(Overloaded{
-                 [&](const Notice& notice) { learn(from, notice.fact); },
+                 [&](const Notice& notice) { learn(from, notice); },
                  [&](const KeysRecalled& recalled) {
                    if (borrower_.on_recalled(from, recalled.keys)) report(DrainWanted{});
                  },
@@ -117,11 +118,13 @@ bool Node::is_well_formed(const Fact& fact) const {
       fact);
 }
 
-void Node::learn(NodeId from, const Fact& fact) {
+void Node::learn(NodeId from, const Notice& notice) {
+  const Fact& fact = notice.fact;
   if (has_stopped_ || !is_well_formed(fact)) return;
+  if (index_of(notice.origin) >= settings_.node_count) return;
   const auto* death = std::get_if<Death>(&fact);
   if (death != nullptr && is_evicted(death->process.node)) return;
-  if (!flood_.learn(from, fact)) return;
+  if (!flood_.learn(from, fact, notice.origin)) return;
   has_untold_losses_ |= death != nullptr;
 
   std::visit(Overloaded{
@@ -138,7 +141,7 @@ void Node::enter_view(const ViewChanged& change) {
   for (const Eviction& eviction : change.evictions) evicted.push_back(eviction.node);
   view_ = change.view;
   overlay_.remove(evicted);
-  flood_.set_neighbors(overlay_.neighbors());
+  flood_.on_overlay_changed(overlay_);
   for (const auto& [node, cause] : change.evictions) {
     eviction_causes_[index_of(node)] = cause;
     links_.close({node, cause});
@@ -195,27 +198,27 @@ void Node::run_local_exchanges() {
   }
 }
 
-void Node::send_notice(std::span<const NodeId> to, const Fact& fact) {
+void Node::send_notice(std::span<const NodeId> to, const Fact& fact, NodeId origin) {
   if (std::holds_alternative<GroupKey>(fact)) counters_.revoke_notices_sent += to.size();
   if (std::holds_alternative<Death>(fact)) counters_.death_notices_sent += to.size();
-  const Bytes encoding = wire::encode(Message{Notice{fact}});
+  const Bytes encoding = wire::encode(Message{Notice{fact, origin}});
   for (const NodeId node : to) links_.send(node, Delivery::unordered, encoding);
 }
 
 std::size_t Node::notice_backlog(NodeId to) const { return links_.unordered_backlog(to); }
 
-void Node::revoke(GroupKey group) { learn(settings_.self, group); }
+void Node::revoke(GroupKey group) { learn(group); }
 
 void Node::report_death(const Death& death) {
   on_process_gone(death.process);
-  learn(settings_.self, death);
+  learn(death);
 }
 
 void Node::withdraw_last_words(ProcessId process) {
-  if (flood_.facts().is_dead(process)) learn(settings_.self, Death{process});
+  if (flood_.facts().is_dead(process)) learn(Death{process});
 }
 
-void Node::announce(const Announcement& announcement) { learn(settings_.self, announcement); }
+void Node::announce(const Announcement& announcement) { learn(announcement); }
 
 void Node::send(NodeId to, Bytes payload) { post(to, AgentMessage{std::move(payload)}); }
 
@@ -267,7 +270,10 @@ void Node::on_probe_result(Instant now, NodeId node, ProbeResult result) {
   roster_.on_probe_result(now, node, result);
 }
 
-void Node::leave() { roster_.leave(); }
+void Node::leave() {
+  is_leaving_ = true;
+  roster_.leave();
+}
 
 void Node::report_unreachable(Instant now, NodeId node) { roster_.on_link_failed(now, node); }
 
@@ -281,7 +287,9 @@ bool Node::is_dead(ProcessId process) const {
   return is_evicted(process.node) || flood_.facts().is_dead(process);
 }
 
-bool Node::is_settled() const { return links_.is_settled() && !flood_.wants_flush(*this); }
+bool Node::is_settled() const {
+  return links_.is_settled() && flood_.next_deadline(*this) == Instant::max();
+}
 
 std::size_t Node::records_held() const {
   return flood_.facts().size() + lender_.ids_used() + borrower_.size() +

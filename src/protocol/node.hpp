@@ -111,7 +111,8 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   void receive(Instant now, NodeId from, Traffic traffic);
   void dispatch(NodeId from, Message message);
   [[nodiscard]] bool is_well_formed(const Fact& fact) const;
-  void learn(NodeId from, const Fact& fact);
+  void learn(const Fact& fact) { learn(settings_.self, {fact, settings_.self}); }
+  void learn(NodeId from, const Notice& notice);
   void enter_view(const ViewChanged& change) override;
   void release_early_messages();
   void report(Event event) override;
@@ -121,7 +122,7 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   void post(NodeId to, Message message);
   void send_unreliably(NodeId to, const RosterMessage& message) override;
   void run_local_exchanges();
-  void send_notice(std::span<const NodeId> to, const Fact& fact) override;
+  void send_notice(std::span<const NodeId> to, const Fact& fact, NodeId origin) override;
   [[nodiscard]] std::size_t notice_backlog(NodeId to) const override;
   void send(NodeId to, const agreement::Message& message) override;
   void deliver(ProcessId voter, const AgreementKey& key, const Decision& decision) override;
@@ -139,6 +140,7 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
 
   std::vector<EvictionCause> eviction_causes_;  // By node.
   std::uint32_t view_ = 0;
+  bool is_leaving_ = false;
   bool has_stopped_ = false;
   bool has_untold_losses_ = false;
   std::vector<Early> early_;

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdint>
+#include <iterator>
 
 #include "base/error.hpp"
 
@@ -40,7 +41,7 @@ void Overlay::remove(std::span<const NodeId> nodes) {
 std::vector<NodeId> Overlay::neighbors_of(NodeId node) const {
   TOCSIN_ASSERT(contains(node));
   std::vector<NodeId> neighbors;
-  if (present_count_ - 1 <= 2 * rings_.size()) {
+  if (is_complete()) {
     for (std::size_t index = 0; index < present_.size(); ++index) {
       if (present_[index] && node_at(index) != node) neighbors.push_back(node_at(index));
     }
@@ -53,6 +54,34 @@ std::vector<NodeId> Overlay::neighbors_of(NodeId node) const {
   std::ranges::sort(neighbors);
   neighbors.erase(std::ranges::unique(neighbors).begin(), neighbors.end());
   return neighbors;
+}
+
+Overlay::Map Overlay::map() const {
+  Map map{.degree = 2 * rings_.size()};
+  map.neighbors.reserve(node_count() * map.degree);
+  for (std::size_t index = 0; index < node_count(); ++index) {
+    const NodeId node = node_at(index);
+    if (is_complete() && contains(node)) {
+      std::ranges::copy(neighbors_of(node), std::back_inserter(map.neighbors));
+    }
+    map.neighbors.resize((index + 1) * map.degree, node);
+  }
+  if (is_complete()) return map;
+
+  // One walk round each ring costs a quarter of what asking every node would.
+  for (std::size_t ring = 0; ring < rings_.size(); ++ring) {
+    std::vector<NodeId> order;
+    for (std::size_t place = 0; place < node_count(); ++place) {
+      const NodeId occupant = node_at(rings_[ring].backward(place));
+      if (contains(occupant)) order.push_back(occupant);
+    }
+    for (std::size_t place = 0; place < order.size(); ++place) {
+      const NodeId next = order[(place + 1) % order.size()];
+      map.neighbors[index_of(order[place]) * map.degree + 2 * ring] = next;
+      map.neighbors[index_of(next) * map.degree + 2 * ring + 1] = order[place];
+    }
+  }
+  return map;
 }
 
 NodeId Overlay::next_on(const Shuffle& ring, NodeId node, std::size_t step) const {

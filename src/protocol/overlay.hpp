@@ -21,10 +21,23 @@ namespace tocsin::protocol {
 // Links are symmetric, and nodes in the same view compute the same graph.
 class Overlay {
  public:
+  // Every node's neighbors, in rows of one length. A row may repeat a node, or be filled with its
+  // own.
+  struct Map {
+    std::size_t degree = 0;
+    std::vector<NodeId> neighbors;
+
+    [[nodiscard]] std::span<const NodeId> neighbors_of(NodeId node) const {
+      return std::span(neighbors).subspan(index_of(node) * degree, degree);
+    }
+  };
+
   explicit Overlay(const Settings& settings);
 
   void remove(std::span<const NodeId> nodes);
 
+  // Those that have left included.
+  [[nodiscard]] std::size_t node_count() const { return present_.size(); }
   [[nodiscard]] bool contains(NodeId node) const {
     return index_of(node) < present_.size() && present_[index_of(node)];
   }
@@ -32,8 +45,10 @@ class Overlay {
   [[nodiscard]] std::span<const NodeId> neighbors() const { return neighbors_; }
   // Those of any node that is present, sorted.
   [[nodiscard]] std::vector<NodeId> neighbors_of(NodeId node) const;
+  [[nodiscard]] Map map() const;
 
  private:
+  [[nodiscard]] bool is_complete() const { return present_count_ - 1 <= 2 * rings_.size(); }
   // The first node that is present, going round from `node` in steps of that many places.
   [[nodiscard]] NodeId next_on(const Shuffle& ring, NodeId node, std::size_t step) const;
 
