@@ -78,6 +78,7 @@ void SharedClock::answer(const Crew& crew, const std::vector<int>& children, con
 
 void SharedClock::synchronize(const Crew& crew) {
   if (one_machine_) return;
+  const double began = local_time();
   const std::vector<std::vector<int>> nodes = crew.nodes();
   std::size_t node = 0;
   while (std::ranges::count(nodes[node], crew.rank()) == 0) ++node;
@@ -108,6 +109,8 @@ void SharedClock::synchronize(const Crew& crew) {
   std::array total = worst;
   check(MPI_Allreduce(MPI_IN_PLACE, worst.data(), 2, MPI_DOUBLE, MPI_MAX, crew.comm()));
   check(MPI_Allreduce(MPI_IN_PLACE, total.data(), 2, MPI_DOUBLE, MPI_SUM, crew.comm()));
+  // Under loss this takes seconds, and must leave time for the samples.
+  next_refresh_ = local_time() + std::max(refresh_interval, 4 * (local_time() - began));
   if (crew.rank() != 0) return;
   std::printf("clock bound_mean=%.3f bound_max=%.3f surprise_mean=%.3f surprise_max=%.3f\n",
               total[0] / crew.size(), worst[0], total[1] / crew.size(), worst[1]);
@@ -115,7 +118,7 @@ void SharedClock::synchronize(const Crew& crew) {
 
 void SharedClock::refresh(const Crew& crew) {
   if (one_machine_) return;
-  int due = readings_.empty() || local_time() > readings_.back().local + refresh_interval;
+  int due = local_time() > next_refresh_;
   check(MPI_Allreduce(MPI_IN_PLACE, &due, 1, MPI_INT, MPI_MAX, crew.comm()));
   if (due != 0) synchronize(crew);
 }

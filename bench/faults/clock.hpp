@@ -43,6 +43,7 @@ class SharedClock {
 
   bool one_machine_;
   std::deque<Reading> readings_;
+  double next_refresh_ = 0;
 };
 
 }  // namespace bench
