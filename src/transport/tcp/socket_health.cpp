@@ -16,6 +16,12 @@ constexpr Duration silence_max = 5s;
 // A connection that was idle has heard nothing for long, so it must also have asked several times.
 constexpr int unanswered_max = 4;
 
+// TCP_RTO_MIN_US, which kernels before 6.15 lack. The default makes each lost segment cost 200 ms,
+// and a large job loses one in every step. The kernel shortens its delay of acknowledgements to
+// fit.
+constexpr int resend_timeout_option = 45;
+constexpr Duration resend_timeout_min = 20ms;
+
 void set_option(int socket, int level, int name, int value) {
   setsockopt(socket, level, name, &value, sizeof value);
 }
@@ -24,6 +30,7 @@ void set_option(int socket, int level, int name, int value) {
 
 void tune_socket(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
+  set_option(socket, IPPROTO_TCP, resend_timeout_option, resend_timeout_min / 1us);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);
