@@ -8,7 +8,7 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 1;
+constexpr std::uint64_t board_version = 2;
 
 // The memory is sparse: only the pages that are used exist.
 constexpr std::size_t losses_max = 1 << 20;
@@ -89,8 +89,19 @@ void Board::post_loss(const Loss& loss) {
 }
 
 void Board::wake_all() {
+  header_->next_to_wake = 0;
   strike_bell(bell_.get());
+  help_to_wake();
+  // A helper may have been stopped or killed with a seat in hand.
   for (Seat& seat : std::span(seats_, header_->seats_opened)) seat.doorbell.wake_if_on_futex();
+}
+
+void Board::help_to_wake() {
+  for (std::uint32_t index = header_->next_to_wake; index < header_->seats_opened;) {
+    if (header_->next_to_wake.compare_exchange_weak(index, index + 1)) {
+      seats_[index++].doorbell.wake_if_on_futex();
+    }
+  }
 }
 
 Seat& Board::open_seat(std::uint32_t index) {

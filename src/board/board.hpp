@@ -45,6 +45,9 @@ class Board {
   void post_revoke(GroupKey group);
   void post_loss(const Loss& loss);  // The agent alone calls this.
   void wake_all();
+  // Called by a process that news has woken. Each wake-up costs the waker some microseconds, which
+  // on a large node would add up to most of the time from a crash to the last rank.
+  void help_to_wake();
 
   // Until when the agent vouches that the node has not been evicted.
   [[nodiscard]] Instant lease() const { return header_->lease.load(std::memory_order_relaxed); }
@@ -66,6 +69,7 @@ class Board {
     std::atomic<std::uint32_t> seats_opened;
     std::atomic<bool> crowded;
     std::atomic<Instant> lease;
+    alignas(64) std::atomic<std::uint32_t> next_to_wake;
   };
 
   Descriptor memory_;

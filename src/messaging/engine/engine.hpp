@@ -80,6 +80,9 @@ class Engine {
     if (Peer* near = peer(process)) near->link().wake_peer();
   }
 
+  // Lets others that share this core run first.
+  void give_way();
+
   [[nodiscard]] bool is_dead(ProcessId process) const { return obituary_.contains(process); }
   // Grows with each death or eviction, but not with a withdrawal of last words.
   [[nodiscard]] std::size_t loss_count() const { return obituary_.count(); }

@@ -6,6 +6,7 @@
 #include "base/error.hpp"
 #include "base/scoped_value.hpp"
 #include "messaging/engine/engine.hpp"
+#include "messaging/engine/short_slice.hpp"
 
 namespace tocsin::messaging {
 namespace {
@@ -23,6 +24,10 @@ void relax_core() {
 void Engine::poll() {
   if (make_progress() || calling_out_) return;
   if (gate_.enabled() || attachment_.board().crowded()) gate_.step_aside(yield);
+}
+
+void Engine::give_way() {
+  if (attachment_.board().crowded() && !calling_out_) yield();
 }
 
 void Engine::block(const std::function<bool()>& condition) {
@@ -80,7 +85,13 @@ bool Engine::sleep_unless(const std::function<bool()>& condition) {
   }
   network_.prepare_to_sleep();
   const bool has_work = make_progress() || condition();
-  if (!has_work) gate_.be_sleeper([this] { network_.sleep(); });
+  if (!has_work) {
+    gate_.be_sleeper([this] {
+      const ShortSlice ready_to_preempt;
+      network_.sleep();
+      attachment_.board().help_to_wake();
+    });
+  }
   network_.finish_sleep();
   return has_work;
 }

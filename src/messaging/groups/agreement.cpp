@@ -17,6 +17,9 @@ GroupRef survivors(const GroupRef& group, const Decision& decision) {
 
 Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude)
     : comm_(comm.share()), key_(comm.next_agreement(series)), conclude_(std::move(conclude)) {
+  // Ranks that the same news woke may not be out of their calls yet, and we need their votes
+  // anyway.
+  if (comm.revoked()) comm.engine().give_way();
   comm.engine().catch_up();
   const auto acknowledged = comm.failed().first(comm.acknowledged());
   vote.acknowledged.assign(acknowledged.begin(), acknowledged.end());
