@@ -61,5 +61,5 @@ are small: one of 2 GiB takes 128 ms to go.
 ## Known limits
 
 - If no rank ever calls `MPI_Init`, one rank's failure does not end the others. The agents cannot tell such
-  a job from one that will handle the death once it has started.
+  a job from one that will handle the death once it has started. See [security.md](security.md).
 - A process stuck in the kernel for good holds up a restart until somebody interrupts the job.
