@@ -17,6 +17,15 @@ constexpr std::size_t news_searched_max = 256;
 
 // How far the flood stays behind the tree: until the ranks that the tree woke are out.
 constexpr Duration lag = 5ms;
+// How often in that time revokes are passed on as they come. Any more wait to share the flood's
+// datagrams, or revoking a hundred groups would cost a hundred times what one does.
+constexpr unsigned bursts_max = 4;
+
+template <typename Kind>
+bool includes(const auto& batch) {
+  return std::ranges::any_of(
+      batch, [](const auto& news) { return std::holds_alternative<Kind>(news.fact); });
+}
 
 }  // namespace
 
@@ -48,23 +57,31 @@ void Flood::on_overlay_changed(const Overlay& overlay) {
 }
 
 void Flood::flush(Instant now, Outlet& outlet) {
-  if (!news_.empty()) {
-    std::vector<NodeId> everyone;
-    for (Neighbor& neighbor : neighbors_) {
-      if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
-      everyone.push_back(neighbor.node);
-    }
-    for (News& news : news_ | std::views::drop(news_.size() - std::exchange(fresh_, 0))) {
-      // An announcement wakes no rank, and may be the last thing that a node says.
-      const bool by_tree = !std::holds_alternative<Announcement>(news.fact);
-      forward(news, by_tree ? shortcuts_.children(news.origin) : everyone, outlet);
-      news.due = now + lag;
-    }
-    for (; !news_.empty() && (in_a_hurry_ || news_.front().due <= now); news_.pop_front()) {
-      forward(news_.front(), everyone, outlet);
+  if (!news_.empty()) forward_news(now, outlet);
+  send_everything_owed(outlet);
+}
+
+void Flood::forward_news(Instant now, Outlet& outlet) {
+  std::vector<NodeId> everyone;
+  for (Neighbor& neighbor : neighbors_) {
+    if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
+    everyone.push_back(neighbor.node);
+  }
+  flood_at_ = std::min(flood_at_, now + lag);
+  const std::span<News> fresh = std::span(news_).last(std::exchange(fresh_, 0));
+
+  // An announcement wakes no rank, and may be the last thing that a node says.
+  if (now >= flood_at_ || pace_ == Pace::at_once || includes<Announcement>(fresh)) {
+    for (News& news : news_) forward(news, everyone, outlet);
+    news_.clear();
+    flood_at_ = Instant::max();
+    bursts_ = 0;
+  } else if (includes<Death>(fresh) || (!fresh.empty() && ++bursts_ <= bursts_max)) {
+    for (News& news : fresh) {
+      forward(news, pace_ == Pace::tree_first ? shortcuts_.children(news.origin) : everyone,
+              outlet);
     }
   }
-  send_everything_owed(outlet);
 }
 
 void Flood::forward(News& news, std::span<const NodeId> candidates, Outlet& outlet) {
@@ -94,9 +111,7 @@ Instant Flood::next_deadline(const Outlet& outlet) const {
   const bool can_pay = std::ranges::any_of(neighbors_, [&](const Neighbor& neighbor) {
     return neighbor.is_owed_everything && outlet.notice_backlog(neighbor.node) == 0;
   });
-  if (can_pay || fresh_ > 0) return Instant::min();
-  if (news_.empty()) return Instant::max();
-  return in_a_hurry_ ? Instant::min() : news_.front().due;
+  return can_pay || fresh_ > 0 ? Instant::min() : flood_at_;
 }
 
 }  // namespace tocsin::protocol

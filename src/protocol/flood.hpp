@@ -1,7 +1,7 @@
 #pragma once
 
 #include <cstddef>
-#include <deque>
+#include <cstdint>
 #include <span>
 #include <vector>
 
@@ -38,6 +38,12 @@ class Flood {
     ~Outlet() = default;
   };
 
+  enum class Pace : std::uint8_t {
+    tree_first,
+    no_tree,  // On a lossy network, where some link of a large tree is always lost.
+    at_once,  // For a node that is leaving, and may hold nothing back.
+  };
+
   Flood(NodeId self, const Overlay& overlay);
 
   // `from` is whoever told us, or this node. True on first sight.
@@ -47,8 +53,7 @@ class Flood {
   std::vector<Death> forget_deaths_on(NodeId node) { return facts_.forget_deaths_on(node); }
 
   void flush(Instant now, Outlet& outlet);
-  // In a hurry, all neighbors are told at once.
-  void set_hurry(bool in_a_hurry) { in_a_hurry_ = in_a_hurry; }
+  void set_pace(Pace pace) { pace_ = pace; }
   // Instant::max() if there is nothing to send.
   [[nodiscard]] Instant next_deadline(const Outlet& outlet) const;
 
@@ -63,9 +68,9 @@ class Flood {
     Fact fact;
     NodeId origin{};
     std::vector<NodeId> informed;  // Those who told us, or whom we told.
-    Instant due;                   // When the rest are to be told.
   };
 
+  void forward_news(Instant now, Outlet& outlet);
   void forward(News& news, std::span<const NodeId> candidates, Outlet& outlet);
   void send_everything_owed(Outlet& outlet);
 
@@ -73,9 +78,11 @@ class Flood {
   Shortcuts shortcuts_;
   Facts facts_;
   std::vector<Neighbor> neighbors_;
-  std::deque<News> news_;  // Oldest first.
-  std::size_t fresh_ = 0;  // How many of them have come since the last flush.
-  bool in_a_hurry_ = false;
+  std::vector<News> news_;             // Oldest first.
+  std::size_t fresh_ = 0;              // How many of them have come since the last flush.
+  Instant flood_at_ = Instant::max();  // When all neighbors are to be told all of them.
+  unsigned bursts_ = 0;                // How many flushes they have come in.
+  Pace pace_ = Pace::tree_first;
 };
 
 }  // namespace tocsin::protocol

@@ -26,8 +26,8 @@ void Node::flush(Instant now, Effects& out) {
     roster_.advance(now);
   }
   if (!has_stopped_) {
-    // Some link of a large tree is always lost on a lossy network.
-    flood_.set_hurry(is_leaving_ || links_.is_lossy(now));
+    using enum Flood::Pace;
+    flood_.set_pace(is_leaving_ ? at_once : links_.is_lossy(now) ? no_tree : tree_first);
     flood_.flush(now, *this);
     tell_agreements_of_losses();
     run_local_exchanges();
