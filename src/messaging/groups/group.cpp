@@ -9,6 +9,7 @@ namespace tocsin::messaging {
 Group::Group(std::vector<ProcessId> members)
     : members_(std::move(members)), ranks_by_process_(members_.size()) {
   std::iota(ranks_by_process_.begin(), ranks_by_process_.end(), 0);
+  if (std::ranges::is_sorted(members_)) return;
   std::ranges::sort(ranks_by_process_, {}, [this](int rank) { return members_[rank]; });
 }
 
