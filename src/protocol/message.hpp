@@ -40,7 +40,10 @@ struct AgentMessage {
   static auto fields(auto& self) { return std::tie(self.payload); }
 };
 
+// Says nothing, and keeps the network's path to the receiver ready.
+struct KeepWarm {};
+
 using Message = std::variant<Notice, KeysRecalled, KeysReturned, AgentMessage, agreement::Message,
-                             RosterMessage>;
+                             RosterMessage, KeepWarm>;
 
 }  // namespace tocsin::protocol

@@ -8,6 +8,11 @@
 #include "protocol/detector/timing.hpp"
 
 namespace tocsin::protocol {
+namespace {
+
+constexpr Duration warming_interval = 10s;
+
+}  // namespace
 
 Node::Node(const Settings& settings, ByteView secret, Instant now)
     : settings_(settings),
@@ -18,7 +23,8 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
       lender_(settings.self, settings.node_count),
       agreements_(*this, settings.self,
                   settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
-      eviction_causes_(settings.node_count) {}
+      eviction_causes_(settings.node_count),
+      next_warming_(now + warming_interval) {}
 
 void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
@@ -31,6 +37,7 @@ void Node::flush(Instant now, Effects& out) {
     flood_.flush(now, *this);
     tell_agreements_of_losses();
     run_local_exchanges();
+    keep_agreement_paths_warm(now);
     links_.flush(now, view_, out.datagrams);
   }
   std::ranges::move(events_, std::back_inserter(out.events));
@@ -97,6 +104,7 @@ void Node::dispatch(NodeId from, Message message) {
                  [&](AgentMessage& sent) {
                    report(Received{from, std::move(sent.payload)});
                  },
+                 [](const KeepWarm&) {},
                  [](const RosterMessage&) {},  // Taken on arrival.
                  [&](const agreement::Message& sent) {
                    tell_agreements_of_losses();
@@ -195,6 +203,22 @@ void Node::run_local_exchanges() {
     for (Message& message : std::exchange(to_self_, {})) {
       dispatch(settings_.self, std::move(message));
     }
+  }
+}
+
+// Address caches and tunnels forget a peer after half a minute or so, and then hold up the first
+// datagram to it. Heartbeats spare the overlay that, but a shrink of the whole job uses other
+// paths. The heartbeats' flushes are frequent enough, so this has no deadline of its own.
+void Node::keep_agreement_paths_warm(Instant now) {
+  if (now < next_warming_) return;
+  next_warming_ = now + warming_interval;
+
+  std::vector<NodeId> nodes;
+  for (std::size_t index = 0; index < settings_.node_count; ++index) {
+    if (!is_evicted(node_at(index))) nodes.push_back(node_at(index));
+  }
+  for (const NodeId node : agreements_.usual_partners(nodes)) {
+    links_.send(node, Delivery::unreliable, wire::encode(Message{KeepWarm{}}));
   }
 }
 

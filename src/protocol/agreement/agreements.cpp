@@ -43,6 +43,15 @@ std::size_t Agreements::records_held() const {
   return count;
 }
 
+std::vector<NodeId> Agreements::usual_partners(std::span<const NodeId> nodes) const {
+  const std::size_t place = std::ranges::lower_bound(nodes, self_) - nodes.begin();
+  const auto later = nodes.subspan(std::min(place * fan_out_ + 1, nodes.size()));
+  const auto children = later.first(std::min<std::size_t>(fan_out_, later.size()));
+  std::vector<NodeId> partners(children.begin(), children.end());
+  if (place > 0) partners.push_back(nodes[(place - 1) / fan_out_]);
+  return partners;
+}
+
 std::uint64_t Agreements::Series::first_undecided() const {
   std::uint64_t sequence = forgotten_below;
   while (outcomes.contains(sequence)) ++sequence;

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <span>
 #include <utility>
 #include <vector>
 
@@ -30,6 +31,9 @@ class Agreements {
   void on_losses();
 
   [[nodiscard]] std::size_t records_held() const;
+  // This node's parent and children in a group with live members on all of `nodes`, which are
+  // sorted.
+  [[nodiscard]] std::vector<NodeId> usual_partners(std::span<const NodeId> nodes) const;
 
  private:
   struct Series {
