@@ -47,8 +47,8 @@ BUGS = {
         ("messaging/groups/agreement.cpp", "return decision.all_acknowledged ?",
          "return comm.acknowledged() >= decision.dead.size() ?")]),
     "impatience": ("A node is evicted after half of the pause tolerance", [
-        ("protocol/detector/timing.hpp", "return settings.pause_tolerance + answer_margin;",
-         "return settings.pause_tolerance / 2;")]),
+        ("protocol/detector/watch.cpp", "silence = now - std::max(due_, kernel_vouches_until_);",
+         "silence = 2 * (now - std::max(due_, kernel_vouches_until_));")]),
     "no-majority": ("A minority may evict", [
         ("protocol/membership/electorate.hpp", "return 2 * count > total ||", "return count > 0 ||")]),
     "two-copies": ("A checkpoint has two copies, not three", [
