@@ -11,26 +11,32 @@ namespace {
 
 static_assert(HWLOC_API_VERSION >> 16 == 2, "the library that is loaded below is hwloc 2");
 
+struct Symbol {
+  void* address;
+
+  template <typename Function>
+  operator Function*() const {
+    return reinterpret_cast<Function*>(address);
+  }
+};
+
 struct Hwloc {
   void* library = ::dlopen("libhwloc.so.15", RTLD_NOW | RTLD_LOCAL);
   bool is_whole = library != nullptr;
 
-  template <typename Function>
-  Function* find(const char* name) {
-    void* symbol = is_whole ? ::dlsym(library, name) : nullptr;
-    is_whole = symbol != nullptr;
-    return reinterpret_cast<Function*>(symbol);
+  Symbol find(const char* name) {
+    void* address = is_whole ? ::dlsym(library, name) : nullptr;
+    is_whole = address != nullptr;
+    return {address};
   }
 
-#define TOCSIN_FROM_HWLOC(name) \
-  decltype(hwloc_##name)* name = find<decltype(hwloc_##name)>("hwloc_" #name)
-  TOCSIN_FROM_HWLOC(topology_init);
-  TOCSIN_FROM_HWLOC(topology_set_components);
-  TOCSIN_FROM_HWLOC(topology_load);
-  TOCSIN_FROM_HWLOC(topology_destroy);
-  TOCSIN_FROM_HWLOC(get_type_depth);
-  TOCSIN_FROM_HWLOC(get_obj_by_depth);
-#undef TOCSIN_FROM_HWLOC
+  decltype(&hwloc_topology_init) topology_init = find("hwloc_topology_init");
+  decltype(&hwloc_topology_set_components) topology_set_components =
+      find("hwloc_topology_set_components");
+  decltype(&hwloc_topology_load) topology_load = find("hwloc_topology_load");
+  decltype(&hwloc_topology_destroy) topology_destroy = find("hwloc_topology_destroy");
+  decltype(&hwloc_get_type_depth) get_type_depth = find("hwloc_get_type_depth");
+  decltype(&hwloc_get_obj_by_depth) get_obj_by_depth = find("hwloc_get_obj_by_depth");
 };
 
 // Its plug-ins look for graphics cards and the like, and only the environment can turn them off.

@@ -29,6 +29,7 @@ Courier::Courier(EventLoop& loop, Route route, const FrameReader::Handlers& hand
     : route_(std::move(route)), report_reader_(handlers), error_reader_(handlers) {
   route_.command.front() = find_program(route_.command.front());
   std::vector<char*> arguments;
+  arguments.reserve(route_.command.size() + 1);
   for (std::string& word : route_.command) arguments.push_back(word.data());
   arguments.push_back(nullptr);
 
