@@ -8,7 +8,7 @@
 #SBATCH --no-kill
 
 # If the node that runs this script fails, the model goes on, but its output is then only in the
-# folder below, and Slurm holds the other nodes until `scancel` or the time limit.
+# folder below, and Slurm may hold the other nodes until `scancel` or the time limit.
 run=flood-$SLURM_JOB_ID
 mpiexec --spare-nodes 1 --output-dir "$run" --events "$run/events.jsonl" \
   flood --checkpoint-dir "$run/checkpoints" --output "$run/flood" "$@"
