@@ -7,6 +7,7 @@ namespace tocsin::board {
 void Seat::reset() {
   doorbell.finish();
   life.reset();
+  wait.erase();
   for (Line& line : lines_) {
     line.group = GroupKey{};
     line.count = 0;

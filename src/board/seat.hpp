@@ -7,6 +7,7 @@
 #include "base/death.hpp"
 #include "board/doorbell.hpp"
 #include "board/life_lock.hpp"
+#include "board/wait_note.hpp"
 
 namespace tocsin::board {
 
@@ -17,6 +18,7 @@ class Seat {
   // The agent adds one after each write to the channel, so that looking costs no system call.
   alignas(64) std::atomic<std::uint64_t> mail;
   LifeLock life;
+  alignas(64) WaitNote wait;
 
   // Readies the seat for a new process.
   void reset();

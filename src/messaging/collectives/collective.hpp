@@ -32,6 +32,7 @@ class Collective : public Request, private Observer {
   class Spares;
 
   void advance() override;
+  [[nodiscard]] bool is_collective() const override { return true; }
   // Returns the outcome, or nothing if it has to wait.
   [[nodiscard]] std::optional<Status> take_steps();
   // Returns false if the step is to be taken again later.

@@ -36,6 +36,9 @@ class Observer : public Listed<Observer> {
   virtual void on_reply(const board::Reply& /*reply*/) {}
   // Called after the contexts have been told. A withdrawal of last words is news too.
   virtual void on_deaths() {}
+
+  // For `tocsin status`, since a collective may be waiting with no receive posted.
+  [[nodiscard]] virtual bool is_collective() const { return false; }
 };
 
 // A process's means of exchanging messages and of hearing what has befallen the job.
@@ -148,6 +151,10 @@ class Engine {
   void block(const std::function<bool()>& condition);
   bool spin_on_memory(const std::function<bool()>& condition);
   bool sleep_unless(const std::function<bool()>& condition);
+
+  // long_wait.cpp
+  [[nodiscard]] board::Wait describe_wait() const;
+  void note_wait(Instant now, Duration so_far);
 
   board::Attachment& attachment_;
   transport::Network network_;

@@ -28,6 +28,12 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   void attach(std::unique_ptr<transport::Link> link) { link_ = std::move(link); }
   [[nodiscard]] transport::Link& link() const { return *link_; }
 
+  [[nodiscard]] bool is_landing() const { return !landing_.empty(); }
+  [[nodiscard]] bool is_sending() const {
+    return !(queued_.empty() && leaving_.empty() && offered_.empty() && streaming_.empty() &&
+             returning_.empty());
+  }
+
   void send(Send& send);
   void cancel(Send& send);
   // Lets go of the send and its buffer, without completing it.

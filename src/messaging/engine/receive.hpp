@@ -25,6 +25,7 @@ class Receive : public Request, public Listed<Receive> {
   void start(Context& context, std::unique_ptr<Message> message, std::span<std::byte> buffer);
   void cancel() override;
   [[nodiscard]] const ProcessId* stalled_by() const override;
+  [[nodiscard]] const Address& source() const { return from_; }
 
  protected:
   // Called when the buffer holds the message, just before the request is done: a time to unpack.

@@ -11,6 +11,9 @@
 namespace tocsin::messaging {
 namespace {
 
+// A wait this long is noted for `tocsin status`. Shorter ones cost nothing for it.
+constexpr Duration long_wait = 500ms;
+
 void yield() { sched_yield(); }
 
 void relax_core() {
@@ -35,6 +38,7 @@ void Engine::block(const std::function<bool()>& condition) {
   gate_.wake_sleeper();  // For what this thread did before it came to wait.
   const bool crowded = gate_.enabled() || attachment_.board().crowded();
   std::optional<Instant> idle_since;
+  bool noted = false;
   for (bool moved = make_progress(); !condition();) {
     if (moved) {
       gate_.wake_sleeper();
@@ -54,10 +58,15 @@ void Engine::block(const std::function<bool()>& condition) {
         moved = make_progress();
         break;
       case Patience::Step::sleep:
+        if (now - *idle_since > long_wait) {
+          note_wait(now, now - *idle_since);
+          noted = true;
+        }
         moved = sleep_unless(condition) || make_progress();
         break;
     }
   }
+  if (noted) attachment_.seat().wait.erase();
 }
 
 // Polls only memory for a moment, so that its latency does not include a whole round's. Observers
