@@ -18,6 +18,9 @@ class KeeperHost final : store::Host {
   void on_process(ProcessId process, Descriptor socket);
   void on_link(NodeId peer, Descriptor socket, bool dialled_here);
   void on_eviction(NodeId node);
+  [[nodiscard]] store::Confirmed confirmed() const {
+    return keeper_ ? keeper_->confirmed() : store::Confirmed{};
+  }
 
  private:
   void dial_keeper(NodeId node) override;

@@ -9,6 +9,8 @@ namespace tocsin::agent {
 // processes that it starts afterwards have ordinary priority.
 void raise_priority();
 
+// The usual soft limit of 1,024 is less than a node with a few hundred ranks needs.
+void raise_descriptor_limit();
 [[nodiscard]] std::size_t descriptor_limit();
 // By the agent of a node with so many ranks.
 [[nodiscard]] std::size_t descriptors_needed(std::size_t rank_count);

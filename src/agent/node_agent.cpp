@@ -55,13 +55,16 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
                         [this](const ProcessLink& link, Descriptor socket, bool dialled_here) {
                           attempt_->on_link(link, std::move(socket), dialled_here);
                         },
-                    .on_keeper_link = std::bind_front(&KeeperHost::on_link, &keeper_)}),
+                    .on_keeper_link = std::bind_front(&KeeperHost::on_link, &keeper_),
+                    .on_stranger = std::bind_front(&status::Desk::on_stranger, &desk_)}),
       prober_(loop_, settings.nodes,
               [this](NodeId node, protocol::ProbeResult result) {
                 node_.on_probe_result(Clock::now(), node, result);
                 if (farewell_ && result == protocol::ProbeResult::refused) farewell_->excuse(node);
               }),
       keeper_(context_, switchboard_),
+      chronicle_(context_),
+      desk_(context_, [this] { return chronicle_.snapshot(*attempt_, keeper_); }),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
       leave_timeout_(loop_, [] {}),
       last_moment_(loop_, [this] { out_of_time_ = true; }) {}
@@ -110,6 +113,7 @@ void NodeAgent::turn() {
     flush();  // This turn may be the last.
   }
   protocol_deadline_.start(node_.next_deadline());
+  desk_.catch_up();
 }
 
 void NodeAgent::flush() {
@@ -124,6 +128,7 @@ void NodeAgent::flush() {
   const bool worth_logging = !context_.settings.events_path.empty() && !farewell_;
   for (const protocol::Event& event : effects_.events) act_on(event);
   attempt_->wake();
+  for (const protocol::Event& event : effects_.events) chronicle_.note(event, *attempt_, time_ns);
   if (!worth_logging) return;
   for (const protocol::Event& event : effects_.events) {
     log_event(context_, attempt_->placement(), event, time_ns);

@@ -8,6 +8,8 @@
 #include "agent/job/farewell.hpp"
 #include "agent/network/datagram_socket.hpp"
 #include "agent/network/prober.hpp"
+#include "agent/status/chronicle.hpp"
+#include "agent/status/desk.hpp"
 
 namespace tocsin::agent {
 
@@ -55,6 +57,8 @@ class NodeAgent {
   Switchboard switchboard_;
   Prober prober_;
   KeeperHost keeper_;
+  status::Chronicle chronicle_;
+  status::Desk desk_;
   Watch signals_;
 
   // The view that has been acted on, which the protocols' own may be ahead of.

@@ -5,6 +5,7 @@
 #include "base/descriptor.hpp"
 #include "base/event.hpp"
 #include "base/ids.hpp"
+#include "store/version.hpp"
 
 namespace tocsin::store {
 
@@ -20,6 +21,20 @@ class Host {
   ~Host() = default;
 };
 
+struct Confirmation {
+  Version version;  // Empty if there is none.
+  Stamp heard = 0;  // The time of day.
+
+  friend auto operator<=>(const Confirmation&, const Confirmation&) = default;
+  static auto fields(auto& self) { return std::tie(self.version, self.heard); }
+};
+
+// The job's newest checkpoints, as far as this node has heard.
+struct Confirmed {
+  Confirmation in_memory;
+  Confirmation on_disk;
+};
+
 // The keeper, as the agent sees it. Called on the agent's thread.
 class Guest {
  public:
@@ -31,6 +46,7 @@ class Guest {
   virtual void adopt_connection(NodeId peer, Descriptor socket, bool dialled) = 0;
   // From now on, nothing that this node sends may be accepted.
   virtual void on_eviction(NodeId node) = 0;
+  [[nodiscard]] virtual Confirmed confirmed() const = 0;
 };
 
 }  // namespace tocsin::store

@@ -4,6 +4,7 @@
 
 #include <list>
 #include <map>
+#include <mutex>
 
 #include "base/overloaded.hpp"
 #include "store/client_socket.hpp"
@@ -23,6 +24,7 @@ class Keeper final : public Guest {
   void adopt_process(ProcessId process, Descriptor socket) override;
   void adopt_connection(NodeId peer, Descriptor socket, bool dialled) override;
   void on_eviction(NodeId node) override;
+  [[nodiscard]] Confirmed confirmed() const override;
 
  private:
   using Responder = std::function<void(Answer, const PartPointer&)>;
@@ -39,6 +41,7 @@ class Keeper final : public Guest {
   void recheck(const PartKey& key);
   [[nodiscard]] bool answer_if_ready(const Pending& pending) const;
   void settle();
+  void publish_confirmed();
 
   Host& host_;
   NodeId self_;
@@ -52,6 +55,8 @@ class Keeper final : public Guest {
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> passed_on_;  // By the ticket under which they were.
   std::uint64_t last_ticket_ = 0;
+  mutable std::mutex confirmed_mutex_;
+  Confirmed confirmed_;
   Disk disk_{self_, loop_, host_, commit_, shelf_};
   Worker worker_{loop_, "keeper", [this] { settle(); }};
 };
@@ -210,9 +215,25 @@ void Keeper::settle() {
   for (const NodeId child : effects.tell_marks) link(child).send(commit_.marks());
   for (Event& event : effects.events) host_.log(std::move(event));
   if (effects.step_again) wake_.start(*effects.step_again);
+  publish_confirmed();
 
   waiting_.remove_if([this](const Pending& pending) { return answer_if_ready(pending); });
   std::erase_if(ranks_, [](const auto& rank) { return rank.second.closed(); });
+}
+
+void Keeper::publish_confirmed() {
+  const auto renew = [this](Confirmation& known, const Version& version) {
+    if (known.version == version) return;
+    const std::lock_guard lock(confirmed_mutex_);
+    known = {version, time_of_day()};
+  };
+  renew(confirmed_.in_memory, commit_.marks().in_memory);
+  renew(confirmed_.on_disk, commit_.marks().on_disk.version);
+}
+
+Confirmed Keeper::confirmed() const {
+  const std::lock_guard lock(confirmed_mutex_);
+  return confirmed_;
 }
 
 }  // namespace

@@ -33,6 +33,7 @@ class Crew {
 
   // Null unless it is a process of this attempt and node that has not ended.
   [[nodiscard]] Process* find(ProcessId process);
+  [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   [[nodiscard]] board::Board& board() { return *board_; }
 
   void drain();

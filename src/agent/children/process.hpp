@@ -62,6 +62,7 @@ class Process {
 
   [[nodiscard]] ProcessId id() const { return fate_.process; }
   [[nodiscard]] std::optional<std::uint32_t> rank() const { return fate_.rank; }
+  [[nodiscard]] pid_t pid() const { return fate_.pid; }
   [[nodiscard]] std::uint32_t seat_index() const { return seat_index_; }
   [[nodiscard]] const board::Seat& seat() const { return seat_; }
   [[nodiscard]] int doorbell() const { return doorbell_.get(); }

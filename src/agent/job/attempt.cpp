@@ -172,6 +172,7 @@ void Attempt::on_fate(const Fate& fate) {
   inquest_.on_fate(fate);
   if (!placement_.rank_of(fate.process)) spawner_.on_fate(fate);
   if (fate.kind() == Fate::Kind::succeeded) return;
+  if (fate.kind() == Fate::Kind::died && fate.rank) deaths_here_[*fate.rank] = fate;
   Event event{
       fate.kind() == Fate::Kind::died ? "death" : "exit", fate.cause(), {{"pid", fate.pid}}};
   describe(fate.process, fate.rank, event);

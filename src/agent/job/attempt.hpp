@@ -38,6 +38,8 @@ class Attempt final : Process::Observer {
 
   [[nodiscard]] std::uint16_t number() const { return number_; }
   [[nodiscard]] const Placement& placement() const { return placement_; }
+  // The latest of each rank that has died on this node.
+  [[nodiscard]] const std::map<std::uint32_t, Fate>& deaths_here() const { return deaths_here_; }
   [[nodiscard]] Crew& crew() { return crew_; }
   [[nodiscard]] Spawner& spawner() { return spawner_; }
   [[nodiscard]] Inquest& inquest() { return inquest_; }
@@ -57,6 +59,7 @@ class Attempt final : Process::Observer {
   Facilities facilities_;
   std::uint16_t number_;
   Placement placement_;
+  std::map<std::uint32_t, Fate> deaths_here_;
   Crew crew_;
   Spawner spawner_;
   Inquest inquest_;

@@ -76,7 +76,8 @@ void Listener::read_from(std::list<Stranger>::iterator stranger) {
 
 void Listener::answer(ByteView frame, Descriptor socket) {
   const std::optional<Call> call = handshake_.open_call(frame);
-  const std::optional<Answer> answer = call ? handlers_.judge(*call) : std::nullopt;
+  if (!call) return handlers_.on_stranger(frame, std::move(socket));
+  const std::optional<Answer> answer = handlers_.judge(*call);
   if (!answer) {
     abandon(std::move(socket));
   } else if (write_frame(socket.get(), handshake_.seal(*call, *answer)) &&

@@ -16,6 +16,8 @@ class Listener {
     // Empty to hang up without a word, as on a node that has been evicted.
     std::function<std::optional<Answer>(const Call& call)> judge;
     std::function<void(const Call& call, Descriptor socket)> on_accepted;
+    // The frame is no call of a node's.
+    std::function<void(ByteView frame, Descriptor socket)> on_stranger;
   };
 
   Listener(EventLoop& loop, Descriptor socket, Handshake& handshake, Handlers handlers);

@@ -1,0 +1,61 @@
+#include "agent/status/chronicle.hpp"
+
+#include "agent/job/wording.hpp"
+
+namespace tocsin::agent::status {
+
+void Chronicle::note(const protocol::Event& event, const Attempt& attempt, std::int64_t time_ns) {
+  if (std::holds_alternative<protocol::Revoked>(event)) {
+    ++revokes_;
+  } else if (const auto* died = std::get_if<protocol::Died>(&event)) {
+    const ProcessId process = died->death.process;
+    const std::optional<std::uint32_t> rank = attempt.placement().rank_of(process);
+    if (!rank || process.attempt != attempt.number()) return;
+    dead_ranks_.erase(dead_ranks_.begin(), dead_ranks_.lower_bound(process.attempt));
+    dead_ranks_[process.attempt].insert(*rank);
+  } else if (const auto* change = std::get_if<protocol::ViewChanged>(&event)) {
+    for (const protocol::Eviction& eviction : change->evictions) {
+      evictions_.push_back({static_cast<std::uint32_t>(index_of(eviction.node)), time_ns,
+                            std::string(in_words(eviction.cause))});
+    }
+  }
+}
+
+Snapshot Chronicle::snapshot(Attempt& attempt, const KeeperHost& keeper) const {
+  const Instant now = Clock::now();
+  const protocol::Counters& counters = context_.node.counters();
+  const store::Confirmed checkpoints = keeper.confirmed();
+  Snapshot snapshot{.job = context_.settings.job,
+                    .node = context_.settings.self,
+                    .attempt = attempt.number(),
+                    .view = context_.node.view(),
+                    .seconds_running = static_cast<std::uint64_t>((now - context_.started) / 1s),
+                    .has_lease = attempt.crew().board().lease() > now,
+                    .suspects = context_.node.suspects(),
+                    .datagrams_sent = counters.datagrams_sent,
+                    .datagrams_rejected = counters.datagrams_rejected,
+                    .resends = counters.resends,
+                    .evictions = evictions_,
+                    .revokes = revokes_,
+                    .in_memory = checkpoints.in_memory,
+                    .on_disk = checkpoints.on_disk,
+                    .placement = attempt.placement().blocks()};
+
+  if (const auto dead = dead_ranks_.find(attempt.number()); dead != dead_ranks_.end()) {
+    snapshot.dead_ranks.assign(dead->second.begin(), dead->second.end());
+  }
+  for (const auto& [rank, fate] : attempt.deaths_here()) {
+    snapshot.deaths.push_back({rank, fate.time_ns, fate.cause()});
+  }
+  for (const auto& [seat, process] : attempt.crew().processes()) {
+    if (process.has_ended() || process.stage() == Fate::Stage::finalized) continue;
+    snapshot.processes.push_back({.id = process.id(),
+                                  .rank = process.rank(),
+                                  .pid = process.pid(),
+                                  .finalizing = process.stage() == Fate::Stage::finalizing,
+                                  .wait = process.seat().wait.read(now)});
+  }
+  return snapshot;
+}
+
+}  // namespace tocsin::agent::status

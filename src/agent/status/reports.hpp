@@ -1,0 +1,107 @@
+// What `tocsin status` is told.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "agent/agent.hpp"
+#include "board/messages.hpp"
+#include "board/wait_note.hpp"
+#include "store/host.hpp"
+
+namespace tocsin::agent::status {
+
+struct Place {
+  std::string name;
+  Bytes socket_address;
+
+  [[nodiscard]] static Place of(const NodeAddress& node) {
+    const auto* first = reinterpret_cast<const std::byte*>(node.address.get());
+    return {node.name, {first, first + node.address.length}};
+  }
+  [[nodiscard]] Address address() const {
+    Address address;
+    address.length = std::min(socket_address.size(), sizeof address.storage);
+    std::copy_n(socket_address.begin(), address.length, reinterpret_cast<std::byte*>(&address));
+    return address;
+  }
+
+  static auto fields(auto& self) { return std::tie(self.name, self.socket_address); }
+};
+
+// What does not change while a job runs.
+struct Directory {
+  std::vector<std::string> command;
+  std::uint32_t rank_count = 0;
+  std::vector<Place> nodes;
+
+  static auto fields(auto& self) { return std::tie(self.command, self.rank_count, self.nodes); }
+};
+
+struct LiveProcess {
+  ProcessId id;
+  std::optional<std::uint32_t> rank;  // Its world rank, or the one that it stands in for.
+  std::int32_t pid = 0;
+  bool finalizing = false;
+  bool stopped = false;
+  std::optional<board::Wait> wait;
+
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.rank, self.pid, self.finalizing, self.stopped, self.wait);
+  }
+};
+
+// Of a rank or of a node.
+struct Loss {
+  std::uint32_t subject = 0;
+  std::int64_t time_ns = 0;
+  std::string cause;
+
+  static auto fields(auto& self) { return std::tie(self.subject, self.time_ns, self.cause); }
+};
+
+// One node at one moment.
+struct Snapshot {
+  JobId job{};
+  NodeId node{};
+  std::uint16_t attempt = 0;
+  std::uint32_t view = 0;
+  std::uint64_t seconds_running = 0;
+  bool has_lease = false;
+
+  // What it alone knows.
+  std::vector<LiveProcess> processes;
+  std::vector<Loss> deaths;
+  std::vector<NodeId> suspects;
+  std::uint64_t datagrams_sent = 0;
+  std::uint64_t datagrams_rejected = 0;
+  std::uint64_t resends = 0;
+
+  // What every node knows, sooner or later.
+  std::vector<std::uint32_t> dead_ranks;  // Apart from those that went with their nodes.
+  std::vector<Loss> evictions;
+  std::uint64_t revokes = 0;
+  store::Confirmation in_memory;
+  store::Confirmation on_disk;
+  std::vector<board::RankBlock> placement;  // Only with a directory.
+
+  static auto fields(auto& self) {
+    return std::tie(self.job, self.node, self.attempt, self.view, self.seconds_running,
+                    self.has_lease, self.processes, self.deaths, self.suspects, self.datagrams_sent,
+                    self.datagrams_rejected, self.resends, self.dead_ranks, self.evictions,
+                    self.revokes, self.in_memory, self.on_disk, self.placement);
+  }
+};
+
+struct Reply {
+  Snapshot snapshot;
+  std::optional<Directory> directory;
+
+  static auto fields(auto& self) { return std::tie(self.snapshot, self.directory); }
+};
+
+}  // namespace tocsin::agent::status
