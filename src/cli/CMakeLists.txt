@@ -4,6 +4,7 @@ add_library(tocsin_cli STATIC ${sources})
 target_link_libraries(tocsin_cli PUBLIC tocsin_agent ${CMAKE_DL_LIBS})
 target_include_directories(tocsin_cli SYSTEM PRIVATE ${HWLOC_HEADERS})
 target_compile_definitions(tocsin_cli PRIVATE TOCSIN_VERSION="${PROJECT_VERSION}")
+include(report/page.cmake)
 
 add_executable(tocsin main/main.cpp)
 target_link_libraries(tocsin PRIVATE tocsin_cli)

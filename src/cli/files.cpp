@@ -41,6 +41,25 @@ bool can_run(const std::filesystem::path& path) {
 
 std::string read_file(const std::string& path) { return read_all(open_to_read(path), path); }
 
+void replace_file(const std::string& path, const std::string& text) {
+  // Renaming over /dev/stdout, or over a link, would destroy it.
+  std::error_code ignored;
+  const auto kind = std::filesystem::symlink_status(path, ignored);
+  const bool in_place = exists(kind) && !is_regular_file(kind);
+  const std::string draft = in_place ? path : fmt::format("{}.{}.draft", path, ::getpid());
+  const Descriptor file(checked(
+      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), "write " + path));
+  try {
+    for (std::string_view rest = text; !rest.empty();) {
+      rest.remove_prefix(checked(::write(file.get(), rest.data(), rest.size()), "write " + path));
+    }
+    if (!in_place) checked(::rename(draft.c_str(), path.c_str()), "write " + path);
+  } catch (const Error&) {
+    if (!in_place) ::unlink(draft.c_str());
+    throw;
+  }
+}
+
 Bytes read_key_file(const std::string& path) {
   const Descriptor file = open_to_read(path);
   struct stat status {};

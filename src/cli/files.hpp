@@ -11,6 +11,9 @@ namespace tocsin::cli {
 
 [[nodiscard]] std::string read_file(const std::string& path);
 
+// A reader sees the old text or the new, never a part.
+void replace_file(const std::string& path, const std::string& text);
+
 // Refuses a key that is short, or that other users could read or replace.
 [[nodiscard]] Bytes read_key_file(const std::string& path);
 

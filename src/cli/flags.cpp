@@ -76,7 +76,7 @@ std::string describe_flags(std::span<const Flag> flags) {
   for (const Flag& flag : flags) {
     if (flag.help.empty()) continue;
     const std::string usage = fmt::format("{} {}", flag.names.front(), fmt::join(flag.values, " "));
-    text += fmt::format("  {:<24}{}\n", usage, flag.help);
+    text += fmt::format("  {:<22}  {}\n", usage, flag.help);
   }
   return text;
 }

@@ -4,7 +4,6 @@
 #include <fmt/chrono.h>
 #include <fmt/format.h>
 #include <sodium.h>
-#include <sys/resource.h>
 
 #include <algorithm>
 #include <array>
@@ -12,6 +11,7 @@
 #include <csignal>
 #include <sstream>
 
+#include "agent/limits.hpp"
 #include "agent/rendezvous/rendezvous.hpp"
 #include "base/error.hpp"
 #include "cli/addresses.hpp"
@@ -33,14 +33,6 @@ void open_standard_streams() {
     if (null.get() > STDERR_FILENO) return;
     (void)null.release();
   }
-}
-
-// The usual soft limit of 1,024 is less than a node with a few hundred ranks needs.
-void raise_descriptor_limit() {
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
 }
 
 // A program that was built against MPICH, or a copy of this build, then finds this libmpi.
@@ -123,7 +115,7 @@ agent::Outcome run_node(const RunOptions& options, std::size_t index,
 
 void prepare_process() {
   open_standard_streams();
-  raise_descriptor_limit();
+  agent::raise_descriptor_limit();
   // A shell starts background commands with SIGINT ignored; one that ignores SIGCHLD loses
   // statuses.
   for (const int number : {SIGINT, SIGTERM, SIGCHLD}) std::signal(number, SIG_DFL);

@@ -9,7 +9,9 @@
 #include "cli/messages.hpp"
 #include "cli/remote/deputy.hpp"
 #include "cli/remote/launch.hpp"
+#include "cli/report/command.hpp"
 #include "cli/run.hpp"
+#include "cli/status/command.hpp"
 
 namespace tocsin::cli {
 namespace {
@@ -20,11 +22,18 @@ Tocsin runs MPI programs through crashes, pauses and partitions.
 
   run        Start a job; `mpiexec` and `mpirun` are the same. See `tocsin run --help`.
   doctor     Check ports, limits, the key and the hosts before a long run
+  status     Show a running job: its nodes, its dead, and whom it is waiting for
+  report     Draw what happened to a job, from its event logs, as one HTML page
   --help     Show this
   --version  Show the version
 
-Example:
-  tocsin run -n 64 --local-nodes 8 ./model
+Examples:
+  tocsin run -n 64 --local-nodes 8 --events run.jsonl ./model
+      Runs 64 ranks as eight nodes on this machine.
+  tocsin status --watch
+      Follows that job, from another terminal.
+  tocsin report run.jsonl -o report.html
+      Draws it afterwards.
 )";
 
 int show(std::string_view text) {
@@ -47,13 +56,16 @@ int dispatch(Words words) {
   if (command == "--version") return show(version_line());
   if (command == "run") return run("tocsin run", words.subspan(1));
   if (command == "doctor") return run_doctor(words.subspan(1));
+  if (command == "status") return status::command(words.subspan(1));
+  if (command == "report") return report::command(words.subspan(1));
   // Only a launcher says this, through ssh or srun.
   if (command == "deputy" && words.size() >= 2) return serve_as_deputy(words[1], words.subspan(2));
   // Only MPI_Init says this, in a program that was started without a launcher.
   if (command == "adopt" && words.size() == 2) {
     return adopt_singleton(static_cast<pid_t>(parse_number(words[1], 1, INT_MAX)));
   }
-  constexpr std::array<std::string_view, 4> commands{"run", "doctor", "--help", "--version"};
+  constexpr auto commands =
+      std::to_array<std::string_view>({"run", "status", "report", "doctor", "--help", "--version"});
   throw Error(fmt::format("there is no command `{}`.{}\n  `tocsin --help` lists the commands.",
                           command, suggestion(command, commands)));
 }

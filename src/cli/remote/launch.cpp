@@ -5,7 +5,10 @@
 #include <csignal>
 #include <thread>
 
+#include "agent/status/tickets.hpp"
+#include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "cli/addresses.hpp"
 #include "cli/remote/muster.hpp"
 #include "cli/run.hpp"
 
@@ -33,6 +36,23 @@ Descriptor input_as_a_pipe() {
     }
   }).detach();
   return std::move(pipe.reading);
+}
+
+// As much of the job as `tocsin status` needs to find it from here, which may be no node of it.
+agent::Settings signpost_to(const Fleet& fleet, const Briefing& briefing) {
+  agent::Settings job{.job = briefing.job, .key = briefing.key};
+  const std::vector<Fleet::Host>& hosts = fleet.hosts();
+  const std::size_t stride = hosts.size() / agent::status::doors_max + 1;
+  for (std::size_t host = 0; host < hosts.size(); host += stride) {
+    const Endpoint first = hosts[host].ready.value().nodes.at(0);
+    const std::string& name = first.address.empty() ? hosts[host].name : first.address;
+    try {
+      job.nodes.push_back(locate_nodes({name}, 1, first.port).front());
+    } catch (const Error&) {
+      // Only ssh or Slurm knows it by that name.
+    }
+  }
+  return job;
 }
 
 // Once the job is over or told to be, a host that stays silent for `patience` is taken for dead.
@@ -75,6 +95,7 @@ int launch_job(const RunOptions& options, Words words) {
     return troubles.empty() ? 128 + fleet.signal().value() : EXIT_FAILURE;
   }
 
+  const agent::status::TicketOffice office(fleet.loop(), signpost_to(fleet, briefing));
   fleet.send(Go{});
   attend(fleet, options.job.pause_tolerance + 2s);
   const agent::Outcome outcome = fleet.outcome().value_or(agent::Outcome{EXIT_FAILURE});

@@ -1,0 +1,119 @@
+#include "cli/report/logs.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <fstream>
+#include <map>
+#include <nlohmann/json.hpp>
+#include <optional>
+
+#include "base/error.hpp"
+#include "cli/hosts.hpp"
+
+namespace tocsin::cli::report {
+namespace {
+
+using Json = nlohmann::json;
+using Kind = Line::Kind;
+
+std::optional<Kind> kind_of(const std::string& event, const std::string& cause) {
+  static const std::map<std::string_view, Kind> kinds{
+      {"agent_start", Kind::agent_start},
+      {"agent_end", Kind::agent_end},
+      {"death", Kind::death},
+      {"death_notice", Kind::death_notice},
+      {"eviction", Kind::eviction},
+      {"revoke", Kind::revoke},
+      {"repair", Kind::repair},
+      {"restart", Kind::restart},
+      {"checkpoint", Kind::checkpoint},
+      {"suspicion", Kind::suspicion},
+      {"suspicion_cleared", Kind::suspicion_cleared},
+      {"dropped", Kind::dropped}};
+  if (event == "agreement" && cause == "shrink") return Kind::shrink;
+  if (event == "start" && cause == "launched") return Kind::launch;
+  const auto found = kinds.find(event);
+  return found == kinds.end() ? std::nullopt : std::optional(found->second);
+}
+
+// Empty for a kind that is not wanted. Throws if the text is no event.
+std::optional<Line> parse(const std::string& text) {
+  const Json json = Json::parse(text);
+  Line line{.time = json.at("time_ns"), .node = json.at("node"), .cause = json.value("cause", "")};
+  const std::optional<Kind> kind = kind_of(json.at("event"), line.cause);
+  if (!kind) return std::nullopt;
+  line.kind = *kind;
+  for (const char* key : {"process", "name", "state"}) {
+    line.name = json.value(key, line.name);
+  }
+  if (json.contains("group")) {
+    line.name = fmt::format("{}/{}/{}", json.value("group", 0U), json.value("epoch", 0U),
+                            json.value("sequence", std::uint64_t{0}));
+  }
+  for (const char* key : {"subject", "version", "status", "attempt", "node_count", "count"}) {
+    line.number = json.value(key, line.number);
+  }
+  line.size = json.value("rank_count", json.value("size", 0));
+  if (json.contains("rank")) line.ranks = {json["rank"].get<std::uint32_t>()};
+  if (json.contains("ranks") && json["ranks"].is_array()) json["ranks"].get_to(line.ranks);
+  if (json.contains("new_nodes")) json["new_nodes"].get_to(line.new_nodes);
+
+  const bool counts_nodes = json.contains("subject") || json.contains("node_count");
+  if (line.time <= 0 || line.node > node_count_max ||
+      (counts_nodes && static_cast<std::uint64_t>(line.number) > node_count_max)) {
+    throw Error("out of range");
+  }
+  return line;
+}
+
+void read_log(const std::string& path, Logs& logs) {
+  std::ifstream file(path);
+  if (!file) throw_system_error("open " + path);
+  for (std::string text; std::getline(file, text);) {
+    // A long run has millions of these, and they tell nothing here.
+    if (text.empty() || text.find(R"("cause":"agree")") != std::string::npos) continue;
+    // A node that lost power leaves half a line, to which another's may have been appended.
+    const std::size_t last_start = text.rfind(R"({"time_ns":)");
+    if (last_start != 0 && last_start != std::string::npos) {
+      ++logs.unreadable;
+      text.erase(0, last_start);
+    }
+    try {
+      if (std::optional<Line> line = parse(text)) logs.lines.push_back(std::move(*line));
+    } catch (const std::exception&) {
+      ++logs.unreadable;
+    }
+  }
+}
+
+// With --node-index the log is appended to, run after run. A node starts once in each.
+void keep_last_run(Logs& logs) {
+  std::map<std::uint32_t, Time> starts;
+  Time last_run = 0;
+  for (const Line& line : logs.lines) {
+    if (line.kind != Kind::agent_start) continue;
+    if (starts.contains(line.node) && starts[line.node] != line.time) {
+      last_run = line.time;
+      starts.clear();
+    }
+    starts[line.node] = line.time;
+  }
+  logs.had_earlier_runs = last_run != 0;
+  std::erase_if(logs.lines, [&](const Line& line) { return line.time < last_run; });
+}
+
+}  // namespace
+
+Logs read_logs(Words paths) {
+  Logs logs;
+  for (const std::string& path : paths) read_log(path, logs);
+  if (logs.lines.empty()) {
+    throw Error("there are no events in those files\n  `mpiexec --events FILE` writes them.");
+  }
+  std::ranges::stable_sort(logs.lines, {}, &Line::time);
+  keep_last_run(logs);
+  return logs;
+}
+
+}  // namespace tocsin::cli::report

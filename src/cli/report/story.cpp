@@ -1,0 +1,187 @@
+#include "cli/report/story.hpp"
+
+#include <algorithm>
+#include <cmath>
+#include <nlohmann/json.hpp>
+
+#include "agent/agent.hpp"
+#include "cli/report/clocks.hpp"
+#include "cli/report/incidents.hpp"
+
+namespace tocsin::cli::report {
+namespace {
+
+using Json = nlohmann::json;
+using Kind = Line::Kind;
+
+// These keep the page to a few megabytes, whatever happened.
+constexpr std::size_t arrivals_max = 400'000;
+constexpr std::size_t checkpoint_marks_max = 400;
+constexpr std::size_t plain_revokes_max = 20;
+
+// To the microsecond.
+double milliseconds(Time span) { return std::round(static_cast<double>(span) / 1e3) / 1e3; }
+
+class Teller {
+ public:
+  explicit Teller(const Logs& logs) : logs_(logs), start_(logs.lines.front().time) {}
+
+  [[nodiscard]] Json tell(const History& history);
+
+ private:
+  [[nodiscard]] Json when(std::optional<Time> time) const {
+    return time ? Json(milliseconds(*time - start_)) : Json();
+  }
+  void tell_of_nodes(Json& story) const;
+  [[nodiscard]] Json checkpoints() const;
+  [[nodiscard]] Json spread(const Arrivals& arrivals);
+  [[nodiscard]] Json describe(const Incident& incident);
+
+  const Logs& logs_;
+  Time start_;
+  std::size_t arrivals_told_ = 0;
+  Time accounted_until_ = 0;
+};
+
+void Teller::tell_of_nodes(Json& story) const {
+  std::vector<Json> nodes;
+  std::int64_t dropped = 0;
+  const auto include = [&](std::size_t count) { nodes.resize(std::max(nodes.size(), count)); };
+  for (const Line& line : logs_.lines) {
+    include(line.node + 1);
+    Json& node = nodes[line.node];
+    node["logged"] = true;
+    if (line.kind == Kind::agent_start) {
+      node["name"] = line.name;
+      story["ranks"] = line.size;
+      include(line.number);
+    } else if (line.kind == Kind::agent_end) {
+      node["ended"] = true;
+      // A node that was fenced off, or that left, does not know how the job ended.
+      const bool own_end = line.number == agent::fenced_status ||
+                           line.cause.find("has left the job") != std::string::npos;
+      if (!own_end || !story.contains("end") || story["end"]["own"].get<bool>()) {
+        story["end"] = {{"status", line.number}, {"cause", line.cause}, {"own", own_end}};
+      }
+    } else if (line.kind == Kind::eviction) {
+      include(line.number + 1);
+      nodes[line.number].emplace("evicted", when(line.time));
+    } else if (line.kind == Kind::dropped) {
+      dropped += line.number;
+    }
+  }
+  story["nodes"] = nodes;
+  story["dropped"] = dropped;
+}
+
+Json Teller::checkpoints() const {
+  Json json{{"marks", Json::array()}, {"troubles", Json::array()}, {"count", 0}};
+  const Time spacing = (logs_.lines.back().time - start_) / Time{checkpoint_marks_max};
+  Time next_mark = 0;
+  for (const Line& line : logs_.lines) {
+    if (line.kind != Kind::checkpoint) continue;
+    if (line.name == "failed" || line.name == "bad_copy") {
+      json["troubles"].push_back(
+          {{"at", when(line.time)}, {"version", line.number}, {"cause", line.cause}});
+    }
+    if (line.name == "on_disk" || line.name == "in_memory") json[line.name] = line.number;
+    if (line.name != "in_memory") continue;
+    json["count"] = json["count"].get<int>() + 1;
+    if (line.time < next_mark) continue;
+    json["marks"].push_back(when(line.time));
+    next_mark = line.time + spacing;
+  }
+  return json;
+}
+
+// Pairs of a node and its delay behind the first.
+Json Teller::spread(const Arrivals& arrivals) {
+  if (arrivals.empty()) return {};
+  const auto [first, last] =
+      std::ranges::minmax_element(arrivals, {}, &Arrivals::value_type::second);
+  Json json{
+      {"first", when(first->second)}, {"last", when(last->second)}, {"count", arrivals.size()}};
+  arrivals_told_ += arrivals.size();
+  if (arrivals_told_ > arrivals_max) return json;
+  for (const auto& [node, time] : arrivals) {
+    json["delays"].push_back({node, milliseconds(time - first->second)});
+  }
+  return json;
+}
+
+Json Teller::describe(const Incident& incident) {
+  Json json{{"began", when(incident.began)},
+            {"faults", Json::array()},
+            {"revoke", spread(incident.first_revoke)},
+            {"revokes", incident.revokes},
+            {"shrunk", when(incident.shrunk)},
+            {"restarted", when(incident.restarted)},
+            {"running", when(incident.running_again())}};
+  std::optional<Time> all_told;
+  for (const Fault& fault : incident.faults) {
+    json["faults"].push_back({{"wholeNode", fault.whole_node},
+                              {"node", fault.node},
+                              {"ranks", fault.ranks},
+                              {"cause", fault.cause},
+                              {"began", when(fault.began)},
+                              {"declared", when(fault.declared)}});
+    for (const auto& [node, time] : fault.told) all_told = std::max(all_told, std::optional(time));
+  }
+  json["allTold"] = when(all_told);
+  if (!incident.faults.empty()) json["notice"] = spread(incident.faults.front().told);
+  if (const std::optional<Line>& repair = incident.repair) {
+    json["repair"] = {
+        {"at", when(repair->time)}, {"size", repair->size}, {"newNodes", repair->new_nodes}};
+  }
+  if (const std::optional<Line>& restore = incident.restore) {
+    json["restore"] = {{"at", when(restore->time)}, {"version", restore->number}};
+  }
+
+  // No moment is counted twice, though incidents may overlap.
+  if (const std::optional<Time> running = incident.running_again()) {
+    const Time stopped = std::max(incident.began, accounted_until_);
+    const Time saved = std::max(incident.saved.value_or(stopped), accounted_until_);
+    json["stoppedFor"] = milliseconds(std::max<Time>(*running - stopped, 0));
+    json["redone"] = milliseconds(std::max<Time>(stopped - saved, 0));
+    accounted_until_ = *running;
+  }
+  return json;
+}
+
+Json Teller::tell(const History& history) {
+  Json story{{"start", start_ / 1'000'000},
+             {"duration", when(logs_.lines.back().time)},
+             {"checkpoints", checkpoints()},
+             {"incidents", Json::array()},
+             {"pauses", Json::array()},
+             {"unreadable", logs_.unreadable},
+             {"earlierRuns", logs_.had_earlier_runs}};
+  tell_of_nodes(story);
+  std::size_t plain_revokes = 0;
+  for (const Incident& incident : history.incidents) {
+    if (incident.faults.empty() && ++plain_revokes > plain_revokes_max) continue;
+    story["incidents"].push_back(describe(incident));
+  }
+  story["revokesLeftOut"] = std::max(plain_revokes, plain_revokes_max) - plain_revokes_max;
+  for (const Pause& pause : history.pauses) {
+    story["pauses"].push_back(
+        {{"node", pause.node}, {"began", when(pause.began)}, {"ended", when(pause.ended)}});
+  }
+  return story;
+}
+
+}  // namespace
+
+std::string tell_story(Logs logs) {
+  History history = find_incidents(logs.lines);
+  std::string_view clocks = history.clocks_disagree ? "disagree" : "trusted";
+  if (history.clocks_disagree && align_clocks(logs.lines)) {
+    history = find_incidents(logs.lines);
+    clocks = "aligned";
+  }
+  Json story = Teller(logs).tell(history);
+  story["clocks"] = clocks;
+  return story.dump(-1, ' ', true, Json::error_handler_t::replace);
+}
+
+}  // namespace tocsin::cli::report

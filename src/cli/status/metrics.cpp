@@ -1,0 +1,50 @@
+// The status in Prometheus's text format. The number of series does not grow with the job.
+#include <fmt/format.h>
+
+#include "cli/status/picture.hpp"
+
+namespace tocsin::cli::status {
+
+std::string as_metrics(const Picture& picture) {
+  std::string text;
+  std::string_view current;
+  const auto family = [&](std::string_view name, std::string_view help) {
+    current = name;
+    text += fmt::format("# HELP tocsin_{0} {1}\n# TYPE tocsin_{0} {2}\n", name, help,
+                        name.ends_with("_total") ? "counter" : "gauge");
+  };
+  // Prometheus itself uses the label `job`.
+  const auto sample = [&](auto value, std::string_view labels = {}) {
+    text += fmt::format("tocsin_{}{{job_id=\"{}\"{}}} {}\n", current, picture.job, labels, value);
+  };
+  const auto single = [&](std::string_view name, std::string_view help, auto value) {
+    family(name, help);
+    sample(value);
+  };
+
+  single("status_timestamp_seconds", "When the nodes were asked.", picture.time_ns / 1'000'000'000);
+  single("running_seconds", "How long the job has run.", picture.seconds_running);
+  family("nodes", "Nodes in each state.");
+  for (std::size_t health = 0; health < health_names.size(); ++health) {
+    sample(picture.count(static_cast<Health>(health)),
+           fmt::format(",state=\"{}\"", health_names[health]));
+  }
+  single("live_processes", "Ranks and replacements that are alive.", picture.live_processes);
+  single("dead_ranks", "World ranks that have died, replaced or not.", picture.dead.size());
+  single("waiting_ranks", "Ranks that have been in one MPI call for long.",
+         picture.holdup ? picture.holdup->waiting.size() : 0);
+  single("restarts_total", "Restarts of the whole job.", picture.restarts);
+  single("revokes_total", "Communicators revoked.", picture.revokes);
+  family("checkpoint_timestamp_seconds", "When the newest checkpoint was confirmed.");
+  if (picture.in_memory.version)
+    sample(picture.in_memory.heard / 1'000'000'000, ",level=\"memory\"");
+  if (picture.on_disk.version) sample(picture.on_disk.heard / 1'000'000'000, ",level=\"disk\"");
+  // These fall when a node stops answering, so they cannot be counters.
+  single("datagrams_sent", "Control datagrams, by the nodes that answered.",
+         picture.datagrams_sent);
+  single("datagrams_rejected", "Forged or malformed ones, likewise.", picture.datagrams_rejected);
+  single("resends", "Control messages that were sent again, likewise.", picture.resends);
+  return text;
+}
+
+}  // namespace tocsin::cli::status
