@@ -23,6 +23,7 @@ add_subdirectory(src/cli)
 add_subdirectory(examples)
 add_subdirectory(bench)
 include(cmake/install.cmake)
+add_subdirectory(packaging)
 
 if(TOCSIN_TESTS)
   enable_testing()

@@ -14,4 +14,5 @@ endforeach()
 file(CREATE_LINK tocsin-fort.pc ${PROJECT_BINARY_DIR}/lib/pkgconfig/mpi-fort.pc SYMBOLIC)
 
 install(DIRECTORY ${PROJECT_BINARY_DIR}/bin ${PROJECT_BINARY_DIR}/include ${PROJECT_BINARY_DIR}/lib
-        DESTINATION . USE_SOURCE_PERMISSIONS PATTERN tocsin-sim EXCLUDE)
+        DESTINATION . USE_SOURCE_PERMISSIONS PATTERN tocsin-sim EXCLUDE
+        PATTERN history-client EXCLUDE)
