@@ -130,8 +130,8 @@ bool Collective::take(const Step& step) {
     case Step::Kind::send: {
       Outgoing& send = workspace_->sends.push();
       send.data.assign(step.from);
-      send.transfer.start(series_.context(), Series::address(number_, step.peer),
-                          send.data.bytes());
+      send.transfer.start(series_.context(), Series::address(number_, step.peer), send.data.bytes(),
+                          step.lent ? SendMode::synchronous : SendMode::standard);
       break;
     }
     case Step::Kind::receive: {

@@ -20,7 +20,8 @@ struct Step {
   enum class Kind : std::uint8_t { send, receive, wait, copy, combine, pool, share };
 
   Kind kind;
-  int peer = 0;  // A place in the context's members.
+  bool lent = false;  // Of a send.
+  int peer = 0;       // A place in the context's members.
   ConstBuffer from;
   const void* right = nullptr;  // `from.base` is the left operand.
   Buffer to;
@@ -35,6 +36,11 @@ class Schedule {
   void send(int peer, ConstBuffer from) {
     keep(*from.type);
     steps_.push_back({.kind = Step::Kind::send, .peer = peer, .from = from});
+  }
+  // A send that waits for its receive, so that a peer on this node can copy it once and not twice.
+  void lend(int peer, ConstBuffer from) {
+    send(peer, from);
+    steps_.back().lent = true;
   }
   void receive(int peer, Buffer to) {
     keep(*to.type);

@@ -1,6 +1,7 @@
 // Blocks go up a tree to their node's leader, circulate among the leaders in log2(nodes) rounds,
 // and come down the tree together. Each node receives each block once. On one node with a core for
-// every rank, or with much data, all ranks circulate and there is no tree.
+// every rank, or with much data, all ranks circulate and there is no tree. With both, each sends
+// its block to all the others, so that nobody reads what another core has only just written.
 #include "messaging/collectives/algorithms/patterns.hpp"
 
 namespace tocsin::messaging::collectives {
@@ -60,7 +61,17 @@ void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const
   schedule.copy(mine, direct ? all[layout.self()] : block_at(own_position));
 
   const bool much_data = packed.count > layout.size() * short_message;
-  if (layout.roomy() || (layout.node_count() == 1 && much_data)) {
+  if (layout.roomy() && much_data && layout.size() <= small_group) {
+    const ConstBuffer own = mine.contiguous() ? mine : ConstBuffer(block_at(own_position));
+    const Team team = layout.all();
+    for (int distance = 1; distance < team.size(); ++distance) {
+      schedule.receive(team.around(-distance),
+                       block_at((team.self - distance + team.size()) % team.size()));
+      own.size() > worth_lending ? schedule.lend(team.around(distance), own)
+                                 : schedule.send(team.around(distance), own);
+    }
+    schedule.wait();
+  } else if (layout.roomy() || (layout.node_count() == 1 && much_data)) {
     circulate(schedule, layout.all(), packed, {offsets.data(), offsets.size()});
   } else {
     by_node(schedule, layout, packed, offsets);

@@ -57,7 +57,10 @@ void alltoall(Schedule& schedule, const Layout& layout, const ConstBlocks* to_ea
     return bruck(schedule, team, to_each != nullptr ? *to_each : ConstBlocks(from_each[0]),
                  from_each);
   }
-  if (to_each != nullptr) return exchange_blocks(schedule, team, team.size(), *to_each, from_each);
+  const Reach reach = layout.node_count() == 1 ? Reach::this_node : Reach::anywhere;
+  if (to_each != nullptr) {
+    return exchange_blocks(schedule, team, team.size(), *to_each, from_each, reach);
+  }
 
   std::vector<ConstBuffer> saved;
   for (int rank = 0; rank < team.size(); ++rank) {
@@ -65,7 +68,7 @@ void alltoall(Schedule& schedule, const Layout& layout, const ConstBlocks* to_ea
     schedule.copy(from_each[rank], packed);
     saved.push_back(packed);
   }
-  exchange_blocks(schedule, team, team.size(), ConstBlocks(saved), from_each);
+  exchange_blocks(schedule, team, team.size(), ConstBlocks(saved), from_each, reach);
 }
 
 }  // namespace tocsin::messaging::collectives

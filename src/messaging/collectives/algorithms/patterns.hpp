@@ -17,6 +17,10 @@ inline constexpr std::size_t short_message = 2048;
 // few peers: each costs a connection and its buffers.
 inline constexpr int small_group = 64;
 
+// A rank that sends more than this to each of many neighbours would fill its cache with their
+// rings.
+inline constexpr std::size_t worth_lending = 32 << 10;
+
 // Copies the root's buffer to all.
 void send_down(Schedule& schedule, const Tree& tree, Buffer buffer);
 
@@ -29,8 +33,9 @@ void circulate(Schedule& schedule, Team team, Buffer bytes, std::span<const std:
 
 // Sends block p to place p and receives block p from it, directly. `own_size` is the size of this
 // rank's group, which is not `others` on an intercommunicator.
+enum class Reach { anywhere, this_node };
 void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstBlocks& to_each,
-                     const Blocks& from_each);
+                     const Blocks& from_each, Reach reach = Reach::anywhere);
 
 // Two ways to reduce for everyone.
 void allreduce_by_exchange(Schedule& schedule, const Layout& layout, const void* input,
