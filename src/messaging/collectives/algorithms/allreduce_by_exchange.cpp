@@ -64,11 +64,6 @@ void exchange(Schedule& schedule, Team team, int radix, const void* input, Buffe
 // longer to arrive than to send: in a job large enough to be on a real network.
 void exchange_among_leaders(Schedule& schedule, const Layout& layout, const void* input,
                             Buffer result) {
-  if (layout.node_count() > 16) {
-    const Tree tree(layout.leaders(), widest_clique);
-    input = reduce_up(schedule, tree, input, result);
-    return send_down(schedule, tree, result);
-  }
   const bool far_apart = layout.node_count() > 16 && result.size() <= short_message;
   exchange(schedule, layout.leaders(), far_apart ? widest_clique : 2, input, result);
 }
