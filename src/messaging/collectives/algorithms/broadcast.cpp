@@ -1,6 +1,6 @@
 // A message goes down a tree that enters each node once: log(ranks) latencies, but the root sends
-// all of it log2(nodes) times. So a long one, among enough nodes, is scattered and then gathered by
-// all (van de Geijn's algorithm), in which nobody sends more than twice its size.
+// all of it log2(nodes) times. So a long one, among enough nodes or cores, is scattered and then
+// gathered by all (van de Geijn's algorithm), in which nobody sends more than twice its size.
 #include <algorithm>
 
 #include "messaging/collectives/algorithms/patterns.hpp"
@@ -33,9 +33,10 @@ void scatter_and_gather(Schedule& schedule, const Layout& layout, Buffer buffer,
 
 void broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root) {
   constexpr std::size_t worth_scattering = 256 << 10;
-  constexpr int enough_nodes = 8;
+  constexpr int enough = 8;
+  const bool many_copy_at_once = (layout.roomy() ? layout.size() : layout.node_count()) >= enough;
   if (buffer.size() == 0) return;
-  if (buffer.size() >= worth_scattering && layout.node_count() >= enough_nodes) {
+  if (buffer.size() >= worth_scattering && many_copy_at_once) {
     return scatter_and_gather(schedule, layout, buffer, root);
   }
   // Where every rank has a core, a hop costs little more than a send, so the tree is less flat.
