@@ -16,3 +16,13 @@
 | `MPI_Init` failed behind a wrapper that closes descriptors | `test_wrappers.py` |
 | A replacement that could not reach `MPI_Init` was replaced for ever | `test_a_program_that_no_longer_reaches_mpi_init_is_an_error` |
 | A job could exit with the status of its second death | `test_the_first_death_is_blamed_even_if_its_replacements_are_reaped_sooner` |
+
+## By the history checker
+
+[history-checker.md](history-checker.md) tells how it works, and what it got wrong.
+
+| Bug | Its test |
+|---|---|
+| A checkpoint confirmed on disk was reported lost, with only two disks emptied. A spare took a relative folder as another node had resolved it, wrote to its own once it had ranks, and in the next job looked in the first again. The switch also failed the drain under way. It takes nodes that run in different directories. | `test_a_spare_finds_a_relative_folder_in_its_own_directory` |
+| No document said that a half-made communicator is revoked, so to a reader it was a false revoke | The client's barrier on each new communicator |
+| No document said that a lost node gives status 1, or that a crash which the program got over still decides the status, and causes a restart, if all ranks later exit with an error | `test_a_lost_node_fails_a_job_that_never_chose_to_handle_it`; the statuses in `test_repair.py` |
