@@ -5,6 +5,7 @@ find_package(fmt REQUIRED)
 find_package(nlohmann_json REQUIRED)
 find_library(SODIUM_LIBRARY NAMES libsodium.a sodium REQUIRED)
 find_path(HWLOC_HEADERS hwloc.h REQUIRED)  # The library is loaded on demand, where there is one.
+find_path(FABRIC_INCLUDE_DIR rdma/fabric.h REQUIRED)  # Likewise.
 
 if(TOCSIN_TESTS)
   find_package(GTest REQUIRED)

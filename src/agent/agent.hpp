@@ -51,6 +51,8 @@ struct Settings {
   std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
   std::string events_path;               // Appended to, so nodes can share it. Empty means none.
   bool sigterm_leaves = false;           // SIGTERM takes this node out, and the job goes on.
+  // Set if ranks are to use libfabric: this node's numeric address.
+  std::optional<std::string> fabric_host;
 
   // With these two, ranks tell whether each has a core to itself.
   std::uint32_t nodes_on_machine = 1;

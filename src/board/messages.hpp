@@ -131,9 +131,10 @@ struct Welcome {
   std::vector<RankBlock> world;      // This attempt's first processes. Other nodes are spares.
   std::optional<ProcessId> sponsor;  // Set for a spawned process, which is not in `world`.
   std::string node_name;
+  std::optional<std::string> fabric_host;  // If libfabric is wanted: the node's numeric address.
   static auto fields(auto& self) {
-    return std::tie(self.self, self.seat, self.node_count, self.world, self.sponsor,
-                    self.node_name);
+    return std::tie(self.self, self.seat, self.node_count, self.world, self.sponsor, self.node_name,
+                    self.fabric_host);
   }
 };
 

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <iterator>
 #include <numeric>
 #include <set>
@@ -78,6 +79,11 @@ std::string initial_errhandler_setting(const std::string& name) {
   return "TOCSIN_INITIAL_ERRHANDLER=" + name;
 }
 
+bool means_libfabric(std::string_view transport) {
+  if (transport == "tcp" || transport == "libfabric") return transport == "libfabric";
+  throw Error(fmt::format("the transport is tcp or libfabric, not `{}`", transport));
+}
+
 std::vector<Flag> flags_for(Given& given) {
   RunOptions& options = given.options;
   agent::Settings& job = options.job;
@@ -101,6 +107,8 @@ std::vector<Flag> flags_for(Given& given) {
      }},
     {{"--interface", "-iface"}, {"NAME"}, "The network to run on, such as ib0 (that of the hosts' names)",
      text_into(options.interface)},
+    {{"--transport"}, {"NAME"}, "Between nodes: tcp or libfabric, with FI_PROVIDER ($TOCSIN_TRANSPORT, or tcp)",
+     [&](Words values) { options.libfabric = means_libfabric(values[0]); }},
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",
@@ -219,6 +227,9 @@ std::uint32_t count_ranks(const Given& given) {
 RunOptions parse_run_options(std::string_view command, Words words,
                              const Surroundings& surroundings) {
   Given given;
+  if (const char* transport = std::getenv("TOCSIN_TRANSPORT")) {
+    given.options.libfabric = means_libfabric(transport);
+  }
   const std::vector<Flag> flags = flags_for(given);
   const Words program = parse_flags(flags, words);
   if (given.version) return {.answer = version_line()};

@@ -27,6 +27,7 @@ struct RunOptions {
   std::string working_folder;
   std::string output_folder;
   Binding binding = Binding::share;
+  bool libfabric = false;
 
   // For starting the other hosts.
   bool through_slurm = false;

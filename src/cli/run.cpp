@@ -68,6 +68,7 @@ std::vector<agent::Term> terms_of(const agent::Settings& job) {
           {"--spare-nodes", std::to_string(job.spare_nodes)},
           {"--max-restarts", std::to_string(job.max_restarts)},
           {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
+          {"--transport", job.fabric_host ? "libfabric" : "tcp"},
           {"--pause-tolerance", seconds(job.pause_tolerance)},
           {"--stall-timeout", job.stall_timeout ? seconds(*job.stall_timeout) : "never"}};
 }
@@ -85,6 +86,7 @@ agent::Outcome run_node(const RunOptions& options, std::size_t index,
   agent::Settings settings = options.job;
   settings.self = node_at(index);
   settings.core_shares = shares;
+  if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);
   const bool first_on_host = index % options.local_nodes == 0;
 
   std::optional<agent::Rendezvous> rendezvous;

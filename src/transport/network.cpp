@@ -4,6 +4,7 @@
 #include <bit>
 
 #include "base/coarse_clock.hpp"
+#include "transport/fabric/endpoint.hpp"
 
 namespace tocsin::transport {
 namespace {
@@ -24,29 +25,50 @@ std::size_t area_size_for(const board::Welcome& welcome) {
   return std::clamp(std::bit_floor(total / ranks_per_node), payload_max, largest);
 }
 
+Event route_event(ProcessId peer, bool fabric_works) {
+  return {"route",
+          fabric_works ? "the fabric reaches a peer again"
+                       : "a peer answers by TCP but not by the fabric, so TCP carries its messages",
+          {{"peer_node", static_cast<std::int64_t>(peer.node)},
+           {"transport", fabric_works ? "libfabric" : "tcp"}}};
+}
+
 }  // namespace
 
 Network::Network(board::Attachment& attachment)
     : attachment_(attachment), area_size_(area_size_for(attachment.welcome())) {
   poller_.add_bell(attachment.doorbell_descriptor());
   poller_.add_bell(attachment.board().bell_descriptor());
+  const board::Welcome& welcome = attachment.welcome();
+  if (!welcome.fabric_host || welcome.node_count == 1) return;
+  fabric_.emplace(std::make_unique<Endpoint>(*welcome.fabric_host));
+  if (const int bell = fabric_->datagrams().descriptor(); bell >= 0) poller_.add_bell(bell);
 }
 
 std::unique_ptr<Link> Network::make_link(ProcessId peer, Inbox& inbox) {
   const ProcessId self = attachment_.welcome().self;
-  const auto dial = [this, peer](std::uint32_t number = 0) {
-    attachment_.send(board::Dial{peer, number});
-  };
   if (peer.node != self.node) {
-    const auto complain = [this, peer] { attachment_.send(board::LinkStalled{peer.node}); };
-    auto link = std::make_unique<TcpLink>(inbox, poller_, self < peer, dial, complain);
-    tcp_links_.push_back(*link);
-    return link;
+    if (!fabric_) return make_tcp_link(peer, inbox);
+    return std::make_unique<FabricLink>(
+        inbox, *fabric_, [&](Inbox& packets) { return make_tcp_link(peer, packets); },
+        [this, peer](bool works) { attachment_.send(route_event(peer, works)); });
   }
+  const auto dial = [this, peer] { attachment_.send(board::Dial{peer}); };
   using End = SharedMemoryLink::End;
   const End end = peer == self ? End::both : self < peer ? End::first : End::second;
   auto link = std::make_unique<SharedMemoryLink>(inbox, attachment_.board(), end, area_size_, dial);
   memory_links_.push_back(*link);
+  return link;
+}
+
+std::unique_ptr<Link> Network::make_tcp_link(ProcessId peer, Inbox& inbox) {
+  auto link = std::make_unique<TcpLink>(
+      inbox, poller_, attachment_.welcome().self < peer,
+      [this, peer](std::uint32_t number) {
+        attachment_.send(board::Dial{peer, number});
+      },
+      [this, peer] { attachment_.send(board::LinkStalled{peer.node}); });
+  tcp_links_.push_back(*link);
   return link;
 }
 
@@ -58,11 +80,14 @@ bool Network::poll_memory() {
 
 bool Network::poll_sockets() {
   if (tcp_links_.empty()) return false;
-  const bool any = poller_.dispatch();
-  if (const Instant now = coarse_now(); now >= next_tending_) {
+  bool any = poller_.dispatch();
+  const Instant now = coarse_now();
+  if (now >= next_tending_) {
     next_tending_ = now + tending_interval;
     for (TcpLink& link : tcp_links_) link.tend();
+    if (fabric_) fabric_->tend();
   }
+  if (fabric_) any |= fabric_->poll(now);
   return any;
 }
 
@@ -71,9 +96,17 @@ void Network::prepare_to_sleep() {
   attachment_.seat().doorbell.prepare(way_to_sleep_);
 }
 
+bool Network::may_sleep() {
+  sleep_max_ = tending_interval;
+  if (fabric_ && way_to_sleep_ == Sleep::on_descriptor) {
+    sleep_max_ = std::min(sleep_max_, fabric_->prepare_to_sleep());
+  }
+  return sleep_max_ > 0s;
+}
+
 void Network::sleep() {
   if (way_to_sleep_ == Sleep::on_descriptor) {
-    poller_.wait(tending_interval);
+    poller_.wait(sleep_max_);
   } else {
     attachment_.seat().doorbell.sleep_on_futex(1s);  // Waking now and then finds a lapsed lease.
   }

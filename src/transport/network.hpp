@@ -2,11 +2,13 @@
 
 #include <cstddef>
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "base/intrusive_list.hpp"
 #include "base/time.hpp"
 #include "board/attachment.hpp"
+#include "transport/fabric/fabric.hpp"
 #include "transport/link.hpp"
 #include "transport/shared_memory/shared_memory_link.hpp"
 #include "transport/tcp/poller.hpp"
@@ -32,18 +34,23 @@ class Network {
   // or the agent does after `prepare_to_sleep` ends the sleep. During `sleep`, other threads may
   // make any call but these and `poll_sockets`.
   void prepare_to_sleep();
+  [[nodiscard]] bool may_sleep();  // Ask last of all.
   void sleep();
   void finish_sleep();
   // Ends another thread's sleep.
   void interrupt_sleep();
 
  private:
+  std::unique_ptr<Link> make_tcp_link(ProcessId peer, Inbox& inbox);
+
   board::Attachment& attachment_;
   std::size_t area_size_;
   IntrusiveList<SharedMemoryLink> memory_links_;
   IntrusiveList<TcpLink> tcp_links_;
   Poller poller_;
+  std::optional<Fabric> fabric_;
   Instant next_tending_;
+  Duration sleep_max_{};
   board::Doorbell::Sleep way_to_sleep_ = board::Doorbell::Sleep::awake;
 };
 

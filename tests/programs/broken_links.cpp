@@ -25,6 +25,16 @@ std::map<int, std::pair<int, int>> connections() {
   return found;
 }
 
+// Those that the agents made. libfabric makes its own, at a time of its choosing.
+std::map<int, std::pair<int, int>> dialled_connections() {
+  const auto is_libfabrics = [](int port) { return ntohs(port) >= 24000 && ntohs(port) < 28000; };
+  auto found = connections();
+  std::erase_if(found, [&](const auto& entry) {
+    return is_libfabrics(entry.second.first) || is_libfabrics(entry.second.second);
+  });
+  return found;
+}
+
 // Connecting to no address sends a reset, and throws away what the kernel held in both directions.
 void reset_connections() {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
@@ -82,9 +92,9 @@ void busy_receiver_keeps_its_connection() {
   MPI_Request request;
   if (world_rank == 0) {
     send_message(1, 1, 0, 0);
-    const auto before = connections();
+    const auto before = dialled_connections();
     CHECK_OK(MPI_Send(bytes.data(), length, MPI_BYTE, 1, 0, world));
-    CHECK(before.size() == 1 && connections() == before);
+    CHECK(before.size() == 1 && dialled_connections() == before);
   } else {
     expect_message(0, 1, 0, 0);
     MPI_Probe(0, 0, world, MPI_STATUS_IGNORE);

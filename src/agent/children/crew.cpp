@@ -98,7 +98,8 @@ Process& Crew::add(Descriptor channel, std::optional<std::uint32_t> rank,
                                .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
                                .world = placement_.blocks(),
                                .sponsor = sponsor,
-                               .node_name = context_.name_of(settings.self)};
+                               .node_name = context_.name_of(settings.self),
+                               .fabric_host = settings.fabric_host};
   return processes_
       .try_emplace(welcome.seat, context_, observer_, board_, welcome, rank, std::move(channel))
       .first->second;

@@ -93,7 +93,7 @@ bool Engine::sleep_unless(const std::function<bool()>& condition) {
     return false;
   }
   network_.prepare_to_sleep();
-  const bool has_work = make_progress() || condition();
+  const bool has_work = make_progress() || condition() || !network_.may_sleep();
   if (!has_work) {
     gate_.be_sleeper([this] {
       const ShortSlice ready_to_preempt;

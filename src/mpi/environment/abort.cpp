@@ -19,7 +19,11 @@ int exit_status(int code) { return code != 0 && (code & 0xff) == 0 ? 1 : code & 
 
 std::string own_name() {
   messaging::Communicator* world = find_comm(MPI_COMM_WORLD);
-  if (world == nullptr) return fmt::format("process {}", ::getpid());
+  if (world == nullptr) {
+    const board::Attachment* attachment = joined_attachment;
+    return fmt::format("process {}{}", ::getpid(),
+                       attachment != nullptr ? " on " + attachment->welcome().node_name : "");
+  }
   const bool spawned = engine().attachment().welcome().sponsor.has_value();
   return fmt::format("{}rank {}", spawned ? "spawned " : "", world->rank());
 }
@@ -29,8 +33,8 @@ void abort_job(int code, const std::string& reason, std::optional<ProcessId> vic
   std::fflush(nullptr);
   try {
     // The agent reads the request before it looks at our exit, which then is no news.
-    if (started_engine == nullptr) throw Error("there is no agent yet");
-    engine().attachment().send(board::Abort{status, reason, victim});
+    if (joined_attachment == nullptr) throw Error("there is no agent yet");
+    joined_attachment.load()->send(board::Abort{status, reason, victim});
   } catch (const Error&) {
     fmt::print(stderr, "tocsin: {}\n", reason);
   }

@@ -81,6 +81,7 @@ Result init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided)
   std::setvbuf(stdout, nullptr, _IOLBF, 0);
 
   board::Attachment& attachment = board::Attachment::attach();
+  joined_attachment = &attachment;
   started_engine = new messaging::Engine(attachment);
   open_predefined(MPI_COMM_SELF, "MPI_COMM_SELF", alone_in(self_group));
   open_predefined(MPI_COMM_WORLD, "MPI_COMM_WORLD", find_world());

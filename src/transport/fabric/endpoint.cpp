@@ -1,0 +1,153 @@
+#include "transport/fabric/endpoint.hpp"
+
+#include <rdma/fi_cm.h>
+#include <rdma/fi_errno.h>
+
+#include <algorithm>
+#include <span>
+
+#include "base/copy_bytes.hpp"
+#include "transport/fabric/provider.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+constexpr std::size_t receive_buffer_count = 64;
+constexpr std::size_t send_buffers_per_slab = 32;
+constexpr std::size_t name_max = 256;
+
+template <typename Object, typename Open>
+FabricPointer<Object> opened(std::string_view action, Open open) {
+  Object* object = nullptr;
+  check_fabric(open(&object), action);
+  return FabricPointer<Object>(object);
+}
+
+}  // namespace
+
+Endpoint::Endpoint(const std::string& host) : provider_(choose_provider(host)) {
+  fabric_ = opened<fid_fabric>("open the fabric", [&](auto** result) {
+    return fabric_library().open_fabric(provider_->fabric_attr, result, nullptr);
+  });
+  domain_ = opened<fid_domain>("open the network device", [&](auto** result) {
+    return fi_domain(fabric_.get(), provider_.get(), result, nullptr);
+  });
+  addresses_ = opened<fid_av>("make an address table", [&](auto** result) {
+    fi_av_attr attributes{.type = provider_->domain_attr->av_type};
+    return fi_av_open(domain_.get(), &attributes, result, nullptr);
+  });
+  open_queue();
+  endpoint_ = opened<fid_ep>("make an endpoint", [&](auto** result) {
+    return fi_endpoint(domain_.get(), provider_.get(), result, nullptr);
+  });
+  check_fabric(fi_ep_bind(endpoint_.get(), &addresses_->fid, 0), "bind its address table");
+  check_fabric(fi_ep_bind(endpoint_.get(), &queue_->fid, FI_TRANSMIT | FI_RECV), "bind its queue");
+  check_fabric(fi_enable(endpoint_.get()), "start an endpoint");
+  add_buffers(free_to_receive_, receive_buffer_count, true);
+  add_buffers(free_to_send_, send_buffers_per_slab, false);
+  post_receives();
+}
+
+void Endpoint::open_queue() {
+  fi_cq_attr attributes{.format = FI_CQ_FORMAT_MSG, .wait_obj = FI_WAIT_FD};
+  fid_cq* queue = nullptr;
+  if (fi_cq_open(domain_.get(), &attributes, &queue, nullptr) != 0) {
+    attributes.wait_obj = FI_WAIT_NONE;
+    check_fabric(fi_cq_open(domain_.get(), &attributes, &queue, nullptr), "make a queue");
+  } else if (fi_control(&queue->fid, FI_GETWAIT, &descriptor_) != 0) {
+    descriptor_ = -1;
+  }
+  queue_.reset(queue);
+}
+
+void Endpoint::add_buffers(std::vector<Buffer*>& pool, std::size_t count, bool receives) {
+  Slab slab{std::make_unique_for_overwrite<Buffer[]>(count)};
+  slab.region = opened<fid_mr>("register memory (see `ulimit -l`)", [&](auto** result) {
+    return fi_mr_reg(domain_.get(), slab.buffers.get(), count * sizeof(Buffer), FI_SEND | FI_RECV,
+                     0, slabs_.size(), 0, result, nullptr);
+  });
+  if ((provider_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
+    check_fabric(fi_mr_bind(slab.region.get(), &endpoint_->fid, 0), "bind memory");
+    check_fabric(fi_mr_enable(slab.region.get()), "enable memory");
+  }
+  for (Buffer& buffer : std::span(slab.buffers.get(), count)) {
+    buffer.registration = fi_mr_desc(slab.region.get());
+    buffer.receives = receives;
+    pool.push_back(&buffer);
+  }
+  slabs_.push_back(std::move(slab));
+}
+
+Bytes Endpoint::name() const {
+  Bytes name(name_max);
+  std::size_t size = name.size();
+  check_fabric(fi_getname(&endpoint_->fid, name.data(), &size), "name its endpoint");
+  name.resize(size);
+  return name;
+}
+
+std::optional<Datagrams::Address> Endpoint::resolve(ByteView name) {
+  // The provider reads as much as its own names take, whatever the peer's provider sent.
+  std::array<std::byte, name_max + 1> padded{};
+  if (name.size() > name_max) return std::nullopt;
+  copy_bytes(name, padded.data());
+  fi_addr_t address = FI_ADDR_NOTAVAIL;
+  if (fi_av_insert(addresses_.get(), padded.data(), 1, &address, 0, nullptr) != 1) return {};
+  return address;
+}
+
+bool Endpoint::send(Address peer, ByteView datagram, Ticket ticket) {
+  // The pool grows, so that what is stuck on the way to one peer never holds up another.
+  if (free_to_send_.empty()) add_buffers(free_to_send_, send_buffers_per_slab, false);
+  Buffer& buffer = *free_to_send_.back();
+  copy_bytes(datagram, buffer.bytes.data());
+  buffer.ticket = ticket;
+  if (fi_send(endpoint_.get(), buffer.bytes.data(), datagram.size(), buffer.registration, peer,
+              &buffer.context) != 0) {
+    return false;
+  }
+  free_to_send_.pop_back();
+  return true;
+}
+
+void Endpoint::post_receives() {
+  for (; !free_to_receive_.empty(); free_to_receive_.pop_back()) {
+    Buffer& buffer = *free_to_receive_.back();
+    if (fi_recv(endpoint_.get(), buffer.bytes.data(), buffer.bytes.size(), buffer.registration,
+                FI_ADDR_UNSPEC, &buffer.context) != 0) {
+      return;
+    }
+  }
+}
+
+bool Endpoint::poll(Handler& handler) {
+  std::array<fi_cq_msg_entry, 32> entries;
+  const ssize_t count = fi_cq_read(queue_.get(), entries.data(), entries.size());
+  for (const fi_cq_msg_entry& entry : std::span(entries).first(std::max<ssize_t>(count, 0))) {
+    finish(entry.op_context, entry.len, true, handler);
+  }
+  fi_cq_err_entry failure{};
+  const bool failed = count == -FI_EAVAIL && fi_cq_readerr(queue_.get(), &failure, 0) == 1;
+  if (failed) finish(failure.op_context, 0, false, handler);
+  post_receives();
+  return count > 0 || failed;
+}
+
+void Endpoint::finish(void* context, std::size_t size, bool succeeded, Handler& handler) {
+  if (context == nullptr) return;  // The provider's own trouble, with no operation of ours.
+  Buffer& buffer = *static_cast<Buffer*>(context);
+  if (!buffer.receives) {
+    handler.on_sent(buffer.ticket, succeeded);
+    free_to_send_.push_back(&buffer);
+    return;
+  }
+  if (succeeded && size <= datagram_max) handler.on_datagram(ByteView(buffer.bytes).first(size));
+  free_to_receive_.push_back(&buffer);
+}
+
+bool Endpoint::prepare_to_sleep() {
+  fid* queue = &queue_->fid;
+  return descriptor_ < 0 || fi_trywait(fabric_.get(), &queue, 1) != -FI_EAGAIN;
+}
+
+}  // namespace tocsin::transport

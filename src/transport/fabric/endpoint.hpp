@@ -1,0 +1,65 @@
+#pragma once
+
+#include <rdma/fi_domain.h>
+#include <rdma/fi_endpoint.h>
+
+#include <array>
+#include <cstdint>
+#include <memory>
+#include <string>
+#include <vector>
+
+#include "transport/fabric/datagrams.hpp"
+#include "transport/fabric/library.hpp"
+
+namespace tocsin::transport {
+
+// A process's one reliable-datagram endpoint (FI_EP_RDM), which reaches all of its peers.
+//
+// The provider sees only registered buffers that belong to the endpoint, and no peer may access
+// them remotely. So an operation that never ends, as with a dead peer, has no hold on the program's
+// memory and need not be cancelled.
+class Endpoint final : public Datagrams {
+ public:
+  // `host` is the node's numeric address. Throws Error.
+  explicit Endpoint(const std::string& host);
+
+  [[nodiscard]] Bytes name() const override;
+  [[nodiscard]] std::optional<Address> resolve(ByteView name) override;
+  [[nodiscard]] bool send(Address peer, ByteView datagram, Ticket ticket) override;
+  bool poll(Handler& handler) override;
+  [[nodiscard]] int descriptor() const override { return descriptor_; }
+  [[nodiscard]] bool prepare_to_sleep() override;
+
+ private:
+  struct Buffer {
+    fi_context2 context;  // The provider's, during an operation. A completion points here.
+    void* registration;
+    bool receives;
+    Ticket ticket;
+    alignas(64) std::array<std::byte, datagram_max> bytes;
+  };
+  struct Slab {
+    std::unique_ptr<Buffer[]> buffers;
+    FabricPointer<fid_mr> region;
+  };
+
+  void open_queue();
+  void add_buffers(std::vector<Buffer*>& pool, std::size_t count, bool receives);
+  void post_receives();
+  void finish(void* context, std::size_t size, bool succeeded, Handler& handler);
+
+  FabricPointer<fi_info> provider_;
+  FabricPointer<fid_fabric> fabric_;
+  FabricPointer<fid_domain> domain_;
+  FabricPointer<fid_av> addresses_;
+  FabricPointer<fid_cq> queue_;
+  std::vector<Slab> slabs_;
+  FabricPointer<fid_ep> endpoint_;  // Closed first, which ends its operations.
+  int descriptor_ = -1;
+
+  std::vector<Buffer*> free_to_send_;
+  std::vector<Buffer*> free_to_receive_;
+};
+
+}  // namespace tocsin::transport

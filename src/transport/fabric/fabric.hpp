@@ -1,0 +1,51 @@
+#pragma once
+
+#include <cstdint>
+#include <memory>
+#include <unordered_map>
+
+#include "base/intrusive_list.hpp"
+#include "base/time.hpp"
+#include "transport/fabric/datagrams.hpp"
+#include "transport/fabric/fabric_link.hpp"
+
+namespace tocsin::transport {
+
+// Shares one endpoint among the links of a process, and turns away whoever has no pass.
+class Fabric final : private Datagrams::Handler {
+ public:
+  explicit Fabric(std::unique_ptr<Datagrams> datagrams) : datagrams_(std::move(datagrams)) {}
+
+  [[nodiscard]] Datagrams& datagrams() { return *datagrams_; }
+
+  // Call after polling the sockets. Returns whether anything happened.
+  bool poll(Instant now);
+  // Call a few times a second.
+  void tend();
+  // Returns how long the process may sleep on the descriptor of `datagrams`.
+  [[nodiscard]] Duration prepare_to_sleep();
+
+  // For links.
+  [[nodiscard]] Pass admit(FabricLink& link);
+  void dismiss(Pass pass) { admitted_.erase(pass.link); }
+  // The link is given a turn in each `poll` until it unlinks itself.
+  void attend(FabricLink& link);
+  // Delivers all that has arrived, on every link.
+  bool drain();
+
+ private:
+  struct Admission {
+    FabricLink* link;
+    std::uint64_t secret;
+  };
+
+  void on_datagram(ByteView datagram) override;
+  void on_sent(Datagrams::Ticket ticket, bool succeeded) override;
+
+  std::unique_ptr<Datagrams> datagrams_;
+  std::unordered_map<std::uint64_t, Admission> admitted_;
+  std::uint64_t links_made_ = 0;
+  IntrusiveList<FabricLink> attended_;
+};
+
+}  // namespace tocsin::transport

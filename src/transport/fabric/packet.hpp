@@ -1,0 +1,72 @@
+// What the ends of a fabric link say to each other, by either route. All nodes share a byte order.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <cstring>
+#include <optional>
+
+#include "base/copy_bytes.hpp"
+#include "transport/fabric/datagrams.hpp"
+#include "transport/link.hpp"
+
+namespace tocsin::transport {
+
+// Anybody can send to an endpoint, so a packet is heard only if it shows the pass that its receiver
+// drew for that link. A pass dies with its link, which fences off a peer that is known dead.
+struct Pass {
+  std::uint64_t link = 0;
+  std::uint64_t secret = 0;
+};
+
+enum class PacketKind : std::uint64_t {
+  introduction,  // Only by socket. It has the sender's own pass, and its endpoint's name.
+  probe,         // Only by fabric, and so is its echo. `number` pairs them.
+  echo,
+  receipt,  // It is sent for the sake of `received`.
+  // The rest are numbered.
+  part,  // The beginning of a sent frame that is too long for one packet.
+  sent,
+  lent,
+};
+
+struct PacketHead {
+  Pass pass;
+  PacketKind kind = PacketKind::receipt;
+  std::uint64_t number = 0;
+  std::uint64_t received = 0;  // How many numbered packets its sender has had.
+  Header header{};
+};
+
+inline constexpr std::size_t packet_payload_max = datagram_max - sizeof(PacketHead);
+
+struct Packet {
+  PacketHead head;
+  ByteView payload;
+
+  [[nodiscard]] static std::optional<Packet> from(ByteView bytes) {
+    if (bytes.size() < sizeof(PacketHead) || bytes.size() > datagram_max) return std::nullopt;
+    Packet packet{.payload = bytes.subspan(sizeof(PacketHead))};
+    std::memcpy(&packet.head, bytes.data(), sizeof(PacketHead));
+    if (packet.head.kind > PacketKind::lent) return std::nullopt;
+    return packet;
+  }
+
+  [[nodiscard]] Bytes bytes() const {
+    const ByteView first = std::as_bytes(std::span(&head, 1));
+    Bytes all;
+    all.reserve(first.size() + payload.size());
+    all.insert(all.end(), first.begin(), first.end());
+    all.insert(all.end(), payload.begin(), payload.end());
+    return all;
+  }
+};
+
+// What a packet counts for against the window: roughly the memory that it takes until its receipt.
+[[nodiscard]] constexpr std::size_t packet_weight(std::size_t payload_size) {
+  return payload_size + 128;
+}
+
+inline constexpr std::size_t packet_window = std::size_t{2} << 20;
+
+}  // namespace tocsin::transport

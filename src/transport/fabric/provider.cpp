@@ -1,0 +1,64 @@
+#include "transport/fabric/provider.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdlib>
+#include <cstring>
+
+#include "base/error.hpp"
+
+namespace tocsin::transport {
+namespace {
+
+constexpr std::uint32_t interface_version = FI_VERSION(1, 9);
+
+// We ask for little and accept every restriction, to suit as many providers as we can. Not even
+// order is needed, since links number their packets.
+FabricPointer<fi_info> make_hints() {
+  FabricPointer<fi_info> hints(fabric_library().copy_info(nullptr));
+  if (!hints) throw std::bad_alloc();
+  hints->caps = FI_MSG | FI_REMOTE_COMM;
+  hints->mode = FI_CONTEXT | FI_CONTEXT2;
+  hints->ep_attr->type = FI_EP_RDM;
+  hints->domain_attr->threading = FI_THREAD_DOMAIN;
+  hints->domain_attr->resource_mgmt = FI_RM_ENABLED;
+  hints->domain_attr->mr_mode =
+      FI_MR_LOCAL | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_VIRT_ADDR | FI_MR_ENDPOINT;
+  return hints;
+}
+
+// Null if there are none.
+FabricPointer<fi_info> offers_for(const fi_info& hints, const char* host) {
+  fi_info* offers = nullptr;
+  const int result = fabric_library().get_info(interface_version, host, nullptr,
+                                               host != nullptr ? FI_SOURCE : 0, &hints, &offers);
+  if (result != -FI_ENODATA) check_fabric(result, "list its providers");
+  return FabricPointer<fi_info>(offers);
+}
+
+bool has_internet_addresses(const fi_info& offer) {
+  return offer.addr_format == FI_SOCKADDR || offer.addr_format == FI_SOCKADDR_IN ||
+         offer.addr_format == FI_SOCKADDR_IN6;
+}
+
+}  // namespace
+
+FabricPointer<fi_info> choose_provider(const std::string& host) {
+  const FabricPointer<fi_info> hints = make_hints();
+  FabricPointer<fi_info> best = offers_for(*hints, nullptr);
+  if (!best) {
+    const char* wanted = std::getenv("FI_PROVIDER");
+    throw Error(fmt::format(
+        "libfabric has no provider of reliable datagrams between machines{}\n"
+        "  `fi_info -t FI_EP_RDM` lists those that work here. Name one in FI_PROVIDER, or use "
+        "--transport tcp.",
+        wanted != nullptr ? fmt::format(" that matches FI_PROVIDER={}", wanted) : ""));
+  }
+  if (!has_internet_addresses(*best)) return best;
+
+  hints->fabric_attr->prov_name = strdup(best->fabric_attr->prov_name);
+  FabricPointer<fi_info> beside_agent = offers_for(*hints, host.c_str());
+  return beside_agent ? std::move(beside_agent) : std::move(best);
+}
+
+}  // namespace tocsin::transport

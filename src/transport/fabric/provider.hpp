@@ -1,0 +1,13 @@
+#pragma once
+
+#include <string>
+
+#include "transport/fabric/library.hpp"
+
+namespace tocsin::transport {
+
+// The best provider of reliable datagrams that FI_PROVIDER allows. If it can run on the interface
+// with the numeric address `host`, it does. Throws Error.
+[[nodiscard]] FabricPointer<fi_info> choose_provider(const std::string& host);
+
+}  // namespace tocsin::transport

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+
+#include "transport/fabric/packet.hpp"
+
+namespace tocsin::transport {
+
+// Turns numbered packets, which come in any order and perhaps twice, into frames.
+class Reassembly {
+ public:
+  explicit Reassembly(Inbox& inbox) : inbox_(inbox) {}
+
+  // Returns false if the packet is nonsense. It then counts as not received.
+  [[nodiscard]] bool take(const Packet& packet);
+  [[nodiscard]] std::uint64_t received() const { return received_; }
+
+ private:
+  bool deliver(const Packet& packet);
+  bool gather(const Packet& packet);
+
+  Inbox& inbox_;
+  std::uint64_t received_ = 0;
+  std::map<std::uint64_t, Bytes> early_;
+  Bytes gathered_;
+};
+
+}  // namespace tocsin::transport
