@@ -1,4 +1,5 @@
 // The stream of a TCP link, in pieces of any size, over connections that come and go.
+#include "exact_inbox.hpp"
 #include "input.hpp"
 #include "sockets.hpp"
 #include "transport/tcp/tcp_link.hpp"
@@ -6,34 +7,11 @@
 using namespace tocsin;
 using namespace tocsin::transport;
 
-namespace {
-
-// Its room is exact, so that ASan sees any write beyond the size that the link announced.
-class ExactInbox final : public Inbox {
-  bool on_frame(const Header& header, ByteView payload) override {
-    TOCSIN_ASSERT(payload.size() <= payload_max);
-    room_ = Bytes(payload.begin(), payload.end());
-    return header[0] != std::byte{2};
-  }
-  std::byte* landing(const Header& header, std::size_t size) override {
-    TOCSIN_ASSERT(size <= lent_record_max);
-    if (room_.size() != size) room_ = Bytes(size);
-    return header[0] == std::byte{1} ? nullptr : room_.data();
-  }
-  bool on_landed(const Header& header, std::size_t /*size*/) override {
-    return header[0] != std::byte{2};
-  }
-
-  Bytes room_;
-};
-
-}  // namespace
-
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   static Poller poller;
   static const Bytes payload(3000);
   fuzz::Input input(data, size);
-  ExactInbox inbox;
+  fuzz::ExactInbox inbox;
   TcpLink link(
       inbox, poller, true, [](std::uint32_t) {}, [] {});
   std::array<fuzz::FarEnd, 2> far_ends;

@@ -97,6 +97,10 @@ class Network:
     def namespace(self, node):
         return os.stat(f"/run/netns/{self._hosts[node]}").st_ino
 
+    def sockets(self, node, *selection):
+        """What `ss` says of a host's TCP sockets."""
+        return execute(*self.enter(node), "ss", "-Htni", *selection)
+
     def add_second_network(self):
         """Gives each host an `eth1`, on a switch that no fault reaches."""
         self._ip(self._router, "link add switch type bridge", "link set switch up")

@@ -1,0 +1,47 @@
+// The packets of a fabric link, by either route, from a peer that holds the pass.
+#include "../transport/fake_routes.hpp"
+#include "exact_inbox.hpp"
+#include "input.hpp"
+#include "transport/fabric/fabric.hpp"
+
+using namespace tocsin;
+using namespace tocsin::transport;
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  static const Bytes payload(packet_payload_max + 1);
+  fuzz::Input input(data, size);
+  fuzz::ExactInbox inbox;
+  Fabric fabric(std::make_unique<FakeDatagrams>());
+  auto& datagrams = static_cast<FakeDatagrams&>(fabric.datagrams());
+  FakeSocket* socket = nullptr;
+  const auto make_socket = [&](Inbox& packets) {
+    auto made = std::make_unique<FakeSocket>(packets);
+    socket = made.get();
+    return made;
+  };
+  FabricLink link(inbox, fabric, make_socket, [](bool) {});
+  TOCSIN_ASSERT(link.send({}, {}));
+  const std::optional<Packet> introduction = Packet::from(socket->outgoing.front());
+  TOCSIN_ASSERT(introduction);
+
+  for (Instant now; !input.empty(); now += 100ms) {
+    const PacketHead head{introduction->head.pass, input.draw<PacketKind>(),
+                          input.draw<std::uint64_t>(), input.draw<std::uint64_t>(),
+                          Header{input.draw<std::byte>()}};
+    const std::size_t length = std::min<std::size_t>(input.draw<std::uint16_t>(), payload.size());
+    const Bytes packet = Packet{head, ByteView(payload).first(length)}.bytes();
+    const std::size_t choice = input.below(8);
+    if (choice < 3) {
+      datagrams.incoming.push_back(packet);
+    } else if (choice < 5) {
+      (void)socket->inbox.on_frame({}, packet);
+    } else if (choice == 5) {
+      (void)(input.draw<bool>() ? link.send({}, payload) : link.lend({}, payload) > 0);
+    } else {
+      datagrams.behaviour = static_cast<FakeDatagrams::Behaviour>(input.below(4));
+      fabric.tend();
+    }
+    fabric.poll(now);
+  }
+  return 0;
+}

@@ -1,0 +1,112 @@
+"""What is special to --transport libfabric. TOCSIN_TRANSPORT=libfabric runs any other test on it."""
+
+import contextlib
+import random
+import re
+import signal
+import struct
+
+import pytest
+from harness import Load, program
+
+PORTS = range(24000, 28000)
+
+
+@pytest.fixture(autouse=True)
+def libfabric(monkeypatch):
+    monkeypatch.setenv("TOCSIN_TRANSPORT", "libfabric")
+    monkeypatch.setenv("FI_PROVIDER", "tcp")
+
+
+def start_traffic(job, network):
+    job.start_nodes(program("broken_links"), "traffic", ranks=3, nodes=3, network=network)
+    job.wait_for_output("^round number=2$")
+
+
+def wait_for_rounds(job, count):
+    last = max(record["number"] for record in job.records("round"))
+    job.wait_for_output(f"^round number={last + count}$")
+
+
+def finish_traffic(job):
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert len(job.records("passed")) == 3 and not job.events("eviction")
+
+
+def bytes_by_fabric(network):
+    ours = " or ".join(f"( {end} >= {PORTS[0]} and {end} <= {PORTS[-1]} )" for end in ("sport", "dport"))
+    return sum(map(int, re.findall(r"bytes_received:(\d+)", network.sockets(0, ours))))
+
+
+def listening_ports(network, node):
+    listing = network.sockets(node, "state", "listening")
+    return {int(port) for port in re.findall(rf"{network.addresses[node]}:(\d+)", listing)} - {7470}
+
+
+def test_data_goes_by_the_fabric_through_the_documented_ports(job, new_network):
+    network = new_network(3)
+    start_traffic(job, network)
+    job.wait_until(lambda: bytes_by_fabric(network) > 64 << 20, "data on the fabric")
+    [port] = listening_ports(network, 0)
+    assert port in PORTS and network.sockets(0, "state", "listening").count(":*") == 2
+    finish_traffic(job)
+
+
+def test_a_blocked_fabric_is_reported_and_taken_up_when_it_works(job, new_network):
+    network = new_network(3)
+    for node in network.nodes:
+        network.block(node, "tcp", f"{PORTS[0]}-{PORTS[-1]}")
+    start_traffic(job, network)
+    job.wait_until(lambda: job.events("route"), "a report")
+    assert bytes_by_fabric(network) == 0
+    network.heal()
+    job.wait_until(lambda: "libfabric" in {e["transport"] for e in job.events("route")}, "a return")
+    job.wait_until(lambda: bytes_by_fabric(network) > 16 << 20, "data on the fabric")
+    finish_traffic(job)
+
+
+def test_a_fabric_that_falls_silent_midway_loses_nothing(job, new_network):
+    network = new_network(3)
+    start_traffic(job, network)
+    job.wait_until(lambda: bytes_by_fabric(network) > 16 << 20, "data on the fabric")
+    for node in network.nodes:
+        network.block(node, "tcp", f"{PORTS[0]}-{PORTS[-1]}")
+    wait_for_rounds(job, 5)
+    assert network.packets_harmed() > 0
+    finish_traffic(job)
+
+
+def test_noise_at_the_providers_port_harms_nothing(job, new_network):
+    load = Load(job, new_network(4))
+    dice = random.Random(1)
+    for port in listening_ports(load.network, 0):
+        for _ in range(100):
+            # Half of them begin as the provider's own request for a connection does.
+            length = dice.choice([0, 16, 200, 65535])
+            greeting = struct.pack("!BBH20x", 3, 0, length) if dice.random() < 0.5 else b""
+            with load.network.socket(1) as stranger, contextlib.suppress(ConnectionError):
+                stranger.connect((load.network.addresses[0], port))
+                stranger.sendall(greeting + dice.randbytes(dice.choice([1, 40, 5000])))
+    load.finish()
+
+
+def test_a_crash_is_still_told_by_its_signal(job):
+    Load(job, nodes=2)
+    job.kill_rank(1, signal.SIGSEGV)
+    [death] = job.wait_until(lambda: job.events("death"), "the death")
+    assert "SIGSEGV" in death["cause"]
+
+
+def test_a_missing_provider_is_named_once(run):
+    ended = run(program("transfers"), "sizes", ranks=8, nodes=2, env={"FI_PROVIDER": "pigeon"})
+    assert ended.status != 0
+    assert ended.stderr.count("FI_PROVIDER=pigeon") == 1 and "--transport tcp" in ended.stderr
+
+
+def test_only_a_job_that_asks_for_libfabric_needs_it(run, tmp_path):
+    (tmp_path / "libfabric.so.1").touch()
+    shape = {"ranks": 3, "nodes": 3, "env": {"LD_LIBRARY_PATH": str(tmp_path)}}
+    ended = run(program("transfers"), "sizes", **shape)
+    assert ended.status != 0 and ended.stderr.count("libfabric cannot be loaded") == 1
+    assert run(program("transfers"), "sizes", flags=["--transport", "tcp"], **shape).status == 0

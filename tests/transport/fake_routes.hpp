@@ -1,0 +1,71 @@
+// The two routes of a fabric link. Neither carries anything until a test moves it by hand.
+#pragma once
+
+#include <utility>
+#include <vector>
+
+#include "transport/fabric/datagrams.hpp"
+#include "transport/link.hpp"
+
+namespace tocsin::transport {
+
+class FakeDatagrams final : public Datagrams {
+ public:
+  enum class Behaviour { works, refuses, fails, withholds_completions };
+
+  [[nodiscard]] Bytes name() const override { return Bytes(16); }
+  std::optional<Address> resolve(ByteView /*name*/) override { return 0; }
+  bool send(Address /*peer*/, ByteView datagram, Ticket ticket) override {
+    if (behaviour == Behaviour::refuses) return false;
+    outgoing.emplace_back(datagram.begin(), datagram.end());
+    tickets_.push_back(ticket);
+    return true;
+  }
+  bool poll(Handler& handler) override {
+    const bool any = !incoming.empty();
+    for (const Bytes& datagram : std::exchange(incoming, {})) handler.on_datagram(datagram);
+    if (behaviour == Behaviour::withholds_completions) return any;
+    for (const Ticket ticket : std::exchange(tickets_, {})) {
+      handler.on_sent(ticket, behaviour != Behaviour::fails);
+    }
+    return any;
+  }
+  [[nodiscard]] int descriptor() const override { return -1; }
+  bool prepare_to_sleep() override { return true; }
+
+  Behaviour behaviour = Behaviour::works;
+  std::vector<Bytes> outgoing;
+  std::vector<Bytes> incoming;
+
+ private:
+  std::vector<Ticket> tickets_;
+};
+
+class FakeSocket final : public Link {
+ public:
+  explicit FakeSocket(Inbox& packets) : inbox(packets) {}
+
+  void open(const board::LinkOpened& /*opened*/, std::vector<Descriptor> /*sockets*/) override {}
+  [[nodiscard]] bool was_opened() const override { return true; }
+  bool send(const Header& /*header*/, ByteView payload) override {
+    if (full) return false;
+    outgoing.emplace_back(payload.begin(), payload.end());
+    ++taken_;
+    return true;
+  }
+  std::size_t lend(const Header& /*header*/, ByteView /*payload*/) override { return 0; }
+  [[nodiscard]] Mark mark() const override { return taken_; }
+  [[nodiscard]] bool has_left(Mark /*mark*/) const override { return true; }
+  [[nodiscard]] bool has_returned(Mark /*mark*/) const override { return true; }
+  void recall(const Header& /*header*/) override {}
+  bool receive() override { return false; }
+
+  Inbox& inbox;
+  bool full = false;
+  std::vector<Bytes> outgoing;
+
+ private:
+  Mark taken_ = 0;
+};
+
+}  // namespace tocsin::transport
