@@ -54,7 +54,8 @@ Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info /*inf
     std::fill_n(array_of_errcodes, known, family ? MPI_SUCCESS : MPI_ERR_SPAWN);
   }
   if (family || !status.ok()) return outcome(comm, status);
-  return refusal.value_or(Failure{MPI_ERR_SPAWN, "the root could not start them"});
+  return refusal.value_or(
+      Failure{MPI_ERR_SPAWN, "the root failed; it can start only the job's own program"});
 }
 
 Result comm_get_parent(MPI_Comm& parent) {
