@@ -11,7 +11,6 @@
 #include <thread>
 #include <vector>
 
-#include "sim/scenarios/group_overlays.hpp"
 #include "sim/scenarios/stale_notices.hpp"
 #include "sim/tool/cluster_options.hpp"
 #include "sim/tool/commands.hpp"
@@ -93,23 +92,6 @@ void add_shrink(CLI::App& app) {
   command.callback([trials] { measure("shrink", *trials, run_shrink); });
 }
 
-void add_lines(CLI::App& app) {
-  CLI::App& command = *app.add_subcommand("lines", "Compare the job's overlay with one a group");
-  const auto trials = add_trial_options(command);
-  command.add_option("--silent", trials->silent_nodes, "Nodes that have just lost power");
-  command.callback([trials] {
-    for (const auto& [name, lines] :
-         {std::pair{"a row", Lines::row}, std::pair{"a column", Lines::column},
-          std::pair{"all", Lines::all}}) {
-      for (const bool own : {false, true}) {
-        const LineTrial trial{lines, own, trials->silent_nodes};
-        measure(fmt::format("{}, {}", name, own ? "own overlays" : "the job's"), *trials,
-                [&](const Options& options) { return run_line_revokes(options, trial); });
-      }
-    }
-  });
-}
-
 void add_stale(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("stale", "Reuse ids under late and replayed notices");
   const auto cycles = std::make_shared<std::size_t>(100'000);
@@ -132,7 +114,6 @@ void add_flood_commands(CLI::App& app) {
   add_flood(app);
   add_storm(app);
   add_shrink(app);
-  add_lines(app);
   add_stale(app);
 }
 

@@ -4,8 +4,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <csignal>
-#include <cstdlib>
 
 #include "agent/limits.hpp"
 #include "base/error.hpp"
@@ -16,8 +14,6 @@ namespace {
 
 // What a rank left running, such as a `tee`, gets a moment to finish.
 constexpr Duration leftover_grace = 500ms;
-// So that starting the next standby does not slow the repair that took the last.
-constexpr Duration warming_delay = 50ms;
 constexpr Duration sweep_interval = 20ms;
 
 void check_descriptor_limit(std::size_t rank_count) {
@@ -44,7 +40,6 @@ Crew::Crew(const Context& context, Resources& resources, Program& program,
       board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
       reception_(context.loop, std::bind_front(&Crew::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next_rank(); }),
-      warmer_(context.loop, [this] { start_standby(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
 void Crew::start_ranks() {
@@ -64,7 +59,6 @@ void Crew::start_ranks() {
   }
   update_crowded();
   starter_.start(Duration::zero());
-  if (std::getenv("TOCSIN_WARM_REPLACEMENTS") != nullptr) warmer_.start(warming_delay);
 }
 
 void Crew::start_next_rank() {
@@ -79,38 +73,7 @@ void Crew::start_next_rank() {
   starter_.start(Duration::zero());
 }
 
-void Crew::start_standby() {
-  auto [ours, theirs] = board::Channel::make_pair();
-  const Descriptor nothing(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
-  const std::vector<std::string> variables = {
-      fmt::format("{}={}", board::channel_variable, reception_.directions_to(theirs.get()))};
-  Pipe output = make_pipe();
-  Pipe errors = make_pipe();
-  const Program::Streams streams{.input = nothing.get(),
-                                 .output = output.writing.get(),
-                                 .errors = errors.writing.get(),
-                                 .channel = theirs.get()};
-  const pid_t pid = program_.start(streams, variables, std::nullopt, nullptr);
-  resources_.forward_output(std::nullopt, std::move(output.reading), std::move(errors.reading));
-  standby_ = {pid, std::move(ours), std::move(theirs)};
-}
-
-void Crew::stop_standby() {
-  warmer_.stop();
-  if (standby_) ::kill(standby_->pid, SIGKILL);
-  standby_.reset();
-}
-
 ProcessId Crew::spawn(ProcessId sponsor, const board::Spawn& request) {
-  if (standby_ && !request.arguments) {
-    Process& process = add(std::move(standby_->ours), request.rank, sponsor);
-    children_.emplace(standby_->pid, &process);
-    process.on_started(standby_->pid, std::move(standby_->theirs));
-    standby_.reset();
-    warmer_.start(warming_delay);
-    update_crowded();
-    return process.id();
-  }
   auto [ours, theirs] = board::Channel::make_pair();
   Process& process = add(std::move(ours), request.rank, sponsor);
   try {
@@ -210,7 +173,6 @@ void Crew::update_crowded() {
 }
 
 void Crew::on_child_change(const ChildChange& change) {
-  if (standby_ && standby_->pid == change.pid && change.exit) standby_.reset();
   const auto found = children_.find(change.pid);
   if (found == children_.end()) return;  // An orphan that we adopted.
   Process& process = *found->second;
@@ -259,14 +221,12 @@ void Crew::drain() {
 
 void Crew::release() {
   released_ = true;
-  stop_standby();
   for (auto& [seat, process] : processes_) process.release();
 }
 
 void Crew::dismiss() {
   if (std::exchange(dismissed_, true)) return;
   unstarted_.clear();
-  stop_standby();
   for (auto& [seat, process] : processes_) process.dismiss();
   leftover_groups_.clear();
 }

@@ -53,15 +53,6 @@ class Crew {
     Descriptor channel;  // The process's own end.
   };
 
-  // A replacement that has been started ahead of need, and waits in MPI_Init for its welcome.
-  struct Standby {
-    pid_t pid = 0;
-    Descriptor ours;
-    Descriptor theirs;
-  };
-
-  void start_standby();
-  void stop_standby();
   Process& add(Descriptor channel, std::optional<std::uint32_t> rank,
                std::optional<ProcessId> sponsor);
   void start(Process& process, Descriptor channel,
@@ -88,8 +79,6 @@ class Crew {
   std::uint32_t next_serial_ = 0;
   std::deque<Unstarted> unstarted_;
   Timer starter_;
-  std::optional<Standby> standby_;
-  Timer warmer_;
   bool released_ = false;
   bool dismissed_ = false;
 
