@@ -71,6 +71,29 @@ class TwoEnds : public testing::Test {
   End receiver{far};
 };
 
+TEST_F(TwoEnds, AfterALossOrderedMessagesGoTwiceButNoticesOnce) {
+  const auto datagrams_for = [&](Delivery delivery) {
+    sender.links.send(far, delivery, message(8, 1));
+    const std::vector<Datagram> datagrams = sender.flush(now);
+    receiver.receive(now, datagrams);
+    exchange();
+    return datagrams.size();
+  };
+  EXPECT_EQ(datagrams_for(Delivery::ordered), 1);
+
+  for (const bool is_lost : {true, false}) {
+    receiver.links.send(near, Delivery::unreliable, message(8, 2));
+    const std::vector<Datagram> datagrams = receiver.flush(now);
+    if (!is_lost) sender.receive(now, datagrams);
+  }
+  EXPECT_EQ(datagrams_for(Delivery::ordered), 2);
+  EXPECT_EQ(datagrams_for(Delivery::unordered), 1);
+
+  now += 1min;
+  EXPECT_EQ(datagrams_for(Delivery::ordered), 1);
+  EXPECT_EQ(receiver.received.size(), 4);
+}
+
 TEST_F(TwoEnds, DeliversOnceAndInOrderThroughHeavyLoss) {
   std::vector<Bytes> sent;
   for (unsigned number = 0; number < 300; ++number) {

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "sim/cluster.hpp"
 #include "sim/held.hpp"
@@ -44,6 +45,37 @@ TEST(Revoke, AStormCostsOneFloodAndIsNoSlower) {
 TEST(Revoke, ManyGroupsAtOnceShareTheirDatagrams) {
   const sim::FloodCost cost = sim::run_flood({.nodes = 64, .seed = sim::test_seed()}, 0, 128);
   EXPECT_LE(cost.datagrams, 64 * 11);
+}
+
+TEST(Revoke, TheTreeReachesEveryoneWithOneNoticeEach) {
+  sim::Cluster cluster({.nodes = 100, .seed = sim::test_seed()});
+  cluster.rank(77).revoke(world);
+  ASSERT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 5ms));
+  EXPECT_EQ(cluster.total(&Counters::revoke_notices_sent), 99);
+}
+
+TEST(Revoke, TheFloodMendsABrokenTree) {
+  sim::Cluster cluster({.nodes = 100, .seed = sim::test_seed()});
+  const NodeId origin{77};
+  const NodeId child = cluster.machine(origin).node().neighbors().front();
+  const sim::Held cut(cluster.network(), origin, child);
+  cluster.ranks_on(origin).front().revoke(world);
+  cluster.run_for(4ms);
+  ASSERT_FALSE(cluster.machine(child).is_revoked(world));
+  EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 10ms));
+}
+
+TEST(Revoke, GroupsRevokedFromManyNodesCostAFewFloods) {
+  sim::Cluster cluster({.nodes = 64, .seed = sim::test_seed()});
+  std::vector<GroupKey> groups(64);
+  for (GroupKey& group : groups) group = cluster.create_group(cluster.all_ranks());
+  cluster.settle();
+  for (std::size_t rank = 0; rank < groups.size(); ++rank) cluster.rank(rank).revoke(groups[rank]);
+  for (const GroupKey group : groups) {
+    ASSERT_TRUE(cluster.run_until(sim::revoked_everywhere(group), 20ms));
+  }
+  cluster.settle();
+  EXPECT_LE(cluster.total(&Counters::notice_datagrams), 10 * 64 * 10);
 }
 
 TEST(Revoke, NobodyIsMissedWhenForwardersDie) {

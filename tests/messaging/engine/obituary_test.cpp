@@ -17,6 +17,7 @@ TEST(Obituary, LaterListsExtendEarlierOnes) {
 
   EXPECT_THAT(obituary.dead_among(members),
               testing::ElementsAre(process(2, 0), process(1, 1), process(1, 0)));
+  EXPECT_THAT(obituary.dead_among(members, 2), testing::ElementsAre(process(1, 0)));
   EXPECT_TRUE(obituary.contains(process(1, 77)));
   EXPECT_FALSE(obituary.contains(process(2, 1)));
 }
