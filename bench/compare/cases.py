@@ -51,7 +51,7 @@ def fault_cases(samples):
 
 def fault_free_cases(rounds, seconds):
     pairs = {"latency:8": "8 B latency", "stream:1048576": "1 MiB streamed"}
-    steps = {"allreduce:8": "8 B allreduce", "step:8192": "Step", "uneven_step:8192": "Uneven step"}
+    steps = {"allreduce:8": "8 B allreduce", "step:8192": "Step", "uneven_step:32768": "Uneven step"}
     for name, ranks, nodes, where, figures in [
         ("pair-memory", 2, 1, "shared memory", pairs),
         ("pair-tcp", 2, 2, "TCP", pairs),

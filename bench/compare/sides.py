@@ -68,14 +68,14 @@ class OpenMpi(Side):
         if ranks > len(os.sched_getaffinity(0)):
             words += ["--oversubscribe"]
             settings["mpi_yield_when_idle"] = 1
-        # Every node would bind its ranks to the same cores.
-        if "--oversubscribe" in words or nodes > 1:
-            words += ["--bind-to", "none"]
-        if nodes > 1:
+        words += ["--bind-to", "none" if "--oversubscribe" in words else "core"]
+        if nodes == ranks:
+            # Daemons would each bind their rank to the same core, and TCP alone needs none.
+            settings |= {"pml": "ob1", "btl": "tcp,self", "btl_tcp_if_include": "lo"}
+        elif nodes > 1:
             words += ["--host", hosts(ranks, nodes)]
             words += ["--prtemca", "plm_ssh_agent", HERE / "local-shell"]
             words += ["--prtemca", "plm_ssh_no_tree_spawn", 1]
-        if nodes > 1 and faults:
             settings["coll"] = "^han"  # With it, an allreduce that lost a member can succeed.
         for name, value in settings.items():
             words += ["--mca", name, value]
@@ -95,6 +95,8 @@ class Mpich(Side):
 
     def launcher(self, ranks, nodes, faults):
         words = ["mpiexec.mpich", "-n", ranks]
+        if ranks <= len(os.sched_getaffinity(0)):
+            words += ["-bind-to", "core"]
         if nodes > 1:
             assert ranks == nodes
             words += ["-genv", "MPIR_CVAR_NOLOCAL", 1, "-genv", "UCX_TLS", "tcp,self"]
