@@ -85,9 +85,19 @@ void Process::send(const board::Reply& reply, std::span<const int> descriptors) 
   ring();
 }
 
+void Process::send_quietly(const board::Reply& reply) {
+  if (has_ended()) return;
+  channel_->send(wire::encode(reply), {});
+  raise_flag();
+}
+
 void Process::ring() {
-  ++seat_.mail;
+  raise_flag();
   seat_.doorbell.ring(doorbell());
+}
+
+void Process::raise_flag() {
+  ++seat_.mail;
   if (channel_->has_backlog() && !backlog_timer_.running()) backlog_timer_.start(backlog_interval);
 }
 

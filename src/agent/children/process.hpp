@@ -48,6 +48,8 @@ class Process {
   void on_child_reaped(ExitStatus status);
 
   void send(const board::Reply& reply, std::span<const int> descriptors = {});
+  // Leaves waking the process to the board's `wake_all`, which must follow.
+  void send_quietly(const board::Reply& reply);
   // Mail that it has no room for stays with the agent, descriptors and all. This is true while the
   // agent cannot afford to keep more of them.
   [[nodiscard]] bool is_congested() const;
@@ -85,6 +87,7 @@ class Process {
   void end();
   void report_fate();
   void ring();
+  void raise_flag();
   void flush_backlog();
   void kill();
 

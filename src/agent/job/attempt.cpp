@@ -11,6 +11,8 @@ namespace tocsin::agent {
 namespace {
 
 constexpr std::uint8_t cannot_run_status = 127;  // As a shell has it.
+// Beyond this many voters it is faster to wake the whole node, whose ranks then help.
+constexpr std::size_t decisions_rung_max = 16;
 
 }  // namespace
 
@@ -65,11 +67,15 @@ void Attempt::on_decided(const protocol::Decided& decided) {
   if (decided.process == ending_.voter(context_.settings.self)) {
     ending_.on_decided(decided.decision);
   } else if (Process* process = crew_.find(decided.process)) {
-    process->send(board::Decided{decided.key, decided.decision});
+    const board::Decided reply{decided.key, decided.decision};
+    if (++decisions_since_wake_ <= decisions_rung_max) return process->send(reply);
+    process->send_quietly(reply);
+    has_news_ = true;
   }
 }
 
 void Attempt::wake() {
+  decisions_since_wake_ = 0;
   if (std::exchange(has_news_, false)) crew_.board().wake_all();
 }
 

@@ -65,6 +65,7 @@ class Attempt final : Process::Observer {
   Inquest inquest_;
   Ending ending_;
   bool has_news_ = false;
+  std::size_t decisions_since_wake_ = 0;
 };
 
 }  // namespace tocsin::agent
