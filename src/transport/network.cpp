@@ -104,11 +104,12 @@ bool Network::may_sleep() {
   return sleep_max_ > 0s;
 }
 
-void Network::sleep() {
+void Network::sleep(Duration limit) {
   if (way_to_sleep_ == Sleep::on_descriptor) {
-    poller_.wait(sleep_max_);
+    poller_.wait(std::min(limit, sleep_max_));
   } else {
-    attachment_.seat().doorbell.sleep_on_futex(1s);  // Waking now and then finds a lapsed lease.
+    // Waking now and then finds a lapsed lease.
+    attachment_.seat().doorbell.sleep_on_futex(std::min<Duration>(limit, 1s));
   }
 }
 

@@ -35,7 +35,7 @@ class Network {
   // make any call but these and `poll_sockets`.
   void prepare_to_sleep();
   [[nodiscard]] bool may_sleep();  // Ask last of all.
-  void sleep();
+  void sleep(Duration limit);      // May return early.
   void finish_sleep();
   // Ends another thread's sleep.
   void interrupt_sleep();

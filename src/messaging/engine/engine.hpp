@@ -83,7 +83,7 @@ class Engine {
     if (Peer* near = peer(process)) near->link().wake_peer();
   }
 
-  // Lets others that share this core run first.
+  // If this process has only one core, lets the others on it run first.
   void give_way();
 
   [[nodiscard]] bool is_dead(ProcessId process) const { return obituary_.contains(process); }
@@ -150,7 +150,7 @@ class Engine {
   // waiting.cpp
   void block(const std::function<bool()>& condition);
   bool spin_on_memory(const std::function<bool()>& condition);
-  bool sleep_unless(const std::function<bool()>& condition);
+  bool sleep_unless(const std::function<bool()>& condition, bool urgent);
 
   // long_wait.cpp
   [[nodiscard]] board::Wait describe_wait() const;

@@ -34,6 +34,7 @@ void Engine::read_news() {
 void Engine::read_losses(std::span<const board::Loss> losses) {
   // A process may have sent its last message, over a link still in the mail, just before it died.
   if (attachment_.has_mail()) read_mail();
+  patience_.on_death(Clock::now());
   const std::size_t known_before = obituary_.count();
   std::vector<ProcessId> lost_peers;
   for (const board::Loss& loss : losses) {

@@ -18,15 +18,19 @@ constexpr Duration slow_yield = 2ms;
 constexpr Duration rest_min = 10ms;
 constexpr Duration rest_max = 640ms;
 
+constexpr Duration alarm_time = 1ms;
+
 }  // namespace
 
 Patience::Step Patience::next_step(Instant now, Duration idle, bool crowded) const {
-  const bool may_yield = now >= no_yield_until_;
+  const bool may_yield = now >= no_yield_until_ && now >= alarmed_until_;
   if (crowded || core_wanted_) return may_yield && idle < yield_max ? Step::yield : Step::sleep;
   if (idle > spin_max) return Step::sleep;
   const bool due = idle >= spin_between_yields && now - last_yield_ >= spin_between_yields;
   return due ? Step::yield : Step::spin;
 }
+
+void Patience::on_death(Instant now) { alarmed_until_ = now + alarm_time; }
 
 void Patience::on_yielded(Instant before, Instant after) {
   last_yield_ = after;

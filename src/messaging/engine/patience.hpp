@@ -17,12 +17,23 @@ class Patience {
   // `idle` is how long it has found none. `crowded` says that others are known to need its core.
   [[nodiscard]] Step next_step(Instant now, Duration idle, bool crowded) const;
   void on_yielded(Instant before, Instant after);
+  // Others that the death has woken need the core, and whoever it fails will soon revoke.
+  void on_death(Instant now);
+
+  // A sleeper can ask to take the core as soon as it is woken. That speeds the news of a fault, but
+  // slows ordinary messages, so it is only for a wait that has lasted this long, or follows a
+  // death.
+  static constexpr Duration urgent_after = 10ms;
+  [[nodiscard]] bool is_urgent(Instant now, Duration idle) const {
+    return idle >= urgent_after || now < alarmed_until_;
+  }
 
  private:
   Instant last_yield_;
   bool core_wanted_ = false;  // Another process ran during the last yield.
   Duration rest_{};
   Instant no_yield_until_;
+  Instant alarmed_until_;
 };
 
 }  // namespace tocsin::messaging

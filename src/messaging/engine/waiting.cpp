@@ -30,7 +30,8 @@ void Engine::poll() {
 }
 
 void Engine::give_way() {
-  if (attachment_.board().crowded() && !calling_out_) yield();
+  cpu_set_t cores;
+  if (sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) == 1) yield();
 }
 
 void Engine::block(const std::function<bool()>& condition) {
@@ -62,7 +63,8 @@ void Engine::block(const std::function<bool()>& condition) {
           note_wait(now, now - *idle_since);
           noted = true;
         }
-        moved = sleep_unless(condition) || make_progress();
+        moved =
+            sleep_unless(condition, patience_.is_urgent(now, now - *idle_since)) || make_progress();
         break;
     }
   }
@@ -87,7 +89,7 @@ bool Engine::spin_on_memory(const std::function<bool()>& condition) {
 }
 
 // Returns true if it found a reason not to sleep.
-bool Engine::sleep_unless(const std::function<bool()>& condition) {
+bool Engine::sleep_unless(const std::function<bool()>& condition, bool urgent) {
   if (gate_.has_sleeper()) {
     gate_.await_sleeper();
     return false;
@@ -95,9 +97,10 @@ bool Engine::sleep_unless(const std::function<bool()>& condition) {
   network_.prepare_to_sleep();
   const bool has_work = make_progress() || condition() || !network_.may_sleep();
   if (!has_work) {
-    gate_.be_sleeper([this] {
-      const ShortSlice ready_to_preempt;
-      network_.sleep();
+    gate_.be_sleeper([this, urgent] {
+      std::optional<ShortSlice> ready_to_preempt;
+      if (urgent) ready_to_preempt.emplace();
+      network_.sleep(urgent ? Duration::max() : Patience::urgent_after);
       attachment_.board().help_to_wake();
     });
   }
