@@ -45,13 +45,16 @@ std::string named(const Picture& picture, const Numbers& nodes) {
 }
 
 std::string whole_seconds(std::int64_t seconds) {
+  // Other machines' clocks may be anywhere.
+  seconds = std::clamp<std::int64_t>(seconds, 0, Duration::max() / 1s);
   if (seconds >= 60) return agent::in_words(std::chrono::seconds(seconds));
-  return fmt::format("{}s", std::max<std::int64_t>(seconds, 0));
+  return fmt::format("{}s", seconds);
 }
 
 std::string ago(const Picture& picture, std::int64_t time_ns) {
   if (time_ns == 0) return {};
-  return fmt::format(", {} ago", whole_seconds((picture.time_ns - time_ns) / 1'000'000'000));
+  return fmt::format(", {} ago",
+                     whole_seconds((picture.time_ns / 1000 - time_ns / 1000) / 1'000'000));
 }
 
 std::string section(std::string_view title, const std::string& headline, const Lines& lines = {}) {
