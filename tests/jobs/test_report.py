@@ -88,7 +88,7 @@ def test_a_real_job_that_loses_a_rank_and_then_a_node(job, show, browser):
 
     job.start(tool("flood"), "--grid", "64x64", "--steps", 10**6, "--step-ms", 2, ranks=12, nodes=6)
     wait_for("in_memory", 1)
-    job.kill_rank(3, signal.SIGSEGV)
+    job.kill_rank(3)
     wait_for("restored", 1)
     job.kill_nodes(4)
     wait_for("restored", 2)
@@ -97,7 +97,7 @@ def test_a_real_job_that_loses_a_rank_and_then_a_node(job, show, browser):
 
     text = show(job.folder / "events.jsonl")
     assert count(browser, "details") == 2
-    for phrase in ["with status 130", "Rank 3 on", "was killed by SIGSEGV", "Ranks 8–9 were lost",
+    for phrase in ["with status 130", "Rank 3 on", "was killed by SIGKILL", "Ranks 8–9 were lost",
                    "The last survivor is told", "Repaired, with 12 ranks", "Running again"]:
         assert phrase in text
     assert (count(browser, "#incident-1 .reached"), count(browser, "#incident-1 .crashed")) == (6, 1)

@@ -94,13 +94,13 @@ def test_a_job_over_ssh_is_found_on_the_login_machine_and_on_its_hosts(new_site,
 
 def test_the_dead_are_listed_with_their_causes(job):
     start(job, "idle")
-    job.kill_rank(5, signal.SIGSEGV)
+    job.kill_rank(5)
     job.kill_nodes(0)
     status = status_when(job, lambda s: [d["cause"] for d in s["deaths"]] == [
-        "went with the node", "went with the node", "was killed by SIGSEGV"])
+        "went with the node", "went with the node", "was killed by SIGKILL"])
     assert status["dead_ranks"] == [0, 1, 5]
     assert (status["nodes"][0]["state"], status["nodes"][0]["why"]) == ("evicted", "its agent is gone")
-    assert re.search(r"rank 5 on \S+ was killed by SIGSEGV", ask(job, "--job", status["job"], *UNHURRIED).stdout)
+    assert re.search(r"rank 5 on \S+ was killed by SIGKILL", ask(job, "--job", status["job"], *UNHURRIED).stdout)
 
 
 @pytest.mark.parametrize("way, kind", [
