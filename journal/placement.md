@@ -29,6 +29,9 @@ slower than `none`, presumably because a bound rank cannot move away from a stra
 on a quiet machine with several sockets, and none was at hand. Switching binding off when the machine looks
 busy was rejected, since the same command would then place ranks differently from run to run.
 
+That default did not last on machines with one memory domain. On a quiet one, two strangers made a
+bound job's allreduce over twenty times slower ([waiting.md](waiting.md)), so there it is now `none`.
+
 Known weaknesses: two ranks on two sockets get a socket each, which suits memory bandwidth and not
 latency; and a share may straddle sockets if the ranks do not divide evenly among them.
 

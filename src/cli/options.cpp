@@ -1,6 +1,7 @@
 #include "cli/options.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -127,7 +128,7 @@ std::vector<Flag> flags_for(Given& given) {
      number_into(job.spare_nodes, 0, node_count_max)},
     {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
      number_into(job.max_restarts, 0, 65534)},
-    {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share)",
+    {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share if NUMA)",
      [&](Words values) { options.binding = parse_binding(values[0]); }},
     {{"--overlay-degree"}, {"LINKS"}, "For tests: so few links per node that notices take many hops",
      number_into(job.overlay_degree, 2, node_count_max)},
@@ -223,6 +224,11 @@ std::uint32_t count_ranks(const Given& given) {
 }
 
 }  // namespace
+
+Binding default_binding() {
+  const bool has_several_memories = ::access("/sys/devices/system/node/node1", F_OK) == 0;
+  return has_several_memories ? Binding::share : Binding::none;
+}
 
 RunOptions parse_run_options(std::string_view command, Words words,
                              const Surroundings& surroundings) {

@@ -14,6 +14,10 @@ namespace tocsin::cli {
 
 enum class Binding { share, core, none };
 
+// A bound rank cannot move away from a stranger on its core, and the whole job then waits for it.
+// So binding is the default only where it keeps ranks near their memory.
+[[nodiscard]] Binding default_binding();
+
 struct RunOptions {
   // All but the job id, the key, the nodes and what depends on which node this is.
   agent::Settings job;
@@ -26,7 +30,7 @@ struct RunOptions {
   Duration start_timeout = 10min;
   std::string working_folder;
   std::string output_folder;
-  Binding binding = Binding::share;
+  Binding binding = default_binding();
   bool libfabric = false;
 
   // For starting the other hosts.
