@@ -26,7 +26,7 @@ leader communicator for this must revoke and repair those too; we have none.
 
 ## How the figures were taken
 
-`bench/collectives.c`, in microseconds a call, as the least of many short batches. The machine (32 cores)
+`bench/collectives.c` (since folded into `bench/fault_free.c`), in microseconds a call, as the least of many short batches. The machine (32 cores)
 always had 30 to 80 runnable processes from other work. There our waits soon give up spinning, and an 8 B
 allreduce takes hundreds of microseconds whatever the algorithm. So, to compare algorithms, the build was
 patched to spin always and to read its constants from the environment, and each rank had a session, and so a
@@ -68,7 +68,9 @@ level at best. Unpatched and under load, our medians were far worse than theirs.
 
 The first guess was 8 KiB everywhere. It is now 4 KiB on one node and 32 KiB on several.
 
-### More ranks than cores: not settled
+### More ranks than cores
+
+This was settled later, by [pools.md](pools.md).
 
 With 128 ranks on 32 cores, every hop waits for its receiver's turn on a core; four ranks on one core took
 6.3 µs an allreduce. So such a node uses a tree, with two messages a rank, and not an exchange, with seven. The
@@ -87,6 +89,56 @@ of 600 and more. The tree and its radix of 8 rest on counting messages, not on t
 | AVX2, chosen at load time | 0.19 | 1.96 | 16.7 | 635 |
 
 Beyond the first cache, memory sets the pace. We keep the one loop that runs on every x86-64.
+
+## On a quiet machine
+
+`mpiexec -n 16 --bind-to none fault_free 0.1 CASE:BYTES` on 32 idle AMD EPYC cores, calls back to back. Microseconds,
+the median of three runs. MPICH 4.0.2 ran with `-bind-to core`.
+
+| | `baseline` | Now | MPICH | What changed |
+|---|---|---|---|---|
+| Reduce, 8 B | 14.9 | 1.3 | 9.8 | A queue for each source |
+| Reduce, 1 MiB | 1,076 | 818 | 898 | Halving |
+| Bcast, 8 B | 1.54 | 1.20 | **0.93** | Radix 4 |
+| Bcast, 1 MiB | 1,013 | 642 | 805 | Scatter and gather |
+| Bcast, 8 MiB | 8,794 | 5,433 | 5,271 | The same |
+| Scatter, 8 B | 2.7 | 2.6 | **0.92** | |
+| Alltoall, 32 KiB | 327 | 327 | **173** | |
+| Alltoall, 64 KiB | 648 | 373 | 458 | One copy |
+| Allgather, 16 KiB | 184 | 161 | 156 | Direct |
+| Allgather, 64 KiB | 678 | 402 | 603 | Direct, one copy |
+| Allgather, 1 MiB | 10,080 | 6,870 | 8,179 | The same |
+
+- The short reduce was not slow in itself. Leaves ran ahead, and the root searched through all that they had
+  sent for each message of a slower child. Making an occasional send synchronous would also bound that, but a
+  program that wrongly counts on buffering would then hang once in a while. Not built.
+- Halving a reduce against the tree, in one run: 19 / 15 us at 16 KiB, 60 / 79 at 64 KiB, 8,856 / 20,750 at
+  8 MiB; on 8 nodes, 86 / 30, 122 / 117 and 11,450 / 24,700. Hence 64 KiB.
+- We expected a flat tree to suit a long broadcast, with everybody reading the root at once. It was the worst:
+  1,882 us for 1 MiB, against 841 for the binomial tree.
+- One copy for *every* collective message of 32 KiB or more took a 64 KiB broadcast from 52 us to 140, so only
+  direct exchanges use it. Below that it gains little (276 us for the 32 KiB alltoall) or loses (132 for 86 at
+  8 KiB). Posting fewer turns at once did not close the gap at 32 KiB either, and we do not know its cause.
+- The direct allgather gains partly because this benchmark, like the usual ones, hardly changes its input. Sent
+  from a fresh copy, 64 KiB took 691 us, against 861 for the old way in that run.
+- Types with gaps needed nothing. Every other double, 1 MiB of them, goes one way in 541 us; MPICH takes 3,467
+  and Open MPI 4.1 takes 1,185.
+
+### Between nodes
+
+`mpiexec -n RANKS --local-nodes NODES fault_free 0.25 allreduce:8 uneven_step:32768`, over loopback on those 32
+cores. Allreduce / uneven step, in microseconds; two runs where there were two.
+
+| Nodes x ranks | Pairs | Cliques of 4 | Up and down a tree of radix 4 |
+|---|---|---|---|
+| 16 x 1 | **69** / 244 | 94 / 286 | 84 / 238 |
+| 16 x 8 | 238 / 936, 186 / 2,561 | 299 / 1,153, 234 / 992 | 173 / 1,057, 2,295 / 982 |
+| 32 x 1 | 172 / 446, 123 / 344 | 184 / **366**, 142 / **330** | 185 / 473, 150 / 373 |
+| 128 x 1 | 843 / 2,669 | 1,275 / 2,290 | **466 / 1,322** |
+
+On loopback a message costs its sender's time and nothing else, so with 128 nodes on 32 cores the tree, with the
+fewest messages, wins. It is 1da33c7, and bfdac31 took it out: among 512 real machines it would take ten network
+latencies where cliques take five. That is still reasoning; **the three have not been compared on a real network**.
 
 ## Where we differ from MPICH
 
@@ -109,6 +161,6 @@ its suite, and `struct-no-real-types` (a negative extent for a lone `MPI_LB`), w
 ## Known limits
 
 - A derived type that is not contiguous is packed whole before it is sent, so it needs a copy's worth of memory.
-- `MPI_Reduce` and the scans send the whole message in every round; there is no variant for long ones.
+- The scans send the whole message in every round; there is no variant for long ones.
 - `MPI_Alltoall` with blocks above 2 KiB, a dense `MPI_Alltoallv`, and gathers and scatters on an
   intercommunicator connect a rank to every peer that it has data for.

@@ -4,7 +4,7 @@ Ranks talk through shared memory within a node and TCP between nodes. Either end
 any instruction, a connection may break while both ends live, and a call that fails must let go of
 its buffer at once. None of that may cost anything while nothing fails.
 
-All figures are from `bench/point_to_point.c`, built against each library, in microseconds. They
+All figures are from `bench/point_to_point.c` (since folded into `bench/fault_free.c`), built against each library, in microseconds. They
 were taken on a 32-core virtual machine that was busy with other work (load average about 100), on
 three cores and at a raised priority. The host decides whether two of those cores share a cache,
 which changes the short-message figures by a factor of two or three from run to run. Differences of

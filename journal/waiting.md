@@ -3,7 +3,7 @@
 A rank may have a core to itself, share it with ranks that are waiting too, or share it with one
 that is computing. No one way to wait suits all three.
 
-`bench/crowded.c` times an 8-byte allreduce, a step of uneven work with halos, and *busy*: the
+`bench/crowded.c` (since folded into `bench/fault_free.c`) timed an 8-byte allreduce, a step of uneven work with halos, and *busy*: the
 allreduce among one rank in four while the others compute. Figures are means in microseconds, as the
 range over two or three runs of `taskset -c CORES mpiexec -n N crowded`. The machine was loaded with
 other work, so we used four cores at a raised priority. The variants differ only in the constants of
@@ -53,5 +53,48 @@ that its owner is asleep. With several threads in the library, one sleeps there 
 behind it. Nobody else may poll the sockets meanwhile, since that would take the edge-triggered
 event that was meant to wake the sleeper.
 
-Not measured yet: 128 ranks on 32 quiet cores. Four ranks to a core on four cores has the same
-ratio, but not the same tree.
+## On 32 quiet cores
+
+`mpiexec -n N fault_free SECONDS allreduce:8 step:8192 uneven_step:32768` on a virtual machine with AMD EPYC
+cores and nothing else running; 0.3 to 0.8 s a case, one run unless there is a range. Medians in
+microseconds. The variants were one build, with its constants read from the environment.
+
+| 128 ranks | Allreduce | Step | Uneven step |
+|---|---|---|---|
+| Always sleep | 867 | 1,398 | 1,658 |
+| **Yield for 1 ms, then sleep** | 21-33 | 175-240 | 478-577 |
+| Yield for 5 or 10 ms | 21-32 | 193-265 | 466-554 |
+| For 5 ms, and rest only after a second slow yield | 22 | 194-205 | 490-506 |
+| Spin for 10 us before a sleep, while resting | 38 | 244 | 2,894 |
+| Four neighbouring ranks pinned to each core | 17-28 | 137-190 | 420-466 |
+
+So the constants stayed. Pinning gains up to a quarter, and we left it out for what binding does below.
+
+With one rank in four in the allreduce and the others computing (`busy`), a call takes 0.6 to 1.4 ms in
+most runs and took 8 ms in one; the `baseline` tag takes 2.9 to 3.8 ms. That case is still at the
+scheduler's mercy.
+
+### When another program takes cores
+
+Under heavy load the 16-rank allreduce had been seen to fall from 2 us to 400, and we suspected the rest
+after a slow yield. That was wrong. Each stranger below is `setsid sh -c 'while :; do :; done'`.
+
+| 16 ranks: allreduce / uneven step | 12 strangers | 24 | 40 |
+|---|---|---|---|
+| **As it is, unbound** | 1.8 / 121 | 9 / 272 | 2,069 / 4,015 |
+| While resting, spin for 100 us before a sleep | 1.7 / 120 | 12 / 250 | 6,122 / 11,750 |
+| The same, for 1 ms | 2.1 / 119 | 12 / 246 | 20,000 / 50,000 |
+| Yield every 500 us, not 20 | 1.8 / 117 | 11 / 598 | |
+| Never yield | 1.9 / 116 | 4,517 / 8,025 | |
+| A session, and so a scheduler share, for each rank | 1.8 / 113 | 57 / 358 | 622 / 2,525 |
+| `--bind-to share` | 1.7 / 120 | 2,090 / 5,880 | |
+| MPICH 4.0.2 | 4.0 / 131 | 23,990 / 30,000 | 14,000 / 20,000 |
+| Open MPI 4.1, bound | 3.5 / 134 | 138,000 / 206,000 | |
+
+While any cores are free, ranks that yield and sleep gather on them. Once every core has a stranger, each
+call waits for some rank's turn, and spinning only spends that rank's share sooner. A session for each rank
+helps there, by taking more of the machine, and hurts before; we keep one session.
+
+What did break was binding, which had just become the default: 28 ranks and 2 strangers took 53 us bound
+and 2.2 unbound. Ranks are now bound by default only on machines with several memory domains, and there
+this weakness remains.
