@@ -114,6 +114,8 @@ the median of three runs. MPICH 4.0.2 ran with `-bind-to core`.
   program that wrongly counts on buffering would then hang once in a while. Not built.
 - Halving a reduce against the tree, in one run: 19 / 15 us at 16 KiB, 60 / 79 at 64 KiB, 8,856 / 20,750 at
   8 MiB; on 8 nodes, 86 / 30, 122 / 117 and 11,450 / 24,700. Hence 64 KiB.
+- A long allreduce on one node goes in pieces of 256 KiB. That won six runs of six, by 0 to 14% at 1 MiB (medians
+  1,300 against 1,426; MPICH 1,519) and 4 to 15% at 8 MiB. Pieces of 128 KiB lost, and of 512 KiB tied, in one run.
 - We expected a flat tree to suit a long broadcast, with everybody reading the root at once. It was the worst:
   1,882 us for 1 MiB, against 841 for the binomial tree.
 - One copy for *every* collective message of 32 KiB or more took a 64 KiB broadcast from 52 us to 140, so only

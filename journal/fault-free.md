@@ -26,6 +26,27 @@ more ranks than cores Open MPI ran unbound with `mpi_yield_when_idle`, and MPICH
 The host moves virtual cores between caches, which is why the first row has two values for everybody. In one
 of the three runs, the uneven step at 128 ranks was only 1.4 times as fast as Open MPI's.
 
+The 1 MiB allreduce was cut into pieces after this table, which gained a few percent.
+
+## TCP
+
+With `--local-nodes 2` over loopback, every library falls near one of two values, again by the host's choice. Twelve
+runs each, bound to cores and taken in turn:
+
+| | 8 B one way, near / far | 1 MiB streamed, near / far |
+|---|---|---|
+| Tocsin | 6.3-6.4 / 8.0-8.8 | 175-188 / 268-306 |
+| MPICH | 5.9-6.2 / 7.9-10.2 | 151-173 / 280-325 |
+| Open MPI (the three runs above) | 6.7-6.8 | 222-232 |
+
+So latency is within 10%, and so is bandwidth between far cores; **between near ones it is about 15% behind MPICH**.
+
+Three runs in a row gave 8.2 to 8.4 us where `baseline` had 6.2 to 6.3, and we suspected the 20 ms floor under the
+kernel's resend timeout, which was new. Without it, the same two values came up. Reading the likeliest socket before asking
+epoll took 5.9 us to 5.3 between two bound ranks, but slowed a 16-rank allreduce by 10 to 30%, and was dropped.
+
+## Messages of middle size
+
 From a buffer that never changes, 64 KiB goes one way in 22 us against 9 to 11, because we copy it twice.
 Freshly written, it takes 24 against 30.
 
