@@ -23,6 +23,7 @@ struct State {
   Checkpoints checkpoints;
   int role = TOCSIN_ORIGINAL;
   int recoveries = 0;
+  int recoveries_since_death = 0;
 };
 
 // Never destroyed, like the engine: exit handlers may still call in.
@@ -152,6 +153,20 @@ void log_mending(const Mending& mending, Duration taken) {
                         {"microseconds", taken / 1us}}});
 }
 
+// A program that goes on using an old communicator fails at once after every mending, for ever. It
+// would look like a hang. Some programs do revoke at will, so this only warns.
+void warn_if_futile(const Mending& mending) {
+  constexpr int suspicious = 20;
+  int& count = state().recoveries_since_death;
+  count = mending.dead_ranks.empty() ? count + 1 : 0;
+  if (count != suspicious || !mending.first_survivor) return;
+  fmt::print(stderr,
+             "tocsin: the job has recovered {} times in a row though no rank died\n"
+             "  If it still uses MPI_COMM_WORLD, or a communicator from before a recovery, use the "
+             "one that tocsin_recover gives.\n",
+             count);
+}
+
 int recover(MPI_Comm* handle, int error) {
   require(handle != nullptr, "comm is null");
   const Instant began = Clock::now();
@@ -166,6 +181,7 @@ int recover(MPI_Comm* handle, int error) {
   state().role = TOCSIN_SURVIVOR;
   ++state().recoveries;
   if (mending.first_survivor) log_mending(mending, Clock::now() - began);
+  warn_if_futile(mending);
   MPI_Comm old = std::exchange(*handle, mpi::add_comm(mending.mended, comm));
   // An attribute that refuses to be deleted only keeps the old one from being freed.
   if (old != MPI_COMM_WORLD && old != MPI_COMM_SELF) static_cast<void>(mpi::remove_comm(old));

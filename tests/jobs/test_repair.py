@@ -235,3 +235,8 @@ def test_a_storm_of_kills_strikes_inside_every_call(job, seed):
         wait_for_checkpoint(job)
     assert finish(job, 16)["recoveries"] >= 3
     assert job.status == 0
+
+
+def test_a_program_that_keeps_to_the_old_world_is_told_why_it_gets_nowhere(job):
+    job.start(program("stale_world"), ranks=4, nodes=2)
+    job.wait_for_output("in a row though no rank died\n.*MPI_COMM_WORLD")
