@@ -35,31 +35,18 @@ Board::Board(Descriptor memory, Descriptor bell)
         "the program's libmpi and this mpiexec are from different versions of Tocsin\n"
         "  Run it with the mpiexec that came with the library, or link it again.");
   }
-  size_ = checked(lseek(memory_.get(), 0, SEEK_END), "measure the node's board");
-  void* mapping = mmap(nullptr, size_, PROT_READ | PROT_WRITE, MAP_SHARED, memory_.get(), 0);
-  if (mapping == MAP_FAILED) throw_system_error("map the node's board");
+  const std::size_t size = checked(lseek(memory_.get(), 0, SEEK_END), "measure the node's board");
+  mapping_ = Mapping::shared(memory_.get(), size);
+  if (!mapping_) throw_system_error("map the node's board");
+  std::byte* base = mapping_.bytes().data();
   // A core dump would bring every page of it into being.
-  madvise(mapping, size_, MADV_DONTDUMP);
+  madvise(base, size, MADV_DONTDUMP);
 
-  auto* base = static_cast<std::byte*>(mapping);
   header_ = reinterpret_cast<Header*>(base);
   seats_ = reinterpret_cast<Seat*>(base + seats_offset);
   losses_ = reinterpret_cast<Loss*>(base + losses_offset);
   revoked_epochs_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(base + epochs_offset),
-                     (size_ - epochs_offset) / sizeof(std::uint32_t)};
-}
-
-Board::Board(Board&& other) noexcept
-    : memory_(std::move(other.memory_)),
-      bell_(std::move(other.bell_)),
-      size_(other.size_),
-      header_(std::exchange(other.header_, nullptr)),
-      seats_(other.seats_),
-      losses_(other.losses_),
-      revoked_epochs_(other.revoked_epochs_) {}
-
-Board::~Board() {
-  if (header_ != nullptr) munmap(header_, size_);
+                     (size - epochs_offset) / sizeof(std::uint32_t)};
 }
 
 bool Board::is_revoked(GroupKey group) const {

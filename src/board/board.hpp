@@ -6,6 +6,7 @@
 
 #include "base/death.hpp"
 #include "base/descriptor.hpp"
+#include "base/mapping.hpp"
 #include "base/time.hpp"
 #include "board/seat.hpp"
 
@@ -29,8 +30,6 @@ class Board {
   // The agent makes the board; a process maps it from the descriptors that it is sent.
   [[nodiscard]] static Board create(std::size_t node_count);
   Board(Descriptor memory, Descriptor bell);
-  Board(Board&& other) noexcept;
-  ~Board();
 
   [[nodiscard]] int memory_descriptor() const { return memory_.get(); }
   // Struck for all news. A process that sleeps in epoll waits on it as well as on its doorbell.
@@ -74,7 +73,7 @@ class Board {
 
   Descriptor memory_;
   Descriptor bell_;
-  std::size_t size_ = 0;
+  Mapping mapping_;
   Header* header_ = nullptr;
   Seat* seats_ = nullptr;
   Loss* losses_ = nullptr;

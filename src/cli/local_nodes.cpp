@@ -1,7 +1,6 @@
 #include "cli/local_nodes.hpp"
 
 #include <fmt/format.h>
-#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/wait.h>
 
@@ -14,6 +13,7 @@
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
 #include "base/error.hpp"
+#include "base/mapping.hpp"
 #include "base/pipe.hpp"
 #include "cli/messages.hpp"
 
@@ -24,16 +24,12 @@ namespace {
 // slow reader of its output.
 class Outcomes {
  public:
-  explicit Outcomes(std::size_t count) {
-    void* memory = ::mmap(nullptr, count * sizeof(Slot), PROT_READ | PROT_WRITE,
-                          MAP_SHARED | MAP_ANONYMOUS, -1, 0);
-    if (memory == MAP_FAILED) throw_system_error("map memory");
-    slots_ = {static_cast<Slot*>(memory), count};
+  explicit Outcomes(std::size_t count)
+      : memory_(Mapping::shared_with_children(count * sizeof(Slot))) {
+    if (!memory_) throw_system_error("map memory");
+    slots_ = {reinterpret_cast<Slot*>(memory_.bytes().data()), count};
     std::uninitialized_value_construct(slots_.begin(), slots_.end());
   }
-  Outcomes(const Outcomes&) = delete;
-  Outcomes& operator=(const Outcomes&) = delete;
-  ~Outcomes() { ::munmap(slots_.data(), slots_.size_bytes()); }
 
   void record(std::size_t node, agent::Outcome outcome) {
     slots_[node].outcome = outcome;
@@ -56,6 +52,7 @@ class Outcomes {
     agent::Outcome outcome;
   };
 
+  Mapping memory_;
   std::span<Slot> slots_;
 };
 

@@ -56,7 +56,7 @@ class Gathering {
   KeeperClient& keeper_;
   const store::Blocks& blocks_;
   std::set<BlockId> sought_;
-  std::list<store::Mapping> mappings_;
+  std::list<Mapping> mappings_;
   std::map<BlockId, ByteView> found_;
   bool let_down_ = false;
 };
@@ -99,7 +99,8 @@ std::vector<Gathering::Errand> Gathering::plan(const std::vector<Listing>& listi
 }
 
 bool Gathering::take(const Errand& errand, const Descriptor& file) {
-  const auto part = store::decode_part(mappings_.emplace_back(file.get()).bytes());
+  const auto part =
+      store::decode_part(mappings_.emplace_back(store::map_sealed(file.get())).bytes());
   if (!part || part->key != errand.fetch.key) return false;
   for (const BlockId id : errand.ids) {
     const auto block = part->blocks.find(id);

@@ -48,17 +48,12 @@ void append(int file, std::span<const ByteView> pieces, std::string_view action)
   }
 }
 
-Mapping::Mapping(int file) {
+Mapping map_sealed(int file) {
   const std::size_t size = size_of(file);
-  if (size == 0) return;
-  // Private, because older kernels refuse any shared mapping of a file sealed against writes.
-  void* address = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
-  if (address == MAP_FAILED) throw_system_error("map a checkpoint");
-  bytes_ = {static_cast<const std::byte*>(address), size};
-}
-
-Mapping::~Mapping() {
-  if (!bytes_.empty()) ::munmap(const_cast<std::byte*>(bytes_.data()), bytes_.size());
+  if (size == 0) return {};
+  Mapping contents = Mapping::read_only(file, size);
+  if (!contents) throw_system_error("map a checkpoint");
+  return contents;
 }
 
 }  // namespace tocsin::store

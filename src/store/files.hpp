@@ -6,6 +6,7 @@
 #include <string_view>
 
 #include "base/descriptor.hpp"
+#include "base/mapping.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::store {
@@ -22,18 +23,7 @@ inline void append(int file, ByteView bytes, std::string_view action) {
   append(file, std::span(&bytes, 1), action);
 }
 
-// The contents of a sealed file.
-class Mapping {
- public:
-  explicit Mapping(int file);
-  Mapping(const Mapping&) = delete;
-  Mapping& operator=(const Mapping&) = delete;
-  ~Mapping();
-
-  [[nodiscard]] ByteView bytes() const { return bytes_; }
-
- private:
-  ByteView bytes_;
-};
+// For reading only.
+[[nodiscard]] Mapping map_sealed(int file);
 
 }  // namespace tocsin::store

@@ -99,7 +99,7 @@ void Folder::write(const Drain& drain, const std::vector<Shelf::Duty>& duties,
     if (!is_intact(*part)) throw Error("a copy in memory was found damaged");
     const fs::path path = path_of(drain, part->key.number, copy);
     Descriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
-    append(file.get(), Mapping(part->file.get()).bytes(), "write " + path.string());
+    append(file.get(), map_sealed(part->file.get()).bytes(), "write " + path.string());
     ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
     files.emplace_back(std::move(file), path);
   }

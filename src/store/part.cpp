@@ -94,7 +94,7 @@ std::optional<DecodedPart> decode_part(ByteView bytes) {
 }
 
 PartPointer open_part(Descriptor file, Check check) {
-  const Mapping mapping(file.get());
+  const Mapping mapping = map_sealed(file.get());
   const auto decoded = decode_part(mapping.bytes());
   if (!decoded || (check == Check::everything && !all_intact(*decoded))) return nullptr;
   return std::make_shared<Part>(
@@ -102,7 +102,7 @@ PartPointer open_part(Descriptor file, Check check) {
 }
 
 bool is_intact(const Part& part) {
-  const Mapping mapping(part.file.get());
+  const Mapping mapping = map_sealed(part.file.get());
   const auto decoded = decode_part(mapping.bytes());
   return decoded && decoded->key == part.key && all_intact(*decoded);
 }

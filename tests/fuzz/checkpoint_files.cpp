@@ -10,7 +10,7 @@ using namespace tocsin::store;
 namespace {
 
 Bytes contents_of(const Descriptor& file) {
-  const Mapping mapping(file.get());
+  const Mapping mapping = map_sealed(file.get());
   return {mapping.bytes().begin(), mapping.bytes().end()};
 }
 

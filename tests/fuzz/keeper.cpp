@@ -34,7 +34,7 @@ Bytes draw_frame(fuzz::Input& input, std::uint64_t number) {
   Bytes payload = input.draw<Bytes>();
   if (const auto* copy = std::get_if<CopyMessage>(&message); copy && input.draw<bool>()) {
     const Descriptor part = encode_part(copy->key, input.draw<NodeId>(), {{0, payload}});
-    const Mapping mapping(part.get());
+    const Mapping mapping = map_sealed(part.get());
     payload.assign(mapping.bytes().begin(), mapping.bytes().end());
   }
   Bytes frame = encode_frame(number, wire::encode(message), payload.size());

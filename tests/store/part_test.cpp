@@ -17,7 +17,7 @@ Bytes sample_part() {
   Bytes first(100, std::byte{1});
   Bytes second(30, std::byte{2});
   const Descriptor file = encode_part(key, node_at(2), {{-5, first}, {8, second}, {9, {}}});
-  const Mapping mapping(file.get());
+  const Mapping mapping = map_sealed(file.get());
   return {mapping.bytes().begin(), mapping.bytes().end()};
 }
 

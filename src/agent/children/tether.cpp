@@ -11,14 +11,10 @@ namespace tocsin::agent {
 Tether Tether::to_process(pid_t pid) { return {F_OWNER_PID, pid}; }
 Tether Tether::to_group(pid_t leader) { return {F_OWNER_PGRP, leader}; }
 
-Tether::Tether(int owner_type, pid_t owner) {
-  std::array<int, 2> numbers{};
-  checked(::pipe2(numbers.data(), O_CLOEXEC), "make a pipe");
-  ends_ = {Descriptor(numbers[0]), Descriptor(numbers[1])};
-
+Tether::Tether(int owner_type, pid_t owner) : pipe_(make_pipe()) {
   const f_owner_ex target{.type = static_cast<decltype(f_owner_ex::type)>(owner_type),
                           .pid = owner};
-  for (const int end : numbers) {
+  for (const int end : {pipe_.reading.get(), pipe_.writing.get()}) {
     if (::fcntl(end, F_SETOWN_EX, &target) < 0) return;  // It is gone already.
     checked(::fcntl(end, F_SETSIG, SIGKILL), "tie a process to its agent");
     checked(::fcntl(end, F_SETFL, O_ASYNC), "tie a process to its agent");

@@ -2,9 +2,7 @@
 
 #include <sys/types.h>
 
-#include <array>
-
-#include "base/descriptor.hpp"
+#include "base/pipe.hpp"
 
 namespace tocsin::agent {
 
@@ -21,12 +19,12 @@ class Tether {
   [[nodiscard]] static Tether to_process(pid_t pid);
   [[nodiscard]] static Tether to_group(pid_t leader);
 
-  void kill() { ends_ = {}; }
+  void kill() { pipe_ = {}; }
 
  private:
   Tether(int owner_type, pid_t owner);
 
-  std::array<Descriptor, 2> ends_;
+  Pipe pipe_;
 };
 
 }  // namespace tocsin::agent

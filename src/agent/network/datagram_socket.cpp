@@ -9,15 +9,13 @@
 #include <cerrno>
 #include <cstring>
 
+#include "base/socket_option.hpp"
+
 namespace tocsin::agent {
 namespace {
 
 // Room for all that the neighbours send during a pause.
 constexpr int buffer_size = 8 << 20;
-
-void set_option(int socket, int level, int name, int value) {
-  ::setsockopt(socket, level, name, &value, sizeof value);
-}
 
 bool same_endpoint(const Address& left, const Address& right) {
   return left.length == right.length && std::memcmp(left.get(), right.get(), left.length) == 0;

@@ -26,10 +26,6 @@ SharedMemoryLink::SharedMemoryLink(Inbox& inbox, board::Board& board, End end,
   }
 }
 
-SharedMemoryLink::~SharedMemoryLink() {
-  if (was_opened()) munmap(memory_.data(), memory_.size());
-}
-
 void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) {
   // If both ends dialled, one agent answered both, so both see the same answer first.
   if (was_opened()) return;
@@ -43,13 +39,12 @@ void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descrip
 void SharedMemoryLink::map(int descriptor) {
   const std::size_t size = 2 * (sizeof(Ring) + area_size_);
   checked(ftruncate(descriptor, static_cast<off_t>(size)), "size the memory shared with a peer");
-  void* address = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, descriptor, 0);
-  if (address == MAP_FAILED) throw_system_error("map the memory shared with a peer");
-  memory_ = {static_cast<std::byte*>(address), size};
+  memory_ = Mapping::shared(descriptor, size);
+  if (!memory_) throw_system_error("map the memory shared with a peer");
 
-  auto* rings = static_cast<Ring*>(address);
+  auto* rings = reinterpret_cast<Ring*>(memory_.bytes().data());
   const auto area = [&](std::size_t index) {
-    return memory_.subspan(2 * sizeof(Ring) + index * area_size_, area_size_);
+    return memory_.bytes().subspan(2 * sizeof(Ring) + index * area_size_, area_size_);
   };
   const std::size_t out = end_ == End::second ? 1 : 0;
   const std::size_t in = end_ == End::first ? 1 : 0;

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "base/intrusive_list.hpp"
+#include "base/mapping.hpp"
 #include "board/board.hpp"
 #include "transport/link.hpp"
 #include "transport/shared_memory/ring.hpp"
@@ -23,10 +24,9 @@ class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
   // Both ends must give the same `area_size`.
   SharedMemoryLink(Inbox& inbox, board::Board& board, End end, std::size_t area_size,
                    std::function<void()> dial);
-  ~SharedMemoryLink() override;
 
   void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
-  [[nodiscard]] bool was_opened() const override { return !memory_.empty(); }
+  [[nodiscard]] bool was_opened() const override { return static_cast<bool>(memory_); }
   bool send(const Header& header, ByteView payload) override;
   std::size_t lend(const Header& header, ByteView payload) override;
   [[nodiscard]] Mark mark() const override { return writer_.frames_written(); }
@@ -54,7 +54,7 @@ class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
   bool settle_loans();
   bool drain();
 
-  std::span<std::byte> memory_;
+  Mapping memory_;
   RingReader reader_;
   std::vector<OpenLoan> loans_;  // Oldest first.
   RingWriter writer_;

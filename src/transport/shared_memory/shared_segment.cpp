@@ -17,9 +17,9 @@ ino_t inode_of(const Descriptor& file) {
 }
 
 std::unique_ptr<SharedSegment> map(Descriptor file, std::size_t size) {
-  void* memory = ::mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_SHARED, file.get(), 0);
-  if (memory == MAP_FAILED) return nullptr;
-  return std::make_unique<SharedSegment>(std::move(file), memory, size);
+  Mapping memory = Mapping::shared(file.get(), size);
+  if (!memory) return nullptr;
+  return std::make_unique<SharedSegment>(std::move(file), std::move(memory));
 }
 
 }  // namespace
@@ -37,10 +37,8 @@ std::unique_ptr<SharedSegment> SharedSegment::join(Invitation invitation, std::s
   return map(std::move(file), size);
 }
 
-SharedSegment::SharedSegment(Descriptor file, void* memory, std::size_t size)
-    : file_(std::move(file)), memory_(memory), size_(size) {}
-
-SharedSegment::~SharedSegment() { ::munmap(memory_, size_); }
+SharedSegment::SharedSegment(Descriptor file, Mapping memory)
+    : file_(std::move(file)), memory_(std::move(memory)) {}
 
 SharedSegment::Invitation SharedSegment::invitation() const {
   return {::getpid(), file_.get(), inode_of(file_)};

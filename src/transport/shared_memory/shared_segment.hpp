@@ -7,6 +7,7 @@
 #include <memory>
 
 #include "base/descriptor.hpp"
+#include "base/mapping.hpp"
 
 namespace tocsin::transport {
 
@@ -27,10 +28,9 @@ class SharedSegment {
   [[nodiscard]] static std::unique_ptr<SharedSegment> make(std::size_t size);
   [[nodiscard]] static std::unique_ptr<SharedSegment> join(Invitation invitation, std::size_t size);
 
-  SharedSegment(Descriptor file, void* memory, std::size_t size);
-  ~SharedSegment();
+  SharedSegment(Descriptor file, Mapping memory);
 
-  [[nodiscard]] std::byte* memory() const { return static_cast<std::byte*>(memory_); }
+  [[nodiscard]] std::byte* memory() const { return memory_.bytes().data(); }
   [[nodiscard]] Invitation invitation() const;
 
   // There is a lock for every number. Returns false if another process stands in the way.
@@ -38,8 +38,7 @@ class SharedSegment {
 
  private:
   Descriptor file_;
-  void* memory_;
-  std::size_t size_;
+  Mapping memory_;
 };
 
 }  // namespace tocsin::transport

@@ -6,6 +6,7 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include "base/socket_option.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::transport {
@@ -21,10 +22,6 @@ constexpr int unanswered_max = 4;
 // fit.
 constexpr int resend_timeout_option = 45;
 constexpr Duration resend_timeout_min = 20ms;
-
-void set_option(int socket, int level, int name, int value) {
-  setsockopt(socket, level, name, &value, sizeof value);
-}
 
 }  // namespace
 

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <sys/mman.h>
+
+#include <cstddef>
+#include <span>
+#include <utility>
+
+namespace tocsin {
+
+// Owns a range of mapped memory, or nothing. On failure it owns nothing, and errno says why.
+class Mapping {
+ public:
+  Mapping() = default;
+  [[nodiscard]] static Mapping shared(int file, std::size_t size) {
+    return {file, size, PROT_READ | PROT_WRITE, MAP_SHARED};
+  }
+  [[nodiscard]] static Mapping shared_with_children(std::size_t size) {
+    return {-1, size, PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS};
+  }
+  // Private, because older kernels refuse any shared mapping of a file sealed against writes.
+  [[nodiscard]] static Mapping read_only(int file, std::size_t size) {
+    return {file, size, PROT_READ, MAP_PRIVATE};
+  }
+
+  Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
+  Mapping& operator=(Mapping&& other) noexcept {
+    std::swap(bytes_, other.bytes_);
+    return *this;
+  }
+  ~Mapping() {
+    if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
+  }
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
+  explicit operator bool() const { return !bytes_.empty(); }
+
+ private:
+  Mapping(int file, std::size_t size, int protection, int flags) {
+    void* address = ::mmap(nullptr, size, protection, flags, file, 0);
+    if (address != MAP_FAILED) bytes_ = {static_cast<std::byte*>(address), size};
+  }
+
+  std::span<std::byte> bytes_;
+};
+
+}  // namespace tocsin
