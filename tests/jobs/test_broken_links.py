@@ -32,3 +32,5 @@ def test_a_black_holed_connection_is_replaced(job, new_network):
 def test_a_receiver_that_computes_is_not_a_broken_link(job):
     job.start(program("broken_links"), "busy_receiver_keeps_its_connection", ranks=2, nodes=2)
     assert_undisturbed(job, 2)
+    # On libfabric the program cannot see the link: giving up on the fabric is what would break it.
+    assert not job.events("route")
