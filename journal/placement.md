@@ -22,7 +22,7 @@ from other work was 80 on 32 cores. Milliseconds, median and range.
 | Four jobs of 2 ranks | 1464 (1266-1658) | 1566 (1556-1724) | 2595 (2552-2962) |
 | 2 ranks of 4 workers each | 337 (276-418) | 386 (343-445) | 515 (504-542) |
 
-`share` is the default. It avoids most of the two losses of `core`, which takes 1.8 and 1.5 times as
+`share` became the default. It avoids most of the two losses of `core`, which takes 1.8 and 1.5 times as
 long as `none`. **No gain from binding was measured:** on this busy machine `share` is up to 15%
 slower than `none`, presumably because a bound rank cannot move away from a stranger. (In the second row
 `share` and `core` are the same binding, so the gap between them is the noise.) The gain is expected

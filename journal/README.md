@@ -1,0 +1,71 @@
+# The journal
+
+One file for each decision: the problem, the options with their numbers, and what went wrong on the way.
+The numbers are those of the day, so a later file may better them.
+
+## Spreading the news
+
+| | |
+|---|---|
+| [agent](agent.md) | Why each node has a process that is always awake, and why it makes the ranks' connections |
+| [overlay](overlay.md) | Random rings against the binomial graph, and what a storm of revokes costs |
+| [tree-and-flood](tree-and-flood.md) | Sending news down a tree first, with the flood behind it |
+| [links](links.md) | Reliable datagrams between agents, and why not TCP |
+| [group-identity](group-identity.md) | Lending ids with epochs, so that a late notice is harmless and memory is bounded |
+
+## Finding the dead, and agreeing on it
+
+| | |
+|---|---|
+| [death-signal](death-signal.md) | The earliest sign that a rank has died |
+| [detector](detector.md) | Telling a pause from a death, with several witnesses |
+| [majority](majority.md) | Who may evict a node, and how a job stays one job |
+| [node-loss](node-loss.md) | What losing nodes showed, once the processes were real |
+| [agreement](agreement.md) | Uniform agree and shrink |
+| [last-words](last-words.md) | Why a death does not fail a collective that the dead had finished |
+| [after-the-crash](after-the-crash.md) | Where the time goes between a crash and a working group |
+
+## Messages
+
+| | |
+|---|---|
+| [data-links](data-links.md) | Shared memory and TCP between ranks that may die at any instruction |
+| [libfabric](libfabric.md) | Running on a fabric without trusting it to report faults |
+| [flow-control](flow-control.md) | Bounding the messages that come before their receive |
+| [waiting](waiting.md) | When to spin, yield and sleep |
+| [collectives](collectives.md) | Schedules, and the choice of algorithms |
+| [pools](pools.md) | Short allreduces in a node's shared memory |
+| [communicator-creation](communicator-creation.md) | Making a communicator while its members die |
+| [api-table](api-table.md) | Generating the MPI entry points from one table |
+| [fortran](fortran.md) | Three Fortran interfaces over the same functions |
+
+## Recovering
+
+| | |
+|---|---|
+| [recovery-interface](recovery-interface.md) | The shape of `tocsin/recovery.h` |
+| [repair](repair.md) | Replacing dead ranks |
+| [checkpoints](checkpoints.md) | Copies in memory and on disk |
+| [flood-model](flood-model.md) | An example that gives the same bits on any number of ranks |
+
+## Running a job
+
+| | |
+|---|---|
+| [start-up](start-up.md) | How nodes find each other |
+| [launching](launching.md) | Starting by ssh and Slurm, without the job depending on its launcher |
+| [placement](placement.md) | Whether and how to bind ranks to cores |
+| [status](status.md) | Asking a job that may be ill how it is |
+| [job-end](job-end.md) | One exit status, with no root to collect it |
+
+## Checking and measuring
+
+| | |
+|---|---|
+| [history-checker](history-checker.md) | A judge that knows only the promises |
+| [security](security.md) | What fuzzing and attacks turned up |
+| [bugs-found](bugs-found.md) | The bugs that those two found, each with its test |
+| [applications](applications.md) | What other people's programs taught us |
+| [real-machines](real-machines.md) | The first runs on separate kernels |
+| [baseline](baseline.md) | The commit that later speed is measured against |
+| [fault-free](fault-free.md) | What fault tolerance costs while nothing fails |
