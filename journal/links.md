@@ -32,7 +32,7 @@ now one and a half times the median of the last five samples, plus the acknowled
 
 Resends rose by 2% at most, and the records fell to 425. Loss still costs an agreement dearly, since
 nearly every level of the tree loses something. Sending its messages twice when loss has been seen
-should help, and has not been tried.
+did help: see [after-the-crash.md](after-the-crash.md).
 
 ## When to acknowledge
 

@@ -62,7 +62,7 @@ at 512 nodes, and 4 to 8 at 16. We could not make that matter: with 230 of 512 n
 loss (`--silent 230 --loss 0.1 --runs 200`) the worst run took 12.9 ms on the rings and 14.0 on the
 binomial graph. And a stranded node is late, not missed, as a new neighbour is sent everything.
 
-We did not build an overlay per group, or a tree ahead of the flood.
+An overlay per group, and a tree ahead of the flood, came later: see [tree-and-flood.md](tree-and-flood.md).
 
 ## The flood on it
 

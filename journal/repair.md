@@ -45,4 +45,5 @@ which shows that the kills do land inside repairs.
 
 ## Left to try
 
-Replacements kept warm, and dialling a replacement's neighbours while it starts.
+Dialling a replacement's neighbours while it starts. Keeping replacements warm
+[gained little](after-the-crash.md).
