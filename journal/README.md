@@ -10,6 +10,7 @@ The numbers are those of the day, so a later file may better them.
 | [agent](agent.md) | Why each node has a process that is always awake, and why it makes the ranks' connections |
 | [overlay](overlay.md) | Random rings against the binomial graph, and what a storm of revokes costs |
 | [tree-and-flood](tree-and-flood.md) | Sending news down a tree first, with the flood behind it |
+| [waking](waking.md) | Getting every rank onto a core once the news is there |
 | [links](links.md) | Reliable datagrams between agents, and why not TCP |
 | [group-identity](group-identity.md) | Lending ids with epochs, so that a late notice is harmless and memory is bounded |
 

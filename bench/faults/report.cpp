@@ -21,6 +21,7 @@ void Report::summarize() const {
   if (!prints_ || samples_.empty()) return;
   for (std::size_t column = 0; column < samples_.front().size(); ++column) {
     std::vector<double> values;
+    values.reserve(samples_.size());
     for (const Sample& sample : samples_) values.push_back(sample[column].second);
     std::ranges::sort(values);
     const auto percentile = [&](std::size_t percent) {
