@@ -26,3 +26,9 @@
 | A checkpoint confirmed on disk was reported lost, with only two disks emptied. A spare took a relative folder as another node had resolved it, wrote to its own once it had ranks, and in the next job looked in the first again. The switch also failed the drain under way. It takes nodes that run in different directories. | `test_a_spare_finds_a_relative_folder_in_its_own_directory` |
 | No document said that a half-made communicator is revoked, so to a reader it was a false revoke | The client's barrier on each new communicator |
 | No document said that a lost node gives status 1, or that a crash which the program got over still decides the status, and causes a restart, if all ranks later exit with an error | `test_a_lost_node_fails_a_job_that_never_chose_to_handle_it`; the statuses in `test_repair.py` |
+
+## By a fault test that failed once
+
+| Bug | Its test |
+|---|---|
+| A repair was missing from the event log if the rank that was to log it died partway. The job itself recovered. `test_kills_during_checkpoints_repairs_and_restores` failed once, on a busy machine, waiting for that event | `test_a_repair_is_logged_although_its_first_sponsor_dies` |

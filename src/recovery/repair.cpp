@@ -60,7 +60,8 @@ class Repair {
   Repair& operator=(const Repair&) = delete;
   ~Repair() { engine_.end_creation(ticket_, built_); }
 
-  [[nodiscard]] CommunicatorRef run(CommunicatorRef survivors, const Bytes& note);
+  // Leaves in `survivors` those who saw it through.
+  [[nodiscard]] CommunicatorRef run(CommunicatorRef& survivors, const Bytes& note);
 
  private:
   // It lacks a key if the sponsor could not make one.
@@ -82,7 +83,7 @@ class Repair {
   std::map<int, ProcessId> replacements_;
 };
 
-CommunicatorRef Repair::run(CommunicatorRef survivors, const Bytes& note) {
+CommunicatorRef Repair::run(CommunicatorRef& survivors, const Bytes& note) {
   std::optional<Plan> plan;
   for (std::uint64_t flags = 0; flags != informed;) {
     plan = share_plan(*survivors);
@@ -164,9 +165,7 @@ Mending mend(Communicator& comm, Policy policy, Outcome own, const Bytes& note) 
   auto [flags, survivors] = shrink_with_vote(
       comm, (own == Outcome::finished ? finished : 0) | (own != Outcome::gave_up ? willing : 0));
 
-  Mending mending{.outcome = Outcome::interrupted,
-                  .mended = survivors,
-                  .first_survivor = survivors->rank() == 0};
+  Mending mending{.outcome = Outcome::interrupted, .mended = survivors};
   for (const int rank : ranks_missing(*comm.group(), *survivors->group())) {
     comm.engine().fence(comm.members()[rank]);
     mending.dead_ranks.push_back(rank);
@@ -175,8 +174,10 @@ Mending mend(Communicator& comm, Policy policy, Outcome own, const Bytes& note) 
     if ((flags & finished) != 0) return {Outcome::finished};
     if ((flags & willing) == 0) mending.outcome = Outcome::gave_up;
   } else if (policy == Policy::repair) {
-    mending.mended = repair.run(std::move(survivors), note);
+    mending.mended = repair.run(survivors, note);
   }
+  // Only now, since the one who was first at the start may have died in the repair.
+  mending.first_survivor = survivors->rank() == 0;
   return mending;
 }
 

@@ -82,6 +82,19 @@ def test_kills_during_checkpoints_repairs_and_restores(job, recoveries):
     assert recoveries(job) >= 6 and job.status == 0
 
 
+def test_a_repair_is_logged_although_its_first_sponsor_dies(job):
+    job.start(*MODEL[:-1], 10**9, "--step-ms", 4, "--checkpoint-every", 1, ranks=12, nodes=4)
+
+    def one_and_then_the_sponsor(delay):
+        victim, sponsor = job.rank_pid(5), job.rank_pid(0)
+        processes.send([victim], signal.SIGKILL)
+        time.sleep(delay)
+        processes.send([sponsor], signal.SIGKILL)
+
+    for step in range(20):
+        strike(job, one_and_then_the_sponsor, step * 0.0002)
+
+
 def test_a_partition(job, recoveries, new_network):
     network = new_network(5)
     job.start_nodes(*PACED, "--checkpoint-dir", "saved", ranks=10, nodes=5, network=network)
