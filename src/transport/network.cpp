@@ -41,7 +41,8 @@ Network::Network(board::Attachment& attachment)
   poller_.add_bell(attachment.board().bell_descriptor());
   const board::Welcome& welcome = attachment.welcome();
   if (!welcome.fabric_host || welcome.node_count == 1) return;
-  fabric_.emplace(std::make_unique<Endpoint>(*welcome.fabric_host));
+  fabric_.emplace(
+      std::make_unique<Endpoint>(*welcome.fabric_host, attachment.first_processes().size()));
   if (const int bell = fabric_->datagrams().descriptor(); bell >= 0) poller_.add_bell(bell);
 }
 

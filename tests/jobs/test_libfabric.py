@@ -93,9 +93,9 @@ def test_noise_at_the_providers_port_harms_nothing(job, new_network):
 
 def test_a_crash_is_still_told_by_its_signal(job):
     Load(job, nodes=2)
-    job.kill_rank(1, signal.SIGSEGV)
+    job.kill_rank(1, signal.SIGILL)  # PSM would catch it, and unlike SIGSEGV, ASan does not.
     [death] = job.wait_until(lambda: job.events("death"), "the death")
-    assert "SIGSEGV" in death["cause"]
+    assert "SIGILL" in death["cause"]
 
 
 def test_a_missing_provider_is_named_once(run):

@@ -37,20 +37,24 @@ void adopt_environment(const Briefing& briefing) {
   }
 }
 
+// The environment comes first, since it holds the default of --transport.
+RunOptions adopt_options(const Briefing& briefing, Words words) {
+  adopt_environment(briefing);
+  return parse_run_options("tocsin run", words,
+                           {.hosts = briefing.hosts, .needs_program = !briefing.is_examination});
+}
+
 class Deputy {
  public:
   Deputy(EventLoop& loop, Uplink& uplink, const Briefing& briefing, Words words)
       : loop_(loop),
         uplink_(uplink),
-        options_(parse_run_options(
-            "tocsin run", words,
-            {.hosts = briefing.hosts, .needs_program = !briefing.is_examination})),
+        options_(adopt_options(briefing, words)),
         first_(std::size_t{uplink.host()} * options_.local_nodes) {
     options_.job.job = briefing.job;
     options_.job.key = briefing.key;
     options_.job.rank_count = briefing.rank_count;
     options_.job.sigterm_leaves = true;
-    adopt_environment(briefing);
     enter_folder(briefing.folder, options_.working_folder);
   }
 

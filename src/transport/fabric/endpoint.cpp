@@ -25,7 +25,8 @@ FabricPointer<Object> opened(std::string_view action, Open open) {
 
 }  // namespace
 
-Endpoint::Endpoint(const std::string& host) : provider_(choose_provider(host)) {
+Endpoint::Endpoint(const std::string& host, std::size_t rank_count)
+    : provider_(choose_provider(host, rank_count)) {
   fabric_ = opened<fid_fabric>("open the fabric", [&](auto** result) {
     return fabric_library().open_fabric(provider_->fabric_attr, result, nullptr);
   });

@@ -21,8 +21,9 @@ namespace tocsin::transport {
 // memory and need not be cancelled.
 class Endpoint final : public Datagrams {
  public:
-  // `host` is the node's numeric address. Throws Error.
-  explicit Endpoint(const std::string& host);
+  // `host` is the node's numeric address, and `rank_count` a guide to the number of peers. Throws
+  // Error.
+  Endpoint(const std::string& host, std::size_t rank_count);
 
   [[nodiscard]] Bytes name() const override;
   [[nodiscard]] std::optional<Address> resolve(ByteView name) override;

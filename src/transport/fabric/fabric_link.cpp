@@ -148,6 +148,7 @@ bool FabricLink::take_turn(Instant now) {
 }
 
 void FabricLink::tend() {
+  reassembly_.release_buffer();
   if (receipt_overdue_) send_receipt();
   receipt_overdue_ = weight_unreported_ > 0;
 

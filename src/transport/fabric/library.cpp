@@ -5,26 +5,11 @@
 
 #include <array>
 #include <csignal>
-#include <cstdlib>
-#include <utility>
 
 #include "base/error.hpp"
 
 namespace tocsin::transport {
 namespace {
-
-// Providers are set up only through the environment. What the user has set stays.
-void set_provider_defaults() {
-  constexpr std::array settings{
-      // A range for a firewall to allow, below the ports that Linux hands out by itself.
-      std::pair{"FI_TCP_PORT_LOW_RANGE", "24000"}, std::pair{"FI_TCP_PORT_HIGH_RANGE", "27999"},
-      std::pair{"FI_NET_PORT_LOW_RANGE", "24000"}, std::pair{"FI_NET_PORT_HIGH_RANGE", "27999"},
-      // Over TCP, its own layer of bounce buffers would take 85 MiB in each rank.
-      std::pair{"FI_OFI_RXM_ENABLE_PASSTHRU", "1"},
-      // We register our own buffers once, so libfabric need not patch the program's allocator.
-      std::pair{"FI_MR_CACHE_MONITOR", "disabled"}};
-  for (const auto& [name, value] : settings) setenv(name, value, 0);
-}
 
 // The PSM libraries, which come with it, take over fatal signals as they load, and turn a crash
 // into an exit status and a file of their own.
@@ -56,7 +41,6 @@ void find(void* handle, Function& function, const char* name, const char* versio
 }
 
 FabricLibrary load() {
-  set_provider_defaults();
   void* handle = open_leaving_signals_alone("libfabric.so.1");
   if (handle == nullptr) throw_unloadable();
   FabricLibrary library{};

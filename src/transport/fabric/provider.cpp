@@ -2,8 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <array>
 #include <cstdlib>
 #include <cstring>
+#include <utility>
 
 #include "base/error.hpp"
 
@@ -11,6 +13,21 @@ namespace tocsin::transport {
 namespace {
 
 constexpr std::uint32_t interface_version = FI_VERSION(1, 9);
+
+// Providers are set up only through the environment. What the user has set stays.
+void set_provider_defaults(std::size_t rank_count) {
+  constexpr std::array settings{
+      // A range for a firewall to allow, below the ports that Linux hands out by itself.
+      std::pair{"FI_TCP_PORT_LOW_RANGE", "24000"}, std::pair{"FI_TCP_PORT_HIGH_RANGE", "27999"},
+      std::pair{"FI_NET_PORT_LOW_RANGE", "24000"}, std::pair{"FI_NET_PORT_HIGH_RANGE", "27999"},
+      // Over TCP, its own layer of bounce buffers would take 85 MiB in each rank.
+      std::pair{"FI_OFI_RXM_ENABLE_PASSTHRU", "1"},
+      // We register our own buffers once, so libfabric need not patch the program's allocator.
+      std::pair{"FI_MR_CACHE_MONITOR", "disabled"}};
+  for (const auto& [name, value] : settings) setenv(name, value, 0);
+  // Completion queues are sized for 1,024 peers, and take 12 MiB by the time they have gone round.
+  if (rank_count < 1024) setenv("FI_UNIVERSE_SIZE", std::to_string(rank_count).c_str(), 0);
+}
 
 // We ask for little and accept every restriction, to suit as many providers as we can. Not even
 // order is needed, since links number their packets.
@@ -43,7 +60,8 @@ bool has_internet_addresses(const fi_info& offer) {
 
 }  // namespace
 
-FabricPointer<fi_info> choose_provider(const std::string& host) {
+FabricPointer<fi_info> choose_provider(const std::string& host, std::size_t rank_count) {
+  set_provider_defaults(rank_count);
   const FabricPointer<fi_info> hints = make_hints();
   FabricPointer<fi_info> best = offers_for(*hints, nullptr);
   if (!best) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <cstddef>
 #include <string>
 
 #include "transport/fabric/library.hpp"
@@ -8,6 +9,7 @@ namespace tocsin::transport {
 
 // The best provider of reliable datagrams that FI_PROVIDER allows. If it can run on the interface
 // with the numeric address `host`, it does. Throws Error.
-[[nodiscard]] FabricPointer<fi_info> choose_provider(const std::string& host);
+[[nodiscard]] FabricPointer<fi_info> choose_provider(const std::string& host,
+                                                     std::size_t rank_count);
 
 }  // namespace tocsin::transport

@@ -47,8 +47,12 @@ bool Reassembly::gather(const Packet& packet) {
     gathered_.resize(before);
     return false;
   }
-  gathered_ = Bytes();  // An idle link holds no buffer.
+  gathered_.clear();
   return true;
+}
+
+void Reassembly::release_buffer() {
+  if (gathered_.empty()) gathered_ = Bytes();
 }
 
 }  // namespace tocsin::transport

@@ -15,6 +15,8 @@ class Reassembly {
   // Returns false if the packet is nonsense. It then counts as not received.
   [[nodiscard]] bool take(const Packet& packet);
   [[nodiscard]] std::uint64_t received() const { return received_; }
+  // Call now and then, so that an idle link holds no buffer.
+  void release_buffer();
 
  private:
   bool deliver(const Packet& packet);
