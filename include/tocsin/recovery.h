@@ -94,7 +94,7 @@ int tocsin_restore_older(MPI_Comm comm, int64_t* version);
 int tocsin_checkpoint(MPI_Comm comm, int64_t version);
 
 enum {
-  TOCSIN_IN_MEMORY = 1, /* Survives the loss of any two nodes. */
+  TOCSIN_IN_MEMORY = 1, /* Survives the loss of any two nodes, if a majority remains. */
   TOCSIN_ON_DISK = 2    /* Survives the power loss of all. */
 };
 
