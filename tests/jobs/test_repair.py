@@ -152,9 +152,10 @@ def test_checkpoints_outlive_a_restart_of_all_ranks(job):
     processes.send(pids, signal.SIGSTOP)
     processes.send(pids, signal.SIGKILL)
     job.wait_for_output("^restored", count=8)
-    assert job.events("restart") and job.records("restored")[-1]["version"] >= version
+    assert job.records("restored")[-1]["version"] >= version
     finish(job, 4)
     assert job.status == 0
+    assert job.events("restart")
 
 
 def test_a_program_that_cannot_be_started_again_is_an_error(job):
