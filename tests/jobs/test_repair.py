@@ -241,3 +241,7 @@ def test_a_storm_of_kills_strikes_inside_every_call(job, seed):
 def test_a_program_that_keeps_to_the_old_world_is_told_why_it_gets_nowhere(job):
     job.start(program("stale_world"), ranks=4, nodes=2)
     job.wait_for_output("in a row though no rank died\n.*MPI_COMM_WORLD")
+
+
+def test_misuse_and_a_ranks_own_error_are_returned_and_explained(run):
+    assert run(program("recovery_misuse"), ranks=4, nodes=2).status == 0
