@@ -80,6 +80,13 @@ the verbs provider sends in one step. It is the first thing to vary on real hard
   had failed to start. It now needs only the channel to the agent.
 - **One test assumed that a rank has one connection to its peer.** It now leaves out the provider's.
 
+## Checks
+
+With `TOCSIN_TRANSPORT=libfabric` on the `tcp` provider, all of `tests/jobs` and `tests/history` ran
+once, at 5184d76: 611 passed, 37 were skipped (nearly all for want of sshd and Slurm), and the one failure
+was the growth above. At 9656626, `tests/history/run.py --faults 400 --bursts 30 --first 11` found no
+violation in 729 faults and 347,437 calls. That is far less than our own TCP has been through.
+
 ## Not done
 
 - A connection that falls silent inside the provider is not replaced until the provider gives up on

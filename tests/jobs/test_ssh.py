@@ -187,3 +187,9 @@ def test_what_stands_in_the_way_is_named_and_no_rank_starts(site, job, harm, fla
     assert finish(site, job) == 1
     assert re.search(message, job.stderr)
     assert not (job.folder / "started").exists()
+
+
+def test_the_launchers_default_transport_reaches_every_host(site, job):
+    site.launch(job, "mpiexec", *EVERY_HOST, program("transfers"), "sizes",
+                env={"TOCSIN_TRANSPORT": "libfabric", "FI_PROVIDER": "pigeon"})
+    assert finish(site, job) != 0 and "FI_PROVIDER=pigeon" in job.stderr
