@@ -1,7 +1,8 @@
 // Short allreduces on communicators that are used enough to combine in shared memory.
-#include <sys/resource.h>
+#include <sys/syscall.h>
 
 #include <array>
+#include <cerrno>
 #include <fstream>
 #include <thread>
 
@@ -12,6 +13,9 @@ namespace {
 using namespace scenario;
 
 constexpr int calls_to_open = 20;
+
+bool refuses_to_open = false;
+int refusals = 0;
 
 int pools_mapped() {
   std::ifstream maps("/proc/self/maps");
@@ -84,13 +88,10 @@ void their_number_is_bounded() {
 }
 
 void one_rank_cannot_join() {
-  CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));  // Opens the links.
-  rlimit usual{};
-  getrlimit(RLIMIT_NOFILE, &usual);
-  const rlimit none{0, usual.rlim_max};
-  if (world_rank == 1) setrlimit(RLIMIT_NOFILE, &none);
+  refuses_to_open = world_rank == 1;
   warmed(MPI_COMM_WORLD);
-  setrlimit(RLIMIT_NOFILE, &usual);
+  CHECK_EQ(refusals, refuses_to_open ? 1 : 0);
+  refuses_to_open = false;
   if (world_rank < 2) CHECK_EQ(pools_mapped(), 0);
 }
 
@@ -170,6 +171,17 @@ void last_words_spare_a_round() {
 }
 
 }  // namespace
+
+// Takes the place of the C library's. Having no descriptors would do too, but the sanitizers need
+// some.
+extern "C" [[gnu::visibility("default")]] int refusing_open(const char* path, int flags,
+                                                            mode_t mode) asm("open");
+int refusing_open(const char* path, int flags, mode_t mode) {
+  if (!refuses_to_open) return static_cast<int>(syscall(SYS_openat, AT_FDCWD, path, flags, mode));
+  ++refusals;
+  errno = EACCES;
+  return -1;
+}
 
 int main(int argc, char** argv) {
   return act(
