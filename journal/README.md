@@ -67,6 +67,7 @@ The numbers are those of the day, so a later file may better them.
 | [security](security.md) | What fuzzing and attacks turned up |
 | [bugs-found](bugs-found.md) | The bugs that those two found, each with its test |
 | [applications](applications.md) | What other people's programs taught us |
+| [first-use](first-use.md) | Where a new user stumbled |
 | [real-machines](real-machines.md) | The first runs on separate kernels |
 | [baseline](baseline.md) | The commit that later speed is measured against |
 | [fault-free](fault-free.md) | What fault tolerance costs while nothing fails |
