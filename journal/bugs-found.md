@@ -32,3 +32,9 @@
 | Bug | Its test |
 |---|---|
 | A repair was missing from the event log if the rank that was to log it died partway. The job itself recovered. `test_kills_during_checkpoints_repairs_and_restores` failed once, on a busy machine, waiting for that event | `test_a_repair_is_logged_although_its_first_sponsor_dies` |
+
+## By reading the promises afresh
+
+| Bug | Its test |
+|---|---|
+| A healthy node was evicted in 0.06 s when a firewall answered for it with "port unreachable", which `connect` reports just as it does a dead agent's reset | `test_a_firewall_rejects_a_node_for_a_moment` |

@@ -154,5 +154,5 @@ One seed hid most of these. They came from running each scenario under a few hun
   quiet, and it might be in a harmless pause.
 - A deaf node still talks, so it takes up to 1.6 s longer than a silent one.
 - A verdict takes several round trips, so the 1 s and 5 s do not hold with 200 ms of delay.
-- A firewall that rejects, as opposed to dropping, looks like a dead agent, and gets no 3 s.
+- A firewall that cuts a node off and answers TCP with resets looks like a dead agent, and gets no 3 s.
 - The judge's load grows with the job: see [majority.md](majority.md).

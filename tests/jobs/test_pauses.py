@@ -36,6 +36,15 @@ def test_a_cable_is_out_for_a_moment(job, new_network):
     load.finish()
 
 
+def test_a_firewall_rejects_a_node_for_a_moment(job, new_network):
+    load = Load(job, new_network(16))
+    load.network.reject(3)
+    load.endure(1.5)
+    load.network.end_losses()
+    assert load.network.packets_harmed() > 0
+    load.finish()
+
+
 def test_ranks_pause_while_their_agents_run(job):
     load = Load(job)
     pids = [job.rank_pid(rank) for rank in range(0, 32, 3)]

@@ -13,6 +13,19 @@ constexpr Duration patience_first = 20ms;
 constexpr Duration patience_max = 500ms;
 constexpr std::size_t attempts_max = 4;
 
+void keep_network_errors(int socket, const Address& address, int on) {
+  const bool is_v6 = address.storage.ss_family == AF_INET6;
+  ::setsockopt(socket, is_v6 ? IPPROTO_IPV6 : IPPROTO_IP, is_v6 ? IPV6_RECVERR : IP_RECVERR, &on,
+               sizeof on);
+}
+
+// A kernel with no listener answers with a reset. A firewall's "port unreachable" gives the same
+// errno, but says nothing about the node, and is told apart by what it leaves in the error queue.
+bool has_network_error(int socket) {
+  msghdr header{};
+  return ::recvmsg(socket, &header, MSG_ERRQUEUE) >= 0;
+}
+
 }  // namespace
 
 Connector::Connector(EventLoop& loop, const Address& address, Handler handler)
@@ -34,6 +47,7 @@ void Connector::start_attempt() {
   if (!socket) return;
   const int on = 1;
   ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  keep_network_errors(socket.get(), address_, 1);
   if (::connect(socket.get(), address_.get(), address_.length) < 0 && errno != EINPROGRESS) return;
 
   const auto attempt = attempts_.emplace(attempts_.end());
@@ -47,7 +61,8 @@ void Connector::on_ready(std::list<Watch>::iterator attempt) {
   int error = 0;
   socklen_t size = sizeof error;
   ::getsockopt(socket.get(), SOL_SOCKET, SO_ERROR, &error, &size);
-  if (error != 0 && error != ECONNREFUSED) return;
+  if (error != 0 && (error != ECONNREFUSED || has_network_error(socket.get()))) return;
+  keep_network_errors(socket.get(), address_, 0);
 
   attempts_.clear();
   next_attempt_.stop();

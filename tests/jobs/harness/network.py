@@ -138,6 +138,11 @@ class Network:
         self._nft(f"add rule ip faults losses ip daddr {self.addresses[node]} {protocol} dport {port} "
                   "counter name harmed drop")
 
+    def reject(self, node):
+        """Answers all to and from a host with "port unreachable", as `iptables -j REJECT` does."""
+        self._nft(*(f"add rule ip faults losses ip {end} {self.addresses[node]} "
+                    "counter name harmed reject" for end in ("saddr", "daddr")))
+
     def unplug(self, node):
         """Takes the link down, which the host notices, and the router reports to the others."""
         self._ip(self._router, f"link set port{node} down")
@@ -157,7 +162,7 @@ class Network:
                     f"counter name harmed dup to {address}" for address in self.addresses))
 
     def end_losses(self):
-        """Ends `lose`, `duplicate` and `black_hole_tcp`, and nothing else."""
+        """Ends `lose`, `duplicate`, `reject` and `black_hole_tcp`, and nothing else."""
         self._nft("flush chain ip faults losses")
 
     def delay(self, milliseconds, jitter=0):
