@@ -120,8 +120,9 @@ On a bad network, at 512 nodes:
 | `--nodes 512 --minutes 60 --loss 0.1 --jitter-ms 200` | 86ba26b | 39 | 27.3 |
 | `--nodes 1000 --minutes 60 --loss 0.1 --jitter-ms 200` | 283d755 | 74 | 34.6 |
 | `--nodes 512 --minutes 1140 --pauses --loss 0.01` | 283d755 | 19,380 | 17.4 |
+| `--nodes 512 --minutes 1800 --pauses --loss 0.01` | 2954b33 | 28,413 | 16.3 |
 
-At 283d755 the overlay was binomial. The suspicions of the last run are exactly the 17 witnesses of
+At 283d755 the overlay was binomial. The suspicions of its long run are exactly the 17 witnesses of
 each pause. It takes about 40 minutes of one core to simulate 30 hours.
 
 The scenarios in `tests/protocol/membership` run at 2, 3, 4, 16 and 512 nodes. `TOCSIN_NODES=1000`
