@@ -43,7 +43,7 @@ def flip_a_bit(file):
 
 
 @pytest.mark.parametrize("layout, ranks, nodes", [
-    ("shared", 1, 1), ("shared", 21, 7), ("node%", 12, 6), ("node%", 5, 3), ("node%", 16, 8)])
+    ("shared", 1, 1), ("shared", 21, 7), ("disk%", 12, 6), ("disk%", 5, 3), ("disk%", 16, 8)])
 def test_a_power_cut_at_any_moment_and_another_size(job, resume, tmp_path, layout, ranks, nodes):
     job.start(*checkpoints(folder=tmp_path / layout, every=1, wait=2), ranks=12, nodes=6)
     wait_for_checkpoint(job, "on_disk")
@@ -62,28 +62,28 @@ def test_only_the_newest_version_stays(save, tmp_path):
 
 
 def test_nodes_come_back_with_an_old_disk_and_an_empty_one(save, resume, tmp_path):
-    save(10, tmp_path / "node%", ranks=6, nodes=3)
-    shutil.copytree(tmp_path / "node0", tmp_path / "old")
-    save(20, tmp_path / "node%", ranks=6, nodes=3)
-    for node in ("node0", "node1"):
+    save(10, tmp_path / "disk%", ranks=6, nodes=3)
+    shutil.copytree(tmp_path / "disk0", tmp_path / "old")
+    save(20, tmp_path / "disk%", ranks=6, nodes=3)
+    for node in ("disk0", "disk1"):
         shutil.rmtree(tmp_path / node)
-    (tmp_path / "old").rename(tmp_path / "node0")
-    assert resume(tmp_path / "node%", ranks=6, nodes=3) == 20
+    (tmp_path / "old").rename(tmp_path / "disk0")
+    assert resume(tmp_path / "disk%", ranks=6, nodes=3) == 20
 
 
 def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path):
     def run_in_directories(steps, spares):
         job = new_job().plan(*checkpoints(folder="saved", steps=steps, wait=2), ranks=3, nodes=3)
         for node in range(3):
-            (tmp_path / f"node{node}").mkdir(exist_ok=True)
-            job.start_node(node, flags=["--spare-nodes", spares, "--wdir", tmp_path / f"node{node}",
+            (tmp_path / f"disk{node}").mkdir(exist_ok=True)
+            job.start_node(node, flags=["--spare-nodes", spares, "--wdir", tmp_path / f"disk{node}",
                                         "--key-file", job.folder / "key"])
         assert job.wait() == 0
         return {record["version"] for record in job.records("restored")}
 
     run_in_directories(steps=10, spares=0)
     for node in (0, 1):
-        shutil.rmtree(tmp_path / f"node{node}" / "saved")
+        shutil.rmtree(tmp_path / f"disk{node}" / "saved")
     assert run_in_directories(steps=0, spares=1) == {10}
 
 
