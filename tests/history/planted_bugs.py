@@ -2,7 +2,8 @@
 
 BUGS = {
     "overtaking": ("An unexpected message is queued before the earlier ones", [
-        ("messaging/engine/matcher.cpp", "queues.unexpected.push_back(keep(", "queues.unexpected.push_front(keep(")]),
+        ("messaging/engine/mailbox.hpp", "all_.push_back(", "all_.push_front("),
+        ("messaging/engine/mailbox.hpp", "].push_back(", "].push_front(")]),
     "repeats": ("What is sent again on a new connection is delivered again", [
         ("transport/tcp/tcp_link.cpp", "  if (ahead != 0) return",
          "  if (ahead < 0 && preamble.kind == RecordKind::sent) (void)inbox_.on_frame(preamble.header, payload);\n"

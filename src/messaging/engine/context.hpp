@@ -2,7 +2,6 @@
 
 #include <array>
 #include <cstddef>
-#include <map>
 #include <memory>
 #include <optional>
 #include <span>
@@ -11,7 +10,7 @@
 #include "base/ids.hpp"
 #include "base/intrusive_list.hpp"
 #include "messaging/engine/address.hpp"
-#include "messaging/engine/message.hpp"
+#include "messaging/engine/mailbox.hpp"
 #include "messaging/engine/receive.hpp"
 
 namespace tocsin::messaging {
@@ -79,20 +78,11 @@ class Context {
 
   struct Queues {
     IntrusiveList<Receive> posted;
-    IntrusiveList<Message> unexpected;
+    Mailbox unexpected;
+    bool closed = false;
   };
 
-  // Collectives always name their source, and each source has queues of its own. In a loop of
-  // reductions, a leaf that has run far ahead would otherwise lengthen every search.
-  [[nodiscard]] Queues& queues(Lane lane, int source) {
-    return lane == Lane::collective ? collective_[source] : lanes_[static_cast<std::size_t>(lane)];
-  }
-  template <typename Visit>
-  void each_queues(Visit visit) {
-    for (Queues& queues : lanes_) visit(queues);
-    for (auto& [source, queues] : collective_) visit(queues);
-  }
-  [[nodiscard]] bool& closed(Lane lane) { return closed_[static_cast<std::size_t>(lane)]; }
+  [[nodiscard]] Queues& queues(Lane lane) { return lanes_[static_cast<std::size_t>(lane)]; }
 
   Engine& engine_;
   GroupKey key_;
@@ -105,8 +95,6 @@ class Context {
   std::vector<ProcessId> failed_;
   std::size_t acknowledged_ = 0;
   std::array<Queues, lane_count> lanes_;
-  std::map<int, Queues> collective_;
-  std::array<bool, lane_count> closed_{};
 };
 
 }  // namespace tocsin::messaging

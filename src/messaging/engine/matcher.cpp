@@ -42,14 +42,14 @@ void Matcher::add(Context& context) {
     Message& message = *next++;
     if (message.envelope.group != context.key()) continue;
     message.unlink();
-    context.queues(message.envelope.lane, message.envelope.source).unexpected.push_back(message);
+    context.queues(message.envelope.lane).unexpected.add(message);
   }
 }
 
 void Matcher::remove(Context& context) {
   contexts_.erase(context.key());
   recent_ = nullptr;
-  context.each_queues([&](Context::Queues& queues) { drop_all(queues.unexpected); });
+  for (Context::Queues& queues : context.lanes_) drop_all(queues.unexpected.all());
 }
 
 Context* Matcher::context(GroupKey key) const {
@@ -58,14 +58,11 @@ Context* Matcher::context(GroupKey key) const {
 }
 
 Message* Matcher::find(Context& context, const Address& from) {
-  for (Message& message : context.queues(from.lane, from.rank).unexpected) {
-    if (from.admits(message.envelope.source, message.envelope.tag)) return &message;
-  }
-  return nullptr;
+  return context.queues(from.lane).unexpected.find(from);
 }
 
 void Matcher::post(Receive& receive) {
-  receive.context_->queues(receive.from_.lane, receive.from_.rank).posted.push_back(receive);
+  receive.context_->queues(receive.from_.lane).posted.push_back(receive);
 }
 
 std::unique_ptr<Message> Matcher::remove(Message& message) {
@@ -89,13 +86,13 @@ Receive* Matcher::match_or_keep(ProcessId sender, const Frame& envelope, ByteVie
     strays_.push_back(stray);
     return nullptr;
   }
-  Context::Queues& queues = recent_->queues(envelope.lane, envelope.source);
+  Context::Queues& queues = recent_->queues(envelope.lane);
   for (Receive& receive : queues.posted) {
     if (!receive.from_.admits(envelope.source, envelope.tag)) continue;
     receive.unlink();
     return &receive;
   }
-  if (!recent_->closed(envelope.lane)) queues.unexpected.push_back(keep(sender, envelope, payload));
+  if (!queues.closed) queues.unexpected.add(keep(sender, envelope, payload));
   return nullptr;
 }
 
@@ -122,45 +119,43 @@ bool Matcher::retract(ProcessId sender, const Frame& offer) {
            message.envelope.transfer == offer.transfer;
   };
   if (Context* known = context(offer.group)) {
-    return drop_if(known->queues(offer.lane, offer.source).unexpected, is_the_offer);
+    return drop_if(known->queues(offer.lane).unexpected.all(), is_the_offer);
   }
   drop_if(strays_, is_the_offer);
   return true;
 }
 
 void Matcher::close(Context& context, Lane lane) {
-  context.closed(lane) = true;
-  context.each_queues([&](Context::Queues& queues) {
-    drop_if(queues.unexpected,
-            [&](const Message& message) { return message.envelope.lane == lane; });
-  });
+  context.queues(lane).closed = true;
+  drop_all(context.queues(lane).unexpected.all());
 }
 
 void Matcher::on_revoked(Context& context) {
-  context.closed_.fill(true);
-  context.each_queues([&](Context::Queues& queues) {
+  for (Context::Queues& queues : context.lanes_) {
+    queues.closed = true;
     while (!queues.posted.empty()) queues.posted.front().fail(Status::revocation());
-    drop_all(queues.unexpected);
-  });
+    drop_all(queues.unexpected.all());
+  }
 }
 
 void Matcher::on_members_failed(Context& context) {
-  context.each_queues([&](Context::Queues& queues) {
+  for (Context::Queues& queues : context.lanes_) {
     for (auto next = queues.posted.begin(); next != queues.posted.end();) {
       Receive& receive = *next++;
       if (receive.from_.rank == any_source) continue;
       const ProcessId sender = context.process_at(receive.from_);
       if (context.engine().is_dead(sender)) receive.fail(Status::death_of(sender));
     }
-  });
+  }
 }
 
 void Matcher::drop_messages_from(ProcessId sender) {
   const auto is_from_sender = [&](const Message& message) { return message.sender == sender; };
   drop_if(strays_, is_from_sender);
   for (const auto& [key, context] : contexts_) {
-    context->each_queues(
-        [&](Context::Queues& queues) { drop_if(queues.unexpected, is_from_sender); });
+    for (Context::Queues& queues : context->lanes_) {
+      drop_if(queues.unexpected.all(), is_from_sender);
+    }
   }
 }
 

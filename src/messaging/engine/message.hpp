@@ -9,8 +9,16 @@
 
 namespace tocsin::messaging {
 
+struct BySource;
+
 // A message, or the offer of one, that arrived before its receive.
-struct Message : Listed<Message> {
+struct Message : Listed<Message>, Listed<BySource> {
+  // Takes it out of its mailbox.
+  void unlink() {
+    Listed<Message>::unlink();
+    Listed<BySource>::unlink();
+  }
+
   Frame envelope;
   ProcessId sender;
   Bytes payload;
