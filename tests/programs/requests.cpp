@@ -84,6 +84,21 @@ void buffered() {
   CHECK(address == space.data() && length == static_cast<int>(space.size()));
 }
 
+// The room of a message that has been received is free again, although an older one still waits.
+void buffered_out_of_turn() {
+  std::vector<char> space(2 * (mebibyte + MPI_BSEND_OVERHEAD));
+  MPI_Buffer_attach(space.data(), space.size());
+  for (int tag = 0; tag < 5; ++tag) {
+    CHECK_OK(MPI_Bsend(message(mebibyte, tag).data(), mebibyte, MPI_BYTE, other(), tag, world));
+    if (tag > 0) expect_message(other(), tag, mebibyte, tag);
+    MPI_Barrier(world);
+  }
+  expect_message(other(), 0, mebibyte, 0);
+  void* address = nullptr;
+  int length = 0;
+  MPI_Buffer_detach(&address, &length);
+}
+
 void probes() {
   const auto large = message(mebibyte, 1);
   MPI_Request sending;
@@ -173,7 +188,8 @@ void generalized() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return act(argc, argv,
-             {SCENARIO(cancel), SCENARIO(persistent), SCENARIO(buffered), SCENARIO(probes),
-              SCENARIO(some_and_any), SCENARIO(replace), SCENARIO(generalized)});
+  return act(
+      argc, argv,
+      {SCENARIO(cancel), SCENARIO(persistent), SCENARIO(buffered), SCENARIO(buffered_out_of_turn),
+       SCENARIO(probes), SCENARIO(some_and_any), SCENARIO(replace), SCENARIO(generalized)});
 }

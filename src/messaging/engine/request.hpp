@@ -55,8 +55,13 @@ class Request {
   // receive from any source might have been meant for. Acknowledging the death clears it.
   [[nodiscard]] virtual const ProcessId* stalled_by() const { return nullptr; }
 
+  // How many requests of this process have failed. Whoever waits for many need look for a failure
+  // among them only when this has grown.
+  [[nodiscard]] static std::size_t failure_count() { return failure_count_; }
+
  protected:
   void complete(const Status& status = {}) {
+    if (!status.ok()) ++failure_count_;
     status_ = status;
     done_ = true;
   }
@@ -64,6 +69,8 @@ class Request {
   void reopen() { done_ = false; }
 
  private:
+  static inline std::size_t failure_count_ = 0;  // The engine's lock guards it.
+
   Status status_;
   bool done_ = false;
 };

@@ -7,7 +7,7 @@
 #include "mpi/calls/point_to_point.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/point_to_point/transfers.hpp"
-#include "mpi/requests/handles.hpp"
+#include "mpi/requests/orphanage.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -36,13 +36,21 @@ class BufferedSend final : public RequestObject {
   messaging::Send transfer_;
 };
 
+Orphanage& under_way() {
+  static auto& orphanage = *new Orphanage;  // Never destroyed, like the engine.
+  return orphanage;
+}
+
 }  // namespace
 
 messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag,
                                 messaging::ConstBuffer buffer) {
   if (dest == MPI_PROC_NULL) return {};
   const std::size_t charge = charge_for(buffer.size());
-  if (charge > room()) engine().progress();
+  if (charge > room()) {
+    engine().progress();
+    under_way().sweep();
+  }
   if (charge > room()) {
     reject(MPI_ERR_BUFFER, "the message needs {} bytes of MPI_Buffer_attach's, and {} are free",
            charge, room());
@@ -53,7 +61,7 @@ messaging::Status send_buffered(messaging::Communicator& comm, int dest, int tag
   // The program may compute for long after this. Only the agents are needed to open a link.
   engine().wait_until([&] { return !transfer.awaits_first_contact(); });
   if (transfer.done()) return transfer.status();
-  see_through(std::move(request));
+  under_way().adopt(std::move(request));
   return {};
 }
 

@@ -146,10 +146,16 @@ void await_all(Handles handles) {
   auto first = std::ranges::find_if(handles, is_unfinished);
   if (first == handles.end()) return;
   engine().progress();
+  // Searching them all is left to rounds with bad news, to keep a long wait linear.
+  std::size_t bad_news_seen = 0;
   engine().wait_until([&] {
-    const auto before = std::exchange(first, std::find_if(first, handles.end(), is_unfinished));
-    // Searching them all is left to rounds that finished nothing, to keep a long wait linear.
-    return first == handles.end() || (first == before && std::ranges::any_of(handles, is_struck));
+    first = std::find_if(first, handles.end(), is_unfinished);
+    if (first == handles.end()) return true;
+    const std::size_t bad_news = messaging::Request::failure_count() + engine().loss_count();
+    if (bad_news == bad_news_seen) return false;
+    if (std::ranges::any_of(handles, is_struck)) return true;
+    bad_news_seen = bad_news;
+    return false;
   });
 }
 

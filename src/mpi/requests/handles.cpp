@@ -1,8 +1,8 @@
 #include "mpi/requests/handles.hpp"
 
 #include "mpi/calls/requests.hpp"
-#include "mpi/environment/process.hpp"
 #include "mpi/errors/outcome.hpp"
+#include "mpi/requests/orphanage.hpp"
 #include "mpi/requests/status.hpp"
 
 namespace tocsin::mpi {
@@ -19,18 +19,10 @@ class CollectiveRequest final : public RequestObject {
   std::unique_ptr<messaging::Request> owned_;
 };
 
-// Owns itself.
-class Orphan final : public messaging::Observer {
- public:
-  explicit Orphan(std::unique_ptr<RequestObject> request) : request_(std::move(request)) {}
-
- private:
-  void advance() override {
-    if (request_->operation()->done()) delete this;
-  }
-
-  std::unique_ptr<RequestObject> request_;
-};
+Orphanage& freed_requests() {
+  static auto& orphanage = *new Orphanage;  // Never destroyed, like the engine.
+  return orphanage;
+}
 
 }  // namespace
 
@@ -51,18 +43,13 @@ Result RequestObject::cancel() {
 }
 
 Result RequestObject::free(MPI_Request& handle) {
-  see_through(requests.remove(handle, "request"));
+  freed_requests().adopt(requests.remove(handle, "request"));
   return {};
 }
 
 MPI_Request add_request(std::unique_ptr<messaging::Request> operation,
                         messaging::Communicator& comm) {
   return requests.add(std::make_unique<CollectiveRequest>(std::move(operation), comm));
-}
-
-void see_through(std::unique_ptr<RequestObject> request) {
-  if (request->operation() == nullptr || request->operation()->done()) return;
-  engine().add(*new Orphan(std::move(request)));
 }
 
 Result start(MPI_Request& request) {

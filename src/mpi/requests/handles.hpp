@@ -53,7 +53,4 @@ inline constinit HandleTable<std::unique_ptr<RequestObject>> requests(MPI_REQUES
 [[nodiscard]] MPI_Request add_request(std::unique_ptr<messaging::Request> operation,
                                       messaging::Communicator& comm);
 
-// Keeps a request that has no handle until its operation is done.
-void see_through(std::unique_ptr<RequestObject> request);
-
 }  // namespace tocsin::mpi
