@@ -30,14 +30,18 @@ def test_transfers(scenario, story, ranks):
     scenario("transfers", story, ranks)
 
 
-@pytest.mark.parametrize(
-    "story", ["cancel", "persistent", "buffered", "probes", "some_and_any", "replace", "generalized"])
+@pytest.mark.parametrize("story", [
+    "cancel", "persistent", "buffered", "buffered_out_of_turn", "probes", "some_and_any", "replace", "generalized"])
 def test_requests(scenario, story):
     scenario("requests", story, 2)
 
 
-@pytest.mark.parametrize(
-    "story", ["threads_exchange", "a_thread_sends_to_another", "a_thread_revokes_what_others_wait_on"])
+@pytest.mark.parametrize("story", [
+    "threads_exchange",
+    "a_thread_sends_to_another",
+    "a_thread_revokes_what_others_wait_on",
+    "a_thread_frees_what_others_wait_on",
+])
 def test_threads(scenario, story):
     scenario("transfer_threads", story, 2)
 

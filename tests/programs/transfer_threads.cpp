@@ -1,4 +1,5 @@
 // Several threads in the library at once.
+#include <atomic>
 #include <thread>
 
 #include "messages.hpp"
@@ -46,10 +47,29 @@ void a_thread_revokes_what_others_wait_on() {
   if (world_rank == 0) MPIX_Comm_revoke(world);
 }
 
+void a_thread_frees_what_others_wait_on() {
+  for (int round = 0; round < 20; ++round) {
+    MPI_Comm comm = duplicate();
+    line_up();
+    std::atomic<bool> entering = false;
+    const std::jthread waiter([&entering, comm] {
+      entering = true;
+      // The free may win the race with the start of the call.
+      const int code = receive_nothing(comm, 1 - world_rank);
+      CHECK(code == MPIX_ERR_REVOKED || code == MPI_ERR_COMM);
+    });
+    while (!entering) usleep(100);
+    usleep(2000);
+    CHECK_OK(MPIX_Comm_revoke(comm));
+    CHECK_OK(MPI_Comm_free(&comm));
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   return act(argc, argv,
              {SCENARIO(threads_exchange), SCENARIO(a_thread_sends_to_another),
-              SCENARIO(a_thread_revokes_what_others_wait_on)});
+              SCENARIO(a_thread_revokes_what_others_wait_on),
+              SCENARIO(a_thread_frees_what_others_wait_on)});
 }

@@ -108,6 +108,7 @@ class Engine {
   // One recursive lock guards everything, and waiting releases it. Before `allow_threads`, which
   // is to be called without it, it does nothing.
   void allow_threads() { gate_.enable(); }
+  [[nodiscard]] bool allows_threads() const { return gate_.enabled(); }
   void lock() { gate_.lock(); }
   void unlock() { gate_.unlock(); }
 

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <mutex>
 
+#include "mpi/communicators/handles.hpp"
 #include "mpi/entry/result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/dispatch.hpp"
@@ -36,6 +37,8 @@ int enter(const char* call, int owner, Body body) {
   HandlerCall handler;
   try {
     const auto turn = take_turn<when>();
+    // Waiting lets other threads in, and one of them may free the communicator.
+    const auto held = turn && turn.mutex()->allows_threads() ? share_comm(owner) : nullptr;
     const Result result = body();
     if (!result.failed()) [[likely]] {
       return MPI_SUCCESS;
