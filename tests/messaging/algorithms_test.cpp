@@ -241,6 +241,40 @@ TEST_P(Algorithms, GatherAndScatter) {
   });
 }
 
+// MPI wants the counts of sender and receiver equal, but programs commonly give the receiver the
+// size of its buffer, and other libraries let them.
+TEST_P(Algorithms, VaryingBlocksMayHaveRoomToSpare) {
+  constexpr std::size_t room = 4;
+  const int root = size / 2;
+  std::vector<Words> own;
+  std::vector<Words> padded;
+  for (int rank = 0; rank < size; ++rank) {
+    own.push_back(words_of(rank, 1 + rank % room));
+    padded.push_back(own.back());
+    padded.back().resize(room);
+  }
+  const auto listed = []<typename Block>(std::vector<Words>& words, Block) {
+    std::vector<Block> blocks;
+    for (Words& each : words) blocks.push_back(buffer(each));
+    return blocks;
+  };
+  ranks.allow_spare_room();
+
+  std::vector gathered(size, Words(room));
+  ranks.run([&](Schedule& schedule, const Layout& layout) {
+    gather(schedule, layout, buffer(own[layout.self()]), Blocks(listed(gathered, Buffer())), root,
+           Sizes::varying);
+  });
+  EXPECT_EQ(gathered, padded);
+
+  std::vector scattered(size, Words(room));
+  ranks.run([&](Schedule& schedule, const Layout& layout) {
+    scatter(schedule, layout, ConstBlocks(listed(own, ConstBuffer())),
+            buffer(scattered[layout.self()]), root, Sizes::varying);
+  });
+  EXPECT_EQ(scattered, padded);
+}
+
 TEST_P(Algorithms, Allgather) {
   each_arrangement([&](const Arrangement& arrangement, std::vector<Words>& own, Sizes) {
     std::vector wholes(size, Words(arrangement.whole.size()));

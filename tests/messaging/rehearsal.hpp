@@ -39,6 +39,9 @@ class Rehearsal {
     return most;
   }
 
+  // Otherwise each receive must be of the very size of its message.
+  void allow_spare_room() { spare_room_ = true; }
+
   void run(const Write& write) {
     std::vector<int> running;
     for (int rank = 0; rank < size(); ++rank) {
@@ -94,7 +97,9 @@ class Rehearsal {
     bool moved = false;
     for (auto& [ends, link] : links_) {
       for (; !link.sends.empty() && !link.receives.empty(); moved = true) {
-        EXPECT_EQ(link.sends.front().size(), link.receives.front().size());
+        const std::size_t sent = link.sends.front().size();
+        const std::size_t room = link.receives.front().size();
+        EXPECT_TRUE(spare_room_ ? sent <= room : sent == room) << sent << " bytes into " << room;
         copy(link.sends.front(), link.receives.front());
         link.sends.pop_front();
         link.receives.pop_front();
@@ -112,6 +117,7 @@ class Rehearsal {
   std::vector<Rank> ranks_;
   std::map<std::pair<int, int>, Link> links_;
   std::size_t steps_taken_ = 0;
+  bool spare_room_ = false;
   std::mt19937 random_{1};
 };
 

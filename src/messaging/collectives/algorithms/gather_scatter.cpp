@@ -1,9 +1,11 @@
 // Gather and scatter are mirror images. In a small group the root deals with each rank directly.
 // In a large one, blocks travel packed along a tree that enters each node once, so that the root
-// has some twenty peers and not thousands; each level of the tree costs one more copy. If only the
-// root knows the sizes, the ranks in between first learn their subtrees' from below.
-#include <algorithm>
+// has some twenty peers and not thousands; each level of the tree costs one more copy. Where sizes
+// vary, they travel ahead of the blocks. It is thus the sender's that count, and a receiver may
+// have room to spare, as it may in a small group.
+#include <memory>
 #include <numeric>
+#include <optional>
 #include <type_traits>
 
 #include "messaging/collectives/algorithms/patterns.hpp"
@@ -16,6 +18,35 @@ constexpr int radix = 8;
 // Between a rank and one nearer the leaves: gathering receives, and scattering sends.
 void transfer_below(Schedule& schedule, int peer, Buffer block) { schedule.receive(peer, block); }
 void transfer_below(Schedule& schedule, int peer, ConstBuffer block) { schedule.send(peer, block); }
+
+template <typename Item>
+std::span<Item> scratch_filled(Schedule& schedule, int count, const Item& value) {
+  auto* items = static_cast<Item*>(schedule.scratch_bytes(count * sizeof(Item)).base);
+  return {items, std::uninitialized_fill_n(items, count, value)};
+}
+
+// The size of the block at each position of one rank's subtree.
+class SizeTable {
+ public:
+  SizeTable(Schedule& schedule, const Subtree& whole, std::size_t each)
+      : first_(whole.first), sizes_(scratch_filled(schedule, whole.size, each)) {}
+
+  [[nodiscard]] std::size_t& operator[](int position) const { return sizes_[position - first_]; }
+  [[nodiscard]] std::size_t total(const Subtree& ranks) const {
+    return std::reduce(of(ranks).begin(), of(ranks).end());
+  }
+  [[nodiscard]] Buffer buffer(const Subtree& ranks) const {
+    return writable_buffer_of(std::as_writable_bytes(of(ranks)));
+  }
+
+ private:
+  [[nodiscard]] std::span<std::size_t> of(const Subtree& ranks) const {
+    return sizes_.subspan(ranks.first - first_, ranks.size);
+  }
+
+  int first_;
+  std::span<std::size_t> sizes_;
+};
 
 // `Memory` is that of the root's blocks: `void` to gather, and `const void` to scatter.
 template <typename Memory>
@@ -30,10 +61,8 @@ class Funnel {
     const bool is_root = layout.self() == root;
     if (layout.size() <= small_group) {
       is_root ? star_root(schedule, layout, all) : star_leaf(schedule, layout.all()[root], mine);
-    } else if (is_root) {
-      tree_root(schedule, layout, all);
     } else {
-      tree_member(schedule, layout.tree(root, radix), layout.all()[root], mine, sizes);
+      by_tree(schedule, layout, all, mine, root, sizes);
     }
     if (is_root) move(schedule, mine, all[root]);
     schedule.wait();
@@ -63,72 +92,84 @@ class Funnel {
     if (mine.size() > 0) transfer_above(schedule, root, mine);
   }
 
-  static void tree_root(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all) {
-    const auto rank_at = [&](int position) { return layout.rank_at(position, layout.self()); };
-    for (const Subtree& child : layout.tree(layout.self(), radix).children) {
-      const int first_rank = rank_at(child.first);
-      const int end = child.first + child.size;
-      bool consecutive = all.equal();
-      std::size_t size = 0;
-      for (int position = child.first; position < end; ++position) {
-        consecutive = consecutive && rank_at(position) == first_rank + position - child.first;
-        size += all[rank_at(position)].size();
+  static void by_tree(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all,
+                      Own mine, int root, Sizes sizes) {
+    const Tree tree = layout.tree(root, radix);
+    const SizeTable table(schedule, tree.mine, mine.size());
+    const std::span blocks = scratch_filled(schedule, tree.parent ? 0 : layout.size(), Block());
+    for (int position = 0; position < std::ssize(blocks); ++position) {
+      blocks[position] = all[layout.rank_at(position, root)];
+      table[position] = blocks[position].size();
+    }
+    const auto pass_blocks = [=](Schedule& rest) {
+      tree.parent ? relay(rest, tree, mine, table) : tree_root(rest, tree, blocks, table);
+    };
+    if (sizes == Sizes::equal) return pass_blocks(schedule);
+
+    if constexpr (gathers) {
+      for (const Subtree& child : tree.children) schedule.receive(child.peer, table.buffer(child));
+    } else if (tree.parent) {
+      schedule.receive(*tree.parent, table.buffer(tree.mine));
+    }
+    schedule.keep(*mine.type);
+    for (const Block& block : blocks) schedule.keep(*block.type);
+    schedule.then([=](Schedule& rest) {
+      if constexpr (!gathers) {
+        for (const Subtree& child : tree.children) rest.send(child.peer, table.buffer(child));
+      } else if (tree.parent) {
+        rest.send(*tree.parent, table.buffer(tree.mine));
       }
-      if (consecutive) {
-        transfer_below(schedule, child.peer, all.run(first_rank, child.size));
+      pass_blocks(rest);
+    });
+  }
+
+  // The blocks of a subtree as one, if they are full and lie one after another.
+  static std::optional<Block> as_one(std::span<const Block> blocks, const SizeTable& table,
+                                     const Subtree& ranks) {
+    Block whole = blocks[ranks.first].slice(0, 0);
+    for (int position = ranks.first; position < ranks.first + ranks.size; ++position) {
+      const Block& block = blocks[position];
+      const bool follows =
+          block.type == whole.type && block.base == whole.slice(whole.count, 0).base;
+      if (!follows || block.size() != table[position]) return std::nullopt;
+      whole.count += block.count;
+    }
+    return whole;
+  }
+
+  static void tree_root(Schedule& schedule, const Tree& tree, std::span<const Block> blocks,
+                        const SizeTable& table) {
+    for (const Subtree& child : tree.children) {
+      if (const std::optional<Block> whole = as_one(blocks, table, child)) {
+        transfer_below(schedule, child.peer, *whole);
         continue;
       }
-      const Buffer packed = schedule.scratch_bytes(size);
+      const Buffer packed = schedule.scratch_bytes(table.total(child));
       if constexpr (gathers) {
         schedule.receive(child.peer, packed);
         schedule.wait();
       }
-      std::ptrdiff_t offset = 0;
-      for (int position = child.first; position < end; ++position) {
-        const Block block = all[rank_at(position)];
-        move(schedule, packed.slice(offset, block.size()), block);
-        offset += static_cast<std::ptrdiff_t>(block.size());
+      std::size_t offset = 0;
+      for (int position = child.first; position < child.first + child.size; ++position) {
+        move(schedule, packed.slice(offset, table[position]), blocks[position]);
+        offset += table[position];
       }
       if constexpr (!gathers) schedule.send(child.peer, packed);
     }
   }
 
-  static void tree_member(Schedule& schedule, const Tree& tree, int root, Own mine, Sizes sizes) {
-    // The sizes of this rank's block, of each child's subtree, and of all that together.
-    const std::size_t count = tree.children.size() + 2;
-    const std::span parts(
-        static_cast<std::size_t*>(schedule.scratch_bytes(count * sizeof(std::size_t)).base), count);
-    const auto part = [parts](std::size_t index) {
-      return writable_buffer_of(std::as_writable_bytes(parts.subspan(index, 1)));
-    };
-    parts[0] = mine.size();
-    for (std::size_t index = 0; index < tree.children.size(); ++index) {
-      parts[index + 1] = tree.children[index].size * mine.size();
-      if (sizes == Sizes::varying) schedule.receive(tree.children[index].peer, part(index + 1));
-    }
-
-    const auto pass_on = [=](Schedule& rest) {
-      parts.back() = std::accumulate(parts.begin(), parts.end() - 1, std::size_t{0});
-      if (sizes == Sizes::varying && *tree.parent != root) rest.send(*tree.parent, part(count - 1));
-      relay(rest, tree, mine, parts);
-    };
-    if (sizes == Sizes::equal) return pass_on(schedule);
-    schedule.keep(*mine.type);
-    schedule.then(pass_on);
-  }
-
-  static void relay(Schedule& schedule, const Tree& tree, Own mine,
-                    std::span<const std::size_t> parts) {
+  static void relay(Schedule& schedule, const Tree& tree, Own mine, const SizeTable& table) {
     if (tree.children.empty()) return transfer_above(schedule, *tree.parent, mine);
-    const Buffer packed = schedule.scratch_bytes(parts.back());
+    const Buffer packed = schedule.scratch_bytes(table.total(tree.mine));
     if constexpr (!gathers) transfer_above(schedule, *tree.parent, packed);
-    std::size_t offset = parts[0];
-    for (std::size_t index = 0; index < tree.children.size(); ++index) {
-      transfer_below(schedule, tree.children[index].peer,
-                     Block(packed.slice(offset, parts[index + 1])));
-      offset += parts[index + 1];
+    const std::size_t own_size = table[tree.mine.first];
+    std::size_t offset = own_size;
+    for (const Subtree& child : tree.children) {
+      const std::size_t size = table.total(child);
+      transfer_below(schedule, child.peer, Block(packed.slice(offset, size)));
+      offset += size;
     }
-    move(schedule, mine, packed.slice(0, parts[0]));
+    move(schedule, mine, packed.slice(0, own_size));
     schedule.wait();
     if constexpr (gathers) transfer_above(schedule, *tree.parent, packed);
   }
