@@ -16,6 +16,8 @@ namespace {
 [[gnu::constructor]] void publish_marks() {
   MPI_F_STATUS_IGNORE = &mpipriv1_.status_ignore.count_lo;
   MPI_F_STATUSES_IGNORE = &mpipriv2_.statuses_ignore.count_lo;
+  MPI_F08_STATUS_IGNORE = &mpipriv1_.status_ignore;
+  MPI_F08_STATUSES_IGNORE = &mpipriv2_.statuses_ignore;
 }
 
 }  // namespace

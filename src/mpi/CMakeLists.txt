@@ -8,7 +8,9 @@ execute_process(
   COMMAND ${Python3_EXECUTABLE} -B ${CMAKE_CURRENT_SOURCE_DIR}/generator/generate.py
           ${PROJECT_SOURCE_DIR} ${PROJECT_BINARY_DIR}
   COMMAND_ERROR_IS_FATAL ANY)
-configure_file(${PROJECT_SOURCE_DIR}/include/mpi-ext.h ${PROJECT_BINARY_DIR}/include COPYONLY)
+foreach(header mpi-ext.h mpif-ext.h)
+  configure_file(${PROJECT_SOURCE_DIR}/include/${header} ${PROJECT_BINARY_DIR}/include COPYONLY)
+endforeach()
 set(generated ${PROJECT_BINARY_DIR}/generated)
 
 tocsin_layer(mpi tocsin_messaging)

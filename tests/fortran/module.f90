@@ -2,6 +2,7 @@
 program module
   use mpi
   implicit none
+  include 'mpif-ext.h'
   integer :: error, rank, ranks, info, grid, op, which, done, pair, length
   integer :: requests(3), indices(3), dims(1), coords(1), field(2, 2)
   integer(kind=MPI_ADDRESS_KIND) :: places(1)

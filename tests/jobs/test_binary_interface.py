@@ -61,6 +61,11 @@ def test_the_header_suits_old_and_strict_compilers(language, standard):
               "-Werror", "-x", language, "-", input="#include <mpi-ext.h>\n")
 
 
+def test_ignoring_statuses_draws_no_warning():
+    source = "#include <mpi.h>\nint wait(MPI_Request* all) { return MPI_Waitall(2, all, MPI_STATUSES_IGNORE); }"
+    output_of("cc", "-I", OURS, "-O2", "-Werror", "-c", "-o", "/dev/null", "-x", "c", "-", input=source)
+
+
 @pytest.mark.parametrize("library", ["libmpi.so.12", "libmpich.so.12"])
 def test_exactly_the_interface_is_exported(library):
     listing = output_of("nm", "--dynamic", "--defined-only", BUILD / "lib" / library)

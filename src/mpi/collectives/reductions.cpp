@@ -66,6 +66,8 @@ void allreduce(Schedule& schedule, const void* sendbuf, void* recvbuf, int count
                MPI_Datatype datatype, MPI_Op op, Communicator& comm) {
   schedule.reduce_with(to_reduction(op, datatype));
   const Buffer result = to_result(recvbuf, count, datatype);
+  // Open MPI lets one item be its own result, and programs written there have come to rely on it.
+  if (sendbuf == recvbuf && count == 1) sendbuf = MPI_IN_PLACE;
   const void* input = to_input(sendbuf, recvbuf, count, datatype, comm).base;
   if (comm.is_inter()) return between_groups(schedule, comm).allreduce(input, result);
   collectives::allreduce(schedule, layout_of(comm), input, result);

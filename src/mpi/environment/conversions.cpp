@@ -6,14 +6,16 @@
 namespace {
 int unweighted;
 int weights_empty;
-MPI_Fint fortran_status_ignore[MPI_F_STATUS_SIZE];
-MPI_Fint fortran_statuses_ignore[MPI_F_STATUS_SIZE];
+MPI_F08_status fortran_status_ignore;
+MPI_F08_status fortran_statuses_ignore;
 }  // namespace
 
 int* const MPI_UNWEIGHTED = &unweighted;
 int* const MPI_WEIGHTS_EMPTY = &weights_empty;
-MPI_Fint* MPI_F_STATUS_IGNORE = fortran_status_ignore;
-MPI_Fint* MPI_F_STATUSES_IGNORE = fortran_statuses_ignore;
+MPI_Fint* MPI_F_STATUS_IGNORE = &fortran_status_ignore.count_lo;
+MPI_Fint* MPI_F_STATUSES_IGNORE = &fortran_statuses_ignore.count_lo;
+MPI_F08_status* MPI_F08_STATUS_IGNORE = &fortran_status_ignore;
+MPI_F08_status* MPI_F08_STATUSES_IGNORE = &fortran_statuses_ignore;
 
 namespace tocsin::mpi {
 

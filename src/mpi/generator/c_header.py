@@ -10,6 +10,8 @@ OTHER_EXPORTS = [
     "MPI_WEIGHTS_EMPTY",
     "MPI_F_STATUS_IGNORE",
     "MPI_F_STATUSES_IGNORE",
+    "MPI_F08_STATUS_IGNORE",
+    "MPI_F08_STATUSES_IGNORE",
     "MPIR_Dup_fn",
     "tocsin_*",
 ]
@@ -22,10 +24,11 @@ def declaration(parameter, name):
         return f"int {name}[][3]"
     if parameter.kind_name in ("buffer", "string"):
         return f"{const}{c} {name}"
-    if parameter.is_array:
-        return f"{const}{c} {name}[]"
+    # Even for several: GCC warns of an overflow if MPI_STATUSES_IGNORE is passed for an array.
     if parameter.kind_name == "status":
         return f"{const}{c}* {name}"
+    if parameter.is_array:
+        return f"{const}{c} {name}[]"
     # The standard spells a pointer to a pointer as void*, to spare its callers a cast.
     if parameter.direction == "in" or c == "void*":
         return f"{c} {name}"
