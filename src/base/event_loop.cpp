@@ -10,6 +10,11 @@
 #include "base/error.hpp"
 
 namespace tocsin {
+namespace {
+
+constexpr std::size_t posts_without_allocation = 8;
+
+}  // namespace
 
 Watch::Watch(EventLoop& loop, Descriptor descriptor, std::uint32_t events, Handler handler)
     : Watch(loop, descriptor.get(), events, std::move(handler)) {
@@ -64,6 +69,7 @@ void Timer::stop() {
 
 EventLoop::EventLoop() : epoll_(checked(::epoll_create1(EPOLL_CLOEXEC), "make an event loop")) {
   Descriptor signal(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an event loop"));
+  posted_.reserve(posts_without_allocation);
   posted_signal_ =
       Watch(*this, std::move(signal), EPOLLIN, [this](std::uint32_t) { run_posted(); });
 }
@@ -104,6 +110,7 @@ void EventLoop::run_posted() {
   eventfd_t count = 0;
   ::eventfd_read(posted_signal_.get(), &count);
   std::vector<std::function<void()>> tasks;
+  tasks.reserve(posts_without_allocation);
   {
     const std::lock_guard lock(posted_mutex_);
     tasks.swap(posted_);

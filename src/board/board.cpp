@@ -8,7 +8,7 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 2;
+constexpr std::uint64_t board_version = 3;
 
 // The memory is sparse: only the pages that are used exist.
 constexpr std::size_t losses_max = 1 << 20;
@@ -59,12 +59,15 @@ std::span<const Loss> Board::losses() const {
 
 void Board::post_revoke(GroupKey group) {
   TOCSIN_ASSERT(group.id < revoked_epochs_.size() && group != self_group);
+  // The agent repeats what a rank has posted, and must not wake those who have already read it.
+  if (header_->last_revoke == group) return;
   std::atomic<std::uint32_t>& epoch = revoked_epochs_[group.id];
   std::uint32_t seen = epoch.load();
   while (seen < group.epoch && !epoch.compare_exchange_weak(seen, group.epoch)) {
   }
   // Even if it was marked already: whoever did that may have been killed before this line.
   ++header_->news;
+  header_->last_revoke = group;
 }
 
 void Board::post_loss(const Loss& loss) {
@@ -76,17 +79,24 @@ void Board::post_loss(const Loss& loss) {
 }
 
 void Board::wake_all() {
+  const std::span seats(seats_, header_->seats_opened);
+  const std::uint64_t news = header_->news;
+  bool any_on_descriptor = false;
+  for (Seat& seat : seats) {
+    seat.doorbell.summon_unless_seen(news);
+    any_on_descriptor |= seat.doorbell.serve_summons_on_descriptor();
+  }
   header_->next_to_wake = 0;
-  strike_bell(bell_.get());
+  if (any_on_descriptor) strike_bell(bell_.get());
   help_to_wake();
   // A helper may have been stopped or killed with a seat in hand.
-  for (Seat& seat : std::span(seats_, header_->seats_opened)) seat.doorbell.wake_if_on_futex();
+  for (Seat& seat : seats) seat.doorbell.serve_summons_on_futex();
 }
 
 void Board::help_to_wake() {
   for (std::uint32_t index = header_->next_to_wake; index < header_->seats_opened;) {
     if (header_->next_to_wake.compare_exchange_weak(index, index + 1)) {
-      seats_[index++].doorbell.wake_if_on_futex();
+      seats_[index++].doorbell.serve_summons_on_futex();
     }
   }
 }

@@ -43,6 +43,7 @@ class Board {
   // Posting wakes nobody, so that a batch of news costs one `wake_all`.
   void post_revoke(GroupKey group);
   void post_loss(const Loss& loss);  // The agent alone calls this.
+  // Wakes those who sleep with news unread, and any other whose doorbell has a summons.
   void wake_all();
   // Called by a process that news has woken. Each wake-up costs the waker some microseconds, which
   // on a large node would add up to most of the time from a crash to the last rank.
@@ -68,6 +69,7 @@ class Board {
     std::atomic<std::uint32_t> seats_opened;
     std::atomic<bool> crowded;
     std::atomic<Instant> lease;
+    std::atomic<GroupKey> last_revoke;
     alignas(64) std::atomic<std::uint32_t> next_to_wake;
   };
 

@@ -11,20 +11,37 @@ namespace tocsin::board {
 
 void Doorbell::sleep_on_futex(Duration limit) {
   const timespec timeout{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s) / 1ns};
-  syscall(SYS_futex, &unrung_, FUTEX_WAIT, 1, &timeout);
+  syscall(SYS_futex, &word_, FUTEX_WAIT, at_stage(word_, asleep), &timeout);
 }
 
-void Doorbell::wake_if_on_futex() {
-  if (way_.load() != Sleep::on_futex) return;
-  unrung_.store(0);
-  syscall(SYS_futex, &unrung_, FUTEX_WAKE, 1);
+void Doorbell::summon() {
+  std::uint32_t word = word_;
+  while (stage_of(word) != awake && !word_.compare_exchange_weak(word, at_stage(word, summoned))) {
+  }
+}
+
+void Doorbell::summon_unless_seen(std::uint64_t news) {
+  if (news_seen_ < news) summon();
+}
+
+void Doorbell::serve_summons_on_futex() {
+  std::uint32_t word = word_;
+  if (stage_of(word) != summoned || way_ != Sleep::on_futex) return;
+  syscall(SYS_futex, &word_, FUTEX_WAKE, 1);
+  word_.compare_exchange_strong(word, at_stage(word, awake));
+}
+
+bool Doorbell::serve_summons_on_descriptor() {
+  std::uint32_t word = word_;
+  return stage_of(word) == summoned && way_ == Sleep::on_descriptor &&
+         word_.compare_exchange_strong(word, at_stage(word, awake));
 }
 
 void Doorbell::wake(int eventfd) {
   if (way_.load() == Sleep::on_descriptor) {
     strike_bell(eventfd);
   } else {
-    syscall(SYS_futex, &unrung_, FUTEX_WAKE, 1);
+    syscall(SYS_futex, &word_, FUTEX_WAKE, 1);
   }
 }
 

@@ -14,34 +14,52 @@ class Doorbell {
  public:
   // A futex is the faster way to sleep. A process that also waits for sockets sleeps in epoll, on
   // the eventfd that goes with its doorbell.
-  enum class Sleep : std::uint32_t { awake, on_futex, on_descriptor };
+  enum class Sleep : std::uint32_t { on_futex, on_descriptor };
 
-  void prepare(Sleep way) {
+  // `news_seen` is how much of the board's news the sleeper has read.
+  void prepare(Sleep way, std::uint64_t news_seen) {
     way_.store(way, std::memory_order_relaxed);
-    unrung_.store(1, std::memory_order_release);
+    news_seen_.store(news_seen, std::memory_order_relaxed);
+    const std::uint32_t next = word_.load(std::memory_order_relaxed) + stage_count;
+    word_.store(at_stage(next, asleep), std::memory_order_release);
     std::atomic_thread_fence(std::memory_order_seq_cst);
   }
   // May return early.
   void sleep_on_futex(Duration limit);
   void finish() {
-    unrung_.store(0, std::memory_order_relaxed);
-    way_.store(Sleep::awake, std::memory_order_relaxed);
+    word_.store(at_stage(word_.load(std::memory_order_relaxed), awake), std::memory_order_relaxed);
   }
 
   void ring(int eventfd) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    if (unrung_.load(std::memory_order_relaxed) != 0 && unrung_.exchange(0) != 0) wake(eventfd);
+    std::uint32_t word = word_.load(std::memory_order_relaxed);
+    if (stage_of(word) == asleep && word_.compare_exchange_strong(word, at_stage(word, rung))) {
+      wake(eventfd);
+    }
   }
 
-  // Wakes a futex sleeper even if it seems to have been rung: that ringer may have been killed
-  // before its system call.
-  void wake_if_on_futex();
+  // The agent wakes in two steps, so that others can share the system calls. A summons holds even
+  // for a sleeper that seems to have been rung, since that ringer may have been killed halfway.
+  void summon();
+  void summon_unless_seen(std::uint64_t news);
+  // Each does nothing without a summons. Whoever waits on a descriptor is only marked, and the
+  // caller must then strike a bell that it hears.
+  void serve_summons_on_futex();
+  [[nodiscard]] bool serve_summons_on_descriptor();
 
  private:
+  // The word is a stage and the number of the sleep, so that a slow waker spoils no later sleep.
+  enum Stage : std::uint32_t { awake, asleep, rung, summoned, stage_count };
+  static constexpr Stage stage_of(std::uint32_t word) { return Stage{word % stage_count}; }
+  static constexpr std::uint32_t at_stage(std::uint32_t word, Stage stage) {
+    return word - stage_of(word) + stage;
+  }
+
   void wake(int eventfd);
 
-  std::atomic<std::uint32_t> unrung_;
+  std::atomic<std::uint32_t> word_;
   std::atomic<Sleep> way_;
+  std::atomic<std::uint64_t> news_seen_;
 };
 
 // Makes an eventfd to wait on edge-triggered. It is never read, so one write wakes every waiter.

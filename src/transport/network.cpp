@@ -92,9 +92,9 @@ bool Network::poll_sockets() {
   return any;
 }
 
-void Network::prepare_to_sleep() {
+void Network::prepare_to_sleep(std::uint64_t news_seen) {
   way_to_sleep_ = tcp_links_.empty() ? Sleep::on_futex : Sleep::on_descriptor;
-  attachment_.seat().doorbell.prepare(way_to_sleep_);
+  attachment_.seat().doorbell.prepare(way_to_sleep_, news_seen);
 }
 
 bool Network::may_sleep() {

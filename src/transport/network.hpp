@@ -33,7 +33,7 @@ class Network {
   // To sleep: prepare, look for work once more, sleep if there is none, and finish. Whatever a peer
   // or the agent does after `prepare_to_sleep` ends the sleep. During `sleep`, other threads may
   // make any call but these and `poll_sockets`.
-  void prepare_to_sleep();
+  void prepare_to_sleep(std::uint64_t news_seen);
   [[nodiscard]] bool may_sleep();  // Ask last of all.
   void sleep(Duration limit);      // May return early.
   void finish_sleep();
@@ -51,7 +51,7 @@ class Network {
   std::optional<Fabric> fabric_;
   Instant next_tending_;
   Duration sleep_max_{};
-  board::Doorbell::Sleep way_to_sleep_ = board::Doorbell::Sleep::awake;
+  board::Doorbell::Sleep way_to_sleep_ = board::Doorbell::Sleep::on_futex;
 };
 
 }  // namespace tocsin::transport

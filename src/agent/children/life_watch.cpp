@@ -10,7 +10,8 @@ namespace tocsin::agent {
 
 struct LifeWatch::Shared {
   std::shared_ptr<board::LifeLock> lock;
-  std::function<void()> on_end;
+  // Made beforehand: a thread's first allocation takes as long as waking it does.
+  std::function<void()> task;
   std::mutex mutex;
   EventLoop* loop = nullptr;  // Null once the watch is destroyed. Only the loop's thread writes it.
 };
@@ -19,7 +20,9 @@ LifeWatch::LifeWatch(EventLoop& loop, std::shared_ptr<board::LifeLock> lock,
                      std::function<void()> on_end)
     : shared_(std::make_shared<Shared>()) {
   shared_->lock = std::move(lock);
-  shared_->on_end = std::move(on_end);
+  shared_->task = [watch = std::weak_ptr(shared_), on_end = std::move(on_end)] {
+    if (const auto shared = watch.lock(); shared && shared->loop != nullptr) on_end();
+  };
   shared_->loop = &loop;
 
   pthread_attr_t attributes;
@@ -45,11 +48,7 @@ void* LifeWatch::await_end(void* argument) {
   shared->lock->await_end();
 
   const std::lock_guard guard(shared->mutex);
-  if (shared->loop != nullptr) {
-    shared->loop->post([shared] {
-      if (shared->loop != nullptr) shared->on_end();
-    });
-  }
+  if (shared->loop != nullptr) shared->loop->post(std::move(shared->task));
   return nullptr;
 }
 

@@ -89,6 +89,7 @@ void Process::send_quietly(const board::Reply& reply) {
   if (has_ended()) return;
   channel_->send(wire::encode(reply), {});
   raise_flag();
+  seat_.doorbell.summon();
 }
 
 void Process::ring() {
@@ -182,7 +183,7 @@ void Process::end() {
   stall_watch_.stop();
   channel_.reset();
   own_end_.reset();
-  seat_.doorbell.finish();  // Or each wake_all would go on waking it.
+  seat_.doorbell.finish();
 
   observer_.on_ended(*this);
   if (fate_.status || child_ == 0) report_fate();

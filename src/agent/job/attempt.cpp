@@ -57,11 +57,7 @@ void Attempt::on_eviction(const protocol::Eviction& eviction) {
   if (placement_.rank_of(first)) ending_.on_loss(first);
 }
 
-void Attempt::on_lease(Instant until) {
-  const Instant before = crew_.board().lease();
-  crew_.board().set_lease(until);
-  if (before <= Clock::now()) has_news_ = true;  // Ranks may be waiting for it.
-}
+void Attempt::on_lease(Instant until) { crew_.board().set_lease(until); }
 
 void Attempt::on_decided(const protocol::Decided& decided) {
   if (decided.process == ending_.voter(context_.settings.self)) {

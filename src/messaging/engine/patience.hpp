@@ -19,13 +19,14 @@ class Patience {
   void on_yielded(Instant before, Instant after);
   // Others that the death has woken need the core, and whoever it fails will soon revoke.
   void on_death(Instant now);
+  [[nodiscard]] bool is_alarmed(Instant now) const { return now < alarmed_until_; }
 
   // A sleeper can ask to take the core as soon as it is woken. That speeds the news of a fault, but
   // slows ordinary messages, so it is only for a wait that has lasted this long, or follows a
   // death.
   static constexpr Duration urgent_after = 10ms;
   [[nodiscard]] bool is_urgent(Instant now, Duration idle) const {
-    return idle >= urgent_after || now < alarmed_until_;
+    return idle >= urgent_after || is_alarmed(now);
   }
 
  private:

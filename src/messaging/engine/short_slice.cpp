@@ -4,23 +4,47 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <cstdint>
+#include <optional>
+#include <utility>
+
 namespace tocsin::messaging {
 namespace {
 
+// The kernel's sched_attr, which the C library does not declare.
+struct Attributes {
+  std::uint32_t size;
+  std::uint32_t policy;
+  std::uint64_t flags;
+  std::int32_t nice;
+  std::uint32_t priority;
+  std::uint64_t slice_ns;
+  std::uint64_t deadline_ns;
+  std::uint64_t period_ns;
+};
+
 constexpr std::uint64_t slice_min_ns = 100'000;
+
+thread_local std::optional<std::uint64_t> usual_slice_ns;
+
+// Returns the slice before. The rest is read afresh, since the program may have changed it.
+std::optional<std::uint64_t> exchange_slice(std::uint64_t slice_ns) {
+  Attributes attributes{};
+  if (syscall(SYS_sched_getattr, 0, &attributes, sizeof attributes, 0) < 0) return std::nullopt;
+  if (attributes.policy != SCHED_OTHER || attributes.slice_ns == 0) return std::nullopt;
+  const std::uint64_t before = std::exchange(attributes.slice_ns, slice_ns);
+  if (syscall(SYS_sched_setattr, 0, &attributes, 0) < 0) return std::nullopt;
+  return before;
+}
 
 }  // namespace
 
-ShortSlice::ShortSlice() {
-  if (syscall(SYS_sched_getattr, 0, &before_, sizeof before_, 0) < 0) return;
-  if (before_.policy != SCHED_OTHER || before_.slice_ns <= slice_min_ns) return;
-  Attributes wanted = before_;
-  wanted.slice_ns = slice_min_ns;
-  changed_ = syscall(SYS_sched_setattr, 0, &wanted, 0) == 0;
+void shorten_slice() {
+  if (!usual_slice_ns) usual_slice_ns = exchange_slice(slice_min_ns);
 }
 
-ShortSlice::~ShortSlice() {
-  if (changed_) syscall(SYS_sched_setattr, 0, &before_, 0);
+void restore_slice() {
+  if (usual_slice_ns) exchange_slice(*std::exchange(usual_slice_ns, std::nullopt));
 }
 
 }  // namespace tocsin::messaging

@@ -48,7 +48,10 @@ void Engine::block(const std::function<bool()>& condition) {
       continue;
     }
     const Instant now = Clock::now();
-    if (!idle_since) idle_since = now;
+    if (!idle_since) {
+      idle_since = now;
+      if (!patience_.is_alarmed(now)) restore_slice();
+    }
     switch (patience_.next_step(now, now - *idle_since, crowded)) {
       case Patience::Step::spin:
         moved = spin_on_memory(condition) || make_progress();
@@ -94,15 +97,16 @@ bool Engine::sleep_unless(const std::function<bool()>& condition, bool urgent) {
     gate_.await_sleeper();
     return false;
   }
-  network_.prepare_to_sleep();
+  network_.prepare_to_sleep(news_seen_);
   const bool has_work = make_progress() || condition() || !network_.may_sleep();
   if (!has_work) {
     gate_.be_sleeper([this, urgent] {
-      std::optional<ShortSlice> ready_to_preempt;
-      if (urgent) ready_to_preempt.emplace();
+      if (urgent) shorten_slice();
       network_.sleep(urgent ? Duration::max() : Patience::urgent_after);
       attachment_.board().help_to_wake();
     });
+    // With news to act on, this is no time to lose the core. The next ordinary wait restores it.
+    if (!has_news() && !patience_.is_alarmed(Clock::now())) restore_slice();
   }
   network_.finish_sleep();
   return has_work;
