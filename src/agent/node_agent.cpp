@@ -114,6 +114,7 @@ void NodeAgent::turn() {
   }
   protocol_deadline_.start(node_.next_deadline());
   desk_.catch_up();
+  attempt_->crew().board().risers().await();
 }
 
 void NodeAgent::flush() {

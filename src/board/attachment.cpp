@@ -79,6 +79,7 @@ void Attachment::send(const Request& request, std::span<const int> descriptors) 
     await(channel_, POLLOUT);
     channel_.flush();
   }
+  note_risen();
 }
 
 std::optional<Parcel<Reply>> Attachment::receive() {

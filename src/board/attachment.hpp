@@ -30,6 +30,9 @@ class Attachment {
   // Once this returns, the agent will get the request even if the process is killed.
   void send(const Request& request, std::span<const int> descriptors = {});
 
+  // Says that the process has acted on any news that woke it. Every request says so too.
+  void note_risen() { board_.risers().remove(seat_.rising); }
+
   [[nodiscard]] bool has_mail() const {
     return seat_.mail.load(std::memory_order_acquire) != mail_seen_;
   }

@@ -83,7 +83,10 @@ void Board::wake_all() {
   const std::uint64_t news = header_->news;
   bool any_on_descriptor = false;
   for (Seat& seat : seats) {
-    seat.doorbell.summon_unless_seen(news);
+    if (seat.doorbell.sleeps_through(news)) {
+      header_->risers.add(seat.rising);
+      seat.doorbell.summon();
+    }
     any_on_descriptor |= seat.doorbell.serve_summons_on_descriptor();
   }
   header_->next_to_wake = 0;

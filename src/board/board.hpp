@@ -48,6 +48,7 @@ class Board {
   // Called by a process that news has woken. Each wake-up costs the waker some microseconds, which
   // on a large node would add up to most of the time from a crash to the last rank.
   void help_to_wake();
+  [[nodiscard]] Risers& risers() { return header_->risers; }
 
   // Until when the agent vouches that the node has not been evicted.
   [[nodiscard]] Instant lease() const { return header_->lease.load(std::memory_order_relaxed); }
@@ -71,6 +72,7 @@ class Board {
     std::atomic<Instant> lease;
     std::atomic<GroupKey> last_revoke;
     alignas(64) std::atomic<std::uint32_t> next_to_wake;
+    alignas(64) Risers risers;
   };
 
   Descriptor memory_;

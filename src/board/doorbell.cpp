@@ -1,17 +1,14 @@
 #include "board/doorbell.hpp"
 
-#include <linux/futex.h>
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 
 #include "base/error.hpp"
+#include "board/futex.hpp"
 
 namespace tocsin::board {
 
 void Doorbell::sleep_on_futex(Duration limit) {
-  const timespec timeout{.tv_sec = limit / 1s, .tv_nsec = (limit % 1s) / 1ns};
-  syscall(SYS_futex, &word_, FUTEX_WAIT, at_stage(word_, asleep), &timeout);
+  board::sleep_on_futex(word_, at_stage(word_, asleep), limit);
 }
 
 void Doorbell::summon() {
@@ -20,14 +17,14 @@ void Doorbell::summon() {
   }
 }
 
-void Doorbell::summon_unless_seen(std::uint64_t news) {
-  if (news_seen_ < news) summon();
+bool Doorbell::sleeps_through(std::uint64_t news) const {
+  return stage_of(word_) != awake && news_seen_ < news;
 }
 
 void Doorbell::serve_summons_on_futex() {
   std::uint32_t word = word_;
   if (stage_of(word) != summoned || way_ != Sleep::on_futex) return;
-  syscall(SYS_futex, &word_, FUTEX_WAKE, 1);
+  wake_futex(word_);
   word_.compare_exchange_strong(word, at_stage(word, awake));
 }
 
@@ -41,7 +38,7 @@ void Doorbell::wake(int eventfd) {
   if (way_.load() == Sleep::on_descriptor) {
     strike_bell(eventfd);
   } else {
-    syscall(SYS_futex, &word_, FUTEX_WAKE, 1);
+    wake_futex(word_);
   }
 }
 

@@ -38,10 +38,12 @@ class Doorbell {
     }
   }
 
+  // Whether the process sleeps, and had not read this much of the news.
+  [[nodiscard]] bool sleeps_through(std::uint64_t news) const;
+
   // The agent wakes in two steps, so that others can share the system calls. A summons holds even
   // for a sleeper that seems to have been rung, since that ringer may have been killed halfway.
   void summon();
-  void summon_unless_seen(std::uint64_t news);
   // Each does nothing without a summons. Whoever waits on a descriptor is only marked, and the
   // caller must then strike a bell that it hears.
   void serve_summons_on_futex();

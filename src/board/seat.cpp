@@ -6,6 +6,7 @@ namespace tocsin::board {
 
 void Seat::reset() {
   doorbell.finish();
+  rising = false;
   life.reset();
   wait.erase();
   for (Line& line : lines_) {

@@ -7,6 +7,7 @@
 #include "base/death.hpp"
 #include "board/doorbell.hpp"
 #include "board/life_lock.hpp"
+#include "board/risers.hpp"
 #include "board/wait_note.hpp"
 
 namespace tocsin::board {
@@ -15,6 +16,7 @@ namespace tocsin::board {
 class Seat {
  public:
   alignas(64) Doorbell doorbell;
+  Risers::Mark rising;
   // The agent adds one after each write to the channel, so that looking costs no system call.
   alignas(64) std::atomic<std::uint64_t> mail;
   LifeLock life;

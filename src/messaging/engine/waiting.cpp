@@ -50,6 +50,7 @@ void Engine::block(const std::function<bool()>& condition) {
     const Instant now = Clock::now();
     if (!idle_since) {
       idle_since = now;
+      attachment_.note_risen();
       if (!patience_.is_alarmed(now)) restore_slice();
     }
     switch (patience_.next_step(now, now - *idle_since, crowded)) {

@@ -13,13 +13,15 @@ GroupRef survivors(const GroupRef& group, const Decision& decision) {
   }));
 }
 
+// Ranks that the same news woke may not be out of their calls yet, and we need their votes anyway.
+void give_way(Communicator& comm) {
+  if (comm.revoked()) comm.engine().give_way();
+}
+
 }  // namespace
 
 Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude)
     : comm_(comm.share()), key_(comm.next_agreement(series)), conclude_(std::move(conclude)) {
-  // Ranks that the same news woke may not be out of their calls yet, and we need their votes
-  // anyway.
-  if (comm.revoked()) comm.engine().give_way();
   comm.engine().catch_up();
   const auto acknowledged = comm.failed().first(comm.acknowledged());
   vote.acknowledged.assign(acknowledged.begin(), acknowledged.end());
@@ -51,6 +53,7 @@ void Agreement::advance() {
 }
 
 std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
+  give_way(comm);
   // Each side of an intercommunicator votes in its own half of the word, and reads the other.
   const int own_half = comm.local_offset() == 0 ? 0 : 32;
   const int read_half = comm.is_inter() ? 32 - own_half : own_half;
@@ -65,6 +68,7 @@ std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
 }
 
 std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver, std::uint64_t* flags) {
+  give_way(comm);
   const std::uint64_t ticket = comm.engine().begin_creation();
   auto conclude = [&comm, ticket, flags, deliver = std::move(deliver)](const Decision& decision) {
     if (flags != nullptr) *flags = decision.flags;

@@ -1,0 +1,33 @@
+#include "board/risers.hpp"
+
+#include "base/time.hpp"
+#include "board/futex.hpp"
+
+namespace tocsin::board {
+namespace {
+
+// One that takes longer has gone off to compute, or is stuck behind somebody who does.
+constexpr Duration patience = 500us;
+constexpr Duration wait_max = 2ms;
+
+}  // namespace
+
+void Risers::add(Mark& mark) {
+  ++count_;
+  mark = true;
+}
+
+void Risers::count_down() {
+  if (--count_ == 0) wake_futex(count_);
+}
+
+void Risers::await() {
+  const Instant deadline = Clock::now() + wait_max - patience;
+  for (std::int32_t left = count_, before = 0; left > 0 && left != before; left = count_) {
+    if (Clock::now() > deadline) break;
+    sleep_on_futex(count_, before = left, patience);
+  }
+  count_ = 0;
+}
+
+}  // namespace tocsin::board

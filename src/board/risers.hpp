@@ -1,0 +1,31 @@
+#pragma once
+
+#include <atomic>
+#include <cstdint>
+
+namespace tocsin::board {
+
+// Counts the processes that news has woken and that may not be out of their calls yet. The agent
+// outranks them, and the first ones out give it plenty to do, so it would keep the last from their
+// cores. Only speed depends on the count, which a kill at the wrong moment can spoil.
+class Risers {
+ public:
+  // A process's own part, in its seat: whether it is counted.
+  using Mark = std::atomic<bool>;
+
+  void add(Mark& mark);
+  // Called by the process whenever it is plainly past the news.
+  void remove(Mark& mark) {
+    if (mark.load(std::memory_order_relaxed) && mark.exchange(false)) count_down();
+  }
+
+  // Sleeps until none is left, for as long as they keep rising, and for 2 ms at most.
+  void await();
+
+ private:
+  void count_down();
+
+  std::atomic<std::int32_t> count_;
+};
+
+}  // namespace tocsin::board
