@@ -9,6 +9,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <csignal>
 #include <optional>
 #include <string>
@@ -22,19 +23,22 @@ namespace {
 constexpr double computing_before_crash = 0.030;
 
 // In memory that the ranks of a node share, so that it outlives the victim.
-volatile double* time_of_death = nullptr;
+struct NodeTimes {
+  std::atomic<double> death = never;
+  std::atomic<double> first_out = never;
+};
+NodeTimes* node_times = nullptr;
 
-void share_time_of_death(const Crew& crew) {
+void share_node_times(const Crew& crew) {
   MPI_Comm node = MPI_COMM_NULL;
   check(MPI_Comm_split_type(crew.comm(), MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node));
   int first_pid = getpid();
   check(MPI_Bcast(&first_pid, 1, MPI_INT, 0, node));
   const std::string name = "/faults-" + std::to_string(first_pid);
   const int file = shm_open(name.c_str(), O_RDWR | O_CREAT, 0600);
-  require(file >= 0 && ftruncate(file, sizeof(double)) == 0, "shared memory can be made");
-  time_of_death = static_cast<double*>(
-      mmap(nullptr, sizeof(double), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0));
-  *time_of_death = never;
+  require(file >= 0 && ftruncate(file, sizeof(NodeTimes)) == 0, "shared memory can be made");
+  void* memory = mmap(nullptr, sizeof(NodeTimes), PROT_READ | PROT_WRITE, MAP_SHARED, file, 0);
+  node_times = new (memory) NodeTimes;
   close(file);
   check(MPI_Barrier(node));
   shm_unlink(name.c_str());
@@ -43,7 +47,7 @@ void share_time_of_death(const Crew& crew) {
 
 void die_after(double seconds) {
   std::signal(SIGALRM, [](int) {
-    *time_of_death = local_time();
+    node_times->death = local_time();
     kill(getpid(), SIGKILL);
   });
   const long microseconds = std::max(static_cast<long>(seconds * 1e6), 1L);
@@ -106,6 +110,8 @@ double meet_crash(Session& session, int victim, double crash) {
     be_survivor(session, load, victim);
   } catch (const Interrupted&) {
     const double out = local_time();
+    double none = never;
+    if (!computes) node_times->first_out.compare_exchange_strong(none, out);
     MPIX_Comm_revoke(crew.comm());
     return computes ? never : out;
   }
@@ -116,7 +122,7 @@ double meet_crash(Session& session, int victim, double crash) {
 void run_crash(Session& session) {
   const Options& options = session.options;
   Crew& crew = session.crew;
-  share_time_of_death(crew);
+  share_node_times(crew);
   while (session.report.count() < options.samples) {
     const int size_before = crew.size();
     const int victim = draw_victim(session);
@@ -136,11 +142,13 @@ void run_crash(Session& session) {
     crew.take_stock();
     require(sum == crew.checksum(), "the first allreduce has every survivor's share");
     require(crew.size() == size_before - 1, "only the victim is lost");
-    const std::vector<Spread> times = session.spreads({*time_of_death, out, shrunk, working});
-    *time_of_death = never;
+    const std::vector<Spread> times =
+        session.spreads({node_times->death, out, shrunk, working, node_times->first_out});
+    node_times->death = node_times->first_out = never;
     const double died = times[0].last;
     session.report.add({{"timer_to_death", milliseconds(crash, died)},
                         {"first_out", milliseconds(died, times[1].first)},
+                        {"last_node", milliseconds(died, times[4].last)},
                         {"last_out", milliseconds(died, times[1].last)},
                         {"shrunk", milliseconds(died, times[2].last)},
                         {"allreduce", milliseconds(died, times[3].last)}});
