@@ -71,21 +71,23 @@ int draw_victim(Session& session) {
   for (double due = local_time();;) {
     due += session.options.period;
     nap(due - local_time());
-    if (load) load->step(false);
+    if (load && load->step() == Load::Outcome::interrupted) throw Interrupted{};
   }
 }
 
-[[noreturn]] void be_survivor(const Session& session, std::optional<Load>& load, int victim) {
+// Returns once a call has failed.
+void be_survivor(const Session& session, std::optional<Load>& load, int victim) {
   const Crew& crew = session.crew;
-  while (load) load->step(false);
-  if (session.options.blocked_in == "receive") {
-    const int sender = crew.rank() == 0 ? victim : 0;
-    check(MPI_Recv(nullptr, 0, MPI_BYTE, sender, 0, crew.comm(), MPI_STATUS_IGNORE));
-  } else {
-    sum_of_names(crew, crew.comm());
+  if (load) {
+    while (load->step() != Load::Outcome::interrupted) continue;
+    return;
   }
-  require(false, "a call fails if what it waits for never comes");
-  throw Interrupted{};
+  const int sender = crew.rank() == 0 ? victim : 0;
+  double share = 0;
+  const int code = session.options.blocked_in == "receive"
+                       ? MPI_Recv(nullptr, 0, MPI_BYTE, sender, 0, crew.comm(), MPI_STATUS_IGNORE)
+                       : MPI_Allreduce(MPI_IN_PLACE, &share, 1, MPI_DOUBLE, MPI_SUM, crew.comm());
+  require(met_fault(code), "a call fails if what it waits for never comes");
 }
 
 // Returns when this rank got its error, unless it was computing.
@@ -95,26 +97,22 @@ double meet_crash(Session& session, int victim, double crash) {
   const bool computes = options.computing > 0 && crew.rank() % 4 != 0;
   std::optional<Load> load;
   if (options.load != "none") load.emplace(crew, options);
-  try {
-    // The victim must outlive the planning at every rank. A first step also opens the links.
-    if (load) {
-      load->step(false);
-    } else {
-      check(MPI_Barrier(crew.comm()));
-    }
+
+  // The victim must outlive the planning at every rank. A first step also opens the links.
+  const bool interrupted =
+      load ? load->step() == Load::Outcome::interrupted : met_fault(MPI_Barrier(crew.comm()));
+  if (!interrupted) {
     if (crew.rank() == victim) be_victim(session, load, crash);
     if (computes) {
       session.clock.nap_until(crash - computing_before_crash);
       while (session.clock.now() < crash + options.computing) continue;
     }
     be_survivor(session, load, victim);
-  } catch (const Interrupted&) {
-    const double out = local_time();
-    double none = never;
-    if (!computes) node_times->first_out.compare_exchange_strong(none, out);
-    MPIX_Comm_revoke(crew.comm());
-    return computes ? never : out;
   }
+  const double out = computes ? never : local_time();
+  if (double none = never; !computes) node_times->first_out.compare_exchange_strong(none, out);
+  MPIX_Comm_revoke(crew.comm());
+  return out;
 }
 
 }  // namespace

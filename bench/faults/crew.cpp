@@ -6,14 +6,18 @@
 
 namespace bench {
 
-void check(int code) {
-  if (code == MPI_SUCCESS) return;
+bool met_fault(int code) {
+  if (code == MPI_SUCCESS) return false;
   int kind = 0;
   MPI_Error_class(code, &kind);
   require(kind == MPIX_ERR_PROC_FAILED || kind == MPIX_ERR_PROC_FAILED_PENDING ||
               kind == MPIX_ERR_REVOKED,
           "a call fails only for a death or a revoke");
-  throw Interrupted{};
+  return true;
+}
+
+void check(int code) {
+  if (met_fault(code)) throw Interrupted{};
 }
 
 void require(bool condition, const char* expectation) {

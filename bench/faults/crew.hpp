@@ -11,7 +11,10 @@ namespace bench {
 // Thrown when a call fails because of a death or a revoke.
 struct Interrupted {};
 
-// Throws Interrupted for a fault, and ends the job for any other error.
+// Whether a call failed because of a death or a revoke. Ends the job for any other error.
+[[nodiscard]] bool met_fault(int code);
+// Throws Interrupted for a fault. Not for a call whose error is timed: a throw on a cold core can
+// take as long as the library did, and holds up the next rank on that core.
 void check(int code);
 // Ends the job, as a wrong answer must.
 void require(bool condition, const char* expectation);

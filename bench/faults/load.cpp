@@ -28,34 +28,41 @@ std::size_t Load::halo_words(int rank) const {
   return mean * 16 * (heavy ? 64 : 1) / (64 + 15);
 }
 
-void Load::exchange_halos() {
+bool Load::exchange_halos() {
   std::ranges::fill(outgoing_, stamp(crew_.rank()));
   for (int side = 0; side < sides; ++side) {
-    check(MPI_Irecv(incoming_[side].data(), static_cast<int>(incoming_[side].size()), MPI_UINT64_T,
-                    neighbors_[side], side ^ 1, crew_.comm(), &requests_[side]));
+    const int code =
+        MPI_Irecv(incoming_[side].data(), static_cast<int>(incoming_[side].size()), MPI_UINT64_T,
+                  neighbors_[side], side ^ 1, crew_.comm(), &requests_[side]);
+    if (met_fault(code)) return false;
   }
   for (int side = 0; side < sides; ++side) {
-    check(MPI_Isend(outgoing_.data(), static_cast<int>(outgoing_.size()), MPI_UINT64_T,
-                    neighbors_[side], side, crew_.comm(), &requests_[sides + side]));
+    const int code = MPI_Isend(outgoing_.data(), static_cast<int>(outgoing_.size()), MPI_UINT64_T,
+                               neighbors_[side], side, crew_.comm(), &requests_[sides + side]);
+    if (met_fault(code)) return false;
   }
   for (std::size_t left = requests_.size(); left > 0; --left) {
     int which = 0;
-    check(MPI_Waitany(2 * sides, requests_.data(), &which, MPI_STATUS_IGNORE));
+    if (met_fault(MPI_Waitany(2 * sides, requests_.data(), &which, MPI_STATUS_IGNORE)))
+      return false;
   }
   for (int side = 0; side < sides; ++side) {
     const auto is_right = [&](std::uint64_t word) { return word == stamp(neighbors_[side]); };
     require(std::ranges::all_of(incoming_[side], is_right), "a halo is its sender's, of this step");
   }
+  return true;
 }
 
-bool Load::step(bool wants_to_stop) {
+Load::Outcome Load::step(bool wants_to_stop) {
   ++steps_;
-  exchange_halos();
+  if (!exchange_halos()) return Outcome::interrupted;
   const auto factor = static_cast<double>(steps_);
   std::array sums{(crew_.name() + 1) * factor, wants_to_stop ? 1.0 : 0.0};
-  check(MPI_Allreduce(MPI_IN_PLACE, sums.data(), 2, MPI_DOUBLE, MPI_SUM, crew_.comm()));
+  if (met_fault(MPI_Allreduce(MPI_IN_PLACE, sums.data(), 2, MPI_DOUBLE, MPI_SUM, crew_.comm()))) {
+    return Outcome::interrupted;
+  }
   require(sums[0] == checksum_ * factor, "an allreduce that succeeds has every rank's share");
-  return sums[1] > 0;
+  return sums[1] > 0 ? Outcome::stop : Outcome::go_on;
 }
 
 }  // namespace bench

@@ -19,15 +19,16 @@ class Load {
   // After an interrupted step, revoke first: this waits for the transfers that were under way.
   ~Load();
 
-  // Returns whether any rank wants to stop.
-  bool step(bool wants_to_stop);
+  enum class Outcome { go_on, stop, interrupted };
+  // `stop` if any rank wants to.
+  [[nodiscard]] Outcome step(bool wants_to_stop = false);
 
  private:
   static constexpr int sides = 4;
 
   [[nodiscard]] std::size_t halo_words(int rank) const;
   [[nodiscard]] std::uint64_t stamp(int rank) const { return steps_ << 32 | rank; }
-  void exchange_halos();
+  [[nodiscard]] bool exchange_halos();  // False if interrupted.
 
   const Crew& crew_;
   const Options& options_;

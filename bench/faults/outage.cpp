@@ -35,7 +35,9 @@ double run_load(Session& session, double end, Progress& progress) {
   try {
     for (bool stop = false; !stop;) {
       const double due = local_time() + session.options.period;
-      stop = load.step(local_time() > end);
+      const Load::Outcome outcome = load.step(local_time() > end);
+      if (outcome == Load::Outcome::interrupted) throw Interrupted{};
+      stop = outcome == Load::Outcome::stop;
       const double now = local_time();
       progress = {progress.steps + 1, now, std::max(progress.gap_max, now - progress.last_step)};
       if (crew.rank() == 0) await_next_step(crew, due);
