@@ -16,7 +16,7 @@ namespace tocsin::sim {
 Cluster::Cluster(const Options& options)
     : options_(options),
       random_(options.seed),
-      network_(scheduler_, random_, options.network),
+      network_(scheduler_, random_, options.network, options.tunnels),
       checker_(*this) {
   protocol::Settings settings = options.protocol;
   settings.job = JobId{random_.bits()};

@@ -24,12 +24,28 @@ void Network::send(NodeId from, Instant departure, protocol::Datagram datagram) 
 void Network::carry(NodeId from, Instant departure, protocol::Datagram datagram) {
   const std::optional<Duration> delay = transit(from, datagram.to);
   if (!delay) return;
+  if (tunnels_.exist()) return carry_through_tunnels(from, departure, *delay, std::move(datagram));
   scheduler_.at(departure + *delay,
                 [this, from, departure, carried = std::move(datagram)]() mutable {
                   if (ports_[index_of(from)]->was_alive_at(departure)) {
                     deliver(from, std::move(carried));
                   }
                 });
+}
+
+void Network::carry_through_tunnels(NodeId from, Instant departure, Duration delay,
+                                    protocol::Datagram datagram) {
+  const auto arrive = [this, from, carried = std::move(datagram)] {
+    if (const std::optional<Instant> out = tunnels_.enter(scheduler_.now(), carried.to)) {
+      scheduler_.at(*out, [this, from, carried] { deliver(from, carried); });
+    }
+  };
+  scheduler_.at(departure, [this, from, departure, delay, arrive] {
+    if (!ports_[index_of(from)]->was_alive_at(departure)) return;
+    if (const std::optional<Instant> out = tunnels_.enter(departure, from)) {
+      scheduler_.at(*out + delay, arrive);
+    }
+  });
 }
 
 void Network::deliver(NodeId from, protocol::Datagram datagram) {

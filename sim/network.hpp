@@ -14,6 +14,7 @@
 #include "protocol/effects.hpp"
 #include "sim/random.hpp"
 #include "sim/scheduler.hpp"
+#include "sim/tunnels.hpp"
 
 namespace tocsin::sim {
 
@@ -49,8 +50,9 @@ class Network {
   // Sees each datagram as it is sent. It returns true to keep it off the network.
   using Interceptor = std::function<bool(NodeId from, const protocol::Datagram&)>;
 
-  Network(Scheduler& scheduler, Random& random, const Conditions& conditions)
-      : scheduler_(scheduler), random_(random), conditions_(conditions) {}
+  Network(Scheduler& scheduler, Random& random, const Conditions& conditions,
+          const Tunnels::Shape& tunnels)
+      : scheduler_(scheduler), random_(random), conditions_(conditions), tunnels_(tunnels) {}
 
   // In the order of the nodes' indices.
   void attach(Port& port) { ports_.push_back(&port); }
@@ -83,6 +85,8 @@ class Network {
   // How long one packet takes, or nothing if it is lost.
   [[nodiscard]] std::optional<Duration> transit(NodeId from, NodeId to);
   void carry(NodeId from, Instant departure, protocol::Datagram datagram);
+  void carry_through_tunnels(NodeId from, Instant departure, Duration delay,
+                             protocol::Datagram datagram);
   void deliver(NodeId from, protocol::Datagram datagram);
   [[nodiscard]] std::vector<bool> as_set(const Nodes& nodes) const;
   CutId add(Cut cut);
@@ -90,6 +94,7 @@ class Network {
   Scheduler& scheduler_;
   Random& random_;
   Conditions conditions_;
+  Tunnels tunnels_;
   std::vector<Port*> ports_;
   std::vector<Interceptor> interceptors_;
   std::map<CutId, Cut> cuts_;

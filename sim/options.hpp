@@ -22,6 +22,7 @@ struct Options {
   std::uint64_t seed = 1;
   protocol::Settings protocol;  // The cluster fills in `job`, `self` and `node_count`.
   Conditions network;
+  Tunnels::Shape tunnels;
   Costs costs;
   Duration channel_delay = 0us;  // An agent takes up to this long to notice a rank's request.
   bool trace = false;            // Print every event and fault.

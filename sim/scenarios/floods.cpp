@@ -1,6 +1,7 @@
 #include "sim/scenarios/floods.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <optional>
 #include <set>
 #include <vector>
@@ -15,19 +16,24 @@ using protocol::Counters;
 constexpr GroupKey world = world_group(0);
 
 // Lets the links learn their round trips, and puts the flood at a random point between heartbeats.
-void warm_up(Cluster& cluster) { cluster.run_for(5s + cluster.random().up_to(1s)); }
+// Returns how many datagrams that took.
+std::uint64_t warm_up(Cluster& cluster) {
+  cluster.run_for(5s + cluster.random().up_to(1s));
+  return cluster.total(&Counters::datagrams_sent);
+}
 
 void await(Cluster& cluster, const Cluster::Condition& condition) {
   if (cluster.run_until(condition, 60s)) return;
   cluster.fail(NodeId{}, "a revoke has not reached every survivor");
 }
 
-FloodCost cost_so_far(const Cluster& cluster, Duration time_to_last) {
+FloodCost cost_so_far(const Cluster& cluster, std::uint64_t warming, Duration time_to_last) {
   return {.time_to_last = time_to_last,
           .notices = cluster.total(&Counters::revoke_notices_sent),
           .datagrams = cluster.total(&Counters::notice_datagrams),
           .resends = cluster.total(&Counters::resends),
-          .acknowledgements = cluster.total(&Counters::acknowledgements)};
+          .acknowledgements = cluster.total(&Counters::acknowledgements),
+          .all_datagrams = cluster.total(&Counters::datagrams_sent) - warming};
 }
 
 // Revokes a key that no group has, past the rank's own checks.
@@ -41,7 +47,7 @@ void flood_spare_key(Cluster& cluster, NodeId origin, std::size_t number) {
 
 FloodCost run_storm(const Options& options, Revokers revokers) {
   Cluster cluster(options);
-  warm_up(cluster);
+  const std::uint64_t warming = warm_up(cluster);
   Rank& victim = cluster.rank(cluster.random().below(cluster.ranks().size()));
 
   std::size_t revokes = 0;
@@ -64,12 +70,12 @@ FloodCost run_storm(const Options& options, Revokers revokers) {
   await(cluster, revoked_everywhere(world));
   const Duration time_to_last = cluster.now() - crash;
   cluster.settle();
-  return cost_so_far(cluster, time_to_last);
+  return cost_so_far(cluster, warming, time_to_last);
 }
 
 FloodCost run_shrink(const Options& options) {
   Cluster cluster(options);
-  warm_up(cluster);
+  const std::uint64_t warming = warm_up(cluster);
   const Members members = cluster.all_ranks();
 
   std::size_t waiting = members.size() - 1;
@@ -86,12 +92,12 @@ FloodCost run_shrink(const Options& options) {
   if (!cluster.run_until([&](const Cluster&) { return waiting == 0; }, 60s)) {
     cluster.fail(NodeId{}, "a shrink has not ended");
   }
-  return cost_so_far(cluster, cluster.now() - crash);
+  return cost_so_far(cluster, warming, cluster.now() - crash);
 }
 
 FloodCost run_flood(const Options& options, std::size_t silent_nodes, std::size_t groups) {
   Cluster cluster(options);
-  warm_up(cluster);
+  const std::uint64_t warming = warm_up(cluster);
   for (std::size_t dead = 0; dead < silent_nodes; ++dead) {
     cluster.machine(cluster.random().pick(cluster.live_nodes())).power_off();
   }
@@ -103,7 +109,33 @@ FloodCost run_flood(const Options& options, std::size_t silent_nodes, std::size_
   await(cluster, revoked_everywhere(world));
   const Duration time_to_last = cluster.now() - start;
   cluster.run_for(50ms);
-  return cost_so_far(cluster, time_to_last);
+  return cost_so_far(cluster, warming, time_to_last);
+}
+
+FloodCost run_grid(const Options& options, bool only_diagonal, Duration skew) {
+  Cluster cluster(options);
+  const std::uint64_t warming = warm_up(cluster);
+  const auto width = static_cast<std::size_t>(std::sqrt(cluster.ranks().size()));
+  for (std::size_t rank = 0; rank < width * width; ++rank) {
+    const std::size_t row = rank / width;
+    const std::size_t column = rank % width;
+    if (only_diagonal && row != column) continue;
+    const NodeId node = cluster.rank(rank).id().node;
+    cluster.scheduler().after(cluster.random().up_to(skew), [=, &cluster] {
+      flood_spare_key(cluster, node, row);
+      flood_spare_key(cluster, node, width + column);
+    });
+  }
+
+  std::size_t unheard = 2 * width * options.nodes;
+  cluster.observe([&](NodeId, const protocol::Event& event) {
+    if (std::holds_alternative<protocol::Revoked>(event)) --unheard;
+  });
+  const Instant start = cluster.now();
+  await(cluster, [&](const Cluster&) { return unheard == 0; });
+  const Duration time_to_last = cluster.now() - start;
+  cluster.settle();
+  return cost_so_far(cluster, warming, time_to_last);
 }
 
 void run_dying_forwarders(std::uint64_t seed, bool trace) {

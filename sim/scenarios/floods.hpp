@@ -15,6 +15,7 @@ struct FloodCost {
   std::uint64_t datagrams = 0;  // That carried any notice for the first time.
   std::uint64_t resends = 0;
   std::uint64_t acknowledgements = 0;
+  std::uint64_t all_datagrams = 0;  // Of any kind, the heartbeats of that time included.
 };
 
 enum class Revokers : std::uint8_t {
@@ -34,6 +35,10 @@ enum class Revokers : std::uint8_t {
 // groups.
 [[nodiscard]] FloodCost run_flood(const Options& options, std::size_t silent_nodes = 0,
                                   std::size_t groups = 1);
+
+// The ranks form a square. Each of them, or each on the diagonal, revokes its row and its column at
+// some moment within `skew`. The time runs until every node knows of every revoke.
+[[nodiscard]] FloodCost run_grid(const Options& options, bool only_diagonal, Duration skew);
 
 // On 512 nodes, the origin of a revoke dies after its first send. Then 16 others die partway
 // through forwarding, under 10% loss. Throws Violation if a survivor is missed.

@@ -28,6 +28,9 @@ inline void add_cluster_options(CLI::App& command, Options& options) {
   add_milliseconds(command, "--jitter-ms", options.network.jitter, "Up to this much more");
   add_milliseconds(command, "--send-ms", options.costs.send, "An agent's time per datagram");
   add_milliseconds(command, "--receive-ms", options.costs.receive, "Likewise");
+  add_milliseconds(command, "--tunnel-ms", options.tunnels.per_datagram, "A tunnel's, likewise");
+  command.add_option("--tunnel-nodes", options.tunnels.nodes_each, "How many share each")
+      ->check(CLI::PositiveNumber);
 }
 
 }  // namespace tocsin::sim

@@ -26,6 +26,8 @@ struct Trials {
   std::size_t silent_nodes = 0;
   std::size_t groups = 1;
   bool is_naive = false;
+  bool only_diagonal = false;
+  Duration skew = 3ms;
 };
 
 std::shared_ptr<Trials> add_trial_options(CLI::App& command) {
@@ -54,10 +56,11 @@ void measure(std::string_view label, const Trials& trials,
   };
   fmt::print(
       "{}: ms to the last: median {:.2f}, p99 {:.2f}, worst {:.2f}; notices: median {}, most {}; "
-      "medians: {} datagrams, {} resends, {} acknowledgements\n",
+      "medians: {} datagrams, {} resends, {} acknowledgements, {} datagrams in all\n",
       label, time(50), time(99), time(100), percentile(&FloodCost::notices, 50),
       percentile(&FloodCost::notices, 100), percentile(&FloodCost::datagrams, 50),
-      percentile(&FloodCost::resends, 50), percentile(&FloodCost::acknowledgements, 50));
+      percentile(&FloodCost::resends, 50), percentile(&FloodCost::acknowledgements, 50),
+      percentile(&FloodCost::all_datagrams, 50));
 }
 
 void add_flood(CLI::App& app) {
@@ -83,6 +86,18 @@ void add_storm(CLI::App& app) {
     storm("one revokes", Revokers::one);
     storm("all revoke", Revokers::all);
     if (trials->is_naive) storm("all revoke naively", Revokers::all_naively);
+  });
+}
+
+void add_grid(CLI::App& app) {
+  CLI::App& command = *app.add_subcommand("grid", "Measure the revoke of every row and column");
+  const auto trials = add_trial_options(command);
+  command.add_flag("--diagonal", trials->only_diagonal, "One rank of each revokes, not all");
+  add_milliseconds(command, "--skew-ms", trials->skew, "From the first call to the last");
+  command.callback([trials] {
+    measure("grid", *trials, [&](const Options& options) {
+      return run_grid(options, trials->only_diagonal, trials->skew);
+    });
   });
 }
 
@@ -113,6 +128,7 @@ void add_stale(CLI::App& app) {
 void add_flood_commands(CLI::App& app) {
   add_flood(app);
   add_storm(app);
+  add_grid(app);
   add_shrink(app);
   add_stale(app);
 }

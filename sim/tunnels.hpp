@@ -1,0 +1,42 @@
+#pragma once
+
+#include <algorithm>
+#include <cstddef>
+#include <optional>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace tocsin::sim {
+
+// A bottleneck that the agents cannot see: all datagrams to and from a few nodes pass through one
+// queue, as they do when those share a virtual machine whose network runs in software. An agent
+// that is slow itself finds its input in batches. Behind a tunnel, it gets it drop by drop.
+class Tunnels {
+ public:
+  struct Shape {
+    std::size_t nodes_each = 1;
+    Duration per_datagram = 0us;
+    int capacity = 1000;  // Datagrams. Any more are lost.
+  };
+
+  explicit Tunnels(const Shape& shape) : shape_(shape) {}
+
+  [[nodiscard]] bool exist() const { return shape_.per_datagram > 0us; }
+
+  // When a datagram that enters `node`'s tunnel now will come out, if ever.
+  [[nodiscard]] std::optional<Instant> enter(Instant now, NodeId node) {
+    const std::size_t tunnel = index_of(node) / shape_.nodes_each;
+    if (tunnel >= busy_until_.size()) busy_until_.resize(tunnel + 1);
+    Instant& busy_until = busy_until_[tunnel];
+    if (busy_until - now >= shape_.capacity * shape_.per_datagram) return std::nullopt;
+    return busy_until = std::max(busy_until, now) + shape_.per_datagram;
+  }
+
+ private:
+  Shape shape_;
+  std::vector<Instant> busy_until_;
+};
+
+}  // namespace tocsin::sim
