@@ -5,6 +5,8 @@
 #include <utility>
 #include <variant>
 
+#include "protocol/links/trial.hpp"
+
 namespace tocsin::protocol {
 namespace {
 
@@ -19,7 +21,7 @@ constexpr std::size_t news_searched_max = 256;
 constexpr Duration lag = 5ms;
 // How often in that time revokes are passed on as they come. Any more wait to share the flood's
 // datagrams, or revoking a hundred groups would cost a hundred times what one does.
-constexpr unsigned bursts_max = 4;
+const unsigned bursts_max = trial::bursts;
 
 template <typename Kind>
 bool includes(const auto& batch) {
@@ -67,7 +69,11 @@ void Flood::forward_news(Instant now, Outlet& outlet) {
     if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
     everyone.push_back(neighbor.node);
   }
-  flood_at_ = std::min(flood_at_, now + lag);
+  if (flood_at_ == Instant::max()) {
+    doublings_ =
+        now < flooded_at_ + lag * (1 << doublings_) ? std::min(doublings_ + 1, trial::growth) : 0;
+    flood_at_ = now + lag * (1 << doublings_);
+  }
   const std::span<News> fresh = std::span(news_).last(std::exchange(fresh_, 0));
 
   // An announcement wakes no rank, and may be the last thing that a node says.
@@ -76,6 +82,7 @@ void Flood::forward_news(Instant now, Outlet& outlet) {
     news_.clear();
     flood_at_ = Instant::max();
     bursts_ = 0;
+    flooded_at_ = now;
   } else if (includes<Death>(fresh) || (!fresh.empty() && ++bursts_ <= bursts_max)) {
     for (News& news : fresh) {
       forward(news, pace_ == Pace::tree_first ? shortcuts_.children(news.origin) : everyone,

@@ -82,6 +82,8 @@ class Flood {
   std::size_t fresh_ = 0;              // How many of them have come since the last flush.
   Instant flood_at_ = Instant::max();  // When all neighbors are to be told all of them.
   unsigned bursts_ = 0;                // How many flushes they have come in.
+  Instant flooded_at_;
+  int doublings_ = 0;
   Pace pace_ = Pace::tree_first;
 };
 

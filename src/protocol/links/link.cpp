@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "protocol/links/trial.hpp"
 
 namespace tocsin::protocol {
 namespace {
@@ -52,15 +53,22 @@ std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
 
   for (InFlight& flight : in_flight_) {
     if (flight.resend_at > now || flight.parcel.size() > room) continue;
-    flight.resend_at = now + round_trip_.timeout(++flight.resends);
+    ++flight.resends;
+    flight.resend_at =
+        now + round_trip_.timeout(flight.resends) *
+                  (flight.parcel.stream.empty() && flight.resends < 3 ? trial::patience : 1);
     room -= flight.parcel.size();
     traffic.parcels.push_back(flight.parcel);
     ++counters.resends;
   }
-  if (auto parcel = take_new_parcel(room)) {
+  if (auto parcel = take_new_parcel(room, trial::ride != 0 || !traffic.parcels.empty() ||
+                                              !traffic.unreliable.empty() || may_send_stream() ||
+                                              is_unordered_due())) {
     if (!parcel->unordered.empty()) ++counters.notice_datagrams;
     traffic.parcels.push_back(*parcel);
-    in_flight_.push_back({std::move(*parcel), now, now + round_trip_.timeout(0)});
+    const Duration timeout =
+        round_trip_.timeout(0) * (parcel->stream.empty() ? trial::patience : 1);
+    in_flight_.push_back({std::move(*parcel), now, now + timeout});
   }
 
   if (traffic.unreliable.empty() && traffic.parcels.empty()) ++counters.acknowledgements;
@@ -68,10 +76,11 @@ std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
   return traffic;
 }
 
-std::optional<Parcel> Link::take_new_parcel(std::size_t room) {
+std::optional<Parcel> Link::take_new_parcel(std::size_t room, bool with_notices) {
   if (room <= parcel_overhead) return std::nullopt;
   Parcel parcel{.sequence = parcels_sent_};
-  if (may_send_unordered()) parcel.unordered = unordered_.take_whole_messages(room - parcel.size());
+  if (with_notices && may_send_unordered())
+    parcel.unordered = unordered_.take_whole_messages(room - parcel.size());
   if (may_send_stream()) parcel.stream = stream_.take_bytes(room - parcel.size());
   if (parcel.size() == parcel_overhead) return std::nullopt;
   ++parcels_sent_;
@@ -132,7 +141,7 @@ void Link::receive_parcel(Instant now, Parcel parcel, std::vector<Bytes>& messag
 }
 
 Instant Link::next_deadline() const {
-  if (!unreliable_.empty() || may_send_unordered() || may_send_stream()) return Instant::min();
+  if (!unreliable_.empty() || is_unordered_due() || may_send_stream()) return Instant::min();
   Instant deadline = acknowledge_at_;
   for (const InFlight& flight : in_flight_) deadline = std::min(deadline, flight.resend_at);
   return deadline;
@@ -148,6 +157,17 @@ Instant Link::waiting_since() const {
 
 bool Link::may_send_unordered() const {
   return !unordered_.empty() && window_used() < Receipt::window;
+}
+
+bool Link::is_unordered_due() const {
+  int notices = 0;
+  for (const InFlight& flight : in_flight_) {
+    for (MessageQueue queue(flight.parcel.unordered); notices < 16 && queue.pop();) ++notices;
+  }
+  if (notices >= trial::notices && unordered_.size() <= uncut_size_max) return false;
+  const auto has_notices = [](const InFlight& flight) { return !flight.parcel.unordered.empty(); };
+  return may_send_unordered() && (unordered_.size() > uncut_size_max ||
+                                  std::ranges::count_if(in_flight_, has_notices) < trial::window);
 }
 
 bool Link::may_send_stream() const { return !stream_.empty() && window_used() < stream_window; }

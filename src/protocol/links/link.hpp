@@ -67,7 +67,8 @@ class Link {
   [[nodiscard]] bool may_send_unordered() const;
   [[nodiscard]] bool may_send_stream() const;
   [[nodiscard]] std::uint64_t window_used() const;
-  [[nodiscard]] std::optional<Parcel> take_new_parcel(std::size_t room);
+  [[nodiscard]] std::optional<Parcel> take_new_parcel(std::size_t room, bool with_notices);
+  [[nodiscard]] bool is_unordered_due() const;
   void stamp(Instant now, Traffic& traffic);
   void receive_parcel(Instant now, Parcel parcel, std::vector<Bytes>& messages);
 
