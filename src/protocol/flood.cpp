@@ -5,8 +5,6 @@
 #include <utility>
 #include <variant>
 
-#include "protocol/links/trial.hpp"
-
 namespace tocsin::protocol {
 namespace {
 
@@ -19,15 +17,6 @@ constexpr std::size_t news_searched_max = 256;
 
 // How far the flood stays behind the tree: until the ranks that the tree woke are out.
 constexpr Duration lag = 5ms;
-// How often in that time revokes are passed on as they come. Any more wait to share the flood's
-// datagrams, or revoking a hundred groups would cost a hundred times what one does.
-const unsigned bursts_max = trial::bursts;
-
-template <typename Kind>
-bool includes(const auto& batch) {
-  return std::ranges::any_of(
-      batch, [](const auto& news) { return std::holds_alternative<Kind>(news.fact); });
-}
 
 }  // namespace
 
@@ -69,21 +58,17 @@ void Flood::forward_news(Instant now, Outlet& outlet) {
     if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
     everyone.push_back(neighbor.node);
   }
-  if (flood_at_ == Instant::max()) {
-    doublings_ =
-        now < flooded_at_ + lag * (1 << doublings_) ? std::min(doublings_ + 1, trial::growth) : 0;
-    flood_at_ = now + lag * (1 << doublings_);
-  }
+  flood_at_ = std::min(flood_at_, now + lag);
   const std::span<News> fresh = std::span(news_).last(std::exchange(fresh_, 0));
 
   // An announcement wakes no rank, and may be the last thing that a node says.
-  if (now >= flood_at_ || pace_ == Pace::at_once || includes<Announcement>(fresh)) {
+  const bool has_announcement = std::ranges::any_of(
+      fresh, [](const News& news) { return std::holds_alternative<Announcement>(news.fact); });
+  if (now >= flood_at_ || pace_ == Pace::at_once || has_announcement) {
     for (News& news : news_) forward(news, everyone, outlet);
     news_.clear();
     flood_at_ = Instant::max();
-    bursts_ = 0;
-    flooded_at_ = now;
-  } else if (includes<Death>(fresh) || (!fresh.empty() && ++bursts_ <= bursts_max)) {
+  } else {
     for (News& news : fresh) {
       forward(news, pace_ == Pace::tree_first ? shortcuts_.children(news.origin) : everyone,
               outlet);

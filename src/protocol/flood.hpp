@@ -81,9 +81,6 @@ class Flood {
   std::vector<News> news_;             // Oldest first.
   std::size_t fresh_ = 0;              // How many of them have come since the last flush.
   Instant flood_at_ = Instant::max();  // When all neighbors are to be told all of them.
-  unsigned bursts_ = 0;                // How many flushes they have come in.
-  Instant flooded_at_;
-  int doublings_ = 0;
   Pace pace_ = Pace::tree_first;
 };
 

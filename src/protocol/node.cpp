@@ -38,6 +38,7 @@ void Node::flush(Instant now, Effects& out) {
     tell_agreements_of_losses();
     run_local_exchanges();
     keep_agreement_paths_warm(now);
+    links_.set_notice_paths(overlay_.neighbors().size());
     links_.flush(now, view_, out.datagrams);
   }
   std::ranges::move(events_, std::back_inserter(out.events));

@@ -130,6 +130,40 @@ TEST_F(TwoEnds, BatchesNotices) {
   EXPECT_EQ(sender.flush(now).size(), 1);
 }
 
+TEST_F(TwoEnds, AFewNoticesGoAtOnceAndTheRestShareTheNextRoundTrip) {
+  std::vector<Datagram> sent;
+  for (unsigned number = 0; number < 100; ++number) {
+    sender.links.send(far, Delivery::unordered, message(8, number));
+    sender.links.flush(now, 0, sent);
+    ASSERT_EQ(sent.size(), std::min(number + 1, 4U));
+  }
+  receiver.receive(now, sent);
+  exchange();
+  EXPECT_EQ(receiver.received.size(), 100);
+  EXPECT_EQ(sender.counters.datagrams_sent, 5);
+}
+
+TEST_F(TwoEnds, ASlowPeerIsSentFewerAndFewerDatagrams) {
+  for (int millisecond = 0; millisecond < 100; ++millisecond, now += 1ms) {
+    sender.links.send(far, Delivery::unordered, message(8, 1));
+    sender.flush(now);
+  }
+  EXPECT_LE(sender.counters.datagrams_sent, 4 + 3);
+}
+
+TEST_F(TwoEnds, ALostNoticeWithOtherPathsIsResentLateUnlessTheStreamWaitsForIt) {
+  sender.links.set_notice_paths(16);
+  sender.links.send(far, Delivery::unordered, message(4, 1));
+  ASSERT_EQ(sender.flush(now).size(), 1);
+  EXPECT_GT(sender.links.next_deadline() - now, 50ms);
+
+  const Instant start = now;
+  sender.links.send(far, Delivery::ordered, message(4, 2));
+  exchange();
+  EXPECT_THAT(receiver.received, ElementsAre(message(4, 1), message(4, 2)));
+  EXPECT_LT(now - start, 20ms);
+}
+
 TEST_F(TwoEnds, ANoticeOvertakesALongMessageWhoseDatagramsAreLost) {
   sender.links.send(far, Delivery::ordered, message(1 << 20, 1));
   ASSERT_FALSE(sender.flush(now).empty());

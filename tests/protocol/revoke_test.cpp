@@ -78,6 +78,17 @@ TEST(Revoke, GroupsRevokedFromManyNodesCostAFewFloods) {
   EXPECT_LE(cluster.total(&Counters::notice_datagrams), 10 * 64 * 10);
 }
 
+TEST(Revoke, AGridOfGroupsCostsUnderTenFloodsEvenWhenTheNetworkIsOverloaded) {
+  const sim::Options options{.nodes = 128,
+                             .ranks_per_node = 8,
+                             .seed = sim::test_seed(),
+                             .tunnels = {.nodes_each = 8, .per_datagram = 40us}};
+  const std::uint64_t flood = sim::run_flood(options).datagrams;
+  for (const bool only_diagonal : {false, true}) {
+    EXPECT_LE(sim::run_grid(options, only_diagonal, 20ms).all_datagrams, 10 * flood);
+  }
+}
+
 TEST(Revoke, NobodyIsMissedWhenForwardersDie) {
   for (std::uint64_t run = 0; run < 50; ++run) sim::run_dying_forwarders(sim::test_seed() + run);
 }

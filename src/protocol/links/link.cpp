@@ -2,16 +2,20 @@
 
 #include <algorithm>
 #include <chrono>
+#include <span>
 #include <utility>
 
 #include "base/error.hpp"
-#include "protocol/links/trial.hpp"
 
 namespace tocsin::protocol {
 namespace {
 
 // The stream gets only part of the window, so that a long message never makes a notice wait.
 constexpr std::uint64_t stream_window = Receipt::window / 2;
+// While this many notices are unacknowledged, further ones wait for a datagram that goes anyway. So
+// a death and the revokes that answer it are never held, and a storm takes one datagram each round
+// trip: the slower the network or the peer, the fewer and fuller the datagrams.
+constexpr std::size_t notices_in_flight_max = 4;
 // A long message is acknowledged well before its sender runs out of window.
 constexpr unsigned parcels_unacknowledged_max = stream_window / 4;
 // Over longer than this, the drift between two clocks would show in the round trip.
@@ -44,31 +48,41 @@ void Link::send(Delivery delivery, const Bytes& message) {
   }
 }
 
-std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
+std::optional<Traffic> Link::take_traffic(Instant now, unsigned patience, Counters& counters) {
   if (next_deadline() > now) return std::nullopt;
 
   Traffic traffic;
   traffic.unreliable = unreliable_.take_whole_messages(packet_room);
   std::size_t room = packet_room - traffic.unreliable.size();
 
-  for (InFlight& flight : in_flight_) {
-    if (flight.resend_at > now || flight.parcel.size() > room) continue;
-    ++flight.resends;
-    flight.resend_at =
-        now + round_trip_.timeout(flight.resends) *
-                  (flight.parcel.stream.empty() && flight.resends < 3 ? trial::patience : 1);
+  // A resend takes along all that fits, under one new timeout. With a timer for each parcel, a
+  // peer that is merely slow would be sent more and more.
+  const auto overdue = std::ranges::find_if(
+      in_flight_, [now](const InFlight& flight) { return flight.resend_at <= now; });
+  const unsigned timeouts = overdue == in_flight_.end() ? 0 : overdue->timeouts + 1;
+  const auto resend_time = [&](const Parcel& parcel) {
+    return now + round_trip_.timeout(timeouts + (parcel.sequence < stream_end_ ? 0 : patience));
+  };
+  for (InFlight& flight : std::span(overdue, in_flight_.end())) {
+    if (flight.parcel.size() > room) continue;
+    flight.timeouts = timeouts;
+    flight.resend_at = resend_time(flight.parcel);
     room -= flight.parcel.size();
     traffic.parcels.push_back(flight.parcel);
     ++counters.resends;
   }
-  if (auto parcel = take_new_parcel(room, trial::ride != 0 || !traffic.parcels.empty() ||
-                                              !traffic.unreliable.empty() || may_send_stream() ||
-                                              is_unordered_due())) {
+  if (auto parcel = take_new_parcel(room)) {
     if (!parcel->unordered.empty()) ++counters.notice_datagrams;
+    if (!parcel->stream.empty()) {
+      // The stream cannot pass a gap, even one that mere notices have left.
+      stream_end_ = parcels_sent_;
+      for (InFlight& flight : in_flight_) {
+        flight.resend_at = std::min(flight.resend_at, now + round_trip_.timeout(flight.timeouts));
+      }
+    }
     traffic.parcels.push_back(*parcel);
-    const Duration timeout =
-        round_trip_.timeout(0) * (parcel->stream.empty() ? trial::patience : 1);
-    in_flight_.push_back({std::move(*parcel), now, now + timeout});
+    in_flight_.push_back(
+        {*parcel, MessageQueue::count(parcel->unordered), now, resend_time(*parcel), timeouts});
   }
 
   if (traffic.unreliable.empty() && traffic.parcels.empty()) ++counters.acknowledgements;
@@ -76,11 +90,10 @@ std::optional<Traffic> Link::take_traffic(Instant now, Counters& counters) {
   return traffic;
 }
 
-std::optional<Parcel> Link::take_new_parcel(std::size_t room, bool with_notices) {
+std::optional<Parcel> Link::take_new_parcel(std::size_t room) {
   if (room <= parcel_overhead) return std::nullopt;
   Parcel parcel{.sequence = parcels_sent_};
-  if (with_notices && may_send_unordered())
-    parcel.unordered = unordered_.take_whole_messages(room - parcel.size());
+  if (may_send_unordered()) parcel.unordered = unordered_.take_whole_messages(room - parcel.size());
   if (may_send_stream()) parcel.stream = stream_.take_bytes(room - parcel.size());
   if (parcel.size() == parcel_overhead) return std::nullopt;
   ++parcels_sent_;
@@ -160,14 +173,10 @@ bool Link::may_send_unordered() const {
 }
 
 bool Link::is_unordered_due() const {
-  int notices = 0;
-  for (const InFlight& flight : in_flight_) {
-    for (MessageQueue queue(flight.parcel.unordered); notices < 16 && queue.pop();) ++notices;
-  }
-  if (notices >= trial::notices && unordered_.size() <= uncut_size_max) return false;
-  const auto has_notices = [](const InFlight& flight) { return !flight.parcel.unordered.empty(); };
-  return may_send_unordered() && (unordered_.size() > uncut_size_max ||
-                                  std::ranges::count_if(in_flight_, has_notices) < trial::window);
+  if (!may_send_unordered()) return false;
+  std::size_t notices = 0;
+  for (const InFlight& flight : in_flight_) notices += flight.notices;
+  return notices < notices_in_flight_max || unordered_.size() > uncut_size_max;
 }
 
 bool Link::may_send_stream() const { return !stream_.empty() && window_used() < stream_window; }

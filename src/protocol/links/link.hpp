@@ -19,7 +19,7 @@ namespace tocsin::protocol {
 // A message too long for one datagram always goes `ordered`.
 enum class Delivery : std::uint8_t {
   unreliable,  // At most once.
-  unordered,   // Exactly once, ahead of the ordered ones, and never held up by another's loss.
+  unordered,   // Exactly once, ahead of the ordered ones. Batched if the link is busy.
   ordered,     // Exactly once, in order.
 };
 
@@ -38,8 +38,10 @@ class Link {
   explicit Link(const RoundTrip& guess) : round_trip_(guess) {}
 
   void send(Delivery delivery, const Bytes& message);
-  // The content of the next datagram to send, if one is due.
-  [[nodiscard]] std::optional<Traffic> take_traffic(Instant now, Counters& counters);
+  // The content of the next datagram to send, if one is due. The timeout of a parcel that holds
+  // only notices is doubled `patience` times.
+  [[nodiscard]] std::optional<Traffic> take_traffic(Instant now, unsigned patience,
+                                                    Counters& counters);
   // Empty if `traffic` has been seen before.
   [[nodiscard]] std::optional<Arrival> receive(Instant now, Traffic traffic);
 
@@ -55,9 +57,10 @@ class Link {
  private:
   struct InFlight {
     Parcel parcel;
+    std::size_t notices = 0;  // Its unordered messages.
     Instant first_sent;
     Instant resend_at;
-    unsigned resends = 0;
+    unsigned timeouts = 0;
   };
   struct PeerClock {
     std::uint32_t reading = 0;
@@ -65,10 +68,10 @@ class Link {
   };
 
   [[nodiscard]] bool may_send_unordered() const;
+  [[nodiscard]] bool is_unordered_due() const;
   [[nodiscard]] bool may_send_stream() const;
   [[nodiscard]] std::uint64_t window_used() const;
-  [[nodiscard]] std::optional<Parcel> take_new_parcel(std::size_t room, bool with_notices);
-  [[nodiscard]] bool is_unordered_due() const;
+  [[nodiscard]] std::optional<Parcel> take_new_parcel(std::size_t room);
   void stamp(Instant now, Traffic& traffic);
   void receive_parcel(Instant now, Parcel parcel, std::vector<Bytes>& messages);
 
@@ -77,6 +80,7 @@ class Link {
   MessageQueue stream_;
   std::vector<InFlight> in_flight_;  // By sequence.
   std::uint64_t parcels_sent_ = 0;
+  std::uint64_t stream_end_ = 0;  // Parcels from this one on hold nothing of the stream.
   std::uint64_t datagrams_sent_ = 0;
   RoundTrip round_trip_;
 

@@ -1,6 +1,7 @@
 #include "protocol/links/links.hpp"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "base/error.hpp"
@@ -30,9 +31,13 @@ void Links::send(NodeId to, Delivery delivery, const Bytes& message) {
   activate(to).send(delivery, message);
 }
 
+void Links::set_notice_paths(std::size_t count) {
+  notice_patience_ = static_cast<unsigned>(std::bit_width(count / 3));
+}
+
 void Links::flush(Instant now, std::uint32_t view, std::vector<Datagram>& out) {
   for (Peer* peer : active_) {
-    while (auto traffic = peer->link.take_traffic(now, counters_)) {
+    while (auto traffic = peer->link.take_traffic(now, notice_patience_, counters_)) {
       traffic->view = view;
       // An agreement waits for each of its messages, so on a lossy network it would wait for a
       // resend at every level of its tree. The receiver drops the second copy as a replay.

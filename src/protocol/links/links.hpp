@@ -25,6 +25,10 @@ class Links {
   Links(const Settings& settings, ByteView secret, Counters& counters);
 
   void send(NodeId to, Delivery delivery, const Bytes& message);
+  // By how many links each node hears a notice. The more, the less a lost one matters, and the
+  // longer its resend waits: at 16, eight times as long as another message's. A late
+  // acknowledgement in a flood mostly means overload, which resends would only feed.
+  void set_notice_paths(std::size_t count);
   void flush(Instant now, std::uint32_t view, std::vector<Datagram>& out);
 
   // Empty unless `bytes` is a packet that another node of this job made for this one.
@@ -43,7 +47,7 @@ class Links {
   [[nodiscard]] bool is_settled() const;
   // The nodes that have yet to acknowledge something first sent before `cutoff`.
   [[nodiscard]] std::vector<NodeId> stuck_since(Instant cutoff) const;
-  // Bytes of unordered messages that are waiting for room in the window.
+  // Bytes of unordered messages that are waiting for their first datagram.
   [[nodiscard]] std::size_t unordered_backlog(NodeId to) const;
 
  private:
@@ -63,6 +67,7 @@ class Links {
   std::unordered_map<NodeId, Peer> peers_;
   std::vector<Peer*> active_;  // Those that may have a deadline, in the order of their first need.
   std::vector<Eviction> to_fence_;
+  unsigned notice_patience_ = 0;
   Instant lossy_until_ = Instant::min();
   RoundTrip latest_round_trip_;  // Of any link: the best guess for a new one.
 };

@@ -4,6 +4,15 @@
 
 namespace tocsin::protocol {
 
+std::size_t MessageQueue::count(ByteView whole_messages) {
+  std::size_t messages = 0;
+  std::size_t length = 0;
+  for (wire::Reader reader(whole_messages); reader.get(length); ++messages) {
+    reader = wire::Reader(reader.rest().subspan(length));
+  }
+  return messages;
+}
+
 std::optional<Bytes> MessageQueue::pop() {
   wire::Reader reader(rest());
   Bytes message;

@@ -14,6 +14,8 @@ class MessageQueue {
   MessageQueue() = default;
   explicit MessageQueue(Bytes bytes) : bytes_(std::move(bytes)) {}
 
+  [[nodiscard]] static std::size_t count(ByteView whole_messages);
+
   void push(const Bytes& message) { wire::Writer(bytes_).put(message); }
   // Empty while the first message is incomplete.
   [[nodiscard]] std::optional<Bytes> pop();

@@ -26,13 +26,13 @@ class RoundTrip {
     median_ = sorted[sorted.size() / 2];
   }
 
-  // How long to wait for the acknowledgement of what has been resent `resends` times.
-  [[nodiscard]] Duration timeout(unsigned resends) const {
+  // How long to wait for the acknowledgement of a parcel, backed off `doublings` times.
+  [[nodiscard]] Duration timeout(unsigned doublings) const {
     constexpr Duration slack = 1ms;
     constexpr Duration backoff_max = 200ms;
     constexpr Duration timeout_max = 1s;
     const Duration first = std::min(median_ * 3 / 2 + slack + acknowledgement_delay, timeout_max);
-    return std::max(first, std::min(first * (1 << std::min(resends, 8U)), backoff_max));
+    return std::max(first, std::min(first * (1 << std::min(doublings, 8U)), backoff_max));
   }
 
  private:
