@@ -8,8 +8,13 @@
  * mark that stays up, and a judge acts on any subset of the marks, which covers every delay, loss,
  * crash and partition.
  *
- * With BROKEN, a node that is known to be gone leaves the count without handing in its last vote.
- * That is what a refused connection, or a parent's waitpid, would amount to if taken for proof.
+ * A farewell is read from the node's will, be it by the node or by its guardian. A vote that was
+ * written there and never sent is one more mark that nobody hears. Each of these must break it:
+ *
+ * BROKEN_NO_WILL    A node that is known to be gone leaves the count without its last vote. That
+ *                   is what a refused connection, or a bare waitpid, would amount to.
+ * BROKEN_LATE_WILL  The will is written after the vote is sent, and the agent may die in between.
+ * BROKEN_NOT_DEAD   The will is executed for an agent that is only paused, and may vote again.
  */
 #define N 4
 #define BALLOTS 3
@@ -27,6 +32,8 @@
 /* Ballots count from 1, and 0 stands for none. Sets of nodes are bit masks. */
 byte promised[N];
 byte accepted[N];
+byte will_promised[N];
+byte will_accepted[N];
 byte left;
 
 byte answered[BALLOTS + 1];
@@ -53,8 +60,22 @@ inline listen(spoke) {
 
 inline forget() { heard = 0; farewells = 0; latest = 0; each = 0 }
 
+inline write_will() {
+  if
+  :: !HAS(left, me) -> will_promised[me] = promised[me]; will_accepted[me] = accepted[me]
+  :: else
+  fi
+}
+
+#ifdef BROKEN_LATE_WILL
+#define BEFORE_SENDING skip
+#else
+#define BEFORE_SENDING write_will()
+#endif
+
 inline answer(ballot) {
   promised[me] = ballot;
+  BEFORE_SENDING;
   if
   :: change[ballot] == 0 ->
        answered[ballot] = answered[ballot] | 1 << me;
@@ -66,11 +87,17 @@ inline answer(ballot) {
 inline vote(ballot) {
   promised[me] = ballot;
   accepted[me] = ballot;
+  BEFORE_SENDING;
   voted[ballot] = voted[ballot] | 1 << me
 }
 
-#define MAY_ANSWER(ballot) (!HAS(left, me) && promised[me] < (ballot))
-#define MAY_VOTE(ballot) (!HAS(left, me) && promised[me] <= (ballot) && change[ballot] != 0)
+#ifdef BROKEN_NOT_DEAD
+#define RUNS true
+#else
+#define RUNS !HAS(left, me)
+#endif
+#define MAY_ANSWER(ballot) (RUNS && promised[me] < (ballot))
+#define MAY_VOTE(ballot) (RUNS && promised[me] <= (ballot) && change[ballot] != 0)
 
 proctype voter(byte me) {
 end:
@@ -81,6 +108,9 @@ end:
   :: d_step { MAY_VOTE(1) -> vote(1) }
   :: d_step { MAY_VOTE(2) -> vote(2) }
   :: d_step { MAY_VOTE(3) -> vote(3) }
+#ifdef BROKEN_LATE_WILL
+  :: d_step { write_will() }
+#endif
   :: d_step { !HAS(left, me) -> left = left | 1 << me }
   od
 }
@@ -95,8 +125,8 @@ end:
            if
            :: HAS(heard, each) && reported[AT(ballot, each)] > latest ->
                 latest = reported[AT(ballot, each)]
-#ifndef BROKEN
-           :: HAS(farewells, each) && accepted[each] > latest -> latest = accepted[each]
+#ifndef BROKEN_NO_WILL
+           :: HAS(farewells, each) && will_accepted[each] > latest -> latest = will_accepted[each]
 #endif
            :: else
            fi
@@ -115,10 +145,10 @@ end:
   :: atomic {
        change[ballot] != 0 && committed != change[ballot] -> listen(voted[ballot]);
        d_step {
-#ifndef BROKEN
+#ifndef BROKEN_NO_WILL
          for (each : 0 .. N - 1) {
            if
-           :: HAS(farewells, each) && promised[each] > ballot -> heard = 0
+           :: HAS(farewells, each) && will_promised[each] > ballot -> heard = 0
            :: else
            fi
          }

@@ -32,12 +32,17 @@ void Machine::submit(Input input) {
 }
 
 void Machine::on_datagram(Bytes bytes) {
+  if (executor_) {
+    executor_->on_datagram(bytes);
+    return wake_for_input();
+  }
   if (socket_.size() == socket_capacity) return;
   socket_.push_back(std::move(bytes));
   wake_for_input();
 }
 
 void Machine::on_port_unreachable(NodeId node) {
+  if (executor_) executor_->on_port_unreachable(node);
   submit([node](Node& self, Instant now) { self.on_port_unreachable(now, node); });
 }
 
@@ -59,7 +64,26 @@ void Machine::resume() {
   wake_for_input();
 }
 
+void Machine::kill_agent(Duration delay) {
+  if (!is_alive()) return;
+  stop(State::crashed, "loses its agent");
+  has_guardian_ = !will_.empty();
+  cluster_.scheduler().at(std::max(cluster_.now(), busy_until_) + 1us + delay, [this] {
+    if (!has_guardian_) return;
+    executor_.emplace(node_.settings(), secret, will_, local_time());
+    executed_from_ = cluster_.now();
+    run_executor();
+  });
+}
+
+void Machine::after_sends(std::size_t count, std::function<void()> fault) {
+  sends_left_ = count;
+  last_send_fault_ = std::move(fault);
+}
+
 void Machine::stop(State state, std::string_view how) {
+  has_guardian_ = false;
+  executor_.reset();
   cluster_.trace(id(), how);
   stopped_at_ = std::min(stopped_at_, cluster_.now());
   if (is_alive() || state == State::powered_off) state_ = state;
@@ -83,6 +107,7 @@ void Machine::wake_at(Instant when) {
 }
 
 void Machine::run() {
+  if (executor_) return run_executor();
   if (state_ != State::running) return;
   for (const Event& event : std::exchange(effects_.events, {})) {
     if (is_alive()) act_on(event);
@@ -107,16 +132,27 @@ void Machine::take_turn() {
   for (const Input& input : std::exchange(inputs_, {})) input(node_, now);
 
   node_.flush(now, effects_);
+  if (!effects_.will.empty()) will_ = std::exchange(effects_.will, {});
   for (Datagram& datagram : effects_.datagrams) {
     if (!is_alive()) break;
     busy_until_ += costs.send;
     cluster_.network().send(id(), busy_until_, std::move(datagram));
     if (sends_left_ && --*sends_left_ == 0) {
-      power_off();
+      last_send_fault_();
       stopped_at_ = busy_until_;
     }
   }
   effects_.datagrams.clear();
+}
+
+void Machine::run_executor() {
+  std::vector<Datagram> datagrams;
+  executor_->flush(local_time(), datagrams);
+  for (Datagram& datagram : datagrams) {
+    cluster_.network().send(id(), cluster_.now(), std::move(datagram));
+  }
+  if (executor_->is_done()) return executor_.reset();
+  wake_at(executor_->next_deadline() - clock_offset_);
 }
 
 void Machine::act_on(const Event& event) {

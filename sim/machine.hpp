@@ -8,6 +8,7 @@
 #include <string_view>
 #include <vector>
 
+#include "protocol/executor.hpp"
 #include "protocol/node.hpp"
 #include "sim/network.hpp"
 
@@ -42,8 +43,13 @@ class Machine final : public Network::Port {
   void resume();
   void crash() { stop(State::crashed, "crashes"); }
   void power_off() { stop(State::powered_off, "loses power"); }
+  // A crash that spares the guardian, which executes the will `delay` later.
+  void kill_agent(Duration delay = 1ms);
   // In the middle of a batch, if need be.
-  void power_off_after_sends(std::size_t count) { sends_left_ = count; }
+  void after_sends(std::size_t count, std::function<void()> fault);
+  void power_off_after_sends(std::size_t count) {
+    after_sends(count, [this] { power_off(); });
+  }
 
   [[nodiscard]] NodeId id() const { return node_.settings().self; }
   [[nodiscard]] const protocol::Node& node() const { return node_; }
@@ -70,7 +76,10 @@ class Machine final : public Network::Port {
   }
 
   [[nodiscard]] protocol::ProbeResult kernel_answer() const override;
-  [[nodiscard]] bool was_alive_at(Instant when) const override { return when <= stopped_at_; }
+  [[nodiscard]] bool takes_datagrams() const override { return is_alive() || executor_; }
+  [[nodiscard]] bool was_alive_at(Instant when) const override {
+    return when <= stopped_at_ || when >= executed_from_;
+  }
   void on_datagram(Bytes bytes) override;
   void on_port_unreachable(NodeId node) override;
 
@@ -80,6 +89,7 @@ class Machine final : public Network::Port {
   void wake_at(Instant when);
   void run();
   void take_turn();
+  void run_executor();
   void act_on(const protocol::Event& event);
   void remember(const protocol::Event& event);
   void stop(State state, std::string_view how);
@@ -90,6 +100,12 @@ class Machine final : public Network::Port {
   State state_ = State::running;
   Instant stopped_at_ = Instant::max();
   std::optional<std::size_t> sends_left_;
+  std::function<void()> last_send_fault_;
+
+  Bytes will_;
+  bool has_guardian_ = true;
+  std::optional<protocol::Executor> executor_;
+  Instant executed_from_ = Instant::max();
 
   std::vector<Bytes> socket_;
   std::vector<Input> inputs_;

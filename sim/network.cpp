@@ -50,9 +50,9 @@ void Network::carry_through_tunnels(NodeId from, Instant departure, Duration del
 
 void Network::deliver(NodeId from, protocol::Datagram datagram) {
   const NodeId to = datagram.to;
-  const ProbeResult answer = ports_[index_of(to)]->kernel_answer();
-  if (answer == ProbeResult::accepted) ports_[index_of(to)]->on_datagram(std::move(datagram.bytes));
-  if (answer != ProbeResult::refused) return;
+  Port& port = *ports_[index_of(to)];
+  if (port.takes_datagrams()) return port.on_datagram(std::move(datagram.bytes));
+  if (port.kernel_answer() != ProbeResult::refused) return;
   if (const std::optional<Duration> delay = transit(to, from)) {
     scheduler_.after(*delay, [this, from, to] { ports_[index_of(from)]->on_port_unreachable(to); });
   }
@@ -75,7 +75,7 @@ void Network::probe(NodeId from, NodeId to, std::function<void(ProbeResult)> don
 
 void Network::inject(NodeId to, Bytes bytes) {
   Port& port = *ports_[index_of(to)];
-  if (port.kernel_answer() == ProbeResult::accepted) port.on_datagram(std::move(bytes));
+  if (port.takes_datagrams()) port.on_datagram(std::move(bytes));
 }
 
 std::optional<Duration> Network::transit(NodeId from, NodeId to) {

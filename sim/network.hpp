@@ -35,9 +35,10 @@ class Network {
   // A machine's network interface.
   class Port {
    public:
-    // What its kernel says to a packet for the agent's port.
+    // What its kernel says to a connection to the agent's port, and to a datagram.
     [[nodiscard]] virtual protocol::ProbeResult kernel_answer() const = 0;
-    // Whether the agent lived long enough to make a send that it had planned for then.
+    [[nodiscard]] virtual bool takes_datagrams() const = 0;
+    // Whether the sender lived long enough to make a send that it had planned for then.
     [[nodiscard]] virtual bool was_alive_at(Instant when) const = 0;
     virtual void on_datagram(Bytes bytes) = 0;
     virtual void on_port_unreachable(NodeId node) = 0;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "protocol/detector/timing.hpp"
 #include "sim/describe.hpp"
 
 namespace tocsin::sim {
@@ -19,7 +20,7 @@ Troublemaker::Troublemaker(Cluster& cluster, Temper temper)
     allowed.push_back(&T::hiccup);
   } else {
     allowed.insert(allowed.end(), {&T::crash_node, &T::power_off_node, &T::make_node_leave,
-                                   &T::freeze_node, &T::isolate_node});
+                                   &T::freeze_node, &T::isolate_node, &T::kill_agent});
   }
   if (temper == Temper::wild) {
     allowed.insert(allowed.end(), {&T::pause_nodes, &T::partition, &T::cut_one_way,
@@ -45,11 +46,16 @@ void Troublemaker::check_evictions(NodeId node, const protocol::ViewChanged& cha
   }
   if (healthy.empty()) return;
 
-  // Of the last two nodes the lower wins the tie, even if it is the one that was cut off.
+  // Of the last two nodes the lower wins the tie, even if it is the one that is cut off, or was
+  // until a round trip ago. One that was merely frozen has no such excuse.
+  const Conditions& network = cluster_.network().conditions();
+  const Duration round_trip = 2 * (network.delay + network.jitter) + protocol::timing::tick;
+  const bool is_cut_off =
+      cut_off_until_.contains(node) && cluster_.now() <= cut_off_until_[node] + round_trip;
   Nodes remaining = cluster_.all_nodes();
   std::erase_if(remaining, [&](NodeId other) { return cluster_.checker().is_evicted(other); });
-  const bool won_tie = remaining == Nodes{node} && victims_.contains(node) && healthy.size() == 1 &&
-                       node < healthy.front();
+  const bool won_tie =
+      remaining == Nodes{node} && is_cut_off && healthy.size() == 1 && node < healthy.front();
   if (!won_tie) cluster_.fail(node, "it evicts the healthy " + describe(healthy.front()));
 }
 
@@ -90,6 +96,12 @@ void Troublemaker::hiccup() {
 
 void Troublemaker::crash_node() { cluster_.machine(draw_victim()).crash(); }
 
+void Troublemaker::kill_agent() {
+  Machine& machine = cluster_.machine(draw_victim());
+  const Duration delay = random_.up_to(random_.pick<Duration>({1ms, 1s}));
+  machine.after_sends(random_.between(1, 10), [&machine, delay] { machine.kill_agent(delay); });
+}
+
 void Troublemaker::power_off_node() {
   cluster_.machine(draw_victim()).power_off_after_sends(random_.between(1, 10));
 }
@@ -104,7 +116,10 @@ void Troublemaker::make_node_leave() {
 void Troublemaker::freeze_node() { pause_for({draw_victim()}, draw_length()); }
 
 void Troublemaker::isolate_node() {
-  mend_after(cluster_.network().cut_off({draw_victim()}), draw_length());
+  const NodeId victim = draw_victim();
+  const Duration length = draw_length();
+  cut_off_until_[victim] = std::max(cut_off_until_[victim], cluster_.now() + length);
+  mend_after(cluster_.network().cut_off({victim}), length);
 }
 
 void Troublemaker::request_restart() {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <set>
 #include <vector>
 
@@ -34,6 +35,7 @@ class Troublemaker {
   void kill_rank();
   void hiccup();
   void crash_node();
+  void kill_agent();
   void power_off_node();
   void make_node_leave();
   void freeze_node();
@@ -60,6 +62,7 @@ class Troublemaker {
   Instant next_hiccup_;
   std::uint16_t attempt_ = 0;
   std::set<NodeId> victims_;
+  std::map<NodeId, Instant> cut_off_until_;
 };
 
 }  // namespace tocsin::sim

@@ -31,6 +31,7 @@ std::map<std::string, Fault> faults() {
   return {
       {"power-off", to_each(&Machine::power_off)},
       {"crash", to_each(&Machine::crash)},
+      {"kill-agent", to_each([](Machine& machine) { machine.kill_agent(); })},
       {"freeze", to_each(&Machine::pause)},
       {"leave", to_each([leave](Machine& machine) { machine.submit(leave); })},
       {"cut", [](Cluster& job, const Nodes& nodes) { job.network().cut_off(nodes); }},

@@ -44,7 +44,7 @@ struct Received {
 
 enum class EvictionCause : std::uint8_t {
   left,         // It said so itself.
-  refused,      // Its kernel refuses connections: the agent is gone.
+  refused,      // The agent is gone: its kernel refuses connections, or its guardian says so.
   silent,       // Nothing answers.
   frozen,       // Its kernel answers, but the agent has not for the stall timeout.
   unreachable,  // A data link to it could not be mended.
@@ -105,7 +105,10 @@ using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, Susp
                            LeaseExtended, ProbeWanted, DrainWanted, Decided, MustExit>;
 
 struct Effects {
-  std::vector<Datagram> datagrams;  // Send these first: other nodes are waiting for them.
+  // Unless empty, put this where it will outlive the agent, in place of the last, before anything
+  // else: it holds the votes that the datagrams cast. If the agent dies, give it to an Executor.
+  Bytes will;
+  std::vector<Datagram> datagrams;  // Send these next: other nodes are waiting for them.
   std::vector<Event> events;        // Act on these in order.
 };
 

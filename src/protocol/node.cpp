@@ -30,6 +30,7 @@ void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
     roster_.on_stuck_links(links_.stuck_since(now - timing::broken_link_limit(settings_)));
     roster_.advance(now);
+    if (const auto will = roster_.take_new_will()) out.will = wire::encode(*will);
   }
   if (!has_stopped_) {
     using enum Flood::Pace;
@@ -66,6 +67,8 @@ void Node::on_datagram(Instant now, ByteView bytes) {
   } else if (is_evicted(packet->from)) {
     ++counters_.datagrams_fenced;
     links_.fence({packet->from, eviction_causes_[index_of(packet->from)]});
+  } else if (const auto* testament = std::get_if<views::Testament>(&packet->body)) {
+    if (testament->farewell.node == packet->from) roster_.on_testament(now, *testament);
   } else {
     receive(now, packet->from, std::get<Traffic>(std::move(packet->body)));
   }

@@ -31,7 +31,7 @@ namespace tocsin::protocol {
 //
 //   wait for input, or until next_deadline()
 //   pass in everything that has arrived
-//   flush(now, effects); send the datagrams; act on the events
+//   flush(now, effects); store the will; send the datagrams; act on the events
 //
 // Inputs only change state. Whatever they cause comes out of the next flush, batched. Acting on an
 // event may give further input, after which `next_deadline` is already due.

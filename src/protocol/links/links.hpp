@@ -30,6 +30,8 @@ class Links {
   // acknowledgement in a flood mostly means overload, which resends would only feed.
   void set_notice_paths(std::size_t count);
   void flush(Instant now, std::uint32_t view, std::vector<Datagram>& out);
+  // Seals one packet as it is, outside any link.
+  void emit(const Packet& packet, std::vector<Datagram>& out);
 
   // Empty unless `bytes` is a packet that another node of this job made for this one.
   [[nodiscard]] std::optional<Packet> open(ByteView bytes);
@@ -58,7 +60,6 @@ class Links {
   };
 
   Link& activate(NodeId node);
-  void emit(const Packet& packet, std::vector<Datagram>& out);
 
   NodeId self_;
   std::size_t node_count_;

@@ -11,11 +11,12 @@
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 #include "protocol/effects.hpp"
+#include "protocol/membership/messages.hpp"
 
 namespace tocsin::protocol {
 
 // The first byte of every datagram. Raise it whenever any message changes.
-inline constexpr std::uint8_t wire_version = 2;
+inline constexpr std::uint8_t wire_version = 3;
 
 // Leaves room for IPv6, UDP and a tunnel within an MTU of 1,500.
 inline constexpr std::size_t datagram_size_max = 1400;
@@ -78,7 +79,8 @@ struct Packet {
   std::uint8_t version = wire_version;
   NodeId from{};
   NodeId to{};
-  std::variant<Traffic, Fence> body;
+  // A testament is as final as a fence, and needs no number either.
+  std::variant<Traffic, Fence, views::Testament> body;
 
   static auto fields(auto& self) { return std::tie(self.version, self.from, self.to, self.body); }
 };

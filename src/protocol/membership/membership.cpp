@@ -10,10 +10,8 @@
 namespace tocsin::protocol::views {
 namespace {
 
-constexpr std::size_t head_of_line_size = 4;
 // Each wait of this length doubles the number of nodes whose turn has come.
 constexpr Duration turn_length = 120ms;
-constexpr Duration reminder_interval = 100ms;
 constexpr Duration alarm_life = 500ms;
 constexpr Duration deference = 3 * sweep_interval + 50ms;
 // A judge whose roll came to nothing lets the others go first for a while, so that after two rolls
@@ -26,7 +24,8 @@ constexpr std::size_t history_size_max = 16;
 }  // namespace
 
 Membership::Membership(const Settings& settings, WitnessesOf witnesses_of)
-    : self_(settings.self),
+    : job_(settings.job),
+      self_(settings.self),
       witnesses_of_(std::move(witnesses_of)),
       log_(settings.node_count),
       electorate_(log_),
@@ -50,6 +49,11 @@ void Membership::on_message(Instant now, NodeId from, const Message& message) {
   } else if (message.view < log_.view() && !std::holds_alternative<Vote>(message.body)) {
     send_history(from, message.view);
   }
+}
+
+void Membership::on_testament(Instant now, const Testament& testament) {
+  on_history(testament.missed);
+  on_farewell(now, testament.farewell);
 }
 
 void Membership::on_testimony(Instant now, const Testimony& testimony, bool isolated) {
@@ -103,6 +107,14 @@ Instant Membership::next_deadline() const {
   return deadline;
 }
 
+std::optional<Will> Membership::take_new_will() {
+  const VotingRecord& record = session_->record;
+  const WillVersion version{log_.view(), record.promised,
+                            record.accepted ? record.accepted->ballot : Ballot{}};
+  if (std::exchange(will_taken_, version) == version) return std::nullopt;
+  return Will{job_, {log_.changes().begin(), log_.changes().end()}, record};
+}
+
 bool Membership::is_majority_alone() const {
   return log_.members().size() <= 2 && electorate_.is_majority(std::set{self_});
 }
@@ -121,7 +133,7 @@ void Membership::handle(Instant now, NodeId from, const Body& body) {
                    if (call.ballot.judge == from) on_roll_call(now, call);
                  },
                  [&](const Answer& answer) {
-                   for (const Farewell& farewell : answer.farewells) electorate_.add(farewell);
+                   for (const Farewell& farewell : answer.farewells) on_farewell(now, farewell);
                    if (roll) roll->on_answer(now, from, answer);
                  },
                  [&](const Proposal& proposal) {
@@ -131,7 +143,7 @@ void Membership::handle(Instant now, NodeId from, const Body& body) {
                    if (roll) roll->on_vote(from, vote.ballot);
                  },
                  [&](const Outbid& outbid) { on_rival(now, outbid.promised); },
-                 [&](const Farewell& farewell) { electorate_.add(farewell); },
+                 [&](const Farewell& farewell) { on_farewell(now, farewell); },
                  [](const auto&) {},
              },
              body);
@@ -158,6 +170,13 @@ void Membership::on_proposal(Instant now, const Proposal& proposal) {
   session_->record.accepted = proposal;
   session_->defer_until = now + deference;
   send(proposal.ballot.judge, Vote{proposal.ballot});
+}
+
+void Membership::on_farewell(Instant now, const Farewell& farewell) {
+  electorate_.add(farewell);
+  // Nobody waits for a judge that has left.
+  const Ballot awaited = session_->record.promised;
+  if (awaited.round > 0 && electorate_.has_left(awaited.judge)) session_->defer_until = now;
 }
 
 void Membership::on_history(const History& history) {
@@ -221,17 +240,15 @@ void Membership::seek_judge(Instant now) {
   if (!is_unattended || !(has_business() || is_alarmed)) {
     return session.turn.reset();
   }
-  if (!session.turn) {
-    // Nobody waits for the turn of a node that has left.
-    std::size_t place = session.place_in_line;
-    for (std::size_t ahead = 0; ahead < std::min(session.place_in_line, head_of_line_size);
-         ++ahead) {
-      if (electorate_.has_left(session.head_of_line[ahead])) --place;
-    }
-    const int turns = static_cast<int>(std::bit_width(place));
-    session.turn = std::max(now, session.barred_until) +
-                   (turns + (now < session.rest_until ? turns_yielded : 0)) * turn_length;
+  // Nobody waits for the turn of a node that has left, so ours may draw nearer.
+  std::size_t place = session.place_in_line;
+  for (std::size_t ahead = 0; ahead < std::min(session.place_in_line, head_of_line_size); ++ahead) {
+    if (electorate_.has_left(session.head_of_line[ahead])) --place;
   }
+  const int turns =
+      static_cast<int>(std::bit_width(place)) + (now < session.rest_until ? turns_yielded : 0);
+  session.turn = std::min(session.turn.value_or(Instant::max()),
+                          std::max(now, session.barred_until) + turns * turn_length);
   if (now < *session.turn) return;
   session.turn.reset();
   on_rival(now, electorate_.last_votes().promised);

@@ -3,6 +3,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <optional>
+#include <tuple>
 #include <utility>
 #include <vector>
 
@@ -33,6 +34,7 @@ class Membership {
 
   void on_contact(Instant now, NodeId from, std::uint32_t senders_view);
   void on_message(Instant now, NodeId from, const Message& message);
+  void on_testament(Instant now, const Testament& testament);
   // An isolated witness answers when asked, but starts nothing.
   void on_testimony(Instant now, const Testimony& testimony, bool isolated);
 
@@ -43,6 +45,9 @@ class Membership {
   void advance(Instant now, std::vector<std::pair<NodeId, Message>>& out);
   [[nodiscard]] Instant next_deadline() const;
 
+  // Empty if it has not changed since the last call.
+  [[nodiscard]] std::optional<Will> take_new_will();
+
   // It never holds a change that evicts this node. The fence of the others tells it that.
   [[nodiscard]] const ViewLog& log() const { return log_; }
   [[nodiscard]] const Stranding& stranding() const { return stranding_; }
@@ -52,6 +57,7 @@ class Membership {
   void handle(Instant now, NodeId from, const Body& body);
   void on_roll_call(Instant now, const RollCall& call);
   void on_proposal(Instant now, const Proposal& proposal);
+  void on_farewell(Instant now, const Farewell& farewell);
   void on_history(const History& history);
   [[nodiscard]] bool promise(Instant now, Ballot ballot);
   void on_rival(Instant now, Ballot ballot);
@@ -83,6 +89,7 @@ class Membership {
   };
   void open_session();
 
+  JobId job_;
   NodeId self_;
   WitnessesOf witnesses_of_;
   ViewLog log_;
@@ -94,7 +101,9 @@ class Membership {
   bool isolated_ = false;
   std::uint16_t wanted_attempt_ = 0;
   std::optional<Farewell> own_farewell_;
-  bool is_outvoted_ = false;  // The next view evicts this node.
+  bool is_outvoted_ = false;                                      // The next view evicts this node.
+  using WillVersion = std::tuple<std::uint32_t, Ballot, Ballot>;  // View, promised, accepted.
+  std::optional<WillVersion> will_taken_;
 
   std::uint64_t answer_count_ = 0;
   Instant history_request_allowed_{};

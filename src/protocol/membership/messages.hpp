@@ -2,6 +2,7 @@
 #pragma once
 
 #include <compare>
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <tuple>
@@ -9,10 +10,15 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/time.hpp"
 #include "protocol/detector/testimony.hpp"
 #include "protocol/membership/view_log.hpp"
 
 namespace tocsin::protocol::views {
+
+// So many of the first judges in line are told of any business, again and again at this interval.
+inline constexpr std::size_t head_of_line_size = 4;
+inline constexpr Duration reminder_interval = 100ms;
 
 struct Ballot {
   std::uint32_t round = 0;  // Counts from 1 in each view.
@@ -43,8 +49,22 @@ struct Farewell {
   NodeId node{};
   std::uint32_t view = 0;  // Of the record. In later views the node has not voted.
   VotingRecord record;
+  EvictionCause cause = EvictionCause::left;
 
-  static auto fields(auto& self) { return std::tie(self.node, self.view, self.record); }
+  static auto fields(auto& self) { return std::tie(self.node, self.view, self.record, self.cause); }
+};
+
+// All that it takes to say a node's farewell after its agent has died. It is never sent.
+struct Will {
+  JobId job{};
+  std::vector<Change> changes;
+  VotingRecord record;  // On the view that follows those.
+
+  // Encoded. A node is evicted at most once in the changes, and at most once in the record.
+  [[nodiscard]] static std::size_t size_max(std::size_t node_count, std::size_t restarts_max) {
+    return 64 + 16 * node_count + 8 * restarts_max;
+  }
+  static auto fields(auto& self) { return std::tie(self.job, self.changes, self.record); }
 };
 
 // Tells the head of the line that there is something to judge.
@@ -97,6 +117,14 @@ struct History {
   std::vector<Change> changes;
 
   static auto fields(auto& self) { return std::tie(self.after, self.changes); }
+};
+
+// A farewell that is said from a will, with the views that the receiver needs to make use of it.
+struct Testament {
+  History missed;
+  Farewell farewell;
+
+  static auto fields(auto& self) { return std::tie(self.missed, self.farewell); }
 };
 
 using Body =

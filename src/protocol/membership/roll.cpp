@@ -100,7 +100,7 @@ void Roll::deliberate(Instant now, Outbox& out) {
     return court_.electorate.has_left(eviction.node) || !court_.log.is_member(eviction.node);
   });
   for (const auto& [node, farewell] : court_.electorate.farewells()) {
-    change.evictions.push_back({node, EvictionCause::left});
+    change.evictions.push_back({node, farewell.cause});
   }
   if (!change.evictions.empty() || attempt_ > court_.log.attempt()) {
     return propose(now, std::move(change));

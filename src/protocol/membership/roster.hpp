@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <utility>
 #include <variant>
 #include <vector>
@@ -45,6 +46,9 @@ class Roster {
   // For every datagram from a member.
   void on_contact(Instant now, NodeId from, std::uint32_t senders_view);
   void on_message(Instant now, NodeId from, const RosterMessage& message);
+  void on_testament(Instant now, const views::Testament& testament) {
+    membership_.on_testament(now, testament);
+  }
   void on_probe_result(Instant now, NodeId node, ProbeResult result);
   // Something hints that the node's agent is gone, so its witnesses should look.
   void doubt(Instant now, NodeId node);
@@ -57,6 +61,7 @@ class Roster {
 
   void advance(Instant now);
   [[nodiscard]] Instant next_deadline() const;
+  [[nodiscard]] std::optional<views::Will> take_new_will() { return membership_.take_new_will(); }
   [[nodiscard]] std::vector<NodeId> suspects() const { return detector_.suspects(); }
 
  private:
