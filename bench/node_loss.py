@@ -18,6 +18,7 @@ from harness import Job, Load, Network  # noqa: E402
 # For each fault: the share of the nodes that it strikes, and how.
 FAULTS = {
     "killed": (0, lambda load, nodes: load.job.kill_nodes(*nodes)),
+    "agent-killed": (0, lambda load, nodes: load.job.kill_agents(*nodes)),
     "silent": (0, lambda load, nodes: load.network.isolate(*nodes)),
     "tenth-silent": (0.1, lambda load, nodes: load.network.isolate(*nodes)),
     "frozen": (0, lambda load, nodes: load.job.freeze_nodes(*nodes)),

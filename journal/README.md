@@ -21,6 +21,7 @@ The numbers are those of the day, so a later file may better them.
 | [death-signal](death-signal.md) | The earliest sign that a rank has died |
 | [detector](detector.md) | Telling a pause from a death, with several witnesses |
 | [majority](majority.md) | Who may evict a node, and how a job stays one job |
+| [wills](wills.md) | Proving a killed agent's death, so that the smallest job survives it |
 | [node-loss](node-loss.md) | What losing nodes showed, once the processes were real |
 | [agreement](agreement.md) | Uniform agree and shrink |
 | [last-words](last-words.md) | Why a death does not fail a collective that the dead had finished |

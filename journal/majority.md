@@ -62,18 +62,18 @@ So the test is not whether the node is surely dead, but whether we hold its last
 |---|---|---|
 | A farewell, under the job's key | It will never vote again | **Yes** |
 | A refused connection | No: a firewall can do that | No |
-| A parent's `waitpid`, or a scheduler's word | Yes | No: it may have voted just before |
+| The agent's will, sent by the parent that reaped it | Yes | **Yes** |
+| A bare `waitpid`, or a scheduler's word | Yes | No: it may have voted just before |
 | A restarted agent on the same port | Yes | No: the record died with the old one |
 
-The last two would become proof if the record outlived the agent, in a file or in memory shared with
-a parent. We have not built that. It would not help against a power loss.
+The will came later, and has [a file of its own](wills.md). Nothing helps against a power loss.
 
 ## What the rule costs
 
-- **Two nodes.** The job survives any fault of node 1, and node 0's leaving, but not node 0's crash:
-  node 1 waits for a minute and exits. And node 0 always has a majority, so an outage of 20 s, or
+- **Two nodes.** The job survives any fault of node 1, and any end of node 0 that is proved. If
+  node 0 loses power or all its programs, node 1 waits for a minute and exits. And node 0 always has a majority, so an outage of 20 s, or
   its own deafness, evicts a healthy node 1. Use three nodes.
-- **Losing most nodes at once ends the job**, even if the survivors hold every checkpoint. Losing
+- **Losing most nodes at once, without proof, ends the job**, even if the survivors hold every checkpoint. Losing
   them a few at a time does not, since each view has its own majority.
 - **A minority takes a minute to give up.** Its lease stops being renewed once a roll has gone 1.5 s
   without a majority, so its ranks are held from about 8 s after the cut. Until then they may still

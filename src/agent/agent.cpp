@@ -1,15 +1,29 @@
 #include "agent/agent.hpp"
 
+#include <sys/prctl.h>
+
 #include <algorithm>
+#include <csignal>
 
 #include "agent/limits.hpp"
 #include "agent/node_agent.hpp"
 
 namespace tocsin::agent {
 
+protocol::Settings protocol_settings(const Settings& settings, NodeId self) {
+  return {.job = settings.job,
+          .self = self,
+          .node_count = settings.nodes.size(),
+          .pause_tolerance = settings.pause_tolerance,
+          .stall_timeout = settings.stall_timeout,
+          .degree_limit = settings.overlay_degree};
+}
+
 Outcome run(const Settings& settings, Resources resources) {
   block_signals();
   adopt_orphans();
+  // From now on there is clearing up to do when the guardian dies, even if we have been stopped.
+  if (resources.guardian) ::prctl(PR_SET_PDEATHSIG, SIGCONT);
   reserve_descriptors(std::min<std::size_t>(descriptor_limit(), 4096));
   raise_priority();
   return NodeAgent(settings, std::move(resources)).run();

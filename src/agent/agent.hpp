@@ -16,6 +16,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
+#include "protocol/settings.hpp"
 
 namespace tocsin::agent {
 
@@ -60,6 +61,8 @@ struct Settings {
   std::vector<cpu_set_t> core_shares;  // To bind this node's ranks to, one each. May be empty.
 };
 
+[[nodiscard]] protocol::Settings protocol_settings(const Settings& settings, NodeId self);
+
 struct Resources {
   Descriptor datagram_socket;  // Bound.
   Descriptor stream_socket;    // Bound. The agent makes it listen.
@@ -73,6 +76,11 @@ struct Resources {
   std::function<void(std::string lines)> print;
   // Is offered each datagram first, and returns true if that belongs to the rendezvous.
   std::function<bool(int socket, const Address& sender, ByteView datagram)> answer_rendezvous;
+
+  // These two are set if the agent's parent is its guardian. The pipe closes when that dies, and
+  // the node then leaves. The function keeps a will (see protocol::Effects), and must not block.
+  Descriptor guardian;
+  std::function<void(ByteView will)> write_will;
 
   // A program that was run without a launcher, and started this agent: it is rank 0.
   struct Singleton {

@@ -19,21 +19,12 @@ constexpr Duration leave_timeout = 1s;
 // How long a node that is already on its way out may still take, once a signal asks it to go.
 constexpr Duration last_moment = 1s;
 
-protocol::Settings protocol_settings(const Settings& settings) {
-  return {.job = settings.job,
-          .self = settings.self,
-          .node_count = settings.nodes.size(),
-          .pause_tolerance = settings.pause_tolerance,
-          .stall_timeout = settings.stall_timeout,
-          .degree_limit = settings.overlay_degree};
-}
-
 }  // namespace
 
 NodeAgent::NodeAgent(const Settings& settings, Resources resources)
     : resources_(std::move(resources)),
       log_(settings.events_path, settings.self),
-      node_(protocol_settings(settings), settings.key, Clock::now()),
+      node_(protocol_settings(settings, settings.self), settings.key, Clock::now()),
       context_{settings, loop_, node_, log_, Clock::now()},
       protocol_deadline_(loop_, [] {}),
       program_(settings.command, settings.environment),
@@ -67,7 +58,11 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
       desk_(context_, [this] { return chronicle_.snapshot(*attempt_, keeper_); }),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
       leave_timeout_(loop_, [] {}),
-      last_moment_(loop_, [this] { out_of_time_ = true; }) {}
+      last_moment_(loop_, [this] { out_of_time_ = true; }) {
+  if (!resources_.guardian) return;
+  guardian_ = Watch(loop_, std::move(resources_.guardian), EPOLLIN,
+                    [this](std::uint32_t) { on_guardian_gone(); });
+}
 
 Outcome NodeAgent::run() {
   const Settings& settings = context_.settings;
@@ -79,6 +74,7 @@ Outcome NodeAgent::run() {
                 {"rank_count", settings.rank_count}}});
   attempt_ = make_attempt(0);
   attempt_->crew().start_ranks();
+  flush();  // So that there is a will before there is a rank.
   protocol_deadline_.start(Duration::zero());
 
   while (!may_exit()) {
@@ -118,9 +114,11 @@ void NodeAgent::turn() {
 }
 
 void NodeAgent::flush() {
+  effects_.will.clear();
   effects_.datagrams.clear();
   effects_.events.clear();
   node_.flush(Clock::now(), effects_);
+  if (!effects_.will.empty() && resources_.write_will) resources_.write_will(effects_.will);
   datagrams_.send(effects_.datagrams);
   if (effects_.events.empty()) return;
 
@@ -249,6 +247,19 @@ void NodeAgent::on_signal(int signal) {
   } else {
     attempt_->inquest().stop({status, "the job was stopped by " + signal_name(signal)});
   }
+}
+
+void NodeAgent::on_guardian_gone() {
+  guardian_.reset();
+  const NodeId self = context_.settings.self;
+  const bool job_goes_on = context_.settings.sigterm_leaves;
+  // On one machine the job dies with it, and there is nobody to tell.
+  if (!job_goes_on) protocols_stopped_ = true;
+  leave({128 + SIGKILL, job_goes_on
+                            ? fmt::format("node {} ({}) lost its mpiexec, and has left the job",
+                                          index_of(self), context_.name_of(self))
+                            : ""});
+  last_moment_.start(last_moment);
 }
 
 bool NodeAgent::may_exit() {

@@ -35,6 +35,7 @@ class NodeAgent {
   void on_view(const protocol::ViewChanged& change);
   void on_must_exit(const protocol::MustExit& exit);
   void on_signal(int signal);
+  void on_guardian_gone();
 
   [[nodiscard]] std::unique_ptr<Attempt> make_attempt(std::uint16_t number);
   void restart(std::uint16_t number);
@@ -60,6 +61,7 @@ class NodeAgent {
   status::Chronicle chronicle_;
   status::Desk desk_;
   Watch signals_;
+  Watch guardian_;
 
   // The view that has been acted on, which the protocols' own may be ahead of.
   std::set<NodeId> evicted_;

@@ -18,7 +18,7 @@
 #include "cli/cores/allowance.hpp"
 #include "cli/cores/shares.hpp"
 #include "cli/files.hpp"
-#include "cli/local_nodes.hpp"
+#include "cli/guardian/guardian.hpp"
 #include "cli/messages.hpp"
 
 namespace tocsin::cli {
@@ -161,15 +161,10 @@ agent::Outcome run_nodes(RunOptions options, std::size_t first,
       [&](const agent::NodeAddress& node) { return same_machine(node, job.nodes[first]); }));
   job.usable_cores = usable_processors();
   const std::vector<std::vector<cpu_set_t>> shares = plan_shares(options, first);
-  if (nodes.size() == 1) {
-    agent::OutputForwarder output;
-    return run_node(options, first, shares[first], std::move(nodes.front()), output);
-  }
-  return run_local_nodes(
-      std::move(nodes), job.pause_tolerance + 2s,
-      [&](std::size_t local, agent::Resources resources, agent::OutputForwarder& output) {
-        return run_node(options, first + local, shares[first + local], std::move(resources),
-                        output);
+  return guard_nodes(
+      job, first, std::move(nodes),
+      [&](std::size_t index, agent::Resources resources, agent::OutputForwarder& output) {
+        return run_node(options, index, shares[index], std::move(resources), output);
       });
 }
 

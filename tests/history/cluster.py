@@ -47,7 +47,7 @@ class Cluster:
         self.evictions, self.version, self.has_drained = {}, -1, False
         self._event_file = self.job.folder / f"events{self.run}.jsonl"
         self._events = Tail(self._event_file)
-        self.agents = [self.start_node(node) for node in self.live]
+        self.launchers = [self.start_node(node) for node in self.live]
 
     def start_node(self, node):
         self.disk(node).mkdir(exist_ok=True)
@@ -57,13 +57,17 @@ class Cluster:
             "--key-file", self.job.folder / "key", "--events", self._event_file, *self._flags,
             tool("history-client"), self.records, "--run", self.run, *self._arguments)
 
+    def agent_pids(self, nodes):
+        return [pid for node in nodes for pid in processes.children(self.launchers[node].pid)]
+
     def rank_pids(self, nodes):
-        pids = (pid for node in nodes for pid in processes.children(self.agents[node].pid))
+        pids = (pid for agent in self.agent_pids(nodes) for pid in processes.children(agent))
         return [pid for pid in pids if processes.read(pid, "comm") == "history-client\n"]
 
     def node_pids(self, nodes):
         """Agents first, so that they can tell nobody."""
-        return [self.agents[node].pid for node in nodes] + self.rank_pids(nodes)
+        launchers = [self.launchers[node].pid for node in nodes]
+        return self.agent_pids(nodes) + launchers + self.rank_pids(nodes)
 
     def kill_ranks(self, pids):
         self.harmed_pids.update(pids)
@@ -112,7 +116,7 @@ class Cluster:
                 if self.evictions.setdefault(node, view) != view:
                     self.wrong_evictions.append(f"nodes disagree on the view of an eviction: {line}")
         for node in self.live:
-            ended = self.agents[node].poll()
+            ended = self.launchers[node].poll()
             assert ended is None or (self.records / "stop").exists(), f"node {node} exited with {ended}"
 
     def stop(self):
@@ -122,4 +126,4 @@ class Cluster:
         """Returns the statuses of the nodes that should have lived to see it."""
         self.job.wait()
         self._update()
-        return {self.agents[node].returncode for node in self.live}
+        return {self.launchers[node].returncode for node in self.live}

@@ -115,7 +115,7 @@ class Nemesis:
         if kind == "pause nodes":
             stopped = self.cluster.node_pids(nodes)
         elif kind == "pause agents":
-            stopped = [self.cluster.agents[node].pid for node in nodes]
+            stopped = self.cluster.agent_pids(nodes)
         elif kind == "pause ranks":
             stopped = self.some(self.cluster.rank_pids(live))
         elif kind == "partition":
@@ -181,10 +181,10 @@ class Nemesis:
         self.network.heal()
         processes.send(reversed(pids), signal.SIGCONT)
         for node in victims:
-            status = cluster.job.wait_for_exit(cluster.agents[node])
+            status = cluster.job.wait_for_exit(cluster.launchers[node])
             if kind in ZOMBIES:
                 assert status == FENCED_STATUS, f"the fenced node {node} exited with {status}"
-                assert cluster.agents[node].errors.read_text(), f"node {node} did not say why it left"
+                assert cluster.launchers[node].errors.read_text(), f"node {node} did not say why it left"
         if not rebooted and self.dice.random() < 0.3:
             self.record("restart a lost node", victims[0])
             rebooted = [cluster.start_node(victims[0])]
@@ -210,7 +210,7 @@ class Nemesis:
         elif kind not in ZOMBIES:
             processes.send(pids, signal.SIGKILL)
             for node in victims:
-                cluster.agents[node].wait()
+                cluster.launchers[node].wait()
         return []
 
     def wait_until_safe(self):

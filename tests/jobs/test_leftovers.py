@@ -2,10 +2,9 @@
 
 import os
 import signal
-import time
 
 import pytest
-from harness import HANG_LIMIT, processes, program
+from harness import processes, program
 
 MISHAP = program("mishap")
 # One grandchild stays in the rank's process group; the other makes a session of its own.
@@ -30,17 +29,18 @@ def test_killing_the_launcher_kills_wrapped_ranks_that_never_call_mpi_again(job,
 
 
 @pytest.mark.parametrize("nodes", [1, 2])
-def test_killing_the_launcher_spares_only_a_daemon_that_left_the_ranks_group(job, nodes):
-    # The one exception, which docs/running.md states: no process is left to go looking for it.
+@pytest.mark.parametrize("victim", ["launcher", "launcher of frozen nodes", "agents"])
+def test_a_kill_does_not_spare_a_daemon_that_left_the_ranks_group(job, nodes, victim):
     job.start("sh", "-c", """sleep 1000 & setsid sh -c 'echo daemon pid=$$; exec sleep 1000' & exec "$@" """,
               "wrapper", MISHAP, "compute", 0, "after_init", "never", ranks=2, nodes=nodes)
     job.wait_for_output("^(running|daemon)", count=4)
-    daemons = {record["pid"] for record in job.records("daemon")}
-    job.launchers[0].kill()
-    deadline = time.monotonic() + HANG_LIMIT
-    while left := set(job.pids()) - daemons:
-        assert time.monotonic() < deadline, f"processes were left behind: {left}"
-        time.sleep(0.02)
+    if "frozen" in victim:
+        job.freeze_nodes(*range(nodes))
+    if victim == "agents":
+        job.kill_agents(*range(nodes))
+    else:
+        job.launchers[0].kill()
+    assert job.wait() == (128 + signal.SIGKILL if victim == "agents" else -signal.SIGKILL)
 
 
 def test_a_job_makes_no_file_that_could_be_left(job, tmp_path):

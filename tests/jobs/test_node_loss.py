@@ -1,9 +1,10 @@
 """Whole nodes die under load, and the rest go on. bench/node_loss.py measures how soon."""
 
+import os
 import signal
 
 import pytest
-from harness import Load
+from harness import Load, processes
 
 
 @pytest.mark.parametrize("node", [0, 9])
@@ -15,6 +16,10 @@ def test_all_programs_of_a_node_are_killed(job, node):
 
 def test_an_agent_alone_is_killed_and_its_ranks_go_with_it(job, new_network):
     load = Load(job, new_network(16))
+    os.kill(job.launchers[4].pid, signal.SIGSTOP)  # Or it would see to them itself.
+    ranks = processes.children(job.agent_pid(4))
+    job.kill_agents(4)
+    job.wait_until(lambda: set(ranks).isdisjoint(job.pids()), "the ranks to go")
     job.launchers[4].kill()
     load.finish(lost=[4])
 

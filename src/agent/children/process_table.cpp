@@ -33,6 +33,11 @@ Status read_status(pid_t pid) {
   return status;
 }
 
+bool could_wait_for(idtype_t kind, pid_t pid) {
+  siginfo_t unused{};
+  return ::waitid(kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
+}
+
 }  // namespace
 
 void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphaned processes"); }
@@ -46,21 +51,20 @@ std::optional<ChildChange> next_child_change() {
   return ChildChange{pid, ExitStatus{.code = WEXITSTATUS(status)}};
 }
 
-bool has_children() {
-  siginfo_t unused{};
-  return ::waitid(P_ALL, 0, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
-}
+bool has_children() { return could_wait_for(P_ALL, 0); }
 
-void kill_children(const std::function<bool(pid_t)>& spared) {
-  const pid_t self = ::getpid();
+std::size_t kill_children(const std::function<bool(pid_t)>& spared) {
+  std::size_t count = 0;
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc", ignored)) {
     const pid_t pid = std::atoi(entry.path().filename().c_str());
     // A child's pid cannot be reused before we reap it, so this hits nobody else.
-    if (pid > 0 && !(spared && spared(pid)) && read_status(pid).parent == self) {
+    if (pid > 0 && !(spared && spared(pid)) && could_wait_for(P_PID, pid)) {
       ::kill(pid, SIGKILL);
+      ++count;
     }
   }
+  return count;
 }
 
 pid_t child_above(pid_t pid) {

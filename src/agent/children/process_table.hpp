@@ -3,6 +3,7 @@
 
 #include <sys/types.h>
 
+#include <cstddef>
 #include <cstdint>
 #include <functional>
 #include <optional>
@@ -29,7 +30,8 @@ void adopt_orphans();
 [[nodiscard]] std::optional<ChildChange> next_child_change();
 [[nodiscard]] bool has_children();
 // Their children then become ours, so repeating this until there are none ends every descendant.
-void kill_children(const std::function<bool(pid_t)>& spared = nullptr);
+// Returns how many there were, those that are dead but not yet reaped included.
+std::size_t kill_children(const std::function<bool(pid_t)>& spared = nullptr);
 
 // The child of ours that `pid` is or descends from, or 0 if there is none.
 [[nodiscard]] pid_t child_above(pid_t pid);

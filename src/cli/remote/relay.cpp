@@ -71,7 +71,7 @@ class Relay {
     }
     for (Inlet* inlet : {&output_, &errors_, &completion_}) inlet->finish();
     if (exit_->signal != 0) {
-      tell(fmt::format("the agent on {} was killed by {}", host_name_,
+      tell(fmt::format("tocsin on {} was killed by {}", host_name_,
                        agent::signal_name(exit_->signal)));
     }
     return {exit_->as_number(), job_is_over_};

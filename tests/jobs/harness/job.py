@@ -45,6 +45,7 @@ class Job:
         self.status = None
         self._mark = uuid.uuid4().hex
         self._agents = {}
+        self._guardians = {}  # The mpiexec of each node that has one to itself.
         self._local_nodes = 1
 
     # Starting
@@ -52,11 +53,9 @@ class Job:
     def start(self, *command, ranks=1, nodes=1, flags=(), **options):
         """Runs `command` on local nodes. The options are those of `launch`."""
         self._local_nodes = nodes
-        launcher = self.launch(
+        self.launch(
             tool("mpiexec"), "-n", ranks, "--local-nodes", nodes, "--events", "events.jsonl",
             *flags, *command, **options)
-        if nodes == 1:
-            self._agents[0] = launcher.pid
         return self
 
     def plan(self, *command, ranks, nodes, flags=(), network=None):
@@ -73,7 +72,7 @@ class Job:
         launcher = self.launch(
             *(network.enter(node) if network else []), tool("mpiexec"), "--node-index", node,
             "--key-file", "key", "--events", "events.jsonl", *common, *flags, *command, **options)
-        self._agents[node] = launcher.pid
+        self._guardians[node] = launcher.pid
         return launcher
 
     def start_nodes(self, *command, ranks, nodes, **planning):
@@ -123,6 +122,8 @@ class Job:
         return [event for event in map(json.loads, lines) if kind in (None, event["event"])]
 
     def agent_pid(self, node):
+        if node in self._guardians:
+            return self.wait_until(lambda: processes.children(self._guardians[node]), "the agent")[0]
         if node not in self._agents:
             def children():
                 return processes.children(self.launchers[0].pid)
@@ -139,8 +140,9 @@ class Job:
         return self.wait_until(found, f"rank {rank} to start")
 
     def node_pids(self, *nodes):
-        """The agents and all that they have started."""
-        return [pid for node in nodes for pid in processes.family(self.agent_pid(node))]
+        """The agents, all that they have started, and any mpiexec that is theirs alone."""
+        roots = (self._guardians.get(node) or self.agent_pid(node) for node in nodes)
+        return [pid for root in roots for pid in processes.family(root)]
 
     def pids(self):
         return processes.with_variable(MARK, self._mark)
@@ -192,9 +194,18 @@ class Job:
         os.kill(self.rank_pid(rank), number)
 
     def kill_nodes(self, *nodes):
-        """All their programs die, and their kernel lives. Agents go first, so they tell nobody."""
+        """All their programs die, and their kernel lives. Agents go first, so they tell nobody.
+
+        Local nodes share an mpiexec, which lives to speak for them."""
         pids = self.node_pids(*nodes)
-        processes.send([self.agent_pid(node) for node in nodes] + pids, signal.SIGKILL)
+        guardians = [self._guardians[node] for node in nodes if node in self._guardians]
+        agents = [pid for guardian in guardians for pid in processes.children(guardian)]
+        agents += [self.agent_pid(node) for node in nodes if node not in self._guardians]
+        processes.send(guardians, signal.SIGSTOP)
+        processes.send(agents + pids, signal.SIGKILL)
+
+    def kill_agents(self, *nodes):
+        processes.send([self.agent_pid(node) for node in nodes], signal.SIGKILL)
 
     def freeze_nodes(self, *nodes):
         processes.send(self.node_pids(*nodes), signal.SIGSTOP)

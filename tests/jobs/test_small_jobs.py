@@ -1,0 +1,43 @@
+"""A death that is proved counts against no majority, so even the smallest job can lose any node."""
+
+import itertools
+
+import pytest
+from harness import Load
+from recovering import checkpoints, finish, wait_for_checkpoint, wait_until_running_without
+
+LOSSES = [(2, (0,)), (2, (1,)), *((3, pair) for pair in itertools.combinations(range(3), 2)),
+          (4, (0, 1)), (4, (0, 3))]
+
+
+@pytest.mark.parametrize("fault", ["kill_agents", "kill_nodes"])
+@pytest.mark.parametrize("nodes, victims", LOSSES, ids=str)
+def test_a_checkpoint_in_memory_outlives_local_nodes(job, nodes, victims, fault):
+    job.start(*checkpoints(), ranks=2 * nodes, nodes=nodes)
+    version = wait_for_checkpoint(job)
+    getattr(job, fault)(*victims)
+    assert wait_until_running_without(job, *victims)[0]["version"] >= version
+    finish(job, 2 * nodes)
+    assert job.status == 0
+
+
+def test_one_local_node_of_sixteen_is_enough(job):
+    load = Load(job)
+    job.kill_nodes(*range(15))
+    load.finish(lost=range(15))
+
+
+@pytest.mark.parametrize("nodes, victims", [(2, (0,)), (3, (0, 1)), (4, (0, 2))], ids=str)
+@pytest.mark.parametrize("process", ["agent", "launcher"])
+def test_of_a_machines_two_processes_either_speaks_for_the_other(job, new_network, nodes, victims, process):
+    load = Load(job, new_network(nodes))
+    for node in victims:
+        job.kill_agents(node) if process == "agent" else job.launchers[node].kill()
+    load.finish(lost=victims)
+
+
+def test_the_proof_gets_through_after_a_short_cut(job, new_network):
+    load = Load(job, new_network(2))
+    load.network.isolate(0, seconds=3)
+    job.kill_agents(0)
+    load.finish(lost=[0])
