@@ -92,6 +92,10 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   [[nodiscard]] bool is_evicted(NodeId node) const { return !overlay_.contains(node); }
   [[nodiscard]] bool is_dead(ProcessId process) const override;
   [[nodiscard]] bool is_revoked(GroupKey group) const { return flood_.facts().is_revoked(group); }
+  // By a local process, as far as the creations and releases that were passed in can tell.
+  [[nodiscard]] bool may_be_in_use(GroupKey group) const {
+    return group.id < first_lent_group_id || borrower_.may_be_in_use(group);
+  }
   [[nodiscard]] std::span<const NodeId> neighbors() const { return overlay_.neighbors(); }
   [[nodiscard]] std::vector<NodeId> suspects() const;
   // Whether everything that this node has sent has been acknowledged.

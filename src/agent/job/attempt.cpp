@@ -38,7 +38,7 @@ Attempt::Attempt(const Context& context, Facilities facilities, std::uint16_t nu
 
 void Attempt::on_revoked(GroupKey group) {
   crew_.board().post_revoke(group);
-  has_news_ = true;
+  (context_.node.may_be_in_use(group) ? has_news_ : has_news_for_others_) = true;
 }
 
 void Attempt::on_died(const Death& death) {
@@ -72,7 +72,9 @@ void Attempt::on_decided(const protocol::Decided& decided) {
 
 void Attempt::wake() {
   decisions_since_wake_ = 0;
-  if (std::exchange(has_news_, false)) crew_.board().wake_all();
+  if (!std::exchange(has_news_, false)) return;
+  has_news_for_others_ = false;
+  crew_.board().wake_all();
 }
 
 Answer Attempt::judge(ProcessId local) {
@@ -101,7 +103,11 @@ void Attempt::on_request(Process& process, board::Request request,
             dial({id, wanted.peer, wanted.number});
           },
           [&](const board::LinkStalled& link) { node.report_unreachable(Clock::now(), link.node); },
-          [&](const board::CreationBegan& began) { node.on_creation_began(id, began.ticket); },
+          [&](const board::CreationBegan& began) {
+            node.on_creation_began(id, began.ticket);
+            // While this lay in the channel, the process may have gone on to wait in its new group.
+            if (std::exchange(has_news_for_others_, false)) crew_.board().wake_all();
+          },
           [&](const board::CreationEnded& ended) {
             node.on_creation_ended(id, ended.ticket, ended.group);
             if (ended.ticket == 0) spawner_.on_arrival();

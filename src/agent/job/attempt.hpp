@@ -65,6 +65,7 @@ class Attempt final : Process::Observer {
   Inquest inquest_;
   Ending ending_;
   bool has_news_ = false;
+  bool has_news_for_others_ = false;  // Revokes that woke nobody, being of no group here.
   std::size_t decisions_since_wake_ = 0;
 };
 

@@ -59,9 +59,13 @@ void Borrower::review_recalls() {
   }
 }
 
-void Borrower::return_if_unheld(GroupKey key) {
+bool Borrower::is_held(GroupKey key) const {
   const auto holding = holdings_.lower_bound({key, ProcessId{}});
-  if (holding != holdings_.end() && holding->first == key) return;
+  return holding != holdings_.end() && holding->first == key;
+}
+
+void Borrower::return_if_unheld(GroupKey key) {
+  if (is_held(key)) return;
   if (const auto recall = awaiting_release_.extract(key)) returns_[recall.mapped()].push_back(key);
 }
 

@@ -35,6 +35,11 @@ class Borrower {
   [[nodiscard]] bool has_returns() const { return !returns_.empty(); }
   [[nodiscard]] KeysByNode take_returns() { return std::exchange(returns_, {}); }
 
+  // A process may use a group before its creation ends.
+  [[nodiscard]] bool may_be_in_use(GroupKey key) const {
+    return !open_creations_.empty() || is_held(key);
+  }
+
   // How many things are being remembered.
   [[nodiscard]] std::size_t size() const;
 
@@ -44,6 +49,7 @@ class Borrower {
     GroupKey key;
   };
 
+  [[nodiscard]] bool is_held(GroupKey key) const;
   void review_recalls();
   void return_if_unheld(GroupKey key);
 
