@@ -17,6 +17,16 @@ constexpr std::size_t news_searched_max = 256;
 
 // How far the flood stays behind the tree: until the ranks that the tree woke are out.
 constexpr Duration lag = 5ms;
+// While revokes keep coming, floods would take the processor from the very ranks that have yet to
+// make theirs. So from the third flood in a run, each waits twice as long. A death ends the run.
+constexpr Duration run_gap_max = 20ms;
+constexpr int lag_doublings_max = 3;
+
+template <typename Kind>
+bool includes(const auto& batch) {
+  return std::ranges::any_of(
+      batch, [](const auto& news) { return std::holds_alternative<Kind>(news.fact); });
+}
 
 }  // namespace
 
@@ -58,16 +68,20 @@ void Flood::forward_news(Instant now, Outlet& outlet) {
     if (outlet.notice_backlog(neighbor.node) > backlog_max) neighbor.is_owed_everything = true;
     everyone.push_back(neighbor.node);
   }
-  flood_at_ = std::min(flood_at_, now + lag);
   const std::span<News> fresh = std::span(news_).last(std::exchange(fresh_, 0));
+  const bool is_first_news = flood_at_ == Instant::max();
+  if (includes<Death>(fresh) || (is_first_news && now > flooded_at_ + run_gap_max)) {
+    floods_in_run_ = 0;
+  }
+  flood_at_ = std::min(flood_at_, now + lag * (1 << std::max(floods_in_run_ - 1, 0)));
 
   // An announcement wakes no rank, and may be the last thing that a node says.
-  const bool has_announcement = std::ranges::any_of(
-      fresh, [](const News& news) { return std::holds_alternative<Announcement>(news.fact); });
-  if (now >= flood_at_ || pace_ == Pace::at_once || has_announcement) {
+  if (now >= flood_at_ || pace_ == Pace::at_once || includes<Announcement>(fresh)) {
     for (News& news : news_) forward(news, everyone, outlet);
     news_.clear();
     flood_at_ = Instant::max();
+    flooded_at_ = now;
+    floods_in_run_ = std::min(floods_in_run_, lag_doublings_max) + 1;
   } else {
     for (News& news : fresh) {
       forward(news, pace_ == Pace::tree_first ? shortcuts_.children(news.origin) : everyone,

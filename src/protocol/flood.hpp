@@ -81,6 +81,8 @@ class Flood {
   std::vector<News> news_;             // Oldest first.
   std::size_t fresh_ = 0;              // How many of them have come since the last flush.
   Instant flood_at_ = Instant::max();  // When all neighbors are to be told all of them.
+  Instant flooded_at_;                 // When they last were.
+  int floods_in_run_ = 0;
   Pace pace_ = Pace::tree_first;
 };
 

@@ -65,6 +65,25 @@ TEST(Revoke, TheFloodMendsABrokenTree) {
   EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 10ms));
 }
 
+TEST(Revoke, ATrickleOfRevokesSlowsTheFloodButNotForADeath) {
+  sim::Cluster cluster({.nodes = 100, .seed = sim::test_seed()});
+  std::vector<GroupKey> groups(30);
+  for (GroupKey& group : groups) group = cluster.create_group(cluster.all_ranks());
+  for (const GroupKey group : groups) {
+    cluster.rank(77).revoke(group);
+    cluster.run_for(6ms);
+    ASSERT_TRUE(sim::revoked_everywhere(group)(cluster));
+  }
+  constexpr std::size_t flood = 100 * 11;
+  EXPECT_LT(cluster.total(&Counters::notice_datagrams), groups.size() * flood / 2);
+
+  const NodeId child = cluster.machine(NodeId{77}).node().neighbors().front();
+  const sim::Held cut(cluster.network(), NodeId{77}, child);
+  cluster.rank(77).kill();
+  cluster.run_for(10ms);
+  EXPECT_TRUE(cluster.machine(child).node().is_dead(cluster.rank(77).id()));
+}
+
 TEST(Revoke, GroupsRevokedFromManyNodesCostAFewFloods) {
   sim::Cluster cluster({.nodes = 64, .seed = sim::test_seed()});
   std::vector<GroupKey> groups(64);
