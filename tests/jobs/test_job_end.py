@@ -8,7 +8,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import HANG_LIMIT, program
+from harness import HANG_LIMIT, processes, program
 
 MISHAP = program("mishap")
 LAYOUT = {"ranks": 8, "nodes": 4}
@@ -105,6 +105,22 @@ def test_a_rank_that_stays_stopped_is_killed(run, wrapper):
     assert job.status == 0
     assert job.records("survivor") == [{"size": 7}] * 7
     assert ["--stall-timeout" in event["cause"] for event in job.events("death")] == [True]
+
+
+@pytest.mark.parametrize("wrapper", [(), WRAPPER], ids=["bare", "wrapped"])
+@pytest.mark.parametrize("survivors, status", [("wait", 137), ("recover", 0)])
+def test_a_rank_that_is_declared_dead_but_runs_on_is_killed(run, wrapper, survivors, status):
+    job = run(*wrapper, MISHAP, survivors, VICTIM, "after_init", "exec", **LAYOUT)
+    assert job.status == status
+    assert ["as exec does" in event["cause"] for event in job.events("death")] == [True]
+
+
+def test_an_interrupt_ends_what_a_rank_has_become_after_finalize(job):
+    job.start(MISHAP, "wait", VICTIM, "after_finalize", "exec", **LAYOUT)
+    job.wait_until(lambda: any(processes.read(pid, "comm") == "sleep\n" for pid in job.pids()), "exec")
+    job.launchers[0].send_signal(signal.SIGINT)
+    assert job.wait() == 130
+    assert len(job.events("agent_end")) == 4, "no agent had to be killed"
 
 
 @pytest.mark.parametrize("node", [0, 2])

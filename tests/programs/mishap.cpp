@@ -4,8 +4,8 @@
 //   SURVIVORS  wait (in a collective, with the default handler), compute (for ever, outside MPI),
 //              or recover (shrink, and print `survivor size=N`)
 //   WHEN       before_init, after_init, in_finalize or after_finalize
-//   HOW        kill, segv, heavy_segv (with 128 MiB), stop, abort (with code 7), exit0, exit3, or
-//   never
+//   HOW        kill, segv, heavy_segv (with 128 MiB), stop, abort (with code 7), exit0, exit3,
+//              exec (of a program that never ends), or never
 #include <mpi.h>
 #include <unistd.h>
 
@@ -29,6 +29,7 @@ void come_to_grief(const std::string& how) {
   if (how == "abort") MPI_Abort(MPI_COMM_WORLD, 7);
   if (how == "exit0") ::_exit(0);
   if (how == "exit3") ::_exit(3);
+  if (how == "exec") ::execlp("sleep", "sleep", "infinity", nullptr);
 }
 
 void recover() {

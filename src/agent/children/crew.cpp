@@ -89,6 +89,9 @@ ProcessId Crew::spawn(ProcessId sponsor, const board::Spawn& request) {
 
 Process& Crew::add(Descriptor channel, std::optional<std::uint32_t> rank,
                    std::optional<ProcessId> sponsor) {
+  if (processes_.size() == board::Board::seat_count) {
+    throw Error(fmt::format("a node holds {} processes at most", board::Board::seat_count));
+  }
   // Seats are reused as late as possible: a peer may still be ringing a dead process's doorbell.
   while (processes_.contains(next_serial_ % board::Board::seat_count)) ++next_serial_;
   const std::uint32_t serial = next_serial_++;

@@ -27,6 +27,7 @@ struct Fate {
   std::int64_t time_ns = 0;
   Stage stage = Stage::started;
   bool stalled = false;              // It stayed stopped for too long, so the agent killed it.
+  bool ran_on = false;               // After it had closed its channel, so the agent killed it.
   bool wrapped = false;              // `status` is that of a wrapper script.
   std::optional<ExitStatus> status;  // Empty if nobody was there to tell.
 

@@ -17,6 +17,8 @@ constexpr std::size_t requests_per_drain = 1 << 14;  // More than a socket holds
 constexpr Duration backlog_interval = 2ms;
 // How long a wrapper has to pass on its program's status, when the job is waiting to end.
 constexpr Duration wrapper_grace = 500ms;
+// A process that ends is nearly always exiting, and is not looked at while the job is recovering.
+constexpr Duration exit_grace = 200ms;
 
 }  // namespace
 
@@ -39,10 +41,12 @@ Process::Process(const Context& context, Observer& observer, std::shared_ptr<boa
                      fate_.stalled = true;
                      kill();
                    }),
-      wrapper_grace_(context.loop, [this] {
-        report_fate();
-        kill();
-      }) {
+      wrapper_grace_(context.loop,
+                     [this] {
+                       report_fate();
+                       kill();
+                     }),
+      exit_grace_(context.loop, [this] { kill_if_running_on(); }) {
   send(welcome, std::array{board_->memory_descriptor(), doorbell(), board_->bell_descriptor()});
 }
 
@@ -185,8 +189,18 @@ void Process::end() {
   own_end_.reset();
   seat_.doorbell.finish();
 
+  if (stage() != Stage::finalized) exit_grace_.start(exit_grace);
   observer_.on_ended(*this);
   if (fate_.status || child_ == 0) report_fate();
+}
+
+// The job takes it for dead, or is over, so it must not go on as some other program.
+void Process::kill_if_running_on() {
+  if (child_ == 0 || dumping_core_) return;
+  const bool pid_is_the_wrappers = fate_.wrapped && fate_.pid == child_;
+  fate_.ran_on = !pid_is_the_wrappers && has_memory(fate_.pid);
+  if (!fate_.wrapped) ::kill(child_, SIGKILL);
+  wrapped_program_.kill();
 }
 
 void Process::report_fate() {
@@ -208,6 +222,7 @@ void Process::dismiss() {
     if (child_ == 0) end();
   } else {
     hurry_wrapper();
+    if (!exit_grace_.running()) exit_grace_.start(exit_grace);
   }
 }
 

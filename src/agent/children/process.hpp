@@ -85,6 +85,7 @@ class Process {
   void on_life_over();
   void hurry_wrapper();
   void end();
+  void kill_if_running_on();
   void report_fate();
   void ring();
   void raise_flag();
@@ -117,6 +118,7 @@ class Process {
   std::optional<LifeWatch> life_watch_;
   StallWatch stall_watch_;
   Timer wrapper_grace_;
+  Timer exit_grace_;
 };
 
 }  // namespace tocsin::agent

@@ -19,6 +19,7 @@ namespace {
 struct Status {
   char state = '?';
   pid_t parent = 0;
+  bool has_memory = false;
   std::uint64_t context_switches = 0;
 };
 
@@ -28,6 +29,7 @@ Status read_status(pid_t pid) {
   for (std::string name, value; std::getline(file, name, '\t') && std::getline(file, value);) {
     if (name == "State:") status.state = value[0];
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
+    if (name == "VmSize:") status.has_memory = true;
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
   }
   return status;
@@ -82,6 +84,8 @@ std::optional<std::uint64_t> stop_mark(pid_t pid) {
   if (status.state != 'T') return std::nullopt;
   return status.context_switches;
 }
+
+bool has_memory(pid_t pid) { return read_status(pid).has_memory; }
 
 std::string signal_name(int signal) {
   const char* name = ::sigabbrev_np(signal);

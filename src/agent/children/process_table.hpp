@@ -40,6 +40,9 @@ std::size_t kill_children(const std::function<bool(pid_t)>& spared = nullptr);
 // calls give the same number only if it has not run in between.
 [[nodiscard]] std::optional<std::uint64_t> stop_mark(pid_t pid);
 
+// False from the moment that it begins to free its memory.
+[[nodiscard]] bool has_memory(pid_t pid);
+
 // "SIGSEGV" for 11.
 [[nodiscard]] std::string signal_name(int signal);
 
