@@ -22,7 +22,9 @@ sigset_t watched_signals() {
 
 void block_signals() {
   std::signal(SIGCHLD, SIG_DFL);  // If it were ignored, exit statuses would be thrown away.
-  const sigset_t signals = watched_signals();
+  sigset_t signals = watched_signals();
+  // A log whose reader has gone, or a file at its limit, is then an error of one call.
+  for (const int signal : {SIGPIPE, SIGXFSZ}) ::sigaddset(&signals, signal);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 

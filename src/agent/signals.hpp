@@ -7,10 +7,10 @@
 
 namespace tocsin::agent {
 
-// Those that `block_signals` blocks.
+// Those that an agent acts on. `block_signals` blocks them.
 [[nodiscard]] sigset_t watched_signals();
 
-// Delivers, on the loop, the signals that `block_signals` has blocked.
+// Delivers, on the loop, those signals.
 [[nodiscard]] Watch watch_signals(EventLoop& loop, std::function<void(int signal)> handler);
 
 }  // namespace tocsin::agent

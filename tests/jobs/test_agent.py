@@ -80,6 +80,24 @@ def test_an_event_log_that_nobody_reads_holds_up_no_rank(job):
     os.close(reader)
 
 
+def test_an_event_log_whose_reader_has_gone_costs_only_the_log(job):
+    reading, writing = os.pipe()
+    job.launch(tool("mpiexec"), "-n", 4, "--local-nodes", 2, "--events", f"/dev/fd/{writing}",
+               program("load"), pass_fds=[writing])
+    job.wait_for_output("^running", count=4)
+    os.close(reading)
+    os.close(writing)
+    job.kill_rank(1)
+    (job.folder / "stop").touch()
+    assert (job.wait(), job.stderr) == (0, "")
+
+
+def test_a_limit_on_the_size_of_files_is_named(run):
+    job = run("true", preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_FSIZE, (1 << 20, 1 << 20)))
+    assert job.status == 1
+    assert "ulimit -f" in job.stderr
+
+
 def test_too_few_descriptors_is_said_once_with_the_cure(run):
     job = run("true", ranks=64, nodes=2,
               preexec_fn=lambda: resource.setrlimit(resource.RLIMIT_NOFILE, (128, 128)))
