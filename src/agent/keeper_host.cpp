@@ -4,8 +4,9 @@
 
 namespace tocsin::agent {
 
-KeeperHost::KeeperHost(const Context& context, Switchboard& switchboard)
-    : context_(context), switchboard_(switchboard) {}
+KeeperHost::KeeperHost(const Context& context, Switchboard& switchboard,
+                       std::function<void(const Error&)> leave)
+    : context_(context), switchboard_(switchboard), leave_(std::move(leave)) {}
 
 void KeeperHost::on_process(ProcessId process, Descriptor socket) {
   keeper().adopt_process(process, std::move(socket));
@@ -25,6 +26,10 @@ void KeeperHost::dial_keeper(NodeId node) {
 }
 
 void KeeperHost::log(Event event) { context_.log.record(std::move(event)); }
+
+void KeeperHost::on_failure(const Error& error) {
+  context_.loop.post([this, error] { leave_(error); });
+}
 
 store::Guest& KeeperHost::keeper() {
   if (!keeper_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <vector>
 
@@ -13,7 +14,9 @@ namespace tocsin::agent {
 // nothing.
 class KeeperHost final : store::Host {
  public:
-  KeeperHost(const Context& context, Switchboard& switchboard);
+  // `leave` is called on the agent's thread if the keeper cannot go on.
+  KeeperHost(const Context& context, Switchboard& switchboard,
+             std::function<void(const Error&)> leave);
 
   void on_process(ProcessId process, Descriptor socket);
   void on_link(NodeId peer, Descriptor socket, bool dialled_here);
@@ -25,10 +28,12 @@ class KeeperHost final : store::Host {
  private:
   void dial_keeper(NodeId node) override;
   void log(Event event) override;
+  void on_failure(const Error& error) override;
   store::Guest& keeper();
 
   const Context& context_;
   Switchboard& switchboard_;
+  std::function<void(const Error&)> leave_;
   std::vector<NodeId> evicted_;  // In the order of the views.
   std::unique_ptr<store::Guest> keeper_;
 };

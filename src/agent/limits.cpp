@@ -30,6 +30,11 @@ std::size_t descriptors_needed(std::size_t rank_count) {
   return rank_count * for_each_process + for_the_rest;
 }
 
+std::size_t descriptors_for_checkpoints(std::size_t rank_count) {
+  // A socket, three copies of three versions in memory, and three files while they are written.
+  return rank_count * 13;
+}
+
 bool descriptors_are_scarce() {
   // The kernel gives out the lowest free number, so a high one is open only if all below it were.
   // Several are tried because a descriptor that is held only briefly leaves a gap.

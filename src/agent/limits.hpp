@@ -14,6 +14,8 @@ void raise_descriptor_limit();
 [[nodiscard]] std::size_t descriptor_limit();
 // By the agent of a node with so many ranks.
 [[nodiscard]] std::size_t descriptors_needed(std::size_t rank_count);
+// Besides, if those ranks take checkpoints.
+[[nodiscard]] std::size_t descriptors_for_checkpoints(std::size_t rank_count);
 // Whether most of them are in use.
 [[nodiscard]] bool descriptors_are_scarce();
 

@@ -53,7 +53,7 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
                 node_.on_probe_result(Clock::now(), node, result);
                 if (farewell_ && result == protocol::ProbeResult::refused) farewell_->excuse(node);
               }),
-      keeper_(context_, switchboard_),
+      keeper_(context_, switchboard_, std::bind_front(&NodeAgent::give_up, this)),
       chronicle_(context_),
       desk_(context_, [this] { return chronicle_.snapshot(*attempt_, keeper_); }),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
@@ -82,8 +82,7 @@ Outcome NodeAgent::run() {
       turn();
     } catch (const Error& error) {
       if (is_over()) throw;
-      leave({1, fmt::format("{} has left the job: {}", context_.name_of(settings.self),
-                            error.what())});
+      give_up(error);
     }
   }
 
@@ -221,6 +220,11 @@ void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
   const NodeId self = context_.settings.self;
   leave({fenced_status,
          fmt::format("node {} ({}) {}", index_of(self), context_.name_of(self), in_words(exit))});
+}
+
+void NodeAgent::give_up(const Error& error) {
+  leave({1, fmt::format("{} has left the job: {}", context_.name_of(context_.settings.self),
+                        error.what())});
 }
 
 void NodeAgent::leave(Departure departure) {

@@ -40,6 +40,7 @@ class NodeAgent {
   [[nodiscard]] std::unique_ptr<Attempt> make_attempt(std::uint16_t number);
   void restart(std::uint16_t number);
   void conclude(const Verdict& verdict);
+  void give_up(const Error& error);
   void leave(Departure departure);
   [[nodiscard]] bool is_over() const { return farewell_ || departure_; }
   [[nodiscard]] bool may_exit();

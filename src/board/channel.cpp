@@ -40,7 +40,7 @@ void take_descriptors(msghdr& header, std::vector<Descriptor>& out) {
   }
   if (header.msg_flags & MSG_CTRUNC) {
     errno = EMFILE;
-    throw_system_error("accept a connection");
+    throw_system_error("take a connection or a checkpoint");
   }
 }
 

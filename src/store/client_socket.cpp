@@ -1,18 +1,11 @@
 #include "store/client_socket.hpp"
 
-#include <fcntl.h>
-
-#include "base/error.hpp"
-
 namespace tocsin::store {
 
 ClientSocket::ClientSocket(EventLoop& loop, Descriptor socket, Receiver receiver)
     : channel_(std::move(socket)),
       receiver_(std::move(receiver)),
-      watch_(loop,
-             Descriptor(
-                 checked(::fcntl(channel_.descriptor(), F_DUPFD_CLOEXEC, 0), "listen to a rank")),
-             EPOLLIN, [this](std::uint32_t) { on_ready(); }) {}
+      watch_(loop, channel_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_ready(); }) {}
 
 void ClientSocket::send(const Answer& answer, const PartPointer& part) {
   const int file = part ? part->file.get() : -1;

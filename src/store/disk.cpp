@@ -14,7 +14,7 @@ Disk::Disk(NodeId self, EventLoop& keeper_loop, Host& host, Commit& commit, Shel
       host_(host),
       commit_(commit),
       shelf_(shelf),
-      worker_(loop_, "keeper-disk") {}
+      worker_(loop_, "keeper-disk", {.on_error = std::bind_front(&Host::on_failure, &host)}) {}
 
 void Disk::use_folder(const std::string& folder, bool from_own_rank) {
   if (folder.empty()) return;

@@ -4,11 +4,11 @@
 #include <string>
 #include <vector>
 
+#include "base/worker.hpp"
 #include "store/commit.hpp"
 #include "store/folder.hpp"
 #include "store/host.hpp"
 #include "store/shelf.hpp"
-#include "store/worker.hpp"
 
 namespace tocsin::store {
 

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "base/descriptor.hpp"
+#include "base/error.hpp"
 #include "base/event.hpp"
 #include "base/ids.hpp"
 #include "store/version.hpp"
@@ -16,6 +17,8 @@ class Host {
   // have been given `adopt_connection`, or that node is evicted.
   virtual void dial_keeper(NodeId node) = 0;
   virtual void log(Event event) = 0;
+  // The keeper has run out of something and lost track of its work. The node must leave the job.
+  virtual void on_failure(const Error& error) = 0;
 
  protected:
   ~Host() = default;

@@ -7,12 +7,12 @@
 #include <mutex>
 
 #include "base/overloaded.hpp"
+#include "base/worker.hpp"
 #include "store/client_socket.hpp"
 #include "store/commit.hpp"
 #include "store/disk.hpp"
 #include "store/link.hpp"
 #include "store/shelf.hpp"
-#include "store/worker.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -58,7 +58,8 @@ class Keeper final : public Guest {
   mutable std::mutex confirmed_mutex_;
   Confirmed confirmed_;
   Disk disk_{self_, loop_, host_, commit_, shelf_};
-  Worker worker_{loop_, "keeper", [this] { settle(); }};
+  Worker worker_{
+      loop_, "keeper", {[this] { settle(); }, std::bind_front(&Host::on_failure, &host_)}};
 };
 
 Keeper::Keeper(Host& host, NodeId self, std::size_t node_count)

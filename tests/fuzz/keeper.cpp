@@ -20,6 +20,7 @@ namespace {
 struct IdleHost final : Host {
   void dial_keeper(NodeId /*node*/) override {}
   void log(Event /*event*/) override {}
+  void on_failure(const Error& error) override { throw error; }
 };
 
 // A keeper that hangs is found by the fuzzer's own time limit.

@@ -92,6 +92,7 @@ class Keepers {
       keeper->adopt_connection(peer, Descriptor(ends[0]), true);
       other->adopt_connection(node_at(index), Descriptor(ends[1]), false);
     }
+    void on_failure(const Error& error) override { throw error; }
     void log(Event event) override {
       const std::lock_guard lock(all.mutex_);
       ++all.states_[std::get<std::string>(event.details.at(1).value)];

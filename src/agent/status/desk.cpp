@@ -24,20 +24,8 @@ Desk::Desk(const Context& context, std::function<Snapshot()> take_snapshot)
       take_snapshot_(std::move(take_snapshot)),
       credentials_(status_key(context.settings.key)),
       office_(loop_, context.settings),
-      thread_([this] {
-        while (!closing_) {
-          try {
-            loop_.run_once();
-          } catch (const Error&) {
-            visits_.clear();  // Something ran short. That costs the callers, not the job.
-          }
-        }
-      }) {}
-
-Desk::~Desk() {
-  loop_.post([this] { closing_ = true; });
-  thread_.join();
-}
+      // If something runs short, that costs the callers and not the job.
+      worker_(loop_, "status", {.on_error = [this](const Error&) { visits_.clear(); }}) {}
 
 void Desk::on_stranger(ByteView frame, Descriptor socket) {
   const std::optional<Credentials::Nonce> knock = credentials_.open_knock(frame);

@@ -4,12 +4,12 @@
 #include <functional>
 #include <map>
 #include <memory>
-#include <thread>
 
 #include "agent/context.hpp"
 #include "agent/status/conversation.hpp"
 #include "agent/status/credentials.hpp"
 #include "agent/status/tickets.hpp"
+#include "base/worker.hpp"
 
 namespace tocsin::agent::status {
 
@@ -21,7 +21,6 @@ class Desk {
  public:
   // `take_snapshot` is called on the agent's thread.
   Desk(const Context& context, std::function<Snapshot()> take_snapshot);
-  ~Desk();
 
   // Takes a connection whose first frame was no node's call.
   void on_stranger(ByteView frame, Descriptor socket);
@@ -53,8 +52,7 @@ class Desk {
   TicketOffice office_;
   std::map<std::uint64_t, Visit> visits_;  // Oldest first.
   std::uint64_t last_visit_ = 0;
-  bool closing_ = false;
-  std::thread thread_;
+  Worker worker_;
 };
 
 }  // namespace tocsin::agent::status

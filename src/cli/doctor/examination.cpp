@@ -45,12 +45,15 @@ rlim_t limit_on(int resource) {
 Finding check_descriptors(const Size& size) {
   const std::size_t limit = agent::descriptor_limit();
   const std::size_t needed = agent::descriptors_needed(size.ranks_on_node);
-  const std::size_t wanted = std::max(needed, size.ranks + margin);
+  const std::size_t with_checkpoints =
+      needed + agent::descriptors_for_checkpoints(size.ranks_on_node);
+  const std::size_t wanted = std::max(with_checkpoints, size.ranks + margin);
   if (limit >= wanted) return {Grade::fine, "the limit on open files is high enough"};
   return {limit < needed ? Grade::fatal : Grade::doubtful,
-          fmt::format("the limit on open files is {}; the agent needs {}, and a rank one for each "
+          fmt::format("the limit on open files is {}; the agent needs {}, or {} with checkpoints, "
+                      "and a rank one for each "
                       "peer\n  Raise `ulimit -Hn` to {}: see nofile in {}.",
-                      limit, needed, wanted, limits_file)};
+                      limit, needed, with_checkpoints, wanted, limits_file)};
 }
 
 Finding check_processes(const Size& size) {
