@@ -90,7 +90,8 @@ int tocsin_restore_older(MPI_Comm comm, int64_t* version);
 
 /* Collective. Copies the protected blocks into the node's memory as `version`, which is any number
  * from 0 up, the same at all ranks, such as the step. Copying to other nodes and draining to disk
- * go on in the background; it waits only if the previous version is not yet confirmed in memory. */
+ * go on in the background; it waits only if the previous version is not yet confirmed in memory.
+ * If three in a row could not be copied, it saves nothing and fails with TOCSIN_ERR_SYSTEM. */
 int tocsin_checkpoint(MPI_Comm comm, int64_t version);
 
 enum {

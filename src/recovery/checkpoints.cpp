@@ -12,6 +12,10 @@ namespace tocsin::recovery {
 using store::Fate;
 using store::Level;
 
+// One bad copy is an accident. But each such version stays in memory until a later one is
+// confirmed.
+constexpr std::uint64_t uncopied_in_a_row_max = 3;
+
 std::int64_t Checkpoints::restore(Communicator& comm, Reach reach) {
   const Instant began = Clock::now();
   restored_on_.reset();
@@ -33,14 +37,25 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   if (restored_on_ != comm.key()) {
     throw Trouble(TOCSIN_ERR_USAGE, "call tocsin_restore on this communicator first");
   }
-  std::array<std::uint64_t, 2> extremes{static_cast<std::uint64_t>(label),
-                                        ~static_cast<std::uint64_t>(label)};
-  allreduce(comm, messaging::Operator::maximum, extremes);
-  if (label < 0 || extremes[0] != ~extremes[1]) {
+  // A program that outruns the network is held back, so that versions do not pile up in memory.
+  const store::Marks before =
+      saved_since_restore_ ? await_latest(comm, Level::memory) : store::Marks{};
+  uncopied_in_a_row_ =
+      before.fate(latest_, Level::memory) == Fate::failed ? uncopied_in_a_row_ + 1 : 0;
+
+  const auto number = static_cast<std::uint64_t>(label);
+  std::array<std::uint64_t, 3> maxima{number, ~number, uncopied_in_a_row_};
+  allreduce(comm, messaging::Operator::maximum, maxima);
+  if (label < 0 || maxima[0] != ~maxima[1]) {
     throw Trouble(TOCSIN_ERR_USAGE, "the version must be the same at all ranks, and not negative");
   }
-  // A program that outruns the network is held back, so that memory holds two versions at most.
-  if (saved_since_restore_) await_latest(comm, Level::memory);
+  if (maxima[2] >= uncopied_in_a_row_max) {
+    throw Trouble(
+        TOCSIN_ERR_SYSTEM,
+        fmt::format("the last {} checkpoints could not be copied: {}. Protect less, or see "
+                    "`ulimit -n` and `ulimit -f` there",
+                    uncopied_in_a_row_max, before.uncopied.reason));
+  }
 
   const store::Version version{next_stamp_++, label, static_cast<std::uint32_t>(comm.size())};
   const Descriptor part = store::encode_part({version, static_cast<std::uint32_t>(comm.rank())},

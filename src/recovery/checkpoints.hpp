@@ -34,6 +34,7 @@ class Checkpoints {
   store::Stamp next_stamp_ = 0;
   store::Version latest_;  // Saved or restored.
   bool saved_since_restore_ = false;
+  std::uint64_t uncopied_in_a_row_ = 0;
   bool disk_was_failing_ = false;
 };
 

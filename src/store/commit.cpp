@@ -122,7 +122,14 @@ void Commit::continue_drain(Instant now, const Progress& job, Effects& out) {
 void Commit::begin_drain(Instant now, Stamp time_of_day, const Progress& job, Effects& out) {
   const Version version = marks_.committed;
   const bool tried = version <= std::max(marks_.on_disk, marks_.undrained.drain).version;
-  if (drain_began_ || tried || marks_.folder.empty() || !fully_copied(version, job)) return;
+  if (drain_began_ || tried || marks_.folder.empty()) return;
+  if (!fully_copied(version, job)) {
+    // The copies that went with a node cannot be made again, and a rank is waiting for the disk.
+    if (marks_.uncopied.drain.version == version && marks_.hurried >= version) {
+      merge({.undrained = marks_.uncopied});
+    }
+    return;
+  }
   if (now < rest_until_ && marks_.hurried < version) {
     out.step_again = rest_until_;
     return;

@@ -1,0 +1,26 @@
+"""A keeper that runs short of something says so, and takes no more than its own node with it."""
+
+import resource
+
+from recovering import checkpoints, finish, wait_for_checkpoint, wait_until_running_without
+
+ERR_SYSTEM = -6
+
+
+def test_a_node_whose_keeper_is_out_of_descriptors_leaves_and_says_why(job):
+    job.start(*checkpoints(policy="shrink"), ranks=6, nodes=3)
+    wait_for_checkpoint(job)
+    resource.prlimit(job.agent_pid(1), resource.RLIMIT_NOFILE, (8, 8))
+    job.wait_for_output("has left the job: .*Too many open files\n.*ulimit -n")
+    wait_until_running_without(job, 1)
+    finish(job, 4)
+    assert {event["cause"] for event in job.events("eviction")} == {"it left the job"}
+
+
+def test_checkpoints_that_a_node_cannot_take_do_not_pile_up_in_silence(job):
+    job.start(*checkpoints(), ranks=6, nodes=3)
+    wait_for_checkpoint(job)
+    resource.prlimit(job.agent_pid(1), resource.RLIMIT_FSIZE, (1, 1))
+    assert job.wait() == 3
+    assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 6
+    assert "could not be copied: node 1 has no memory for part" in job.stderr
