@@ -121,11 +121,18 @@ void Folder::remove(const Drain& drain) const {
   const Descriptor folder(
       ::open(path_of(drain).c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!folder) return;
-  // Not remove_all, which gives up when another node takes a file from under it.
-  std::error_code error;
-  for (fs::directory_iterator file(path_of(drain), error), end; !error && file != end;
-       file.increment(error)) {
-    ::unlinkat(folder.get(), file->path().filename().c_str(), 0);
+  // On a shared file system every node is here at once. Whoever removed the latest file looks
+  // again, so a node that finds itself beaten to the first can leave the rest to the others.
+  for (bool removed_any = true; std::exchange(removed_any, false);) {
+    std::error_code error;
+    for (fs::directory_iterator file(path_of(drain), error), end; !error && file != end;
+         file.increment(error)) {
+      if (::unlinkat(folder.get(), file->path().filename().c_str(), 0) == 0) {
+        removed_any = true;
+      } else if (errno == ENOENT) {
+        break;
+      }
+    }
   }
   ::rmdir(path_of(drain).c_str());
 }
