@@ -9,6 +9,7 @@
 #include <map>
 #include <set>
 
+#include "base/copy_bytes.hpp"
 #include "recovery/trouble.hpp"
 #include "store/files.hpp"
 
@@ -39,7 +40,7 @@ class Gathering {
   [[nodiscard]] std::vector<std::string> mismatch() const;
 
   void copy_out() const {
-    for (const auto& [id, bytes] : found_) std::ranges::copy(bytes, blocks_.at(id).begin());
+    for (const auto& [id, bytes] : found_) copy_bytes(bytes, blocks_.at(id).data());
   }
 
  private:
