@@ -58,7 +58,7 @@ def test_prototypes_are_mpichs():
 @pytest.mark.parametrize("language, standard", [("c", "c89"), ("c", "c17"), ("c++", "c++98")])
 def test_the_header_suits_old_and_strict_compilers(language, standard):
     output_of("cc", "-I", OURS, "-fsyntax-only", f"-std={standard}", "-pedantic", "-Wall", "-Wextra",
-              "-Werror", "-x", language, "-", input="#include <mpi-ext.h>\n")
+              "-Werror", "-x", language, "-", input="#include <mpi-ext.h>\nsize_t from_stddef_h;\n")
 
 
 def test_ignoring_statuses_draws_no_warning():

@@ -178,7 +178,7 @@ void invalid_arguments() {
   CHECK_REJECTED(MPI_Send(&number, 1, MPI_INT, world_size, 0, world), MPI_ERR_RANK, "dest");
   CHECK_REJECTED(MPI_Send(&number, 1, MPI_INT, 0, MPI_ANY_TAG, world), MPI_ERR_TAG, "tag");
   CHECK_REJECTED(MPI_Send(&number, 1, MPI_INT, 0, 0, MPI_COMM_NULL), MPI_ERR_COMM, "comm");
-  CHECK_REJECTED(MPI_Recv(&number, 1, MPI_INT, 0, 0, world, nullptr), MPI_ERR_ARG, "status");
+  CHECK_REJECTED(MPI_Get_count(nullptr, MPI_INT, &number), MPI_ERR_ARG, "status");
   CHECK_REJECTED(MPI_Bcast(&number, 1, MPI_INT, -7, world), MPI_ERR_ROOT, "root");
   CHECK_REJECTED(MPI_Comm_rank(world, nullptr), MPI_ERR_ARG, "rank");
   CHECK_REJECTED(MPI_Comm_remote_size(world, &number), MPI_ERR_COMM, "comm");

@@ -137,10 +137,6 @@ void invalid_arguments() {
   CHECK_EQ(class_of(MPI_Bcast(in, -1, MPI_INT, 0, world)), MPI_ERR_COUNT);
   CHECK_EQ(class_of(MPI_Bcast(in, 1, MPI_INT, world_size, world)), MPI_ERR_ROOT);
   CHECK_EQ(class_of(MPI_Bcast(nullptr, 1, MPI_INT, 0, world)), MPI_ERR_BUFFER);
-  CHECK_EQ(class_of(MPI_Allreduce(in, in, 2, MPI_INT, MPI_SUM, world)), MPI_ERR_BUFFER);
-  int one = 1;
-  CHECK_OK(MPI_Allreduce(&one, &one, 1, MPI_INT, MPI_SUM, world));
-  CHECK_EQ(one, world_size);
   CHECK_EQ(class_of(MPI_Allreduce(in, MPI_IN_PLACE, 1, MPI_INT, MPI_SUM, world)), MPI_ERR_BUFFER);
   CHECK_EQ(class_of(MPI_Allreduce(in, out, 1, MPI_FLOAT, MPI_BAND, world)), MPI_ERR_OP);
   CHECK_EQ(class_of(MPI_Allreduce(in, out, 1, MPI_INT, MPI_OP_NULL, world)), MPI_ERR_OP);

@@ -77,7 +77,7 @@ Kernel find_kernel(Operator op) {
     if (op == logical_or) return kernel<T>([](T a, T b) { return (a != 0) | (b != 0); });
     if (op == logical_xor) return kernel<T>([](T a, T b) { return (a != 0) != (b != 0); });
   }
-  if constexpr (integer || family == Family::byte) {
+  if constexpr (integer) {
     if (op == bitwise_and) return each<T, std::bit_and<>>;
     if (op == bitwise_or) return each<T, std::bit_or<>>;
     if (op == bitwise_xor) return each<T, std::bit_xor<>>;

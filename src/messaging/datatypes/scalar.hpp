@@ -10,7 +10,7 @@
 
 namespace tocsin::messaging {
 
-enum class Family { opaque, byte, integer, real, complex, logical, located };
+enum class Family { opaque, integer, real, complex, logical, located };
 
 // `Portable` gives the width in external32, where that differs from ours.
 template <typename T, Family its_family, typename Portable = T>
@@ -37,19 +37,19 @@ auto with_scalar(Predefined name, Visit visit) {
   using enum Predefined;
   constexpr Family integer = Family::integer;
   switch (name) {
-    case byte:
-      return visit(Scalar<std::uint8_t, Family::byte>());
     case packed:
       return visit(Scalar<std::uint8_t, Family::opaque>());
     case c_wchar:
       return visit(Scalar<std::uint32_t, Family::opaque, std::uint16_t>());
-    // MPI defines no arithmetic on characters, but programs rely on other libraries allowing it.
+    // MPI defines no arithmetic on characters or bytes, but programs rely on other libraries
+    // allowing it.
     case c_char:
     case fortran_character:
     case c_signed_char:
     case int8:
     case fortran_integer1:
       return visit(Scalar<std::int8_t, integer>());
+    case byte:
     case c_unsigned_char:
     case uint8:
       return visit(Scalar<std::uint8_t, integer>());

@@ -80,10 +80,10 @@ std::span<T> each_checked(std::span<T> items, Check check) {
   return items;
 }
 
-// Null if the program does not want them.
-inline MPI_Status* to_statuses(MPI_Status* statuses, int length, const char* name) {
-  if (statuses == MPI_STATUS_IGNORE) return nullptr;
-  return length > 0 ? not_null(statuses, name) : statuses;
+// Null if the program does not want them. It may say so with null too, which is what
+// MPI_STATUS_IGNORE is in Open MPI.
+inline MPI_Status* unless_ignored(MPI_Status* statuses) {
+  return statuses == MPI_STATUS_IGNORE ? nullptr : statuses;
 }
 
 template <typename Status>

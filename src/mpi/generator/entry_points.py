@@ -49,9 +49,7 @@ def argument(call, parameter):
     if parameter.kind_name == "string":
         return Argument("std::string_view" if is_input else "char*", f"not_null({value}, {name})")
     if parameter.kind_name == "status" and parameter.direction == "out":
-        if parameter.is_array:
-            return Argument(as_in_c, f"to_statuses({value}, {parameter.length or 0}, {name})")
-        return Argument(as_in_c, f"to_statuses({value}, 1, {name})")
+        return Argument(as_in_c, f"unless_ignored({value})")
     if parameter.kind_name == "status":
         return Argument(as_in_c[:-1] + "&", f"*checked_status({value}, {name})")
     if is_span(parameter):

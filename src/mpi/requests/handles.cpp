@@ -37,8 +37,10 @@ Result RequestObject::retire() {
 }
 
 Result RequestObject::cancel() {
-  if (operation_ == nullptr) reject(MPI_ERR_REQUEST, "the request has not been started");
+  if (operation_ == nullptr) return {};
   operation_->cancel();
+  // A send to this very process is then settled by the next test, as it is in other libraries.
+  if (!operation_->done()) comm().engine().progress();
   return {};
 }
 

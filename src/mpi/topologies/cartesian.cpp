@@ -14,13 +14,6 @@ const Grid& grid_of(const Communicator& comm) { return shape_of<Grid>(comm, "a C
 
 int dimensions_of(const Grid& grid) { return static_cast<int>(grid.axes.size()); }
 
-void check_room(std::span<int> room, const Grid& grid) {
-  if (room.size() < grid.axes.size()) {
-    reject(MPI_ERR_ARG, "maxdims is {}, but the grid has {} dimensions", room.size(),
-           grid.axes.size());
-  }
-}
-
 Result create_grid(Communicator& parent, int color, Grid grid, int rank, MPI_Comm& newcomm) {
   const std::vector<int> neighbors = grid.neighbors(rank);
   return create_with_topology(parent, color, {std::move(grid), neighbors, neighbors}, newcomm);
@@ -97,8 +90,7 @@ Result cartdim_get(Communicator& comm, int& ndims) {
 Result cart_get(Communicator& comm, std::span<int> dims, std::span<int> periods,
                 std::span<int> coords) {
   const Grid& grid = grid_of(comm);
-  check_room(dims, grid);
-  for (std::size_t axis = 0; axis < grid.axes.size(); ++axis) {
+  for (std::size_t axis = 0; axis < std::min(grid.axes.size(), dims.size()); ++axis) {
     dims[axis] = grid.axes[axis].length;
     periods[axis] = grid.axes[axis].periodic;
   }
@@ -116,7 +108,6 @@ Result cart_rank(Communicator& comm, const int* coords, int& rank) {
 }
 
 Result cart_coords(Communicator& comm, int rank, std::span<int> coords) {
-  check_room(coords, grid_of(comm));
   copy_out(grid_of(comm).coordinates(rank), coords);
   return {};
 }
