@@ -10,6 +10,7 @@ import pytest
     "an_inactive_request_is_cancelled",
     "one_test_settles_a_cancelled_send_to_oneself",
     "a_grid_is_read_in_part",
+    "a_duplicate_gets_its_handler_before_it_is_made",
 ])
 def test_it_is_allowed_that(act, story):
     act("liberties", story, ranks=6, nodes=2)

@@ -63,6 +63,17 @@ void a_grid_is_read_in_part() {
   CHECK((read == std::array{world_size, 0, world_rank, -1}));
 }
 
+void a_duplicate_gets_its_handler_before_it_is_made() {
+  MPI_Comm copy = MPI_COMM_NULL;
+  MPI_Request request = MPI_REQUEST_NULL;
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  MPI_Comm_idup(world, &copy, &request);
+  CHECK_OK(MPI_Comm_set_errhandler(copy, MPI_ERRORS_ABORT));
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  MPI_Comm_get_errhandler(copy, &handler);
+  CHECK_EQ(handler, MPI_ERRORS_ABORT);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -70,5 +81,6 @@ int main(int argc, char** argv) {
       argc, argv,
       {SCENARIO(null_ignores_a_status), SCENARIO(one_buffer_is_input_and_result),
        SCENARIO(bytes_are_numbers), SCENARIO(an_inactive_request_is_cancelled),
-       SCENARIO(one_test_settles_a_cancelled_send_to_oneself), SCENARIO(a_grid_is_read_in_part)});
+       SCENARIO(one_test_settles_a_cancelled_send_to_oneself), SCENARIO(a_grid_is_read_in_part),
+       SCENARIO(a_duplicate_gets_its_handler_before_it_is_made)});
 }

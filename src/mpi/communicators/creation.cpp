@@ -69,15 +69,18 @@ Result comm_dup_with_info(Communicator& comm, const Info& info, MPI_Comm& newcom
 
 Result comm_idup(Communicator& comm, MPI_Comm& newcomm, MPI_Request& request) {
   // The duplicate is of the communicator as it is now.
-  Decorations inherited = inheritance(comm);
-  Result copied =
-      decorations(comm).attributes.copy_to(decorations(comm).handle, inherited.attributes);
-  if (copied.failed()) return copied;
+  const MPI_Comm handle = reserve_comm(comm);
+  Result copied = decorations(comm).attributes.copy_to(
+      decorations(comm).handle, to_decorations(handle, "newcomm").attributes);
+  if (copied.failed()) {
+    settle_comm(handle, nullptr);
+    return copied;
+  }
 
-  inherited.handle = newcomm = reserve_comm();
-  const auto deliver = [&newcomm, inherited, policy = comm.policy(),
+  newcomm = handle;
+  const auto deliver = [&newcomm, handle, policy = comm.policy(),
                         topology = comm.topology](const CommunicatorRef& copy) {
-    settle_comm(copy, inherited);
+    settle_comm(handle, copy);
     if (!copy) {
       newcomm = MPI_COMM_NULL;
       return;

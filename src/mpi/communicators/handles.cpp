@@ -1,5 +1,8 @@
 #include "mpi/communicators/handles.hpp"
 
+#include <map>
+#include <memory>
+
 #include <utility>
 
 #include "mpi/entry/handle_table.hpp"
@@ -11,6 +14,12 @@ constinit HandleTable<messaging::CommunicatorRef> comms(MPI_COMM_NULL, MPI_ERR_C
                                                         "a communicator");
 
 MPI_Comm to_parents = MPI_COMM_NULL;
+
+// Never destroyed, like the table.
+std::map<MPI_Comm, std::unique_ptr<Decorations>>& reserved() {
+  static auto& by_handle = *new std::map<MPI_Comm, std::unique_ptr<Decorations>>;
+  return by_handle;
+}
 
 }  // namespace
 
@@ -55,23 +64,28 @@ MPI_Comm parent_handle() { return to_parents; }
 
 MPI_Comm add_comm(messaging::CommunicatorRef comm, const messaging::Communicator& parent) {
   if (!comm) return MPI_COMM_NULL;
-  Decorations inherited = inheritance(parent);
-  inherited.handle = reserve_comm();
-  settle_comm(std::move(comm), inherited);
-  return inherited.handle;
+  const MPI_Comm handle = reserve_comm(parent);
+  settle_comm(handle, std::move(comm));
+  return handle;
 }
 
-Decorations inheritance(const messaging::Communicator& parent) {
-  Decorations inherited;
-  inherited.errhandler = decorations(parent).errhandler;
-  return inherited;
+MPI_Comm reserve_comm(const messaging::Communicator& parent) {
+  auto made = std::make_unique<Decorations>();
+  made->errhandler = decorations(parent).errhandler;
+  const MPI_Comm handle = made->handle = comms.reserve();
+  reserved()[handle] = std::move(made);
+  return handle;
 }
 
-MPI_Comm reserve_comm() { return comms.reserve(); }
+void settle_comm(MPI_Comm handle, messaging::CommunicatorRef comm) {
+  const auto reservation = reserved().extract(handle);
+  if (comm) comm->front_end = std::move(reservation.mapped());
+  comms.settle(handle, std::move(comm));
+}
 
-void settle_comm(messaging::CommunicatorRef comm, const Decorations& inherited) {
-  if (comm) comm->front_end = std::make_unique<Decorations>(inherited);
-  comms.settle(inherited.handle, std::move(comm));
+Decorations& to_decorations(MPI_Comm handle, const char* argument) {
+  const auto found = reserved().find(handle);
+  return found != reserved().end() ? *found->second : decorations(to_comm(handle, argument));
 }
 
 Result remove_comm(MPI_Comm& handle) {

@@ -54,11 +54,12 @@ void open_parent(messaging::CommunicatorRef comm);
 [[nodiscard]] MPI_Comm add_comm(messaging::CommunicatorRef comm,
                                 const messaging::Communicator& parent);
 
-// The same in steps, for a nonblocking call, which must name its result before that exists. Put the
-// reserved handle into the inheritance. Settling with no communicator gives the handle back.
-[[nodiscard]] Decorations inheritance(const messaging::Communicator& parent);
-[[nodiscard]] MPI_Comm reserve_comm();
-void settle_comm(messaging::CommunicatorRef comm, const Decorations& inherited);
+// The same in steps, for a nonblocking call, which must name its result before that exists.
+// Settling with no communicator gives the handle back.
+[[nodiscard]] MPI_Comm reserve_comm(const messaging::Communicator& parent);
+void settle_comm(MPI_Comm handle, messaging::CommunicatorRef comm);
+// Those of a communicator, or of a handle that is only reserved so far.
+[[nodiscard]] Decorations& to_decorations(MPI_Comm handle, const char* argument);
 
 // Deletes its attributes, and sets the handle to null.
 Result remove_comm(MPI_Comm& handle);

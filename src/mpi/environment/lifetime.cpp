@@ -9,7 +9,6 @@
 
 #include "board/attachment.hpp"
 #include "mpi/calls/environment.hpp"
-#include "mpi/calls/errors.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/arrival.hpp"
 #include "mpi/environment/process.hpp"
@@ -61,7 +60,7 @@ void set_initial_errhandler() {
                                  : name == "mpi_errors_abort" ? MPI_ERRORS_ABORT
                                                               : MPI_ERRORS_ARE_FATAL;
   for (const MPI_Comm handle : {MPI_COMM_WORLD, MPI_COMM_SELF, parent_handle()}) {
-    if (auto* comm = find_comm(handle)) static_cast<void>(comm_set_errhandler(*comm, handler));
+    if (auto* comm = find_comm(handle)) decorations(*comm).errhandler.choose(handler);
   }
 }
 

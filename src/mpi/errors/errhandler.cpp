@@ -46,6 +46,11 @@ MPI_Comm_errhandler_function* Errhandler::function() const {
 
 MPI_Errhandler Errhandler::lend() const { return retain(handle_); }
 
+void Errhandler::choose(MPI_Errhandler handle) {
+  *this = Errhandler(handle);
+  if (!is_fatal()) announce_error_handling();
+}
+
 void announce_error_handling() {
   static bool announced = false;
   if (!std::exchange(announced, true)) engine().attachment().send(board::HandlesErrors{});
@@ -58,10 +63,9 @@ Result comm_create_errhandler(MPI_Comm_errhandler_function* comm_errhandler_fn,
   return {};
 }
 
-Result comm_set_errhandler(messaging::Communicator& comm, MPI_Errhandler errhandler) {
-  const Errhandler handler(errhandler);
-  decorations(comm).errhandler = handler;
-  if (!handler.is_fatal()) announce_error_handling();
+// mpi4py does this to the result of MPI_Comm_idup without waiting for it.
+Result comm_set_errhandler(MPI_Comm comm, MPI_Errhandler errhandler) {
+  to_decorations(comm, "comm").errhandler.choose(errhandler);
   return {};
 }
 

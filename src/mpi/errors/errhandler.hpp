@@ -19,6 +19,9 @@ class Errhandler {
   }
   ~Errhandler();
 
+  // Assigns what the program has asked for, which may tell the job that it handles errors.
+  void choose(MPI_Errhandler handle);
+
   [[nodiscard]] bool is_fatal() const {
     return handle_ == MPI_ERRORS_ARE_FATAL || handle_ == MPI_ERRORS_ABORT;
   }

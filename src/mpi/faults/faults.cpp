@@ -22,10 +22,9 @@ MPI_Group group_of(std::span<const ProcessId> processes) {
 }
 
 std::unique_ptr<messaging::Request> start_shrink(Communicator& comm, MPI_Comm& newcomm) {
-  Decorations inherited = inheritance(comm);
-  inherited.handle = newcomm = reserve_comm();
-  return messaging::shrink(comm, [&newcomm, inherited](const messaging::CommunicatorRef& shrunk) {
-    settle_comm(shrunk, inherited);
+  const MPI_Comm handle = newcomm = reserve_comm(comm);
+  return messaging::shrink(comm, [&newcomm, handle](const messaging::CommunicatorRef& shrunk) {
+    settle_comm(handle, shrunk);
     if (!shrunk) newcomm = MPI_COMM_NULL;
   });
 }

@@ -102,7 +102,8 @@ Result win_call_errhandler(Window& win, int errorcode) {
 }
 
 Result win_set_errhandler(Window& win, MPI_Errhandler errhandler) {
-  return comm_set_errhandler(*win.comm, errhandler);
+  decorations(*win.comm).errhandler.choose(errhandler);
+  return {};
 }
 
 Result win_get_errhandler(Window& win, MPI_Errhandler& errhandler) {
