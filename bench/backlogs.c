@@ -13,14 +13,17 @@ static int count;
 static int* values;
 static MPI_Request* requests;
 
-// One rank takes a report from each of the others in turn, and they run ahead.
+// One rank takes a report from each of the others in turn, and the last has run far ahead.
 static void fan_in(void) {
+  const int is_ahead = rank == size - 1;
+  if (!is_ahead) MPI_Barrier(MPI_COMM_WORLD);
   for (int round = 0; round < count; ++round) {
     if (rank > 0) MPI_Send(values, 1, MPI_INT, 0, 0, MPI_COMM_WORLD);
     for (int source = 1; rank == 0 && source < size; ++source) {
       MPI_Recv(values, 1, MPI_INT, source, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
     }
   }
+  if (is_ahead) MPI_Barrier(MPI_COMM_WORLD);
 }
 
 // The receives of one MPI_Waitall end one at a time.
