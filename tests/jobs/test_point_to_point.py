@@ -31,7 +31,8 @@ def test_transfers(scenario, story, ranks):
 
 
 @pytest.mark.parametrize("story", [
-    "cancel", "persistent", "buffered", "buffered_out_of_turn", "probes", "some_and_any", "replace", "generalized"])
+    "cancel", "persistent", "buffered", "buffered_out_of_turn", "probes", "some_and_any",
+    "waitsome_is_fair", "replace", "generalized"])
 def test_requests(scenario, story):
     scenario("requests", story, 2)
 

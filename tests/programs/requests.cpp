@@ -151,6 +151,21 @@ void some_and_any() {
   CHECK(count == MPI_UNDEFINED);
 }
 
+// A receive ends although some other request in the list is always done already.
+void waitsome_is_fair() {
+  std::array<MPI_Request, 2> requests{};
+  std::array<int, 2> indices{};
+  MPI_Irecv(nullptr, 0, MPI_INT, other(), 0, world, &requests[0]);
+  MPI_Barrier(world);
+  if (world_rank == 1) await_file("waiting");
+  MPI_Send(nullptr, 0, MPI_INT, other(), 0, world);
+  if (world_rank == 0) signal_file("waiting");
+  for (int count = 0; requests[0] != MPI_REQUEST_NULL;) {
+    MPI_Isend(nullptr, 0, MPI_INT, MPI_PROC_NULL, 0, world, &requests[1]);
+    CHECK_OK(MPI_Waitsome(2, requests.data(), &count, indices.data(), MPI_STATUSES_IGNORE));
+  }
+}
+
 void replace() {
   auto bytes = message(mebibyte, world_rank);
   MPI_Sendrecv_replace(bytes.data(), mebibyte, MPI_BYTE, other(), 0, other(), 0, world,
@@ -188,8 +203,8 @@ void generalized() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return act(
-      argc, argv,
-      {SCENARIO(cancel), SCENARIO(persistent), SCENARIO(buffered), SCENARIO(buffered_out_of_turn),
-       SCENARIO(probes), SCENARIO(some_and_any), SCENARIO(replace), SCENARIO(generalized)});
+  return act(argc, argv,
+             {SCENARIO(cancel), SCENARIO(persistent), SCENARIO(buffered),
+              SCENARIO(buffered_out_of_turn), SCENARIO(probes), SCENARIO(some_and_any),
+              SCENARIO(waitsome_is_fair), SCENARIO(replace), SCENARIO(generalized)});
 }

@@ -200,6 +200,8 @@ Result testall(Handles array_of_requests, int& flag, MPI_Status* array_of_status
 
 Result waitsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
                 MPI_Status* array_of_statuses) {
+  // MPI wants this call fair: a request that is always done at once must not starve the others.
+  if (std::ranges::any_of(array_of_requests, is_done)) engine().progress();
   await_any(array_of_requests);
   return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
 }
