@@ -16,7 +16,7 @@
 #include <thread>
 
 #include "agent/children/life_watch.hpp"
-#include "agent/limits.hpp"
+#include "agent/children/priority.hpp"
 #include "base/error.hpp"
 #include "board/channel.hpp"
 #include "board/fatal_signals.hpp"

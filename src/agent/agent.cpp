@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/children/priority.hpp"
 #include "agent/limits.hpp"
 #include "agent/node_agent.hpp"
 

@@ -1,18 +1,12 @@
 #include "agent/limits.hpp"
 
 #include <fcntl.h>
-#include <sched.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
 #include "base/descriptor.hpp"
 
 namespace tocsin::agent {
-
-void raise_priority() {
-  const sched_param lowest{.sched_priority = 1};
-  ::sched_setscheduler(0, SCHED_RR | SCHED_RESET_ON_FORK, &lowest);
-}
 
 void raise_descriptor_limit() {
   rlimit limit{};

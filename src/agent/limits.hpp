@@ -5,10 +5,6 @@
 
 namespace tocsin::agent {
 
-// Lets the calling thread run ahead of computing ranks, if this user may. Threads and
-// processes that it starts afterwards have ordinary priority.
-void raise_priority();
-
 // The usual soft limit of 1,024 is less than a node with a few hundred ranks needs.
 void raise_descriptor_limit();
 [[nodiscard]] std::size_t descriptor_limit();

@@ -109,7 +109,7 @@ void NodeAgent::turn() {
   }
   protocol_deadline_.start(node_.next_deadline());
   desk_.catch_up();
-  attempt_->crew().board().risers().await();
+  attempt_->crew().await_risers();
 }
 
 void NodeAgent::flush() {

@@ -27,7 +27,6 @@ void Risers::await() {
     if (Clock::now() > deadline) break;
     sleep_on_futex(count_, before = left, patience);
   }
-  count_ = 0;
 }
 
 }  // namespace tocsin::board

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "agent/children/priority.hpp"
 #include "agent/limits.hpp"
 #include "base/error.hpp"
 #include "base/pipe.hpp"
@@ -216,6 +217,21 @@ Process* Crew::find(ProcessId process) {
   const auto found = processes_.find(process.serial % board::Board::seat_count);
   if (found == processes_.end()) return nullptr;
   return found->second.id() == process && !found->second.has_ended() ? &found->second : nullptr;
+}
+
+void Crew::await_risers() {
+  board::Risers& risers = board_->risers();
+  // A single core may have yet to send what we have forwarded, so there they first try unaided.
+  if (context_.settings.usable_cores == 1) risers.await();
+  if (risers.any()) {
+    // The scheduler may leave a woken rank behind one that computes, until its next tick.
+    std::deque<PriorityLoan> loans;
+    for (const auto& [seat, process] : processes_) {
+      if (process.seat().rising && !process.has_ended()) loans.emplace_back(process.pid());
+    }
+    risers.await();
+  }
+  risers.forget();
 }
 
 void Crew::drain() {

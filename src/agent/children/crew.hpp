@@ -36,6 +36,8 @@ class Crew {
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   [[nodiscard]] board::Board& board() { return *board_; }
 
+  // Stands aside until those whom the news has woken are out of their calls, if that is soon.
+  void await_risers();
   void drain();
   void release();
   void dismiss();

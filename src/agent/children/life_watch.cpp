@@ -4,7 +4,7 @@
 
 #include <mutex>
 
-#include "agent/limits.hpp"
+#include "agent/children/priority.hpp"
 
 namespace tocsin::agent {
 

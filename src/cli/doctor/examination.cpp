@@ -80,7 +80,7 @@ Finding check_priority() {
     return {Grade::fine, "agents may run ahead of ranks"};
   return {Grade::doubtful,
           fmt::format("agents may not run ahead of ranks, so on busy cores news of a death is "
-                      "slower\n  Set rtprio to 1 in {}.",
+                      "slower\n  Set rtprio to 2 in {}.",
                       limits_file)};
 }
 

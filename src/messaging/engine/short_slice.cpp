@@ -44,7 +44,7 @@ void shorten_slice() {
 }
 
 void restore_slice() {
-  if (usual_slice_ns) exchange_slice(*std::exchange(usual_slice_ns, std::nullopt));
+  if (usual_slice_ns && exchange_slice(*usual_slice_ns)) usual_slice_ns.reset();
 }
 
 }  // namespace tocsin::messaging
