@@ -19,10 +19,10 @@ Creation::Creation(Communicator& parent, Blueprint blueprint, Delivery deliver)
       deliver_(std::move(deliver)),
       ticket_(parent.engine().begin_creation()),
       table_(blueprint_.choice ? blueprint_.places.size() : 1),
-      tree_(parent, blueprint_.places) {
+      relay_(parent, blueprint_.places) {
   parent.engine().catch_up();
-  if (blueprint_.choice) table_[tree_.position()].choice = *blueprint_.choice;
-  tree_.receive_from_children(table_tag(), choice_bytes());
+  if (blueprint_.choice) table_[relay_.position()].choice = *blueprint_.choice;
+  relay_.receive_from_children(table_tag(), choice_bytes());
   parent.engine().add(*this);
   Creation::advance();
 }
@@ -35,16 +35,16 @@ void Creation::advance() {
 bool Creation::step() {
   // Until this process has reported ready nobody can have finished, so any death dooms them all.
   if (stage_ < Stage::awaiting_verdict && obstacle()) announce(false);
-  if (!tree_.settled() || (loan_ && !loan_->done())) return false;
+  if (!relay_.settled() || (loan_ && !loan_->done())) return false;
 
   switch (stage_) {
     case Stage::gathering:
-      if (tree_.is_root()) {
+      if (relay_.is_root()) {
         borrow_keys();
       } else {
         stage_ = Stage::awaiting_table;
-        tree_.send_to_parent(table_tag(), choice_bytes());
-        tree_.receive_from_parent(table_tag(), table_bytes());
+        relay_.send_to_parent(table_tag(), choice_bytes());
+        relay_.receive_from_parent(table_tag(), table_bytes());
       }
       return true;
     case Stage::borrowing:
@@ -54,16 +54,16 @@ bool Creation::step() {
       share_table();
       return true;
     case Stage::awaiting_children:
-      if (tree_.is_root()) {
+      if (relay_.is_root()) {
         announce(true);
       } else {
         stage_ = Stage::awaiting_verdict;
-        tree_.send_to_parent(verdict_tag(), {});
-        tree_.receive_from_parent(verdict_tag(), std::as_writable_bytes(std::span(&success_, 1)));
+        relay_.send_to_parent(verdict_tag(), {});
+        relay_.receive_from_parent(verdict_tag(), std::as_writable_bytes(std::span(&success_, 1)));
       }
       return true;
     case Stage::awaiting_verdict:
-      announce(success_ && tree_.all_received());
+      announce(success_ && relay_.all_received());
       return true;
     case Stage::announcing:
       return finish();
@@ -74,9 +74,9 @@ bool Creation::step() {
 void Creation::borrow_keys() {
   stage_ = Stage::borrowing;
   std::map<std::int32_t, std::vector<ProcessId>> by_color;
-  for (std::size_t position = 0; position < tree_.size(); ++position) {
+  for (std::size_t position = 0; position < relay_.size(); ++position) {
     const Assignment& entry = table_[blueprint_.choice ? position : 0];
-    by_color[entry.choice.color].push_back(tree_.process_at(position));
+    by_color[entry.choice.color].push_back(relay_.process_at(position));
   }
   by_color.erase(Choice::no_color);
 
@@ -98,8 +98,8 @@ void Creation::enter_keys() {
 
 void Creation::share_table() {
   stage_ = Stage::awaiting_children;
-  tree_.send_to_children(table_tag(), table_bytes());
-  tree_.receive_from_children(verdict_tag(), {});
+  relay_.send_to_children(table_tag(), table_bytes());
+  relay_.receive_from_children(verdict_tag(), {});
   if (std::ranges::none_of(table_, lacks_key)) built_ = build(*parent_, blueprint_, table_);
 }
 
@@ -108,10 +108,10 @@ void Creation::announce(bool success) {
   const bool children_may_wait = stage_ >= Stage::awaiting_children;
   stage_ = Stage::announcing;
   loan_.reset();
-  tree_.forget();
+  relay_.forget();
   success_ = success;
   if (children_may_wait)
-    tree_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));
+    relay_.send_to_children(verdict_tag(), std::as_bytes(std::span(&success_, 1)));
 }
 
 bool Creation::finish() {

@@ -19,7 +19,7 @@
 #include "messaging/groups/blueprint.hpp"
 #include "messaging/groups/communicator.hpp"
 #include "messaging/groups/keys.hpp"
-#include "messaging/groups/tree.hpp"
+#include "messaging/groups/relay.hpp"
 
 namespace tocsin::messaging {
 
@@ -68,7 +68,7 @@ class Creation : public Request, private Observer {
   std::optional<KeyLoan> loan_;
   CommunicatorRef built_;
   bool success_ = false;
-  Tree tree_;  // Last, so that its transfers end before their buffers do.
+  Relay relay_;  // Last, so that its transfers end before their buffers do.
 };
 
 // The same for a caller that waits.

@@ -38,7 +38,7 @@ Result comm_compare(Communicator& comm1, Communicator& comm2, int& result) {
 }
 
 Result comm_set_name(Communicator& comm, std::string_view comm_name) {
-  decorations(comm).name = comm_name.substr(0, comm_name.find_last_not_of(' ') + 1);
+  decorations(comm).name = to_name(comm_name);
   return {};
 }
 

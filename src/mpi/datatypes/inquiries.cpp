@@ -88,7 +88,7 @@ Result type_get_contents(MPI_Datatype datatype, std::span<int> integers,
 }
 
 Result type_set_name(MPI_Datatype datatype, std::string_view name) {
-  object_of(datatype).name = name;
+  object_of(datatype).name = to_name(name);
   return {};
 }
 

@@ -62,7 +62,7 @@ Result win_delete_attr(Window& win, int win_keyval) {
 }
 
 Result win_set_name(Window& win, std::string_view win_name) {
-  win.name = win_name.substr(0, win_name.find_last_not_of(' ') + 1);
+  win.name = to_name(win_name);
   return {};
 }
 

@@ -5,23 +5,22 @@
 #include <span>
 #include <vector>
 
+#include "messaging/collectives/team.hpp"
 #include "messaging/engine/context.hpp"
 #include "messaging/engine/receive.hpp"
 #include "messaging/engine/send.hpp"
 
 namespace tocsin::messaging {
 
-// One process's place in a tree of `places` (of a context's members), and its transfers along it.
-// A position's parent is found by clearing its lowest octal digit that is not zero. So every
-// subtree is a run of consecutive positions, and the ranks of one node mostly talk among
-// themselves.
-class Tree {
+// One process's transfers up and down a tree of `places` (of a context's members). Every subtree is
+// a run of consecutive positions, so the ranks of one node mostly talk among themselves.
+class Relay {
  public:
-  Tree(Context& context, std::vector<int> places);
+  Relay(Context& context, std::vector<int> places);
 
   [[nodiscard]] std::size_t size() const { return places_.size(); }
-  [[nodiscard]] std::size_t position() const { return position_; }
-  [[nodiscard]] bool is_root() const { return position_ == 0; }
+  [[nodiscard]] std::size_t position() const { return tree_.mine.first; }
+  [[nodiscard]] bool is_root() const { return !tree_.parent; }
   [[nodiscard]] ProcessId process_at(std::size_t position) const {
     return context_.members()[places_[position]];
   }
@@ -39,19 +38,16 @@ class Tree {
   void forget();
 
  private:
-  // How many positions the subtree at `position` would span in a tree without end.
-  [[nodiscard]] std::size_t reach(std::size_t position) const;
   template <typename Byte>
-  [[nodiscard]] std::span<Byte> subtree_shares(std::size_t position, std::span<Byte> shares) const;
-  [[nodiscard]] Address address(std::size_t position, int tag) const {
-    return {places_[position], tag, Lane::creation};
+  [[nodiscard]] std::span<Byte> shares_of(const collectives::Subtree& ranks,
+                                          std::span<Byte> shares) const {
+    const std::size_t share = shares.size() / size();
+    return shares.subspan(ranks.first * share, ranks.size * share);
   }
 
   Context& context_;
   std::vector<int> places_;
-  std::size_t position_;
-  std::size_t parent_ = 0;
-  std::vector<std::size_t> children_;  // The largest subtree first.
+  collectives::Tree tree_;
   std::list<Send> sends_;
   std::list<Receive> receives_;
 };
