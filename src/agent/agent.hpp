@@ -3,7 +3,6 @@
 #pragma once
 
 #include <sched.h>
-#include <sys/socket.h>
 #include <sys/types.h>
 
 #include <cstdint>
@@ -12,6 +11,7 @@
 #include <string>
 #include <vector>
 
+#include "agent/network/address.hpp"
 #include "base/descriptor.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
@@ -22,18 +22,6 @@ namespace tocsin::agent {
 
 // The status of a node that was evicted, or that lost the majority and gave up waiting.
 inline constexpr int fenced_status = 75;
-
-struct Address {
-  sockaddr_storage storage{};
-  socklen_t length = 0;
-
-  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
-};
-
-struct NodeAddress {
-  std::string name;  // For messages, and for MPI_Get_processor_name.
-  Address address;   // Of both its UDP and its TCP socket.
-};
 
 struct Settings {
   // The same on every node.
@@ -68,10 +56,9 @@ struct Resources {
   Descriptor stream_socket;    // Bound. The agent makes it listen.
   Descriptor input;  // Rank 0's standard input, if that runs here; else /dev/null is used.
 
-  // Takes the reading ends of a new process's standard output and error. `rank` is empty for a
-  // process that was spawned later. Must not block. If not set, children share the agent's streams.
-  std::function<void(std::optional<std::uint32_t> rank, Descriptor output, Descriptor errors)>
-      forward_output;
+  // Takes the reading ends of a new process's standard output and error. Must not block.
+  // If not set, children share the agent's streams.
+  std::function<void(Descriptor output, Descriptor errors)> forward_output;
   // Prints whole lines to standard error. Must not block. If not set, the agent writes them itself.
   std::function<void(std::string lines)> print;
   // Is offered each datagram first, and returns true if that belongs to the rendezvous.

@@ -18,10 +18,6 @@ constexpr Duration write_delay = 20ms;
 
 }  // namespace
 
-std::int64_t wall_clock_ns() {
-  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
-
 void describe(ProcessId process, std::optional<std::uint32_t> rank, Event& event) {
   if (rank) event.details.push_back({"rank", *rank});
   event.details.push_back({"process", fmt::format("{}.{}.{}", index_of(process.node),

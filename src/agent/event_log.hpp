@@ -11,11 +11,9 @@
 #include "base/descriptor.hpp"
 #include "base/event.hpp"
 #include "base/ids.hpp"
+#include "base/time.hpp"
 
 namespace tocsin::agent {
-
-// Nanoseconds since 1970.
-[[nodiscard]] std::int64_t wall_clock_ns();
 
 // Adds the details by which every event names a process.
 void describe(ProcessId process, std::optional<std::uint32_t> rank, Event& event);

@@ -10,8 +10,7 @@
 
 namespace tocsin::agent {
 
-// Lodges the checkpoint keeper. That starts on first use, so a job without checkpoints pays
-// nothing.
+// Lodges the checkpoint keeper. It starts on first use, so other jobs pay nothing for it.
 class KeeperHost final : store::Host {
  public:
   // `leave` is called on the agent's thread if the keeper cannot go on.

@@ -1,5 +1,4 @@
-// Lists whose links live in their items: nothing is allocated, and an item that is destroyed
-// leaves.
+// Lists whose links live in their items: nothing is allocated, and a destroyed item leaves.
 #pragma once
 
 #include <boost/intrusive/list.hpp>

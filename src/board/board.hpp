@@ -59,7 +59,7 @@ class Board {
   void set_crowded(bool crowded) { header_->crowded.store(crowded, std::memory_order_relaxed); }
 
   [[nodiscard]] Seat& seat(std::uint32_t index) const { return seats_[index]; }
-  // The agent readies a seat for each new process. It should reuse low ones: `wake_all` visits all.
+  // The agent readies a seat for each new process. `wake_all` visits all that were ever opened.
   Seat& open_seat(std::uint32_t index);
 
  private:

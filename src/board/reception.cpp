@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "base/error.hpp"
+#include "base/own_peer.hpp"
 #include "board/channel.hpp"
 
 namespace tocsin::board {
@@ -29,14 +30,6 @@ Descriptor make_socket(int flags) {
 ino_t inode_of_socket(int descriptor) {
   struct stat status {};
   return ::fstat(descriptor, &status) == 0 && S_ISSOCK(status.st_mode) ? status.st_ino : 0;
-}
-
-// Empty unless the process at the other end is this user's.
-std::optional<pid_t> own_peer(int socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  const bool known = ::getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0;
-  return known && peer.uid == ::geteuid() ? std::optional(peer.pid) : std::nullopt;
 }
 
 Descriptor ask_reception(const std::string& name) {

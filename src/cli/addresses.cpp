@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <cerrno>
 #include <cstring>
 #include <future>
 #include <map>
@@ -15,7 +14,9 @@
 #include <set>
 #include <thread>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
+#include "base/time.hpp"
 
 namespace tocsin::cli {
 namespace {
@@ -25,16 +26,9 @@ using agent::NodeAddress;
 
 constexpr std::size_t lookups_at_once = 8;
 constexpr int lookup_attempts = 3;
-constexpr int free_port_attempts = 100;
-constexpr std::size_t spare_ports = 63;
-
-// The port is at the same place in both families' addresses.
-in_port_t& port_field(Address& address) {
-  return reinterpret_cast<sockaddr_in&>(address.storage).sin_port;
-}
 
 std::string without_port(Address address) {
-  port_field(address) = 0;
+  address.set_port(0);
   return {reinterpret_cast<const char*>(&address.storage), address.length};
 }
 
@@ -76,50 +70,6 @@ std::vector<Address> resolve_all(const std::vector<std::string>& hosts) {
   return addresses;
 }
 
-Address on_every_interface(Address address) {
-  Address any{.storage = {.ss_family = address.storage.ss_family}, .length = address.length};
-  port_field(any) = port_field(address);
-  return any;
-}
-
-// Returns errno, or 0. A port of 0 is replaced with the one that the kernel chose.
-int try_to_bind(Address& address, agent::Resources& sockets) {
-  const auto open = [&address](int type) {
-    return Descriptor(
-        checked(::socket(address.storage.ss_family, type | SOCK_CLOEXEC, 0), "make a socket"));
-  };
-  sockets.stream_socket = open(SOCK_STREAM);
-  sockets.datagram_socket = open(SOCK_DGRAM);
-  const int stream = sockets.stream_socket.get();
-  // The last job's connections linger on the port. The UDP socket still shows if it is in use.
-  const int reuse = port_field(address) != 0 ? 1 : 0;
-  ::setsockopt(stream, SOL_SOCKET, SO_REUSEADDR, &reuse, sizeof reuse);
-  const bool bound =
-      ::bind(stream, address.get(), address.length) == 0 &&
-      ::getsockname(stream, reinterpret_cast<sockaddr*>(&address.storage), &address.length) == 0 &&
-      ::bind(sockets.datagram_socket.get(), address.get(), address.length) == 0;
-  return bound ? 0 : errno;
-}
-
-// Behind address translation, the listed address is not our own.
-int bind_near(Address& address, agent::Resources& sockets) {
-  const int error = try_to_bind(address, sockets);
-  if (error != EADDRNOTAVAIL) return error;
-  address = on_every_interface(address);
-  return try_to_bind(address, sockets);
-}
-
-[[noreturn]] void throw_port_error(int error, std::uint16_t port, const std::string& host) {
-  if (error == EADDRINUSE) {
-    throw Error(fmt::format(
-        "port {0} is in use on {1}\n  `ss -lntup 'sport = {0}'` shows by what. End that, or "
-        "choose another --port on every machine.",
-        port, host));
-  }
-  errno = error;
-  throw_system_error(fmt::format("use port {} on {}", port, host));
-}
-
 }  // namespace
 
 std::vector<NodeAddress> locate_nodes(const std::vector<std::string>& hosts,
@@ -141,7 +91,7 @@ std::vector<NodeAddress> locate_nodes(const std::vector<std::string>& hosts,
       const std::uint32_t port = first_port + ports_taken[without_port(node.address)]++;
       if (port > 65535)
         throw Error("the ports of " + hosts[host] + " run past 65535; lower --port");
-      port_field(node.address) = htons(static_cast<std::uint16_t>(port));
+      node.address.set_port(static_cast<std::uint16_t>(port));
     }
   }
   return nodes;
@@ -165,46 +115,10 @@ bool same_machine(const NodeAddress& one, const NodeAddress& other) {
          without_port(one.address) == without_port(other.address);
 }
 
-agent::Resources bind_node(std::vector<NodeAddress>& nodes, NodeId node) {
-  NodeAddress& listed = nodes[index_of(node)];
-  const std::uint16_t port = ntohs(port_field(listed.address));
-  // Many machines resolve their own name to a loopback address, which the others cannot reach.
-  const bool misleading = is_loopback(listed) && !all_on_loopback(nodes);
-
-  agent::Resources sockets;
-  int error = EADDRINUSE;
-  for (int left = port == 0 ? free_port_attempts : 1; left > 0 && error == EADDRINUSE; --left) {
-    Address address = misleading ? on_every_interface(listed.address) : listed.address;
-    error = bind_near(address, sockets);
-    if (error == 0) port_field(listed.address) = port_field(address);
-  }
-  if (error != 0) throw_port_error(error, port, listed.name);
-  return sockets;
-}
-
-PortRange ports_for(std::optional<std::uint16_t> chosen, std::size_t node_count) {
-  const std::uint16_t first = chosen.value_or(default_first_port);
-  const std::size_t last = first + node_count - 1 + (chosen ? 0 : spare_ports);
-  return {first, static_cast<std::uint16_t>(std::min<std::size_t>(last, UINT16_MAX))};
-}
-
-agent::Resources listen_in_range(NodeAddress& node, PortRange ports) {
-  agent::Resources sockets;
-  int error = EADDRINUSE;
-  for (std::uint32_t port = ports.first; port <= ports.last && error == EADDRINUSE; ++port) {
-    set_port(node.address, static_cast<std::uint16_t>(port));
-    Address address = is_loopback(node) ? on_every_interface(node.address) : node.address;
-    error = bind_near(address, sockets);
-  }
-  if (error != 0) throw_port_error(error, ports.first, node.name);
-  checked(::listen(sockets.stream_socket.get(), SOMAXCONN), "listen for connections");
-  return sockets;
-}
-
 // The kernel would send to one of its own addresses from that very address. Nothing is sent.
 bool is_this_machine(const NodeAddress& node) {
   Address target = node.address;
-  set_port(target, default_first_port);
+  target.set_port(default_first_port);
   Address source{.length = sizeof(sockaddr_storage)};
   const Descriptor socket(::socket(target.storage.ss_family, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   return is_loopback(node) ||
@@ -239,9 +153,5 @@ std::string in_numbers(const Address& address) {
                 NI_NUMERICHOST);
   return text.data();
 }
-
-std::uint16_t port_of(Address address) { return ntohs(port_field(address)); }
-
-void set_port(Address& address, std::uint16_t port) { port_field(address) = htons(port); }
 
 }  // namespace tocsin::cli

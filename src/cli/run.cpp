@@ -20,6 +20,7 @@
 #include "cli/files.hpp"
 #include "cli/guardian/guardian.hpp"
 #include "cli/messages.hpp"
+#include "cli/ports.hpp"
 
 namespace tocsin::cli {
 namespace {
@@ -105,10 +106,7 @@ agent::Outcome run_node(const RunOptions& options, std::size_t index,
   }
   agent::block_signals();
   resources.input.reset(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
-  resources.forward_output = [&](std::optional<std::uint32_t>, Descriptor printed,
-                                 Descriptor errors) {
-    output.adopt(std::move(printed), std::move(errors));
-  };
+  resources.forward_output = std::bind_front(&agent::OutputForwarder::adopt, &output);
   resources.print = [&](const std::string& lines) { output.print(lines); };
   return agent::run(settings, std::move(resources));
 }

@@ -12,8 +12,7 @@ namespace tocsin::recovery {
 using store::Fate;
 using store::Level;
 
-// One bad copy is an accident. But each such version stays in memory until a later one is
-// confirmed.
+// One bad copy is an accident. But such versions stay in memory until a later one is confirmed.
 constexpr std::uint64_t uncopied_in_a_row_max = 3;
 
 std::int64_t Checkpoints::restore(Communicator& comm, Reach reach) {

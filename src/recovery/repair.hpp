@@ -3,8 +3,7 @@
 //   1. The members agree on who is left, and on whether anything needs mending.
 //   2. The first survivor sponsors the replacements: it has them started, borrows a key for the
 //      full group, and broadcasts both.
-//   3. The survivors agree that all of them have heard. If not, it is back to 2 with those now
-//   left.
+//   3. The survivors agree that all of them have heard. If not, those left go back to 2.
 //   4. Everyone builds the communicator, and the sponsor welcomes the replacements into it.
 //
 // Nobody waits to hear from a replacement. One that dies, or whose sponsor dies before the welcome,

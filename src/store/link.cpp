@@ -9,6 +9,7 @@
 #include <cerrno>
 
 #include "base/error.hpp"
+#include "base/socket_option.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::store {
@@ -37,11 +38,9 @@ void Link::send(const PeerMessage& message, PartPointer payload) {
 }
 
 void Link::adopt(Descriptor socket, bool dialled) {
-  const int yes = 1;
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &yes, sizeof yes);
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   if (dialled) {
-    ::setsockopt(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, &silence_limit_ms,
-                 sizeof silence_limit_ms);
+    set_option(socket.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, silence_limit_ms);
     dialling_ = false;
     frames_written_ = bytes_written_ = 0;
     outbound_ = Watch(loop_, std::move(socket), EPOLLIN, [this](std::uint32_t) {

@@ -1,10 +1,11 @@
 // The names of checkpoints. A checkpoint has one part for each rank that saved it.
 #pragma once
 
-#include <chrono>
 #include <compare>
 #include <cstdint>
 #include <tuple>
+
+#include "base/time.hpp"
 
 namespace tocsin::store {
 
@@ -13,9 +14,7 @@ namespace tocsin::store {
 // the stamps above all that it found and above the time of day, so none is used twice.
 using Stamp = std::uint64_t;
 
-[[nodiscard]] inline Stamp time_of_day() {
-  return std::chrono::nanoseconds(std::chrono::system_clock::now().time_since_epoch()).count();
-}
+[[nodiscard]] inline Stamp time_of_day() { return wall_clock_ns(); }
 
 inline constexpr std::uint32_t part_count_max = 1 << 24;
 

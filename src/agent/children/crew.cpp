@@ -133,7 +133,7 @@ void Crew::start(Process& process, Descriptor channel,
   children_.emplace(child, &process);
   process.on_started(child, std::move(channel));
   if (resources_.forward_output) {
-    resources_.forward_output(first_rank, std::move(output.reading), std::move(errors.reading));
+    resources_.forward_output(std::move(output.reading), std::move(errors.reading));
   }
 
   Event event{"start", first_rank ? "launched" : "spawned", {{"pid", child}}};

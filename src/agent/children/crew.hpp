@@ -21,8 +21,7 @@ class Crew {
        std::uint16_t attempt, Process::Observer& observer,
        std::function<void(const std::string& error)> on_start_failure);
 
-  // Every rank can be sent mail at once. They start one in each turn of the loop, which stays
-  // alert.
+  // Every rank can be sent mail at once. One starts in each turn, so the loop stays alert.
   void start_ranks();
   // Throws Error if it cannot.
   ProcessId spawn(ProcessId sponsor, const board::Spawn& request);

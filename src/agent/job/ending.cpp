@@ -126,8 +126,7 @@ void Ending::check_backstop() {
        .victim = first_victim_});
 }
 
-// Other launchers end such a job. Here it may be one that starts slowly, and will survive the
-// death.
+// Other launchers end such a job. Here it may start slowly, and yet survive the death.
 void Ending::write_notice() {
   const Findings found = inquest_.findings();
   if (found.has(Finding::handles_errors) || found.cut_short() || released_) return;

@@ -6,6 +6,8 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "base/socket_option.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -15,8 +17,7 @@ constexpr std::size_t attempts_max = 4;
 
 void keep_network_errors(int socket, const Address& address, int on) {
   const bool is_v6 = address.storage.ss_family == AF_INET6;
-  ::setsockopt(socket, is_v6 ? IPPROTO_IPV6 : IPPROTO_IP, is_v6 ? IPV6_RECVERR : IP_RECVERR, &on,
-               sizeof on);
+  set_option(socket, is_v6 ? IPPROTO_IPV6 : IPPROTO_IP, is_v6 ? IPV6_RECVERR : IP_RECVERR, on);
 }
 
 // A kernel with no listener answers with a reset. A firewall's "port unreachable" gives the same
@@ -45,8 +46,7 @@ void Connector::start_attempt() {
   Descriptor socket(
       ::socket(address_.storage.ss_family, SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
   if (!socket) return;
-  const int on = 1;
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   keep_network_errors(socket.get(), address_, 1);
   if (::connect(socket.get(), address_.get(), address_.length) < 0 && errno != EINPROGRESS) return;
 

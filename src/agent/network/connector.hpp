@@ -3,7 +3,7 @@
 #include <functional>
 #include <list>
 
-#include "agent/agent.hpp"
+#include "agent/network/address.hpp"
 #include "base/event_loop.hpp"
 
 namespace tocsin::agent {

@@ -17,10 +17,6 @@ namespace {
 // Room for all that the neighbours send during a pause.
 constexpr int buffer_size = 8 << 20;
 
-bool same_endpoint(const Address& left, const Address& right) {
-  return left.length == right.length && std::memcmp(left.get(), right.get(), left.length) == 0;
-}
-
 }  // namespace
 
 DatagramSocket::DatagramSocket(EventLoop& loop, Descriptor socket,
@@ -103,9 +99,7 @@ void DatagramSocket::receive_errors() {
     std::memcpy(&error, CMSG_DATA(part), sizeof error);
     if (error.ee_errno != ECONNREFUSED) continue;
 
-    const auto node = std::ranges::find_if(
-        nodes_, [&](const NodeAddress& known) { return same_endpoint(known.address, target); });
-    if (node != nodes_.end()) handlers_.on_port_unreachable(node_at(node - nodes_.begin()));
+    if (const auto node = node_with(target, nodes_)) handlers_.on_port_unreachable(*node);
   }
 }
 

@@ -5,7 +5,7 @@
 #include <span>
 #include <vector>
 
-#include "agent/agent.hpp"
+#include "agent/network/address.hpp"
 #include "base/event_loop.hpp"
 #include "protocol/effects.hpp"
 

@@ -61,7 +61,7 @@ std::optional<Call> Handshake::open_call(ByteView frame) {
   if (!content || content->answer) return std::nullopt;
   const Call& call = content->call;
   if (call.to != self_ || index_of(call.from) >= peers_.size()) return std::nullopt;
-  if (!peers_[index_of(call.from)].take(call.serial)) return std::nullopt;
+  if (!peers_[index_of(call.from)].seen.admit(call.serial)) return std::nullopt;
   return call;
 }
 
@@ -72,17 +72,6 @@ std::optional<Answer> Handshake::open_answer(const Call& call, ByteView frame) c
   const bool fits =
       answered.from == call.from && answered.to == call.to && answered.serial == call.serial;
   return fits ? content->answer : std::nullopt;
-}
-
-bool Handshake::Peer::take(std::uint64_t serial) {
-  if (serial > highest_seen) {
-    seen <<= serial - highest_seen;
-    highest_seen = serial;
-  }
-  const std::uint64_t age = highest_seen - serial;
-  if (age >= seen.size() || seen[age]) return false;
-  seen.set(age);
-  return true;
 }
 
 FrameReader::Progress FrameReader::read(int socket) {

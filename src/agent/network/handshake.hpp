@@ -6,7 +6,6 @@
 #pragma once
 
 #include <array>
-#include <bitset>
 #include <cstdint>
 #include <optional>
 #include <variant>
@@ -15,6 +14,7 @@
 #include "base/ids.hpp"
 #include "base/wire.hpp"
 #include "protocol/links/authenticator.hpp"
+#include "protocol/links/replay_window.hpp"
 
 namespace tocsin::agent {
 
@@ -61,11 +61,7 @@ class Handshake {
  private:
   struct Peer {
     std::uint64_t last_sent = 0;
-    std::uint64_t highest_seen = 0;
-    // Bit k stands for `highest_seen - k`. An older call is refused, and its caller makes another.
-    std::bitset<256> seen;
-
-    [[nodiscard]] bool take(std::uint64_t serial);
+    protocol::ReplayWindow<256> seen;  // An older call is refused, and its caller makes another.
   };
 
   protocol::Authenticator authenticator_;

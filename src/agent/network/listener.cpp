@@ -8,6 +8,7 @@
 
 #include "agent/network/connector.hpp"
 #include "base/error.hpp"
+#include "base/socket_option.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -25,12 +26,10 @@ Listener::Listener(EventLoop& loop, Descriptor socket, Handshake& handshake, Han
       handlers_(std::move(handlers)),
       expiry_(loop, [this] { expire(); }),
       resume_(loop, [this] { socket_.set_events(EPOLLIN); }) {
-  const int on = 1;
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_NODELAY, &on, sizeof on);
+  set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // The kernel keeps a connection to itself until that has something to say. So a call is read in
   // the turn that accepts it, where no crowd of idlers can push it out, and probes wake nobody.
-  const int seconds = 5;
-  ::setsockopt(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, &seconds, sizeof seconds);
+  set_option(socket.get(), IPPROTO_TCP, TCP_DEFER_ACCEPT, stranger_timeout / 1s);
   checked(::fcntl(socket.get(), F_SETFL, O_NONBLOCK), "listen for other nodes");
   checked(::listen(socket.get(), backlog), "listen for other nodes");
   socket_ = Watch(loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { accept_some(); });

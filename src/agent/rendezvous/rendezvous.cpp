@@ -43,10 +43,6 @@ Gathering::Settings gathering_settings(const Settings& settings, std::vector<Ter
           random_number};
 }
 
-bool same_address(const Address& one, const Address& other) {
-  return one.length == other.length && std::memcmp(&one.storage, &other.storage, one.length) == 0;
-}
-
 // A send that fails is a datagram lost, and is made up for like any other.
 void send_to(int socket, const Address& address, const Bytes& datagram) {
   ::sendto(socket, datagram.data(), datagram.size(), MSG_DONTWAIT, address.get(), address.length);
@@ -124,14 +120,12 @@ void Rendezvous::receive_until(int socket, Instant deadline) {
 }
 
 void Rendezvous::take_hint(const Address& sender, ByteView datagram) {
-  const auto listed = std::ranges::find_if(
-      settings_.nodes, [&](const NodeAddress& node) { return same_address(node.address, sender); });
-  if (listed == settings_.nodes.end()) return;
-  const NodeId node = node_at(static_cast<std::size_t>(listed - settings_.nodes.begin()));
+  const std::optional<NodeId> node = node_with(sender, settings_.nodes);
+  if (!node) return;
   if (!GreetingSeal::marks(datagram)) {
-    gathering_.on_traffic_of_a_job(Clock::now(), node);
+    gathering_.on_traffic_of_a_job(Clock::now(), *node);
   } else if (GreetingSeal::claimed_sender(datagram) == node) {
-    gathering_.on_wrong_key(Clock::now(), node);
+    gathering_.on_wrong_key(Clock::now(), *node);
   }
 }
 

@@ -11,6 +11,7 @@
 #include <set>
 
 #include "agent/status/credentials.hpp"
+#include "base/own_peer.hpp"
 
 namespace tocsin::agent::status {
 namespace {
@@ -31,13 +32,6 @@ Address address_of(const std::string& name) {
 
 Descriptor make_socket() {
   return Descriptor(::socket(AF_UNIX, SOCK_SEQPACKET | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
-}
-
-bool peer_is_this_user(const Descriptor& socket) {
-  ucred peer{};
-  socklen_t size = sizeof peer;
-  return ::getsockopt(socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
-         peer.uid == ::geteuid();
 }
 
 Ticket make_ticket(const Settings& settings) {
@@ -69,7 +63,7 @@ TicketOffice::TicketOffice(EventLoop& loop, const Settings& settings)
 
 void TicketOffice::serve() {
   const Descriptor caller(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (caller && peer_is_this_user(caller)) {
+  if (caller && own_peer(caller.get())) {
     ::send(caller.get(), ticket_.data(), ticket_.size(), MSG_NOSIGNAL);
     return;
   }
@@ -98,7 +92,7 @@ std::optional<Ticket> fetch_ticket(const std::string& office, Duration timeout) 
   const Address address = address_of(office);
   const Descriptor socket = make_socket();
   if (::connect(socket.get(), address.get(), address.length) < 0) return std::nullopt;
-  if (!peer_is_this_user(socket)) return std::nullopt;
+  if (!own_peer(socket.get())) return std::nullopt;
   pollfd readable{.fd = socket.get(), .events = POLLIN};
   ::poll(&readable, 1, static_cast<int>(timeout / 1ms));
   Bytes ticket(ticket_size_max);

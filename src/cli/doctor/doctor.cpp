@@ -9,6 +9,7 @@
 #include "cli/addresses.hpp"
 #include "cli/doctor/examination.hpp"
 #include "cli/files.hpp"
+#include "cli/ports.hpp"
 #include "cli/remote/muster.hpp"
 #include "cli/run.hpp"
 

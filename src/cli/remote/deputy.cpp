@@ -9,6 +9,7 @@
 #include "cli/addresses.hpp"
 #include "cli/doctor/examination.hpp"
 #include "cli/files.hpp"
+#include "cli/ports.hpp"
 #include "cli/remote/port_check.hpp"
 #include "cli/remote/relay.hpp"
 #include "cli/remote/routes.hpp"
@@ -110,7 +111,7 @@ class Deputy {
     while (sockets_.size() < options_.local_nodes) {
       agent::NodeAddress node{host_name(), own};
       sockets_.push_back(listen_in_range(node, ports));
-      endpoints.push_back({is_loopback(node) ? "" : in_numbers(own), port_of(node.address)});
+      endpoints.push_back({is_loopback(node) ? "" : in_numbers(own), node.address.port()});
     }
     return endpoints;
   }
@@ -127,7 +128,7 @@ class Deputy {
     for (std::size_t index = 0; index < nodes.size(); ++index) {
       const std::size_t host = index / options_.local_nodes;
       nodes[index].name.replace(0, addresses[host].size(), options_.hosts[host]);
-      set_port(nodes[index].address, directory.nodes.at(index).port);
+      nodes[index].address.set_port(directory.nodes.at(index).port);
     }
   }
 

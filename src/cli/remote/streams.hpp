@@ -1,5 +1,4 @@
-// The two ends of a pipe, for an event loop that must never wait on either. SIGPIPE must be
-// ignored.
+// The two ends of a pipe, for a loop that must never wait on either. SIGPIPE must be ignored.
 #pragma once
 
 #include <functional>

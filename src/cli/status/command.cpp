@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "agent/event_log.hpp"
 #include "agent/limits.hpp"
 #include "agent/status/credentials.hpp"
 #include "base/error.hpp"
@@ -100,7 +99,7 @@ Contact find_job(const Options& options) {
 }
 
 void show(const Options& options, const Survey& survey) {
-  const std::string text = options.format(make_picture(survey, agent::wall_clock_ns()));
+  const std::string text = options.format(make_picture(survey, wall_clock_ns()));
   if (!options.output_path.empty()) return replace_file(options.output_path, text);
   if (options.watch && options.format == as_text) {
     constexpr std::string_view clear_screen = "\x1b[H\x1b[2J";

@@ -1,7 +1,6 @@
 #include "cli/status/contact.hpp"
 
 #include <fmt/format.h>
-#include <netinet/in.h>
 
 #include <algorithm>
 #include <filesystem>
@@ -106,10 +105,7 @@ std::vector<agent::Address> Contact::addresses_of(const std::vector<std::size_t>
 }
 
 bool Contact::listens_on(std::uint16_t port) const {
-  // The port is at the same place in both families' addresses.
-  return std::ranges::any_of(addresses_, [port](const agent::Address& address) {
-    return reinterpret_cast<const sockaddr_in&>(address.storage).sin_port == htons(port);
-  });
+  return std::ranges::count(addresses_, port, &agent::Address::port) > 0;
 }
 
 Survey Contact::survey() const {

@@ -10,8 +10,7 @@ namespace {
 using Doing = Member::Doing;
 using Index = std::map<ProcessId, const Member*>;
 
-// A peer that is not known as a member was spawned on a node that does not answer, or has just
-// died.
+// A peer that is no known member has just died, or was spawned on a node that does not answer.
 std::vector<Member> named_and_not_waiting(const std::vector<Member>& waiting, const Index& index) {
   std::set<ProcessId> named;
   for (const Member& member : waiting) {

@@ -84,7 +84,7 @@ class Link {
   std::uint64_t datagrams_sent_ = 0;
   RoundTrip round_trip_;
 
-  ReplayWindow replays_;
+  ReplayWindow<64> replays_;
   std::uint32_t peer_view_ = 0;
   Receipt receipt_;
   std::map<std::uint64_t, Bytes> stream_after_gap_;

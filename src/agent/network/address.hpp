@@ -1,0 +1,33 @@
+#pragma once
+
+#include <sys/socket.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "base/ids.hpp"
+
+namespace tocsin::agent {
+
+struct Address {
+  sockaddr_storage storage{};
+  socklen_t length = 0;
+
+  [[nodiscard]] const sockaddr* get() const { return reinterpret_cast<const sockaddr*>(&storage); }
+  [[nodiscard]] std::uint16_t port() const;
+  void set_port(std::uint16_t port);
+
+  bool operator==(const Address& other) const;
+};
+
+struct NodeAddress {
+  std::string name;  // For messages, and for MPI_Get_processor_name.
+  Address address;   // Of both its UDP and its TCP socket.
+};
+
+[[nodiscard]] std::optional<NodeId> node_with(const Address& address,
+                                              std::span<const NodeAddress> nodes);
+
+}  // namespace tocsin::agent
