@@ -35,14 +35,15 @@ void Network::carry(NodeId from, Instant departure, protocol::Datagram datagram)
 
 void Network::carry_through_tunnels(NodeId from, Instant departure, Duration delay,
                                     protocol::Datagram datagram) {
+  const Instant ready = tunnels_.use_path(departure, from, datagram.to);
   const auto arrive = [this, from, carried = std::move(datagram)] {
     if (const std::optional<Instant> out = tunnels_.enter(scheduler_.now(), carried.to)) {
       scheduler_.at(*out, [this, from, carried] { deliver(from, carried); });
     }
   };
-  scheduler_.at(departure, [this, from, departure, delay, arrive] {
+  scheduler_.at(ready, [this, from, departure, delay, arrive] {
     if (!ports_[index_of(from)]->was_alive_at(departure)) return;
-    if (const std::optional<Instant> out = tunnels_.enter(departure, from)) {
+    if (const std::optional<Instant> out = tunnels_.enter(scheduler_.now(), from)) {
       scheduler_.at(*out + delay, arrive);
     }
   });

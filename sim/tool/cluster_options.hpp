@@ -29,6 +29,7 @@ inline void add_cluster_options(CLI::App& command, Options& options) {
   add_milliseconds(command, "--send-ms", options.costs.send, "An agent's time per datagram");
   add_milliseconds(command, "--receive-ms", options.costs.receive, "Likewise");
   add_milliseconds(command, "--tunnel-ms", options.tunnels.per_datagram, "A tunnel's, likewise");
+  add_milliseconds(command, "--cold-ms", options.tunnels.cold_delay, "To set up an unused path");
   command.add_option("--tunnel-nodes", options.tunnels.nodes_each, "How many share each")
       ->check(CLI::PositiveNumber);
 }

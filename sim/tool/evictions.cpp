@@ -59,7 +59,8 @@ struct Outcome {
 
 Outcome run_eviction(const Options& options, const Fault& fault, std::size_t victim_count) {
   Cluster cluster(options);
-  cluster.run_for(2s + cluster.random().up_to(1s));
+  // Long enough, if that matters, for the paths that only the start has used to go cold.
+  cluster.run_for((options.tunnels.cold_delay > 0s ? 40s : 2s) + cluster.random().up_to(1s));
   const Nodes victims = draw_victims(cluster, victim_count);
   const Instant start = cluster.now();
   fault(cluster, victims);

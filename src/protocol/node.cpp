@@ -8,11 +8,6 @@
 #include "protocol/detector/timing.hpp"
 
 namespace tocsin::protocol {
-namespace {
-
-constexpr Duration warming_interval = 10s;
-
-}  // namespace
 
 Node::Node(const Settings& settings, ByteView secret, Instant now)
     : settings_(settings),
@@ -24,7 +19,8 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
       agreements_(*this, settings.self,
                   settings.degree_limit.value_or(agreement::Agreements::default_fan_out)),
       eviction_causes_(settings.node_count),
-      next_warming_(now + warming_interval) {}
+      warmer_(now, static_cast<double>(index_of(settings.self)) /
+                       static_cast<double>(settings.node_count)) {}
 
 void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
@@ -38,7 +34,7 @@ void Node::flush(Instant now, Effects& out) {
     flood_.flush(now, *this);
     tell_agreements_of_losses();
     run_local_exchanges();
-    keep_agreement_paths_warm(now);
+    keep_paths_warm(now);
     links_.set_notice_paths(overlay_.neighbors().size());
     links_.flush(now, view_, out.datagrams);
   }
@@ -154,6 +150,7 @@ void Node::enter_view(const ViewChanged& change) {
   view_ = change.view;
   overlay_.remove(evicted);
   flood_.on_overlay_changed(overlay_);
+  warmer_.hurry();
   for (const auto& [node, cause] : change.evictions) {
     eviction_causes_[index_of(node)] = cause;
     links_.close({node, cause});
@@ -210,20 +207,28 @@ void Node::run_local_exchanges() {
   }
 }
 
-// Address caches and tunnels forget a peer after half a minute or so, and then hold up the first
-// datagram to it. Heartbeats spare the overlay that, but a shrink of the whole job uses other
-// paths. The heartbeats' flushes are frequent enough, so this has no deadline of its own.
-void Node::keep_agreement_paths_warm(Instant now) {
-  if (now < next_warming_) return;
-  next_warming_ = now + warming_interval;
+void Node::keep_paths_warm(Instant now) {
+  if (warmer_.wants_round(now)) warmer_.begin_round(now, peers_in_a_crisis());
+  for (const NodeId node : warmer_.take_due(now)) {
+    if (!is_evicted(node))
+      links_.send(node, Delivery::unreliable, wire::encode(Message{KeepWarm{}}));
+  }
+}
 
-  std::vector<NodeId> nodes;
-  for (std::size_t index = 0; index < settings_.node_count; ++index) {
-    if (!is_evicted(node_at(index))) nodes.push_back(node_at(index));
+// Those that a shrink of the whole job or an eviction would have us talk to, neighbors aside.
+std::vector<NodeId> Node::peers_in_a_crisis() const {
+  const std::vector<NodeId>& members = roster_.members();
+  std::vector<NodeId> peers = agreements_.usual_partners(members);
+  if (members.size() <= Warmer::judged_nodes_max && !std::getenv("TRIAL_NONE")) {
+    const std::vector<NodeId>& judges = roster_.head_of_line();
+    const bool is_judge = std::ranges::count(judges, settings_.self) != 0;
+    std::ranges::copy(is_judge || std::getenv("TRIAL_ALL") ? members : judges,
+                      std::back_inserter(peers));
   }
-  for (const NodeId node : agreements_.usual_partners(nodes)) {
-    links_.send(node, Delivery::unreliable, wire::encode(Message{KeepWarm{}}));
-  }
+  std::erase_if(peers, [this](NodeId node) {
+    return node == settings_.self || std::ranges::binary_search(neighbors(), node);
+  });
+  return peers;
 }
 
 void Node::send_notice(std::span<const NodeId> to, const Fact& fact, NodeId origin) {

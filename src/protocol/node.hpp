@@ -23,6 +23,7 @@
 #include "protocol/registry/borrower.hpp"
 #include "protocol/registry/lender.hpp"
 #include "protocol/settings.hpp"
+#include "protocol/warmer.hpp"
 
 namespace tocsin::protocol {
 
@@ -126,7 +127,8 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
   void post(NodeId to, Message message);
   void send_unreliably(NodeId to, const RosterMessage& message) override;
   void run_local_exchanges();
-  void keep_agreement_paths_warm(Instant now);
+  void keep_paths_warm(Instant now);
+  [[nodiscard]] std::vector<NodeId> peers_in_a_crisis() const;
   void send_notice(std::span<const NodeId> to, const Fact& fact, NodeId origin) override;
   [[nodiscard]] std::size_t notice_backlog(NodeId to) const override;
   void send(NodeId to, const agreement::Message& message) override;
@@ -145,7 +147,7 @@ class Node final : private Flood::Outlet, private agreement::Host, private Roste
 
   std::vector<EvictionCause> eviction_causes_;  // By node.
   std::uint32_t view_ = 0;
-  Instant next_warming_;
+  Warmer warmer_;
   bool is_leaving_ = false;
   bool has_stopped_ = false;
   bool has_untold_losses_ = false;

@@ -50,6 +50,8 @@ class Membership {
 
   // It never holds a change that evicts this node. The fence of the others tells it that.
   [[nodiscard]] const ViewLog& log() const { return log_; }
+  // Those who are asked first to be the judge.
+  [[nodiscard]] const std::vector<NodeId>& head_of_line() const { return session_->head_of_line; }
   [[nodiscard]] const Stranding& stranding() const { return stranding_; }
   [[nodiscard]] bool is_majority_alone() const;
 

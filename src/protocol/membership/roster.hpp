@@ -63,6 +63,10 @@ class Roster {
   [[nodiscard]] Instant next_deadline() const;
   [[nodiscard]] std::optional<views::Will> take_new_will() { return membership_.take_new_will(); }
   [[nodiscard]] std::vector<NodeId> suspects() const { return detector_.suspects(); }
+  [[nodiscard]] const std::vector<NodeId>& members() const { return membership_.log().members(); }
+  [[nodiscard]] const std::vector<NodeId>& head_of_line() const {
+    return membership_.head_of_line();
+  }
 
  private:
   void enter_new_views(Instant now);

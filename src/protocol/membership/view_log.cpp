@@ -35,15 +35,14 @@ std::size_t ViewLog::place_in_line(NodeId node) const {
 
 std::vector<NodeId> ViewLog::head_of_line(std::size_t count) const {
   std::vector<NodeId> head(std::min(count, members_.size()));
-  const auto lot = [this](NodeId node) { return lot_of(node); };
-  std::ranges::partial_sort_copy(members_, head, {}, lot, lot);
+  std::ranges::partial_sort_copy(members_, head, {}, lot_of, lot_of);
   return head;
 }
 
 // Each step is invertible, so no two nodes draw the same lot.
-std::uint64_t ViewLog::lot_of(NodeId node) const {
+std::uint64_t ViewLog::lot_of(NodeId node) {
   constexpr std::uint64_t golden_ratio = 0x9e3779b97f4a7c15;
-  std::uint64_t lot = (std::uint64_t{view()} + 1) << 16 | index_of(node);
+  std::uint64_t lot = std::uint64_t{1} << 16 | index_of(node);
   for (int round = 0; round < 2; ++round) {
     lot *= golden_ratio;
     lot ^= lot >> 32;

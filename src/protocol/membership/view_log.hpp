@@ -37,13 +37,13 @@ class ViewLog {
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }
   [[nodiscard]] bool is_member(NodeId node) const;
 
-  // Members take turns to judge, in an order that each view shuffles, so that no node is special
-  // and the loss of a rack does not take the whole head of the line.
+  // Members take turns to judge, in a shuffled order, so that the loss of a rack does not take the
+  // whole head of the line. It is the same in every view, so that paths to the head can stay warm.
   [[nodiscard]] std::size_t place_in_line(NodeId node) const;
   [[nodiscard]] std::vector<NodeId> head_of_line(std::size_t count) const;
 
  private:
-  [[nodiscard]] std::uint64_t lot_of(NodeId node) const;
+  [[nodiscard]] static std::uint64_t lot_of(NodeId node);
 
   std::vector<Change> changes_;
   std::vector<NodeId> members_;
