@@ -219,11 +219,10 @@ void Node::keep_paths_warm(Instant now) {
 std::vector<NodeId> Node::peers_in_a_crisis() const {
   const std::vector<NodeId>& members = roster_.members();
   std::vector<NodeId> peers = agreements_.usual_partners(members);
-  if (members.size() <= Warmer::judged_nodes_max && !std::getenv("TRIAL_NONE")) {
+  if (members.size() <= Warmer::judged_nodes_max) {
     const std::vector<NodeId>& judges = roster_.head_of_line();
     const bool is_judge = std::ranges::count(judges, settings_.self) != 0;
-    std::ranges::copy(is_judge || std::getenv("TRIAL_ALL") ? members : judges,
-                      std::back_inserter(peers));
+    std::ranges::copy(is_judge ? members : judges, std::back_inserter(peers));
   }
   std::erase_if(peers, [this](NodeId node) {
     return node == settings_.self || std::ranges::binary_search(neighbors(), node);
