@@ -210,8 +210,8 @@ void Node::run_local_exchanges() {
 void Node::keep_paths_warm(Instant now) {
   if (warmer_.wants_round(now)) warmer_.begin_round(now, peers_in_a_crisis());
   for (const NodeId node : warmer_.take_due(now)) {
-    if (!is_evicted(node))
-      links_.send(node, Delivery::unreliable, wire::encode(Message{KeepWarm{}}));
+    if (is_evicted(node)) continue;
+    links_.send(node, Delivery::unreliable, wire::encode(Message{KeepWarm{}}));
   }
 }
 

@@ -71,16 +71,25 @@ TEST_P(Interruption, AWakingNodeAccusesNobody) {
 }
 
 TEST_P(Interruption, AnIdleNodeSendsLittleAndKeepsItsLease) {
-  const std::uint64_t before = cluster.total(&Counters::datagrams_sent);
+  std::vector<std::size_t> to_neighbors(size());
+  std::size_t to_others = 0;
+  cluster.network().intercept([&](NodeId from, const Datagram& sent) {
+    const bool is_neighbor =
+        std::ranges::count(cluster.machine(from).node().neighbors(), sent.to) != 0;
+    ++(is_neighbor ? to_neighbors[index_of(from)] : to_others);
+    return false;
+  });
   for (int step = 0; step < 100; ++step) {
     cluster.run_for(100ms);
     for (const sim::Machine& each : cluster.machines())
       ASSERT_GT(each.lease_until(), cluster.now());
   }
-  const std::uint64_t per_second =
-      (cluster.total(&Counters::datagrams_sent) - before) / size() / 10;
-  const std::size_t degree = cluster.machine(node_at(0)).node().neighbors().size();
-  EXPECT_LE(per_second, std::max<std::size_t>(degree, 12));
+  for (const sim::Machine& each : cluster.machines()) {
+    const std::size_t degree = each.node().neighbors().size();
+    EXPECT_LE(to_neighbors[index_of(each.id())], 10 * std::max<std::size_t>(degree, 12));
+  }
+  // One round of keeping paths warm: both ways to four judges, and along an agreement's tree.
+  EXPECT_LE(to_others, size() * 2 * (4 + 1));
   EXPECT_FALSE(anyone_suspected());
 }
 
