@@ -26,6 +26,7 @@ struct Loss {
 class Board {
  public:
   static constexpr std::uint32_t seat_count = 1 << 16;
+  static constexpr std::uint32_t seat_of(ProcessId process) { return process.serial % seat_count; }
 
   // The agent makes the board; a process maps it from the descriptors that it is sent.
   [[nodiscard]] static Board create(std::size_t node_count);

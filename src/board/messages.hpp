@@ -1,6 +1,7 @@
 // What a process and its agent say to each other. A ticket is a number that the process picks.
 #pragma once
 
+#include <cstddef>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -75,12 +76,16 @@ struct ReleaseGroup {
   static auto fields(auto& self) { return std::tie(self.group); }
 };
 
-// Answered by Decided. A vote that wants a group is cast inside a creation.
+// Answered by Decided. A vote that wants a group begins the creation `ticket`, and the decision
+// ends it, leaving the process to hold the new group. That spares a recovery two messages a rank.
 struct Agree {
   AgreementKey key;
   std::vector<ProcessId> members;  // In any order.
   Vote vote;
-  static auto fields(auto& self) { return std::tie(self.key, self.members, self.vote); }
+  std::uint64_t ticket = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.key, self.members, self.vote, self.ticket);
+  }
 };
 
 // The program has set an error handler that is not fatal. Sent once.
@@ -156,7 +161,10 @@ struct GroupLent {
   static auto fields(auto& self) { return std::tie(self.ticket, self.group); }
 };
 
+// Descriptors, with a new group: either none, or the same new memfd for all of the node's members.
 struct Decided {
+  static constexpr std::size_t memory_per_member = 4096;
+
   AgreementKey key;
   Decision decision;
   static auto fields(auto& self) { return std::tie(self.key, self.decision); }

@@ -10,16 +10,18 @@ import pytest
     "one_rank_cannot_join",
     "each_thread_has_its_own",
     "the_last_to_come_still_serves_its_sends",
+    "a_shrunk_group_has_the_same_sums",
 ])
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_without_faults(act, scenario, nodes):
     act("pools", scenario, ranks=22, nodes=nodes)
 
 
+@pytest.mark.parametrize("scenario", ["kills_at_random", "kills_in_shrunk_groups"])
 @pytest.mark.parametrize("nodes", [1, 3])
-def test_a_kill_at_any_instruction_unblocks_everyone_and_spoils_no_sum(act, nodes, full):
+def test_a_kill_at_any_instruction_unblocks_everyone_and_spoils_no_sum(act, scenario, nodes, full):
     for seed in range(40 if full else 2):
-        act("pools", "kills_at_random", seed, ranks=24, nodes=nodes, deaths=21)
+        act("pools", scenario, seed, ranks=24, nodes=nodes, deaths=21)
 
 
 @pytest.mark.parametrize("nodes", [1, 3])

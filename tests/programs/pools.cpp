@@ -123,8 +123,26 @@ void the_last_to_come_still_serves_its_sends() {
   CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
 }
 
-// Before the pool opens, while it does, and after; at any instruction; and nobody revokes.
-void kills_at_random() {
+// Its pool is open from the first call, with no links to wake sleepers by.
+void a_shrunk_group_has_the_same_sums() {
+  const MPI_Comm parent = split(MPI_COMM_WORLD, 0, world_rank * 5 % world_size);
+  const MPI_Comm comm = shrunk(parent);
+  for (int call = 0; call < 300; ++call) {
+    if (call % world_size == world_rank) usleep(6000);
+    CHECK_OK(checked_sum(comm, call));
+  }
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(mix, 0, &op);
+  const unsigned mine = world_rank;
+  std::array<unsigned, 2> results{};
+  CHECK_OK(MPI_Allreduce(&mine, &results[0], 1, MPI_UNSIGNED, op, parent));
+  CHECK_OK(MPI_Allreduce(&mine, &results[1], 1, MPI_UNSIGNED, op, comm));
+  CHECK_EQ(results[0], results[1]);
+  MPI_Op_free(&op);
+}
+
+// At any instruction, and nobody revokes. `next` makes a group of the survivors.
+void kill_at_random(MPI_Comm (*next)(MPI_Comm broken)) {
   std::mt19937 random = shared_random();
   MPI_Comm comm = duplicate();
   while (size_of(comm) > 3) {
@@ -136,9 +154,23 @@ void kills_at_random() {
     }
     CHECK_EQ(MPI_Barrier(comm), MPIX_ERR_PROC_FAILED);
     MPI_Comm broken = comm;
-    comm = shrunk(broken);
+    comm = next(broken);
     MPI_Comm_free(&broken);
   }
+}
+
+// Before the pool opens, while it does, and after.
+void kills_at_random() {
+  kill_at_random([](MPI_Comm broken) {
+    MPI_Comm survivors = shrunk(broken);
+    const MPI_Comm copy = duplicate(survivors);
+    MPI_Comm_free(&survivors);
+    return copy;
+  });
+}
+
+void kills_in_shrunk_groups() {
+  kill_at_random([](MPI_Comm broken) { return shrunk(broken); });
 }
 
 void revokes_at_random() {
@@ -184,10 +216,11 @@ int refusing_open(const char* path, int flags, mode_t mode) {
 }
 
 int main(int argc, char** argv) {
-  return act(
-      argc, argv,
-      {SCENARIO(opening_changes_no_bit), SCENARIO(sleepers_are_woken),
-       SCENARIO(their_number_is_bounded), SCENARIO(one_rank_cannot_join),
-       SCENARIO(each_thread_has_its_own), SCENARIO(the_last_to_come_still_serves_its_sends),
-       SCENARIO(kills_at_random), SCENARIO(revokes_at_random), SCENARIO(last_words_spare_a_round)});
+  return act(argc, argv,
+             {SCENARIO(opening_changes_no_bit), SCENARIO(sleepers_are_woken),
+              SCENARIO(their_number_is_bounded), SCENARIO(one_rank_cannot_join),
+              SCENARIO(each_thread_has_its_own), SCENARIO(the_last_to_come_still_serves_its_sends),
+              SCENARIO(a_shrunk_group_has_the_same_sums), SCENARIO(kills_at_random),
+              SCENARIO(kills_in_shrunk_groups), SCENARIO(revokes_at_random),
+              SCENARIO(last_words_spare_a_round)});
 }

@@ -214,7 +214,7 @@ void Crew::sweep() {
 }
 
 Process* Crew::find(ProcessId process) {
-  const auto found = processes_.find(process.serial % board::Board::seat_count);
+  const auto found = processes_.find(board::Board::seat_of(process));
   if (found == processes_.end()) return nullptr;
   return found->second.id() == process && !found->second.has_ended() ? &found->second : nullptr;
 }

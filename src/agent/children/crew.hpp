@@ -33,6 +33,8 @@ class Crew {
   // Null unless it is a process of this attempt and node that has not ended.
   [[nodiscard]] Process* find(ProcessId process);
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
+  // The dead among them may still be members of a group.
+  [[nodiscard]] std::size_t started_count() const { return next_serial_; }
   [[nodiscard]] board::Board& board() { return *board_; }
 
   // Stands aside until those whom the news has woken are out of their calls, if that is soon.

@@ -89,9 +89,9 @@ void Process::send(const board::Reply& reply, std::span<const int> descriptors) 
   ring();
 }
 
-void Process::send_quietly(const board::Reply& reply) {
+void Process::send_quietly(const board::Reply& reply, std::span<const int> descriptors) {
   if (has_ended()) return;
-  channel_->send(wire::encode(reply), {});
+  channel_->send(wire::encode(reply), descriptors);
   raise_flag();
   seat_.doorbell.summon();
 }

@@ -49,7 +49,7 @@ class Process {
 
   void send(const board::Reply& reply, std::span<const int> descriptors = {});
   // Leaves waking the process to the board's `wake_all`, which must follow.
-  void send_quietly(const board::Reply& reply);
+  void send_quietly(const board::Reply& reply, std::span<const int> descriptors);
   // Mail that it has no room for stays with the agent, descriptors and all. This is true while the
   // agent cannot afford to keep more of them.
   [[nodiscard]] bool is_congested() const;

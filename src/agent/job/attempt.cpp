@@ -11,8 +11,6 @@ namespace tocsin::agent {
 namespace {
 
 constexpr std::uint8_t cannot_run_status = 127;  // As a shell has it.
-// Beyond this many voters it is faster to wake the whole node, whose ranks then help.
-constexpr std::size_t decisions_rung_max = 16;
 
 }  // namespace
 
@@ -28,6 +26,7 @@ Attempt::Attempt(const Context& context, Facilities facilities, std::uint16_t nu
                              "on " + context_.name_of(context_.settings.self) + ", " + error});
               crew_.dismiss();
             }),
+      ballots_(context.node, crew_),
       spawner_(context, crew_, number),
       inquest_(context, placement_, number),
       ending_(context, number, evicted, crew_, spawner_, inquest_) {
@@ -62,16 +61,13 @@ void Attempt::on_lease(Instant until) { crew_.board().set_lease(until); }
 void Attempt::on_decided(const protocol::Decided& decided) {
   if (decided.process == ending_.voter(context_.settings.self)) {
     ending_.on_decided(decided.decision);
-  } else if (Process* process = crew_.find(decided.process)) {
-    const board::Decided reply{decided.key, decided.decision};
-    if (++decisions_since_wake_ <= decisions_rung_max) return process->send(reply);
-    process->send_quietly(reply);
-    has_news_ = true;
+  } else if (Process* voter = crew_.find(decided.process)) {
+    has_news_ |= ballots_.deliver(*voter, decided);
   }
 }
 
 void Attempt::wake() {
-  decisions_since_wake_ = 0;
+  ballots_.end_batch();
   if (!std::exchange(has_news_, false)) return;
   has_news_for_others_ = false;
   crew_.board().wake_all();
@@ -114,7 +110,7 @@ void Attempt::on_request(Process& process, board::Request request,
           },
           [&](const board::BorrowGroup& wanted) { lend_group(process, wanted); },
           [&](const board::ReleaseGroup& release) { node.release_key(id, release.group); },
-          [&](const board::Agree& agree) { node.agree(id, agree.key, agree.members, agree.vote); },
+          [&](const board::Agree& agree) { ballots_.cast(id, agree); },
           [&](const board::HandlesErrors&) { inquest_.on_handles_errors(); },
           [&](board::Spawn& spawn) { spawner_.request(id, std::move(spawn)); },
           [&](const board::Abort& abort) {
@@ -169,6 +165,7 @@ void Attempt::lend_group(Process& process, const board::BorrowGroup& request) {
 }
 
 void Attempt::on_ended(Process& process) {
+  ballots_.forget(process.id());
   if (process.is_dismissed() || process.stage() == Fate::Stage::finalized) {
     context_.node.on_process_gone(process.id());
   } else {

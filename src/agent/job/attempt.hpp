@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/children/crew.hpp"
+#include "agent/job/ballots.hpp"
 #include "agent/job/ending.hpp"
 #include "agent/job/inquest.hpp"
 #include "agent/job/placement.hpp"
@@ -61,12 +62,12 @@ class Attempt final : Process::Observer {
   Placement placement_;
   std::map<std::uint32_t, Fate> deaths_here_;
   Crew crew_;
+  Ballots ballots_;
   Spawner spawner_;
   Inquest inquest_;
   Ending ending_;
   bool has_news_ = false;
   bool has_news_for_others_ = false;  // Revokes that woke nobody, being of no group here.
-  std::size_t decisions_since_wake_ = 0;
 };
 
 }  // namespace tocsin::agent

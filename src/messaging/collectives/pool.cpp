@@ -4,6 +4,7 @@
 #include <atomic>
 #include <utility>
 
+#include "base/error.hpp"
 #include "messaging/collectives/algorithms/patterns.hpp"
 #include "messaging/engine/engine.hpp"
 
@@ -17,7 +18,7 @@ constexpr std::size_t value_max = short_message;
 constexpr int radix = radix_for(value_max);
 
 // Opening takes three calls, and costs as much as some dozens. A communicator that is hardly used
-// is spared that, and so are the first steps after a recovery.
+// is spared that.
 constexpr int inviting_call = 16;
 constexpr int joining_call = inviting_call + 1;
 
@@ -32,7 +33,6 @@ std::size_t footprint(ConstBuffer value) { return value.count * value.type->exte
 // Processors fetch lines in pairs. A short result shares the line of the word that announces it.
 struct Pool::Header {
   alignas(2 * line) std::atomic<int> joined;
-  std::uint32_t first_seat;
   alignas(2 * line) std::atomic<std::uint64_t> deposits;  // Over all rounds.
   alignas(2 * line) std::atomic<std::uint64_t> posted_round;
   alignas(std::max_align_t) std::array<std::byte, value_max> result;
@@ -50,6 +50,15 @@ bool Pool::holds(ConstBuffer value) {
   return value.type->name().has_value() && footprint(value) <= value_max;
 }
 
+void Pool::open_at_once(const Descriptor& file) {
+  // A pool has at least two ranks.
+  static_assert(sizeof(Header) + 2 * value_max <= 2 * board::Decided::memory_per_member);
+  given_ = Mapping::shared(file.get(), segment_size());
+  if (!given_) throw_system_error("map a group's memory");
+  memory_ = given_.bytes().data();
+  open_ = true;
+}
+
 // The allreduces that go by the tree meanwhile are barriers, so each stage sees all of the last.
 void Pool::approach(Schedule& schedule, const Tree& tree) {
   if (calls_ > joining_call) return;
@@ -57,10 +66,7 @@ void Pool::approach(Schedule& schedule, const Tree& tree) {
   const bool may_map = segment_count < segments_max;
   if (calls_ == inviting_call) {
     if (node_.self == 0 && may_map) adopt(SharedSegment::make(segment_size()));
-    if (segment_) {
-      header().first_seat = context_.engine().attachment().welcome().seat;
-      invitation_ = segment_->invitation();
-    }
+    if (segment_) invitation_ = segment_->invitation();
     send_down(schedule, tree,
               writable_buffer_of(std::as_writable_bytes(std::span(&invitation_, 1))));
   } else if (calls_ == joining_call) {
@@ -74,6 +80,7 @@ void Pool::approach(Schedule& schedule, const Tree& tree) {
 void Pool::adopt(std::unique_ptr<SharedSegment> segment) {
   if (!segment) return;
   segment_ = std::move(segment);
+  memory_ = segment_->memory();
   ++segment_count;
   ++header().joined;
 }
@@ -82,13 +89,13 @@ void Pool::release() {
   if (std::exchange(segment_, nullptr)) --segment_count;
 }
 
-Pool::Header& Pool::header() const { return *reinterpret_cast<Header*>(segment_->memory()); }
+Pool::Header& Pool::header() const { return *reinterpret_cast<Header*>(memory_); }
 
 std::size_t Pool::segment_size() const { return sizeof(Header) + node_.size() * value_max; }
 
 Buffer Pool::cell(int place, Buffer like) const {
   const std::size_t stride = (footprint(like) + line - 1) / line * line;
-  return {segment_->memory() + sizeof(Header) + place * stride, like.count, like.type};
+  return {memory_ + sizeof(Header) + place * stride, like.count, like.type};
 }
 
 bool Pool::combine(const Reduction& reduction, const void* input, Buffer result) {
@@ -118,7 +125,7 @@ void Pool::deposit(const void* input, Buffer like) {
   deposited_ = true;
   const bool is_last = ++header().deposits == ++round_ * node_.size();
   combines_ = whole_ ? is_last : node_.self == 0;
-  if (is_last && !combines_) wake_first();
+  if (is_last && !combines_) wake(node_[0]);
 }
 
 bool Pool::share(Buffer result) {
@@ -126,7 +133,7 @@ bool Pool::share(Buffer result) {
   if (combines_) {
     copy(result, posted);
     header().posted_round.store(round_, std::memory_order_release);
-    wake_first();
+    if (node_.self != 0) wake(node_[0]);
   } else if (header().posted_round.load(std::memory_order_acquire) == round_) {
     copy(posted, result);
   } else {
@@ -134,17 +141,11 @@ bool Pool::share(Buffer result) {
   }
   // Sleepers are woken down the tree, which shares out the system calls. A rank does its part in
   // that before it finishes, so its last words never spare a round in which it left one asleep.
-  for (const Subtree& child : tree_.children)
-    context_.engine().wake(context_.members()[child.peer]);
+  for (const Subtree& child : tree_.children) wake(child.peer);
   deposited_ = false;
   return true;
 }
 
-// Few ranks have a link to the first, and so its own eventfd. The node's bell does as well.
-void Pool::wake_first() const {
-  if (node_.self == 0) return;
-  const board::Board& board = context_.engine().attachment().board();
-  board.seat(header().first_seat).doorbell.ring(board.bell_descriptor());
-}
+void Pool::wake(int peer) const { context_.engine().wake(context_.members()[peer]); }
 
 }  // namespace tocsin::messaging::collectives

@@ -38,6 +38,9 @@ class Pool {
 
   // The same at all ranks of the node. It stays false if any of them cannot have the memory.
   [[nodiscard]] bool is_open() const { return open_; }
+  // For a new communicator all of whose ranks on this node were given the same file of zeros. Its
+  // first allreduce then needs no links, most of which a shrink would have to make anew.
+  void open_at_once(const Descriptor& file);
   // Until it is open, call this after writing each allreduce that it could have served, and that
   // went up and down `tree` instead. It may add steps.
   void approach(Schedule& schedule, const Tree& tree);
@@ -59,7 +62,7 @@ class Pool {
   void adopt(std::unique_ptr<transport::SharedSegment> segment);
   void release();
   void deposit(const void* input, Buffer like);
-  void wake_first() const;
+  void wake(int peer) const;
 
   Context& context_;
   Team node_;
@@ -69,6 +72,8 @@ class Pool {
   int calls_ = 0;
   transport::SharedSegment::Invitation invitation_;
   std::unique_ptr<transport::SharedSegment> segment_;
+  Mapping given_;
+  std::byte* memory_ = nullptr;  // That of one or the other.
   bool open_ = false;
 
   std::uint64_t round_ = 0;

@@ -36,6 +36,10 @@ class Series {
   [[nodiscard]] Team remote();
   // For blocking collectives. Null on an intercommunicator, and for a rank alone on its node.
   [[nodiscard]] Pool* pool();
+  // See `Pool::open_at_once`.
+  void open_pool(const Descriptor& memory) {
+    if (Pool* mine = pool()) mine->open_at_once(memory);
+  }
 
  private:
   friend class Collective;

@@ -59,7 +59,7 @@ void Engine::read_mail() {
       if (Peer* far = peer(opened->peer)) far->link().open(*opened, std::move(parcel->descriptors));
     } else {
       finalized_ |= std::holds_alternative<board::Finalized>(reply);
-      tell_observers([&](Observer& observer) { observer.on_reply(reply); });
+      tell_observers([&](Observer& observer) { observer.on_reply(*parcel); });
     }
   }
 }
@@ -80,9 +80,13 @@ void Engine::leave(Context& context) {
   }
 }
 
-std::uint64_t Engine::begin_creation() {
+std::uint64_t Engine::begin_voted_creation() {
   matcher_.begin_creation(++last_ticket_);
-  attachment_.send(board::CreationBegan{last_ticket_});
+  return last_ticket_;
+}
+
+std::uint64_t Engine::begin_creation() {
+  attachment_.send(board::CreationBegan{begin_voted_creation()});
   return last_ticket_;
 }
 

@@ -33,7 +33,7 @@ class Observer : public Listed<Observer> {
   // It must go as far as it can: the process may then sleep until something new arrives.
   virtual void advance() {}
   // Every reply of the agent's that is not about links goes to every observer.
-  virtual void on_reply(const board::Reply& /*reply*/) {}
+  virtual void on_reply(board::Parcel<board::Reply>& /*reply*/) {}
   // Called after the contexts have been told. A withdrawal of last words is news too.
   virtual void on_deaths() {}
 
@@ -77,11 +77,8 @@ class Engine {
     return request.status();
   }
 
-  // Ends the sleep of a process of this node, after a write to memory that it watches. The two must
-  // have exchanged a message before.
-  void wake(ProcessId process) {
-    if (Peer* near = peer(process)) near->link().wake_peer();
-  }
+  // Ends the sleep of a process of this node, after a write to memory that it watches.
+  void wake(ProcessId process);
 
   // If this process has only one core, lets the others on it run first.
   void give_way();
@@ -101,6 +98,9 @@ class Engine {
   // context before ending it. These tell the agent. A spawned process is born inside creation 0.
   [[nodiscard]] std::uint64_t begin_creation();
   void end_creation(std::uint64_t ticket, std::optional<GroupKey> group);
+  // The same for a shrink, of which the agent learns by its vote.
+  [[nodiscard]] std::uint64_t begin_voted_creation();
+  void end_voted_creation(std::uint64_t ticket) { matcher_.end_creation(ticket); }
 
   // Tells the agent, and keeps serving peers until every live process of the job has done so.
   void finalize();

@@ -18,8 +18,8 @@ class ReplyListener final : private Observer {
   }
 
  private:
-  void on_reply(const board::Reply& reply) override {
-    if (const auto* wanted = std::get_if<Reply>(&reply)) handler_(*wanted);
+  void on_reply(board::Parcel<board::Reply>& reply) override {
+    if (const auto* wanted = std::get_if<Reply>(&reply.message)) handler_(*wanted);
   }
 
   std::function<void(const Reply&)> handler_;

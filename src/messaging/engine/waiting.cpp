@@ -29,6 +29,16 @@ void Engine::poll() {
   if (gate_.enabled() || attachment_.board().crowded()) gate_.step_aside(yield);
 }
 
+void Engine::wake(ProcessId process) {
+  const auto near = peers_.find(process);
+  if (near != peers_.end() && near->second.link().was_opened()) {
+    return near->second.link().wake_peer();
+  }
+  // Its own eventfd comes only with a link. The node's bell does as well.
+  const board::Board& board = attachment_.board();
+  board.seat(board::Board::seat_of(process)).doorbell.ring(board.bell_descriptor());
+}
+
 void Engine::give_way() {
   cpu_set_t cores;
   if (sched_getaffinity(0, sizeof cores, &cores) == 0 && CPU_COUNT(&cores) == 1) yield();

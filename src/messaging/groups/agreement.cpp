@@ -13,6 +13,13 @@ GroupRef survivors(const GroupRef& group, const Decision& decision) {
   }));
 }
 
+CommunicatorRef communicator_of_survivors(Communicator& comm, const Decision& decision) {
+  const GroupRef remote = survivors(comm.remote_group(), decision);
+  if (!decision.new_group || (remote && remote->size() == 0)) return nullptr;
+  return std::make_shared<Communicator>(comm.engine(), *decision.new_group,
+                                        survivors(comm.group(), decision), remote);
+}
+
 // Ranks that the same news woke may not be out of their calls yet, and we need their votes anyway.
 void give_way(Communicator& comm) {
   if (comm.revoked()) comm.engine().give_way();
@@ -20,7 +27,8 @@ void give_way(Communicator& comm) {
 
 }  // namespace
 
-Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude)
+Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude,
+                     std::uint64_t ticket)
     : comm_(comm.share()), key_(comm.next_agreement(series)), conclude_(std::move(conclude)) {
   comm.engine().catch_up();
   const auto acknowledged = comm.failed().first(comm.acknowledged());
@@ -28,7 +36,7 @@ Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conc
   std::ranges::sort(vote.acknowledged);
   comm.engine().add(*this);
   if (comm.members().size() > 1) {
-    comm.engine().attachment().send(board::Agree{key_, comm.members(), std::move(vote)});
+    comm.engine().attachment().send(board::Agree{key_, comm.members(), std::move(vote), ticket});
     return;
   }
   // The agent could not tell one process's MPI_COMM_SELF from another's.
@@ -37,9 +45,11 @@ Agreement::Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conc
   Agreement::advance();
 }
 
-void Agreement::on_reply(const board::Reply& reply) {
-  const auto* decided = std::get_if<board::Decided>(&reply);
-  if (decided != nullptr && decided->key == key_) decision_ = decided->decision;
+void Agreement::on_reply(board::Parcel<board::Reply>& reply) {
+  const auto* decided = std::get_if<board::Decided>(&reply.message);
+  if (decided == nullptr || decided->key != key_) return;
+  decision_ = decided->decision;
+  if (!reply.descriptors.empty()) memory_ = std::move(reply.descriptors.front());
 }
 
 void Agreement::advance() {
@@ -49,7 +59,7 @@ void Agreement::advance() {
   if (loan_ && !loan_->done()) return;
   if (loan_) decision_->new_group = loan_->key(0);
   Observer::unlink();
-  complete(conclude_(*decision_));
+  complete(conclude_(*decision_, std::exchange(memory_, {})));
 }
 
 std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
@@ -59,7 +69,7 @@ std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
   const int read_half = comm.is_inter() ? 32 - own_half : own_half;
   const std::uint64_t cleared = ~static_cast<std::uint32_t>(flags);
 
-  const auto conclude = [&flags, read_half](const Decision& decision) {
+  const auto conclude = [&flags, read_half](const Decision& decision, const Descriptor&) {
     flags = static_cast<int>(decision.flags >> read_half);
     return decision.all_acknowledged ? Status{} : Status::death_of(decision.dead.front());
   };
@@ -69,23 +79,29 @@ std::unique_ptr<Request> agree(Communicator& comm, int& flags) {
 
 std::unique_ptr<Request> shrink(Communicator& comm, Delivery deliver, std::uint64_t* flags) {
   give_way(comm);
-  const std::uint64_t ticket = comm.engine().begin_creation();
-  auto conclude = [&comm, ticket, flags, deliver = std::move(deliver)](const Decision& decision) {
+  Engine& engine = comm.engine();
+  const bool alone = comm.members().size() == 1;
+  const std::uint64_t ticket = alone ? engine.begin_creation() : engine.begin_voted_creation();
+  auto conclude = [=, &comm, &engine, deliver = std::move(deliver)](const Decision& decision,
+                                                                    const Descriptor& memory) {
     if (flags != nullptr) *flags = decision.flags;
-    const GroupRef remote = survivors(comm.remote_group(), decision);
-    CommunicatorRef shrunk;
-    if (decision.new_group && (!remote || remote->size() > 0)) {
-      shrunk = std::make_shared<Communicator>(comm.engine(), *decision.new_group,
-                                              survivors(comm.group(), decision), remote);
+    CommunicatorRef shrunk = communicator_of_survivors(comm, decision);
+    if (shrunk && memory) shrunk->collectives().open_pool(memory);
+    if (alone) {
+      engine.end_creation(ticket, decision.new_group);
+    } else {
+      engine.end_voted_creation(ticket);
     }
-    comm.engine().end_creation(ticket, shrunk ? decision.new_group : std::nullopt);
+    if (!shrunk && decision.new_group) {
+      engine.attachment().send(board::ReleaseGroup{*decision.new_group});
+    }
     deliver(std::move(shrunk));
     return decision.new_group ? Status{} : Status{.failure = Failure::out_of_groups};
   };
   Vote vote{.wants_group = true};
   if (flags != nullptr) vote.flags = *flags;
   return std::make_unique<Agreement>(comm, AgreementSeries::program, std::move(vote),
-                                     std::move(conclude));
+                                     std::move(conclude), ticket);
 }
 
 }  // namespace tocsin::messaging

@@ -18,19 +18,23 @@ namespace tocsin::messaging {
 class Agreement : public Request, private Observer {
  public:
   // Acts on the decision, and says how the request ends. The context knows of all the dead by then.
-  using Conclusion = std::function<Status(const Decision&)>;
+  // A new group may come with memory for its pool.
+  using Conclusion = std::function<Status(const Decision&, const Descriptor& memory)>;
 
-  // The vote's `acknowledged` is filled in from the communicator.
-  Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude);
+  // The vote's `acknowledged` is filled in from the communicator. One that wants a group is cast
+  // inside the creation `ticket`.
+  Agreement(Communicator& comm, AgreementSeries series, Vote vote, Conclusion conclude,
+            std::uint64_t ticket = 0);
 
  private:
-  void on_reply(const board::Reply& reply) override;
+  void on_reply(board::Parcel<board::Reply>& reply) override;
   void advance() override;
 
   CommunicatorRef comm_;
   AgreementKey key_;
   Conclusion conclude_;
   std::optional<Decision> decision_;
+  Descriptor memory_;
   std::optional<KeyLoan> loan_;  // For a process that decides alone.
 };
 

@@ -16,8 +16,8 @@ KeyLoan::KeyLoan(Engine& engine, const std::vector<Group>& groups)
   }
 }
 
-void KeyLoan::on_reply(const board::Reply& reply) {
-  const auto* lent = std::get_if<board::GroupLent>(&reply);
+void KeyLoan::on_reply(board::Parcel<board::Reply>& reply) {
+  const auto* lent = std::get_if<board::GroupLent>(&reply.message);
   if (lent == nullptr || lent->ticket - first_ticket_ >= keys_.size()) return;
   keys_[lent->ticket - first_ticket_] = lent->group;
   --awaited_;

@@ -21,7 +21,7 @@ class KeyLoan : private Observer {
   [[nodiscard]] std::optional<GroupKey> key(std::size_t group) const { return keys_[group]; }
 
  private:
-  void on_reply(const board::Reply& reply) override;
+  void on_reply(board::Parcel<board::Reply>& reply) override;
 
   std::uint64_t first_ticket_;
   std::vector<std::optional<GroupKey>> keys_;

@@ -14,7 +14,7 @@ Result make_uniform(messaging::Communicator& comm, Result local) {
   if (comm.revoked()) return outcome(comm, Status::revocation());
 
   bool all_succeeded = false;
-  const auto conclude = [&](const Decision& decision) {
+  const auto conclude = [&](const Decision& decision, const Descriptor&) {
     all_succeeded = decision.flags != 0;
     return all_succeeded || decision.dead.empty() ? Status{}
                                                   : Status::death_of(decision.dead.front());

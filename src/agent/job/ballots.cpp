@@ -1,0 +1,60 @@
+#include "agent/job/ballots.hpp"
+
+#include <sys/mman.h>
+
+#include <vector>
+
+#include "agent/limits.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+// Beyond this many voters it is faster to wake the whole node, whose ranks then help.
+constexpr std::size_t rung_max = 16;
+
+}  // namespace
+
+void Ballots::cast(ProcessId voter, const board::Agree& request) {
+  if (request.vote.wants_group) {
+    node_.on_creation_began(voter, request.ticket);
+    tickets_[{voter, request.key}] = request.ticket;
+  }
+  node_.agree(voter, request.key, request.members, request.vote);
+}
+
+void Ballots::forget(ProcessId voter) {
+  std::erase_if(tickets_, [&](const auto& entry) { return entry.first.first == voter; });
+}
+
+bool Ballots::deliver(Process& voter, const protocol::Decided& decided) {
+  const std::optional<GroupKey> group = decided.decision.new_group;
+  if (const auto ticket = tickets_.extract({voter.id(), decided.key})) {
+    node_.on_creation_ended(voter.id(), ticket.mapped(), group);
+  }
+  std::vector<int> descriptors;
+  if (group && memory_for(*group)) descriptors.push_back(memory_.get());
+
+  const board::Decided reply{decided.key, decided.decision};
+  if (++delivered_ > rung_max) {
+    voter.send_quietly(reply, descriptors);
+    return true;
+  }
+  voter.send(reply, descriptors);
+  return false;
+}
+
+void Ballots::end_batch() {
+  delivered_ = 0;
+  memory_.reset();
+}
+
+// It only makes the group's first collectives faster, so the members may all go without.
+const Descriptor& Ballots::memory_for(GroupKey group) {
+  if (std::exchange(newest_group_, group) == group) return memory_;
+  memory_ = Descriptor(descriptors_are_scarce() ? -1 : ::memfd_create("tocsin-pool", MFD_CLOEXEC));
+  const auto size = static_cast<off_t>(crew_.started_count() * board::Decided::memory_per_member);
+  if (memory_ && ::ftruncate(memory_.get(), size) != 0) memory_.reset();
+  return memory_;
+}
+
+}  // namespace tocsin::agent
