@@ -36,6 +36,12 @@ Flood::Flood(NodeId self, const Overlay& overlay) : self_(self), shortcuts_(self
 
 bool Flood::learn(NodeId from, const Fact& fact, NodeId origin) {
   if (facts_.add(fact)) {
+    if (std::holds_alternative<Death>(fact)) origin_of_death_ = origin;
+    // Ranks on every node revoke as soon as they hear of a death. If each node began a tree of its
+    // own, that would be the whole flood at once, so they all use the death's.
+    if (std::holds_alternative<GroupKey>(fact) && from == self_) {
+      origin = origin_of_death_.value_or(origin);
+    }
     news_.push_back({fact, origin, {from}});
     ++fresh_;
     return true;
@@ -79,12 +85,13 @@ void Flood::forward_news(Instant now, Outlet& outlet) {
   if (now >= flood_at_ || pace_ == Pace::at_once || includes<Announcement>(fresh)) {
     for (News& news : news_) forward(news, everyone, outlet);
     news_.clear();
+    origin_of_death_.reset();
     flood_at_ = Instant::max();
     flooded_at_ = now;
     floods_in_run_ = std::min(floods_in_run_, lag_doublings_max) + 1;
   } else {
     for (News& news : fresh) {
-      forward(news, pace_ == Pace::tree_first ? shortcuts_.children(news.origin) : everyone,
+      forward(news, pace_ == Pace::tree_first ? shortcuts_.relatives(news.origin) : everyone,
               outlet);
     }
   }

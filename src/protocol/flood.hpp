@@ -2,6 +2,7 @@
 
 #include <cstddef>
 #include <cstdint>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -18,7 +19,7 @@ namespace tocsin::protocol {
 // notice each way on each overlay link, whether one node started it or all did.
 //
 // Of those notices, one in sixteen brings news, and the rest take the processor from ranks that
-// have just been woken. So a node tells at once only its children in the origin's tree. The others
+// have just been woken. So a node tells at once only its relatives in the origin's tree. The others
 // hear a moment later, which mends the tree wherever a loss or a death has broken it.
 //
 // Why nobody is missed: links deliver whatever they accept, and each neighbor has either told us a
@@ -78,10 +79,11 @@ class Flood {
   Shortcuts shortcuts_;
   Facts facts_;
   std::vector<Neighbor> neighbors_;
-  std::vector<News> news_;             // Oldest first.
-  std::size_t fresh_ = 0;              // How many of them have come since the last flush.
-  Instant flood_at_ = Instant::max();  // When all neighbors are to be told all of them.
-  Instant flooded_at_;                 // When they last were.
+  std::vector<News> news_;                 // Oldest first.
+  std::size_t fresh_ = 0;                  // How many of them have come since the last flush.
+  Instant flood_at_ = Instant::max();      // When all neighbors are to be told all of them.
+  Instant flooded_at_;                     // When they last were.
+  std::optional<NodeId> origin_of_death_;  // Of the latest among them.
   int floods_in_run_ = 0;
   Pace pace_ = Pace::tree_first;
 };

@@ -8,14 +8,14 @@ void Shortcuts::redraw(const Overlay& overlay) {
   neighbors_.assign(overlay.neighbors().begin(), overlay.neighbors().end());
   if (overlay.node_count() <= node_count_max) map_ = overlay.map();
   origin_ = self_;
-  children_ = neighbors_;
+  relatives_ = neighbors_;
 }
 
-std::span<const NodeId> Shortcuts::children(NodeId origin) {
-  if (origin == origin_) return children_;
+std::span<const NodeId> Shortcuts::relatives(NodeId origin) {
+  if (origin == origin_) return relatives_;
   if (map_.neighbors.empty()) return neighbors_;
   origin_ = origin;
-  children_.clear();
+  relatives_.clear();
 
   const std::size_t node_count = map_.neighbors.size() / map_.degree;
   std::vector<std::uint8_t> reached(node_count);
@@ -28,11 +28,12 @@ std::span<const NodeId> Shortcuts::children(NodeId origin) {
       if (reached[index_of(node)] != 0) continue;
       reached[index_of(node)] = 1;
       queue.push_back(node);
-      if (parent == self_) children_.push_back(node);
+      if (parent == self_) relatives_.push_back(node);
+      if (node == self_) relatives_.push_back(parent);
     }
     if (parent == self_) break;
   }
-  return children_;
+  return relatives_;
 }
 
 }  // namespace tocsin::protocol

@@ -19,8 +19,8 @@ class Shortcuts {
   Shortcuts(NodeId self, const Overlay& overlay) : self_(self) { redraw(overlay); }
 
   void redraw(const Overlay& overlay);
-  // To whom this node passes news from `origin`. Valid until the next call.
-  [[nodiscard]] std::span<const NodeId> children(NodeId origin);
+  // This node's parent and children in the tree from `origin`. Valid until the next call.
+  [[nodiscard]] std::span<const NodeId> relatives(NodeId origin);
 
  private:
   NodeId self_;
@@ -28,7 +28,7 @@ class Shortcuts {
   Overlay::Map map_;
   // The last answer: news comes in bursts from one origin.
   NodeId origin_{};
-  std::vector<NodeId> children_;
+  std::vector<NodeId> relatives_;
 };
 
 }  // namespace tocsin::protocol

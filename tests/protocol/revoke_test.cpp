@@ -54,6 +54,32 @@ TEST(Revoke, TheTreeReachesEveryoneWithOneNoticeEach) {
   EXPECT_EQ(cluster.total(&Counters::revoke_notices_sent), 99);
 }
 
+TEST(Revoke, RevokesThatAnswerADeathShareItsTree) {
+  sim::Cluster cluster({.nodes = 100, .ranks_per_node = 2, .seed = sim::test_seed()});
+  // A datagram that overtakes another looks like loss, under which there is no tree.
+  cluster.network().set_conditions({.jitter = 0ms});
+  cluster.observe([&](NodeId node, const protocol::Event& event) {
+    if (std::holds_alternative<protocol::Died>(event)) cluster.ranks_on(node).back().revoke(world);
+  });
+  cluster.ranks_on(NodeId{77}).front().kill();
+  ASSERT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 5ms));
+  EXPECT_LE(cluster.total(&Counters::revoke_notices_sent), 2 * 99);
+}
+
+TEST(Revoke, ALoneRevokeAfterADeathTravelsUpItsTreeAsWellAsDown) {
+  for (std::uint32_t revoker = 0; revoker < 100; revoker += 9) {
+    sim::Cluster cluster({.nodes = 100, .ranks_per_node = 2, .seed = sim::test_seed()});
+    sim::Rank& victim = cluster.ranks_on(NodeId{77}).front();
+    victim.kill();
+    const auto has_heard = [&](const sim::Cluster&) {
+      return cluster.machine(node_at(revoker)).node().is_dead(victim.id());
+    };
+    ASSERT_TRUE(cluster.run_until(has_heard, 5ms));
+    cluster.ranks_on(node_at(revoker)).back().revoke(world);
+    EXPECT_TRUE(cluster.run_until(sim::revoked_everywhere(world), 7ms));
+  }
+}
+
 TEST(Revoke, TheFloodMendsABrokenTree) {
   sim::Cluster cluster({.nodes = 100, .seed = sim::test_seed()});
   const NodeId origin{77};
