@@ -4,15 +4,17 @@
 //
 // Each case runs for about SECONDS, in batches. A batch lasts as long as its slowest rank, and a
 // line of JSON gives the batches' times in microseconds a call. The cases are in `cases`, below.
+// Calls go back to back, and so may overlap, unless APART is set in the environment.
 #include <mpi.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
-enum { batches_max = 10000, window = 32, neighbors = 4 };
+enum { batches_max = 10000, window = 32, pile_height = 256, neighbors = 4 };
 
 static MPI_Comm comm;
 static int rank, size;
+static int apart;
 static int count;  // Of doubles, in a message or in one rank's block.
 static double *sent, *received;
 static MPI_Datatype every_other;
@@ -81,6 +83,42 @@ static void stream(int number) {
   }
 }
 
+// A stream each way at once.
+static void both_ways(int number) {
+  if (rank != 0 && rank != size - 1) return;
+  const int other = size - 1 - rank;
+  MPI_Request requests[2 * window];
+  MPI_Status statuses[2 * window];
+  stamp(sent, number);
+  for (int index = 0; index < window; ++index) {
+    MPI_Irecv(received, count, MPI_DOUBLE, other, 0, comm, &requests[index]);
+  }
+  for (int index = 0; index < window; ++index) {
+    MPI_Isend(sent, count, MPI_DOUBLE, other, 0, comm, &requests[window + index]);
+  }
+  MPI_Waitall(2 * window, requests, statuses);
+  expect(received, number, other);
+}
+
+// Every rank sends the first many tags, which that one asks for source by source, backwards.
+static void pile(int number) {
+  MPI_Request requests[pile_height];
+  MPI_Status statuses[pile_height];
+  stamp(sent, number);
+  for (int tag = 0; rank != 0 && tag < pile_height; ++tag) {
+    MPI_Isend(sent, count, MPI_DOUBLE, 0, tag, comm, &requests[tag]);
+  }
+  if (rank != 0) MPI_Waitall(pile_height, requests, statuses);
+  for (int source = 1; rank == 0 && source < size; ++source) {
+    for (int tag = 0; tag < pile_height; ++tag) {
+      MPI_Irecv(received, count, MPI_DOUBLE, source, pile_height - 1 - tag, comm, &requests[tag]);
+    }
+    MPI_Waitall(pile_height, requests, statuses);
+    expect(received, number, source);
+  }
+  MPI_Barrier(comm);
+}
+
 static void barrier(int number) {
   (void)number;
   MPI_Barrier(comm);
@@ -96,6 +134,18 @@ static void reduce(int number) {
   stamp(sent, number);
   MPI_Reduce(sent, received, count, MPI_DOUBLE, MPI_SUM, 0, comm);
   if (rank == 0) expect(received, (double)number * size, sum_of_ranks());
+}
+
+static void reduce_scatter(int number) {
+  for (int peer = 0; peer < size; ++peer) stamp(block_of(sent, peer), number + peer);
+  MPI_Reduce_scatter_block(sent, received, count, MPI_DOUBLE, MPI_SUM, comm);
+  expect(received, (double)(number + rank) * size, sum_of_ranks());
+}
+
+static void scan(int number) {
+  stamp(sent, number);
+  MPI_Scan(sent, received, count, MPI_DOUBLE, MPI_SUM, comm);
+  expect(received, (double)number * (rank + 1), rank * (rank + 1.0) / 2);
 }
 
 static void bcast(int number) {
@@ -168,16 +218,20 @@ static const struct Case {
   int messages;  // The time of a call is divided by this.
   int busy;      // Whether only one rank in four takes part, while the others compute.
 } cases[] = {
-    {"latency", latency, 1},          // One way, from a buffer that hardly changes.
-    {"fresh", fresh, 1},              // The sender has just written all of it.
-    {"strided", strided, 1},          // Every other double.
-    {"stream", stream, window},       // Bandwidth is BYTES over the time.
+    {"latency", latency, 1},     // One way, from a buffer that hardly changes.
+    {"fresh", fresh, 1},         // The sender has just written all of it.
+    {"strided", strided, 1},     // Every other double.
+    {"stream", stream, window},  // Bandwidth is BYTES over the time.
+    {"both_ways", both_ways, window},
+    {"pile", pile, pile_height},
     {"step", step, 1},                // Equal halos and an allreduce, with no work.
     {"uneven_step", uneven_step, 1},  // Up to 100 us of work first, and halos of four sizes.
     {"busy", allreduce, 1, 1},
     {"allreduce", allreduce, 1},
     {"barrier", barrier, 1},
     {"reduce", reduce, 1},
+    {"reduce_scatter", reduce_scatter, 1},
+    {"scan", scan, 1},
     {"bcast", bcast, 1},
     {"gather", gather, 1},
     {"scatter", scatter, 1},
@@ -185,11 +239,24 @@ static const struct Case {
     {"alltoall", alltoall, 1},
 };
 
+// As OSU's benchmarks do: a barrier before each call, and the mean over the ranks.
+static double time_apart(const struct Case* chosen, int number, int calls) {
+  double seconds = 0;
+  for (int call = 0; call < calls; ++call) {
+    MPI_Barrier(comm);
+    const double start = MPI_Wtime();
+    chosen->call(number + call);
+    seconds += MPI_Wtime() - start;
+  }
+  MPI_Allreduce(MPI_IN_PLACE, &seconds, 1, MPI_DOUBLE, MPI_SUM, comm);
+  return seconds / size;
+}
+
 static double time_batch(const struct Case* chosen, int calls) {
   static int number;
   const double start = MPI_Wtime();
-  for (int call = 0; call < calls; ++call) chosen->call(number + call);
-  double seconds = MPI_Wtime() - start;
+  for (int call = 0; !apart && call < calls; ++call) chosen->call(number + call);
+  double seconds = apart ? time_apart(chosen, number, calls) : MPI_Wtime() - start;
   // Ranks that sat a case out have counted less.
   double agreed[2] = {seconds, (number + calls) % 1000000};
   MPI_Allreduce(MPI_IN_PLACE, agreed, 2, MPI_DOUBLE, MPI_MAX, comm);
@@ -218,7 +285,8 @@ static void measure(const struct Case* chosen, double seconds) {
   MPI_Comm_rank(comm, &rank);
   MPI_Comm_size(comm, &size);
   const int has_blocks = chosen->call == gather || chosen->call == scatter ||
-                         chosen->call == allgather || chosen->call == alltoall;
+                         chosen->call == allgather || chosen->call == alltoall ||
+                         chosen->call == reduce_scatter;
   const size_t room = (size_t)count * (has_blocks ? size : neighbors);
   sent = malloc(room * sizeof *sent);
   received = calloc(room, sizeof *received);
@@ -247,6 +315,7 @@ static void measure(const struct Case* chosen, double seconds) {
         "\"p90_us\": %.3f, \"least_us\": %.3f, \"resident_mib\": %.1f}\n",
         chosen->name, count * sizeof *sent, size, times[batches / 2] * scale,
         spent / batches * scale, times[batches * 9 / 10] * scale, times[0] * scale, resident);
+    fflush(stdout);
   }
   MPI_Type_free(&every_other);
   free(sent);
@@ -266,6 +335,7 @@ static void measure_among_busy(const struct Case* chosen, double seconds) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
+  apart = getenv("APART") != NULL;
   for (int index = 2; index < argc; ++index) {
     char name[32] = "";
     int bytes = 8;
