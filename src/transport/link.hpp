@@ -5,6 +5,7 @@
 #include <array>
 #include <cstddef>
 #include <cstdint>
+#include <span>
 #include <vector>
 
 #include "base/descriptor.hpp"
@@ -63,6 +64,20 @@ class Link {
   [[nodiscard]] virtual bool has_returned(Mark mark) const = 0;
   // Lets go of the memory lent under `header`. Those frames may be dropped, but none is garbled.
   virtual void recall(const Header& header) = 0;
+
+  // Within a node, the other end can copy a buffer by itself, whenever it is ready to. `show`
+  // returns false if it cannot. Once `withdraw` has returned, the buffer is not read again.
+  [[nodiscard]] virtual bool show(std::uint32_t /*number*/, const std::byte* /*bytes*/) {
+    return false;
+  }
+  virtual void withdraw(std::uint32_t /*number*/) {}
+  // Copies a part of what the other end shows. A failure may leave anything in `to`.
+  [[nodiscard]] virtual bool fetch(std::uint32_t /*number*/, std::size_t /*offset*/,
+                                   std::span<std::byte> /*to*/) {
+    return false;
+  }
+  // Whether the other end has a core of its own on this node, and so may act within microseconds.
+  [[nodiscard]] virtual bool is_prompt() const { return false; }
 
   // Ends the other end's sleep without a frame, if it is on this node.
   virtual void wake_peer() {}

@@ -23,6 +23,7 @@ def scenario(act, transport):
     ("everyone_sends_first", 1),
     ("everyone_sends_first", 3),
     ("first_contact_needs_one_side", 2),
+    ("middling_sends_need_no_receiver", 2),
     ("synchronous_send_waits_for_its_receive", 2),
     ("truncation_spares_the_rest", 2),
 ])
@@ -49,10 +50,16 @@ def test_threads(scenario, story):
 
 @pytest.mark.parametrize("story, deaths", [
     ("sender_dies_midway", 1),
+    ("sender_dies_between_fetches", 1),
     ("receiver_dies_midway", 1),
+    ("long_sender_dies_at_random", 1),
+    ("long_receiver_dies_at_random", 1),
+    ("middling_sender_dies_at_random", 1),
+    ("middling_receiver_dies_at_random", 1),
     ("sender_revokes_midway", 0),
     ("receiver_revokes_midway", 0),
     ("revokes_at_random_moments", 0),
+    ("revokes_among_middling_messages", 0),
     ("wildcard_waits_for_acknowledgement", 1),
     ("waitall_returns_with_others_pending", 1),
     ("last_messages_count_until_the_death_is_told", 1),

@@ -1,6 +1,11 @@
 // For scenarios about transfers: messages whose every byte follows from a seed.
 #pragma once
 
+#include <linux/filter.h>
+#include <linux/seccomp.h>
+#include <sys/prctl.h>
+#include <sys/syscall.h>
+
 #include <cstdint>
 #include <fstream>
 #include <span>
@@ -53,6 +58,17 @@ inline void expect_message(int from, int tag, int length, std::size_t seed, MPI_
   const int code = MPI_Recv(bytes.data(), length + 1, MPI_BYTE, from, tag, comm, &status);
   CHECK(code == MPI_SUCCESS && count_of(status) == length);
   CHECK(holds(std::span(bytes).first(length), seed) && bytes.back() == 0);
+}
+
+// As a container may. Long messages then move only while their senders are in MPI.
+inline void forbid_access_to_peers() {
+  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
+                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
+                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
+  const sock_fprog filter{std::size(rules), rules};
+  CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
+  CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
 }
 
 inline bool file_exists(const std::string& name) { return access(name.c_str(), F_OK) == 0; }

@@ -1,6 +1,7 @@
 // Deaths and revokes that strike transfers, among three ranks. Rank 2 is the one that dies.
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -11,6 +12,7 @@ namespace {
 using namespace scenario;
 
 constexpr int victim = 2;
+constexpr int middling = 40'000;  // Shown to the receiver, and sent whole if that is slow.
 
 // Too long for any queue on the way. Once it is sealed, reading or writing it is a crash.
 class Guarded {
@@ -72,7 +74,9 @@ void survivors_still_talk() {
   }
 }
 
+// The receiver is blocked when the death comes. It must not be able to finish by itself first.
 void sender_dies_midway() {
+  forbid_access_to_peers();
   Guarded buffer;
   if (world_rank == victim) {
     buffer.send(0);
@@ -84,6 +88,46 @@ void sender_dies_midway() {
     buffer.expect_failure(MPIX_ERR_PROC_FAILED);
   }
   survivors_still_talk();
+}
+
+// Here it could, so it stays out of MPI until the sender is dead.
+void sender_dies_between_fetches() {
+  Guarded buffer;
+  if (world_rank == victim) {
+    buffer.send(0);
+    buffer.send_first_bytes();
+    raise(SIGKILL);
+  } else if (world_rank == 0) {
+    buffer.receive(MPI_ANY_SOURCE);
+    buffer.await_first_bytes();
+    await_file("dead");
+    buffer.expect_failure(MPIX_ERR_PROC_FAILED);
+  } else {
+    await_deaths(world, 1);
+    signal_file("dead");
+  }
+  survivors_still_talk();
+}
+
+// Both ends are in MPI, at full speed. Whatever succeeds is whole, and then the survivor's call
+// fails.
+template <int length, bool victim_sends>
+void death_at_a_random_moment() {
+  auto* bytes = static_cast<std::uint8_t*>(
+      mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  const bool sends = (world_rank == victim) == victim_sends;
+  const int other = victim - world_rank;
+  int code = MPI_SUCCESS;
+  for (int number = 1; world_rank != 1 && code == MPI_SUCCESS; ++number) {
+    if (world_rank == victim && number == 3) die_after(std::random_device()() % 3000);
+    std::fill_n(bytes, length, sends ? number : number - 1);
+    code = sends ? MPI_Send(bytes, length, MPI_BYTE, other, 0, world)
+                 : MPI_Recv(bytes, length, MPI_BYTE, other, 0, world, MPI_STATUS_IGNORE);
+    CHECK(code != MPI_SUCCESS || std::count(bytes, bytes + length, number % 256) == length);
+  }
+  mprotect(bytes, length, PROT_NONE);
+  if (world_rank == 0) CHECK_EQ(code, MPIX_ERR_PROC_FAILED);
+  if (world_rank != victim) survivors_still_talk();
 }
 
 void receiver_dies_midway() {
@@ -129,9 +173,9 @@ void revoke_midway() {
 
 // Two ranks stream long messages at full speed until the third revokes, at a random moment. Each
 // seals its buffers the instant that it has its error.
+template <int length>
 void revokes_at_random_moments() {
   std::mt19937 random(1);
-  constexpr int length = 3 * mebibyte;
   auto* bytes = static_cast<std::uint8_t*>(
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   for (int round = 0; round < 100; ++round) {
@@ -225,7 +269,13 @@ void last_messages_count_until_the_death_is_told() {
 int main(int argc, char** argv) {
   return act(argc, argv,
              {SCENARIO(sender_dies_midway),
-              SCENARIO(revokes_at_random_moments),
+              SCENARIO(sender_dies_between_fetches),
+              {"long_sender_dies_at_random", death_at_a_random_moment<3 * mebibyte, true>},
+              {"long_receiver_dies_at_random", death_at_a_random_moment<3 * mebibyte, false>},
+              {"middling_sender_dies_at_random", death_at_a_random_moment<middling, true>},
+              {"middling_receiver_dies_at_random", death_at_a_random_moment<middling, false>},
+              {"revokes_at_random_moments", revokes_at_random_moments<3 * mebibyte>},
+              {"revokes_among_middling_messages", revokes_at_random_moments<middling>},
               SCENARIO(receiver_dies_midway),
               {"sender_revokes_midway", revoke_midway<0>},
               {"receiver_revokes_midway", revoke_midway<1>},

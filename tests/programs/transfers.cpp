@@ -1,9 +1,5 @@
 // Messages of all sizes and in all numbers, with nothing failing.
-#include <linux/filter.h>
-#include <linux/seccomp.h>
 #include <sys/mman.h>
-#include <sys/prctl.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <random>
@@ -26,16 +22,9 @@ void sizes() {
   }
 }
 
-// As a container may: the first long messages are under way before the senders find out.
+// The first long messages are under way before the senders find out.
 void sizes_with_no_access_to_peers() {
-  sock_filter rules[] = {BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offsetof(seccomp_data, nr)),
-                         BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, SYS_process_vm_readv, 0, 1),
-                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ERRNO | EPERM),
-                         BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW)};
-  const sock_fprog filter{std::size(rules), rules};
-  CHECK(prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0) == 0);
-  CHECK(prctl(PR_SET_SECCOMP, SECCOMP_MODE_FILTER, &filter) == 0);
-
+  forbid_access_to_peers();
   constexpr int length = 6 * mebibyte + 1;
   const auto outgoing = message(length, world_rank);
   MPI_Request request;
@@ -150,6 +139,43 @@ void first_contact_needs_one_side() {
   }
 }
 
+// These may be shown to the receiver at first. Their sends end all the same while it computes,
+// whether it has posted a receive, seen the offer, claimed it, or none of those.
+void middling_sends_need_no_receiver() {
+  constexpr int length = 40'000;
+  constexpr int count = 4;
+  for (int round = 0; round < 20; ++round) {
+    const std::string looked = "looked" + std::to_string(round);
+    const std::string sent = "sent" + std::to_string(round);
+    std::vector<std::vector<std::uint8_t>> bytes;
+    std::vector<MPI_Request> requests(count, MPI_REQUEST_NULL);
+    MPI_Barrier(world);
+    if (world_rank == 0) {
+      for (int tag = 0; tag < count; ++tag) {
+        if (tag == 2) await_file(looked);
+        MPI_Isend(bytes.emplace_back(message(length, round + tag)).data(), length, MPI_BYTE, 1, tag,
+                  world, &requests[tag]);
+      }
+      CHECK_OK(MPI_Waitall(count, requests.data(), MPI_STATUSES_IGNORE));
+      for (auto& each : bytes) std::ranges::fill(each, 0);
+      signal_file(sent);
+      continue;
+    }
+    bytes.assign(count, std::vector<std::uint8_t>(length));
+    MPI_Message claimed;
+    MPI_Mprobe(0, 1, world, &claimed, MPI_STATUS_IGNORE);
+    MPI_Irecv(bytes[2].data(), length, MPI_BYTE, 0, 2, world, &requests[2]);
+    signal_file(looked);
+    await_file(sent);
+    if (round % 2 == 0) MPI_Probe(0, 3, world, MPI_STATUS_IGNORE);
+    MPI_Imrecv(bytes[1].data(), length, MPI_BYTE, &claimed, &requests[1]);
+    MPI_Irecv(bytes[0].data(), length, MPI_BYTE, 0, 0, world, &requests[0]);
+    MPI_Irecv(bytes[3].data(), length, MPI_BYTE, 0, 3, world, &requests[3]);
+    CHECK_OK(MPI_Waitall(count, requests.data(), MPI_STATUSES_IGNORE));
+    for (int tag = 0; tag < count; ++tag) CHECK(holds(bytes[tag], round + tag));
+  }
+}
+
 void synchronous_send_waits_for_its_receive() {
   int done = 0;
   if (world_rank == 0) {
@@ -170,7 +196,7 @@ void synchronous_send_waits_for_its_receive() {
 }
 
 void truncation_spares_the_rest() {
-  for (const int length : {10, 10'000, mebibyte}) {
+  for (const int length : {10, 10'000, 40'000, mebibyte}) {
     for (const int room : {0, 3, length - 1}) {
       const auto outgoing = message(length, 5);
       std::vector<std::uint8_t> bytes(length);
@@ -205,5 +231,6 @@ int main(int argc, char** argv) {
       {SCENARIO(sizes), SCENARIO(sizes_with_no_access_to_peers), SCENARIO(beyond_four_gibibytes),
        SCENARIO(wildcards_keep_order), SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
        SCENARIO(first_contact_needs_one_side), SCENARIO(synchronous_send_waits_for_its_receive),
-       SCENARIO(truncation_spares_the_rest), SCENARIO(leftovers_do_not_pile_up)});
+       SCENARIO(middling_sends_need_no_receiver), SCENARIO(truncation_spares_the_rest),
+       SCENARIO(leftovers_do_not_pile_up)});
 }

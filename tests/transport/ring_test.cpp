@@ -21,7 +21,7 @@ class SharedRing {
   ~SharedRing() { munmap(memory_, sizeof(Memory)); }
 
   bool write_next() {
-    const Carriage carriage = is_lent(written_) ? Carriage::lent_as_copy : Carriage::sent;
+    const Carriage carriage = is_lent(written_) ? Carriage::lent : Carriage::sent;
     if (!writer_.write(header_of(written_), payload_of(written_), carriage)) return false;
     ++written_;
     return true;

@@ -72,6 +72,7 @@ std::unique_ptr<Message> Matcher::remove(Message& message) {
 }
 
 void Matcher::recycle(std::unique_ptr<Message> message) {
+  message->Listed<Shown>::unlink();
   if (bytes_spare_ + footprint(*message) > bytes_spare_max) return;
   bytes_spare_ += footprint(*message);
   spares_.push_back(std::move(message));
@@ -110,7 +111,23 @@ Message& Matcher::keep(ProcessId sender, const Frame& envelope, ByteView payload
   message->sender = sender;
   message->payload.assign(payload.begin(), payload.end());
   bytes_kept_ += footprint(*message);
+  if (envelope.shown != 0) shown_.push_back(*message);
   return *message.release();
+}
+
+bool Matcher::give_body(ProcessId sender, std::uint32_t transfer, ByteView body) {
+  for (Message& message : shown_) {
+    if (message.sender != sender || message.envelope.transfer != transfer) continue;
+    if (message.envelope.size != body.size()) return false;
+    const std::size_t before = footprint(message);
+    message.envelope.kind = FrameKind::whole;
+    message.payload.assign(body.begin(), body.end());
+    message.Listed<Shown>::unlink();
+    // One that a matching probe has claimed is the program's.
+    if (message.Listed<Message>::is_linked()) bytes_kept_ += footprint(message) - before;
+    break;
+  }
+  return true;
 }
 
 bool Matcher::retract(ProcessId sender, const Frame& offer) {

@@ -39,6 +39,9 @@ class Matcher {
 
   // For a message: takes the oldest receive that fits, or else keeps or drops the message.
   [[nodiscard]] Receive* match_or_keep(ProcessId sender, const Frame& envelope, ByteView payload);
+  // Makes a whole message of an offer, if that is kept or claimed. Returns false if the sizes
+  // differ.
+  [[nodiscard]] bool give_body(ProcessId sender, std::uint32_t transfer, ByteView body);
   // Drops an offer. Returns false if a receive has matched it.
   bool retract(ProcessId sender, const Frame& offer);
 
@@ -73,6 +76,7 @@ class Matcher {
   Context* recent_ = nullptr;  // That of the last message, and most likely of the next.
   std::set<std::uint64_t> creations_;
   IntrusiveList<Message> strays_;
+  IntrusiveList<Message, Shown> shown_;  // The offers that a body may yet follow.
   std::size_t bytes_kept_ = 0;
   bool overdrawn_ = false;
   // Used messages, so that a steady exchange allocates nothing.

@@ -10,9 +10,10 @@
 namespace tocsin::messaging {
 
 struct BySource;
+struct Shown;
 
 // A message, or the offer of one, that arrived before its receive.
-struct Message : Listed<Message>, Listed<BySource> {
+struct Message : Listed<Message>, Listed<BySource>, Listed<Shown> {
   // Takes it out of its mailbox.
   void unlink() {
     Listed<Message>::unlink();

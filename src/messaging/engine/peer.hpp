@@ -28,17 +28,17 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   void attach(std::unique_ptr<transport::Link> link) { link_ = std::move(link); }
   [[nodiscard]] transport::Link& link() const { return *link_; }
 
-  [[nodiscard]] bool is_landing() const { return !landing_.empty(); }
+  [[nodiscard]] bool is_landing() const { return !(fetching_.empty() && landing_.empty()); }
   [[nodiscard]] bool is_sending() const {
-    return !(queued_.empty() && leaving_.empty() && offered_.empty() && streaming_.empty() &&
-             returning_.empty());
+    return !(queued_.empty() && leaving_.empty() && hovering_.empty() && offered_.empty() &&
+             streaming_.empty() && returning_.empty());
   }
 
   void send(Send& send);
   void cancel(Send& send);
   // Lets go of the send and its buffer, without completing it.
   void abandon(Send& send);
-  // Asks for the bytes of an offered message.
+  // Fetches, or asks for, the bytes of an offered message.
   void accept(Receive& receive, const Frame& offer);
 
   // Gives the link what it has room for. Returns whether anything moved.
@@ -56,18 +56,31 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   std::byte* landing(const transport::Header& header, std::size_t size) override;
   bool on_landed(const transport::Header& header, std::size_t size) override;
 
-  void on_message(const Frame& envelope, ByteView payload);
-  bool on_accepted(const Frame& acceptance);
-  [[nodiscard]] Send* find_offered(std::uint32_t transfer);
-  [[nodiscard]] Receive* find_landing(const transport::Header& piece);
-
   bool flush_answers();
-  bool post(Send& send);
-  bool stream(Send& send);
   void answer(const Frame& frame);
   void become_busy();
+
+  // peer_sending.cpp
+  bool post(Send& send);
+  bool show(Send& send);
+  bool offer(Send& send, IntrusiveList<Send>& stage);
+  bool send_whole(Send& send, const Frame& frame);
+  bool hover();
+  bool on_accepted(const Frame& acceptance);
+  bool stream(Send& send);
+  [[nodiscard]] Send* find_offered(std::uint32_t transfer);
   static void move_to(IntrusiveList<Send>& stage, Send& send);
-  static void finish(Send& send, const Status& status = {});
+  void withdraw(Send& send);
+  void finish(Send& send, const Status& status = {});
+  void recall(Send& send);
+
+  // peer_receiving.cpp
+  void on_message(const Frame& envelope, ByteView payload);
+  bool fetch();
+  void ask_for(Receive& receive);
+  bool on_body(std::uint32_t transfer, ByteView body);
+  [[nodiscard]] static Receive* find_in(IntrusiveList<Receive>& stage, std::uint32_t transfer);
+  void throttle_if_full();
 
   ProcessId process_;
   Matcher& matcher_;
@@ -75,15 +88,20 @@ class Peer final : public Listed<Peer>, public transport::Inbox {
   std::unique_ptr<transport::Link> link_;
 
   // The stages of a send. A whole message goes from `queued_` to `leaving_`, and any other on down.
+  // One that could go whole, but is worth showing, hovers: if the receiver has not fetched it in a
+  // moment, it goes whole after all. So a program that sends before it receives still works.
   IntrusiveList<Send> queued_;
   IntrusiveList<Send> leaving_;
+  IntrusiveList<Send> hovering_;
   IntrusiveList<Send> offered_;
   IntrusiveList<Send> streaming_;
   IntrusiveList<Send> returning_;
+  IntrusiveList<Receive> fetching_;
   IntrusiveList<Receive> landing_;
   std::vector<Frame> answers_;  // Frames without a message, waiting for room.
 
   std::uint32_t next_transfer_ = 0;
+  int rounds_hovered_ = 0;  // Since the peer last took anything.
   std::size_t bytes_since_listening_ = 0;
   bool throttled_by_peer_ = false;
   bool throttling_peer_ = false;

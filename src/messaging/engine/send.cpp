@@ -18,13 +18,13 @@ void Send::start(Context& context, const Address& to, ByteView data, SendMode mo
   if (peer == nullptr) return complete(Status::death_of(receiver));
 
   reopen();
-  envelope_ = {.kind = mode == SendMode::synchronous ? FrameKind::offer : FrameKind::whole,
-               .lane = to.lane,
+  envelope_ = {.lane = to.lane,
                .group = context.key(),
                .source = context.rank() + (point_to_point ? 0 : context.local_offset()),
                .tag = to.tag,
                .size = data.size()};
   unsent_ = data;
+  mode_ = mode;
   lent_ = false;
   peer->send(*this);
 }

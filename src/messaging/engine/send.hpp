@@ -13,8 +13,11 @@ namespace tocsin::messaging {
 class Context;
 class Peer;
 
+// The first three differ only in the size from which a receiver on this node fetches the bytes.
 enum class SendMode : std::uint8_t {
   standard,
+  fresh,        // They were only just written, and are slow to fetch from this core's cache.
+  one_of_many,  // Copies for many receivers at once would crowd the cache.
   synchronous,  // Not done until a receive has matched it.
 };
 
@@ -39,6 +42,7 @@ class Send : public Request, public Listed<Send> {
   Frame envelope_;
   ByteView unsent_;
   transport::Link::Mark mark_ = 0;  // Of the last frame that the link took.
+  SendMode mode_ = SendMode::standard;
   bool lent_ = false;
 };
 

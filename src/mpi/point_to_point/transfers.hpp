@@ -43,6 +43,8 @@ class TypedSend final : private messaging::SendBytes, public messaging::Send {
              messaging::SendMode mode = messaging::SendMode::standard) {
     if (destination == MPI_PROC_NULL) return complete();
     assign(buffer);
+    using enum messaging::SendMode;
+    if (mode == standard && !buffer.contiguous()) mode = fresh;
     Send::start(comm, {destination, tag}, bytes(), mode);
   }
   // For a send whose work was done elsewhere.

@@ -19,15 +19,11 @@ constexpr std::uint64_t round_up(std::uint64_t number, std::uint64_t power_of_tw
 }  // namespace
 
 bool RingWriter::write(const Header& header, ByteView payload, Carriage carriage) {
-  const bool in_place = carriage == Carriage::lent_in_place;
-  const bool in_slot = in_place || payload.size() <= Slot::inline_max;
+  const bool in_slot = payload.size() <= Slot::inline_max;
   if (!(in_slot && has_slot()) && !find_room(in_slot ? 0 : payload.size())) return false;
 
   Slot& slot = ring_->slots[frames_written_ % Ring::slot_count];
-  if (in_place) {
-    if (ring_->lender.pid == 0) ring_->lender = Lender::this_process();
-    slot.loan.offer(payload.data());
-  } else if (in_slot) {
+  if (in_slot) {
     copy_bytes(payload, slot.bytes.data());
   } else {
     // The slot comes last: the reader is polling it, and would take the line away between stores.
@@ -40,11 +36,6 @@ bool RingWriter::write(const Header& header, ByteView payload, Carriage carriage
   slot.carriage = carriage;
   slot.turn.store(static_cast<std::uint32_t>(++frames_written_), std::memory_order_release);
   return true;
-}
-
-bool RingWriter::was_read(std::uint64_t frame) {
-  if (frames_read_ <= frame) look_at_reader();
-  return frames_read_ > frame;
 }
 
 bool RingWriter::find_room(std::size_t size) {
@@ -80,24 +71,9 @@ void RingWriter::look_at_reader() {
 }
 
 bool RingReader::read(Inbox& inbox) {
-  Slot& slot = next_slot();
-  const bool in_place = slot.carriage == Carriage::lent_in_place;
-  if (in_place) {
-    collect(slot, inbox);
-  } else {
-    deliver(slot, inbox);
-  }
+  deliver(next_slot(), inbox);
   ring_->frames_read.store(++frames_read_);
-  return (ring_->wants_room.load() && ring_->wants_room.exchange(false)) || in_place;
-}
-
-void RingReader::collect(Slot& slot, Inbox& inbox) {
-  if (ring_->refusal.load(std::memory_order_relaxed) != 0) return;
-  std::byte* landing = inbox.landing(slot.header, slot.size);
-  if (landing == nullptr) return;
-  const Loan::Outcome outcome = slot.loan.collect(ring_->lender, landing, slot.size);
-  if (outcome == Loan::Outcome::collected) TOCSIN_ASSERT(inbox.on_landed(slot.header, slot.size));
-  if (outcome == Loan::Outcome::refused) ring_->refusal.store(frames_read_ + 1);
+  return ring_->wants_room.load() && ring_->wants_room.exchange(false);
 }
 
 void RingReader::deliver(const Slot& slot, Inbox& inbox) {

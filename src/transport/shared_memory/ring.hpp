@@ -4,7 +4,7 @@
 // writer killed at any instruction leaves a whole frame or none, and nothing is ever locked.
 //
 // A frame has a slot of one cache line, which the reader polls: a small message costs one transfer
-// between cores. A longer payload lies in an area behind the slots, or stays where it is, on loan.
+// between cores. A longer payload lies in an area behind the slots.
 #pragma once
 
 #include <array>
@@ -13,11 +13,10 @@
 #include <cstdint>
 
 #include "transport/link.hpp"
-#include "transport/shared_memory/loan.hpp"
 
 namespace tocsin::transport {
 
-enum class Carriage : std::uint32_t { sent, lent_as_copy, lent_in_place };
+enum class Carriage : std::uint32_t { sent, lent };
 
 struct alignas(64) Slot {
   static constexpr std::size_t inline_max = 24;
@@ -29,7 +28,6 @@ struct alignas(64) Slot {
   union {
     std::array<std::byte, inline_max> bytes;
     std::uint64_t position;  // In the area, counting every lap.
-    Loan loan;
   };
 };
 static_assert(sizeof(Slot) == 64);
@@ -42,10 +40,6 @@ struct Ring {
   std::atomic<std::uint64_t> position_read;
   // Raised by a writer that found no room, and lowered by the reader that wakes it.
   std::atomic<bool> wants_room;
-  // One more than the number of the first loan that could not be collected. No later one is.
-  std::atomic<std::uint64_t> refusal;
-
-  alignas(128) Lender lender;
 
   alignas(128) std::array<Slot, slot_count> slots;
 };
@@ -58,19 +52,6 @@ class RingWriter {
 
   // Returns false if there is no room.
   [[nodiscard]] bool write(const Header& header, ByteView payload, Carriage carriage);
-
-  // Frames are numbered from 0.
-  [[nodiscard]] std::uint64_t frames_written() const { return frames_written_; }
-  [[nodiscard]] bool was_read(std::uint64_t frame);
-  // Of a frame that was read: whether its loan was refused.
-  [[nodiscard]] bool was_refused(std::uint64_t frame) const {
-    const std::uint64_t refusal = ring_->refusal.load();
-    return refusal != 0 && refusal <= frame + 1;
-  }
-  // Of a frame that has not been seen to be read.
-  [[nodiscard]] Loan& loan(std::uint64_t frame) const {
-    return ring_->slots[frame % Ring::slot_count].loan;
-  }
 
  private:
   [[nodiscard]] bool has_slot() const { return frames_written_ - frames_read_ < Ring::slot_count; }
@@ -100,7 +81,6 @@ class RingReader {
   [[nodiscard]] bool read(Inbox& inbox);
 
  private:
-  void collect(Slot& slot, Inbox& inbox);
   void deliver(const Slot& slot, Inbox& inbox);
   [[nodiscard]] Slot& next_slot() const { return ring_->slots[frames_read_ % Ring::slot_count]; }
 

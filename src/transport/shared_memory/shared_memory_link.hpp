@@ -10,12 +10,13 @@
 #include "board/board.hpp"
 #include "transport/link.hpp"
 #include "transport/shared_memory/ring.hpp"
+#include "transport/shared_memory/showcase.hpp"
 
 namespace tocsin::transport {
 
-// A link within a node: one ring each way, in memory that only the two ends map. What is sent is
-// copied in and out. What is lent is copied once, by the receiver, unless the system refuses that;
-// from then on it goes through the ring as well. Neither end ever writes to the other's buffers.
+// A link within a node: one ring each way, in memory that only the two ends map. What is sent or
+// lent is copied in and out, so the link holds on to nothing. What is shown is copied once, by the
+// receiver. Neither end ever writes to the other's buffers.
 class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
  public:
   // Which of the two rings this end writes. A link to oneself reads the ring that it writes.
@@ -29,36 +30,31 @@ class SharedMemoryLink final : public Link, public Listed<SharedMemoryLink> {
   [[nodiscard]] bool was_opened() const override { return static_cast<bool>(memory_); }
   bool send(const Header& header, ByteView payload) override;
   std::size_t lend(const Header& header, ByteView payload) override;
-  [[nodiscard]] Mark mark() const override { return writer_.frames_written(); }
+  [[nodiscard]] Mark mark() const override { return 0; }
   [[nodiscard]] bool has_left(Mark /*mark*/) const override { return true; }
-  [[nodiscard]] bool has_returned(Mark mark) const override {
-    return loans_.empty() || loans_.front().frame >= mark;
+  [[nodiscard]] bool has_returned(Mark /*mark*/) const override { return true; }
+  void recall(const Header& /*header*/) override {}
+  bool show(std::uint32_t number, const std::byte* bytes) override {
+    return was_opened() && own_showcase_->show(number, bytes);
   }
-  void recall(const Header& header) override;
+  void withdraw(std::uint32_t number) override;
+  bool fetch(std::uint32_t number, std::size_t offset, std::span<std::byte> to) override {
+    return peers_showcase_->fetch(number, offset, to);
+  }
+  [[nodiscard]] bool is_prompt() const override { return end_ != End::both && !board_.crowded(); }
   void wake_peer() override;
-  bool receive() override {
-    const bool settled = !loans_.empty() && settle_loans();
-    return (was_opened() && reader_.has_frame() && drain()) || settled;
-  }
+  bool receive() override { return was_opened() && reader_.has_frame() && drain(); }
 
  private:
-  struct OpenLoan {
-    Header header;
-    ByteView bytes;
-    std::uint64_t frame;
-  };
-
   void map(int descriptor);
   bool write(const Header& header, ByteView payload, Carriage carriage);
-  std::size_t lend_as_copy(const Header& header, ByteView payload);
-  bool settle_loans();
   bool drain();
 
   Mapping memory_;
   RingReader reader_;
-  std::vector<OpenLoan> loans_;  // Oldest first.
   RingWriter writer_;
-  bool loans_refused_ = false;
+  Showcase* own_showcase_ = nullptr;
+  Showcase* peers_showcase_ = nullptr;
   ProcessId peer_;
   Inbox& inbox_;
   board::Board& board_;

@@ -20,6 +20,7 @@ TEST(Peer, RefusesFramesThatMakeNoSense) {
   EXPECT_FALSE(takes({.kind = FrameKind::whole, .lane = Lane{lane_count}}));
   EXPECT_FALSE(takes({.kind = FrameKind::retract, .lane = Lane{lane_count}}));
   EXPECT_FALSE(takes({.kind = FrameKind::piece}));
+  EXPECT_FALSE(takes({.kind = FrameKind::body, .size = 8}, 7));
   EXPECT_FALSE(takes({.kind = FrameKind{99}}));
   EXPECT_TRUE(busy.empty());
 }
