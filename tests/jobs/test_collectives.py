@@ -6,7 +6,7 @@ from harness import program
 COLLECTIVES = 16  # That collective_faults goes through, with a fault in each.
 
 
-@pytest.mark.parametrize("ranks, nodes", [(1, 1), (2, 1), (2, 2), (5, 1), (7, 3), (13, 4), (19, 9)])
+@pytest.mark.parametrize("ranks, nodes", [(1, 1), (2, 1), (2, 2), (5, 1), (9, 1), (7, 3), (13, 4), (19, 9)])
 def test_each_matches_its_definition(run, ranks, nodes):
     job = run(program("collectives"), 0, 1, 300, 33001, ranks=ranks, nodes=nodes)
     assert job.status == 0 and len(job.records("done")) == ranks
@@ -29,6 +29,16 @@ def test_a_fault_in_each_unblocks_everyone(run, fault, moment, count):
     ranks = 21 if fault == "kill" else 11
     job = run(program("collective_faults"), fault, moment, count, count + len(moment),
               ranks=ranks, nodes=4)
+    survivors = ranks - COLLECTIVES if fault == "kill" else ranks
+    assert job.status == 0 and job.records("done") == [{"size": survivors}] * survivors
+
+
+@pytest.mark.parametrize("count", [4000, 70000])
+@pytest.mark.parametrize("moment", ["started", "random"])
+@pytest.mark.parametrize("fault", ["kill", "revoke"])
+def test_a_fault_where_all_fetch_from_all_unblocks_everyone(run, fault, moment, count):
+    ranks = 19 if fault == "kill" else 9
+    job = run(program("collective_faults"), fault, moment, count, count + len(moment), ranks=ranks)
     survivors = ranks - COLLECTIVES if fault == "kill" else ranks
     assert job.status == 0 and job.records("done") == [{"size": survivors}] * survivors
 

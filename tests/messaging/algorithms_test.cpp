@@ -74,7 +74,8 @@ class Algorithms : public testing::TestWithParam<Nodes> {
   // Runs a reduction in every way. `check` gets each rank's result, and the totals up to each rank.
   template <typename Write, typename Check>
   void reduce_in_every_way(Write write, Check check) {
-    for (const std::size_t count : {1, 3, 300, 4099, 8209}) {
+    for (const std::size_t count : {1, 3, 300, 4099, 8209, 33001}) {
+      if (count * size > 400'000 && count > 8209) continue;
       for (const int flags : {0, 1, 2, 3}) {
         const Way way{flags % 2 == 1, flags / 2 == 1, count};
         SCOPED_TRACE(testing::Message() << "count " << count << ", flags " << flags);
@@ -206,7 +207,7 @@ TEST_P(Algorithms, ReduceScatter) {
 }
 
 TEST_P(Algorithms, Broadcast) {
-  for (const std::size_t count : {1, 1000, 33001}) {
+  for (const std::size_t count : {1, 1000, 1500, 33001}) {
     for (const int root : roots()) {
       std::vector values(size, Words(count));
       values[root] = words_of(root, count);
@@ -308,9 +309,10 @@ TEST_P(Algorithms, Alltoall) {
 
 INSTANTIATE_TEST_SUITE_P(Layouts, Algorithms,
                          testing::Values(in_blocks(1, 1), in_blocks(2, 1), in_blocks(3, 1),
-                                         in_blocks(4, 1), in_blocks(19, 1), in_blocks(7, 7),
-                                         in_blocks(16, 4), in_blocks(23, 5), in_blocks(101, 19),
-                                         shuffled(in_blocks(13, 3)), shuffled(in_blocks(70, 9)),
+                                         in_blocks(4, 1), in_blocks(11, 1), in_blocks(19, 1),
+                                         in_blocks(7, 7), in_blocks(16, 4), in_blocks(23, 5),
+                                         in_blocks(101, 19), shuffled(in_blocks(13, 3)),
+                                         shuffled(in_blocks(70, 9)),
                                          Nodes{5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 5, 2, 9, 9, 9}));
 
 // A rank that talked to every other would need thousands of sockets.

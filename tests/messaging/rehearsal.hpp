@@ -23,7 +23,7 @@ class Rehearsal {
   using Write = std::function<void(Schedule&, const Layout&)>;
 
   // Rank r is on node `nodes[r]`.
-  explicit Rehearsal(const std::vector<int>& nodes, int cores = 4) : ranks_(nodes.size()) {
+  explicit Rehearsal(const std::vector<int>& nodes, int cores = 12) : ranks_(nodes.size()) {
     std::vector<ProcessId> members;
     for (const int node : nodes) members.push_back({node_at(node)});
     std::vector<int> peers(nodes.size());

@@ -59,7 +59,16 @@ int Layout::rank_at(int position, int root) const {
   return ordered_ranks_[(node_starts_[node] + onward) % size()];
 }
 
-Tree Layout::tree(int root, int radix) const {
+const Tree& Layout::tree(int root, int radix) const {
+  if (root != last_root_ || radix != last_radix_) {
+    last_tree_ = make_tree(root, radix);
+    last_root_ = root;
+    last_radix_ = radix;
+  }
+  return *last_tree_;
+}
+
+Tree Layout::make_tree(int root, int radix) const {
   const Place origin = places_[root];
   // The position at which the node `distance` after the root's begins.
   const auto start_of = [&](int distance) {

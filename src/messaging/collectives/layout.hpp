@@ -2,6 +2,7 @@
 // by itself: there are no hidden communicators to make, revoke or repair.
 #pragma once
 
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -42,14 +43,15 @@ class Layout {
   [[nodiscard]] int node_start(int node) const { return node_starts_[node]; }
 
   // A tree that enters each node once. Its positions are node order, turned so that `root`'s node
-  // comes first, and `root` first within it.
-  [[nodiscard]] Tree tree(int root, int radix) const;
+  // comes first, and `root` first within it. It lasts until the next call.
+  [[nodiscard]] const Tree& tree(int root, int radix) const;
   [[nodiscard]] int rank_at(int position, int root = 0) const;
 
  private:
   [[nodiscard]] int node_size(int node) const {
     return node_starts_[node + 1] - node_starts_[node];
   }
+  [[nodiscard]] Tree make_tree(int root, int radix) const;
   [[nodiscard]] Team team_on(int node, int self) const;
 
   struct Place {
@@ -69,6 +71,11 @@ class Layout {
   int lane_count_ = 1;
   bool in_order_ = true;
   bool roomy_ = false;
+
+  // Programs mostly keep to one root.
+  mutable std::optional<Tree> last_tree_;
+  mutable int last_root_ = 0;
+  mutable int last_radix_ = 0;
 };
 
 }  // namespace tocsin::messaging::collectives

@@ -5,13 +5,6 @@
 
 namespace tocsin::messaging::collectives {
 
-void Schedule::copy(ConstBuffer from, Buffer to) {
-  if (from.size() == 0 || (from.base == to.base && from.type == to.type)) return;
-  keep(*from.type);
-  keep(*to.type);
-  steps_.push_back({.kind = Step::Kind::copy, .from = from, .to = to});
-}
-
 Buffer Schedule::scratch_bytes(std::size_t size) {
   return writable_buffer_of({scratch_.take(size), size});
 }

@@ -19,9 +19,11 @@ class Pool;
 struct Step {
   enum class Kind : std::uint8_t { send, receive, wait, copy, combine, pool, share };
 
+  Step(Kind its_kind, int its_peer) : kind(its_kind), peer(its_peer) {}
+
   Kind kind;
   bool lent = false;  // Of a send.
-  int peer = 0;       // A place in the context's members.
+  int peer;           // A place in the context's members.
   ConstBuffer from;
   const void* right = nullptr;  // `from.base` is the left operand.
   Buffer to;
@@ -33,37 +35,45 @@ class Schedule {
  public:
   using Sequel = std::function<void(Schedule&)>;
 
-  void send(int peer, ConstBuffer from) {
+  void send(int peer, const ConstBuffer& from) {
     keep(*from.type);
-    steps_.push_back({.kind = Step::Kind::send, .peer = peer, .from = from});
+    assign(add(Step::Kind::send, peer).from, from);
   }
-  // A send that waits for its receive, so that a peer on this node can copy it once and not twice.
-  void lend(int peer, ConstBuffer from) {
+  // One of many sends at once. A peer on this node fetches the bytes, unless they are few.
+  void lend(int peer, const ConstBuffer& from) {
     send(peer, from);
     steps_.back().lent = true;
   }
-  void receive(int peer, Buffer to) {
+  void receive(int peer, const Buffer& to) {
     keep(*to.type);
-    steps_.push_back({.kind = Step::Kind::receive, .peer = peer, .to = to});
+    assign(add(Step::Kind::receive, peer).to, to);
   }
   void wait() {
-    if (!steps_.empty() && steps_.back().kind != Step::Kind::wait) {
-      steps_.push_back({.kind = Step::Kind::wait});
-    }
+    if (!steps_.empty() && steps_.back().kind != Step::Kind::wait) add(Step::Kind::wait);
   }
-  void copy(ConstBuffer from, Buffer to);
+  void copy(const ConstBuffer& from, const Buffer& to) {
+    if (from.size() == 0 || (from.base == to.base && from.type == to.type)) return;
+    keep(*from.type);
+    keep(*to.type);
+    Step& step = add(Step::Kind::copy);
+    assign(step.from, from);
+    assign(step.to, to);
+  }
   // As Reduction::combine, with the reduction given to `reduce_with`.
-  void combine(const void* left, const void* right, Buffer result) {
+  void combine(const void* left, const void* right, const Buffer& result) {
     keep(*result.type);
-    steps_.push_back({.kind = Step::Kind::combine, .from = {left}, .right = right, .to = result});
+    Step& step = add(Step::Kind::combine);
+    step.from.base = left;
+    step.right = right;
+    assign(step.to, result);
   }
   // Pool::combine and Pool::share. They hold up the steps that follow.
-  void combine_in_pool(const void* input, Buffer result) {
-    steps_.push_back({.kind = Step::Kind::pool, .from = {input}, .to = result});
+  void combine_in_pool(const void* input, const Buffer& result) {
+    Step& step = add(Step::Kind::pool);
+    step.from.base = input;
+    assign(step.to, result);
   }
-  void share_from_pool(Buffer result) {
-    steps_.push_back({.kind = Step::Kind::share, .to = result});
-  }
+  void share_from_pool(const Buffer& result) { assign(add(Step::Kind::share).to, result); }
   // For steps that depend on what was received: `sequel` adds them when all the others are over.
   void then(Sequel sequel) { sequel_ = std::move(sequel); }
 
@@ -91,6 +101,16 @@ class Schedule {
   void clear();
 
  private:
+  // A step is filled where it will lie, word by word. Loading whole what was just stored in parts
+  // stalls the processor, and took a third of a short collective's time.
+  Step& add(Step::Kind kind, int peer = 0) { return steps_.emplace_back(kind, peer); }
+  template <typename Memory>
+  static void assign(TypedMemory<Memory>& to, const TypedMemory<Memory>& from) {
+    to.base = from.base;
+    to.count = from.count;
+    to.type = from.type;
+  }
+
   std::vector<Step> steps_;
   std::vector<DatatypeRef> types_;
   Reduction reduction_;

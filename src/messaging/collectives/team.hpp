@@ -14,10 +14,12 @@ struct Team {
 
   [[nodiscard]] int size() const { return static_cast<int>(peers.size()); }
   [[nodiscard]] int operator[](int place) const { return peers[place]; }
-  // The peer `distance` places further round the ring, in either direction.
-  [[nodiscard]] int around(int distance) const {
-    return peers[(self + distance + size()) % size()];
+  // The place `distance` further round the ring, in either direction and by less than a lap.
+  [[nodiscard]] int place_around(int distance) const {
+    const int place = self + distance;
+    return place < 0 ? place + size() : place < size() ? place : place - size();
   }
+  [[nodiscard]] int around(int distance) const { return peers[place_around(distance)]; }
 };
 
 // A team cut into `count` runs of nearly equal length, for algorithms that want a power of two.

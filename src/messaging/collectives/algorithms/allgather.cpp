@@ -58,18 +58,22 @@ void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const
     return packed.slice(offsets[position], offsets[position + 1] - offsets[position]);
   };
   const int own_position = layout.node_start(layout.leaders().self) + layout.node().self;
-  schedule.copy(mine, direct ? all[layout.self()] : block_at(own_position));
+  const Buffer own_block = direct ? all[layout.self()] : block_at(own_position);
 
   const bool much_data = packed.count > layout.size() * short_message;
-  if (layout.roomy() && much_data && layout.size() <= small_group) {
+  const bool to_all = is_close_knit(layout) && much_data;
+  const bool copies_later = to_all && mine.contiguous();  // While the others fetch it.
+  if (!copies_later) schedule.copy(mine, own_block);
+  if (to_all) {
     const ConstBuffer own = mine.contiguous() ? mine : ConstBuffer(block_at(own_position));
     const Team team = layout.all();
     for (int distance = 1; distance < team.size(); ++distance) {
-      schedule.receive(team.around(-distance),
-                       block_at((team.self - distance + team.size()) % team.size()));
-      own.size() > worth_lending ? schedule.lend(team.around(distance), own)
-                                 : schedule.send(team.around(distance), own);
+      schedule.lend(team.around(distance), own);
     }
+    for (int distance = 1; distance < team.size(); ++distance) {
+      schedule.receive(team.around(-distance), block_at(team.place_around(-distance)));
+    }
+    if (copies_later) schedule.copy(mine, own_block);
     schedule.wait();
   } else if (layout.roomy() || (layout.node_count() == 1 && much_data)) {
     circulate(schedule, layout.all(), packed, {offsets.data(), offsets.size()});

@@ -1,8 +1,6 @@
 // A message goes down a tree that enters each node once: log(ranks) latencies, but the root sends
 // all of it log2(nodes) times. So a long one, among enough nodes or cores, is scattered and then
 // gathered by all (van de Geijn's algorithm), in which nobody sends more than twice its size.
-#include <algorithm>
-
 #include "messaging/collectives/algorithms/patterns.hpp"
 
 namespace tocsin::messaging::collectives {
@@ -29,19 +27,43 @@ void scatter_and_gather(Schedule& schedule, const Layout& layout, Buffer buffer,
   if (staged && !is_root) schedule.copy(bytes, buffer);
 }
 
+// The same among the cores of one node: in one step each, and without a copy at the root.
+void deal_and_swap(Schedule& schedule, Team team, Buffer buffer, int root) {
+  const Buffer bytes =
+      buffer.contiguous()
+          ? writable_buffer_of({static_cast<std::byte*>(buffer.first_byte()), buffer.size()})
+          : schedule.scratch_bytes(buffer.size());
+  const Shares shares = Shares::even(bytes.count, team.size(), root);
+  if (team.self == root) {
+    if (!buffer.contiguous()) schedule.copy(buffer, bytes);
+    for (int distance = 1; distance < team.size(); ++distance) {
+      schedule.lend(team.around(distance), shares.of(bytes, team.place_around(distance)));
+    }
+    return schedule.wait();
+  }
+  schedule.receive(team[root], shares.of(bytes, team.self));
+  schedule.wait();
+  swap_shares(schedule, team, shares, bytes, root);
+  if (!buffer.contiguous()) schedule.copy(bytes, buffer);
+}
+
 }  // namespace
 
 void broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root) {
   constexpr std::size_t worth_scattering = 256 << 10;
+  constexpr std::size_t share_min = 1 << 10;
   constexpr int enough = 8;
   const bool many_copy_at_once = (layout.roomy() ? layout.size() : layout.node_count()) >= enough;
   if (buffer.size() == 0) return;
+  const std::size_t worth_dealing =
+      many_copy_at_once ? layout.size() * share_min : worth_scattering;
+  if (is_close_knit(layout) && buffer.size() >= worth_dealing) {
+    return deal_and_swap(schedule, layout.all(), buffer, root);
+  }
   if (buffer.size() >= worth_scattering && many_copy_at_once) {
     return scatter_and_gather(schedule, layout, buffer, root);
   }
-  // Where every rank has a core, a hop costs little more than a send, so the tree is less flat.
-  const int radix = std::min(radix_for(buffer.size()), layout.roomy() ? 4 : 8);
-  send_down(schedule, layout.tree(root, radix), buffer);
+  send_down(schedule, layout.tree(root, radix_for(buffer.size(), layout)), buffer);
 }
 
 }  // namespace tocsin::messaging::collectives

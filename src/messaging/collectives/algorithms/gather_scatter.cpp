@@ -13,8 +13,6 @@
 namespace tocsin::messaging::collectives {
 namespace {
 
-constexpr int radix = 8;
-
 // Between a rank and one nearer the leaves: gathering receives, and scattering sends.
 void transfer_below(Schedule& schedule, int peer, Buffer block) { schedule.receive(peer, block); }
 void transfer_below(Schedule& schedule, int peer, ConstBuffer block) { schedule.send(peer, block); }
@@ -59,7 +57,10 @@ class Funnel {
   static void write(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all, Own mine,
                     int root, Sizes sizes) {
     const bool is_root = layout.self() == root;
-    if (layout.size() <= small_group) {
+    // Among cores, a root takes longer to send short blocks than a tree takes to pass them on.
+    const bool root_is_busy = !gathers && sizes == Sizes::equal && layout.roomy() &&
+                              layout.size() >= 8 && mine.size() <= 128;
+    if (layout.size() <= small_group && !root_is_busy) {
       is_root ? star_root(schedule, layout, all) : star_leaf(schedule, layout.all()[root], mine);
     } else {
       by_tree(schedule, layout, all, mine, root, sizes);
@@ -94,7 +95,7 @@ class Funnel {
 
   static void by_tree(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all,
                       Own mine, int root, Sizes sizes) {
-    const Tree tree = layout.tree(root, radix);
+    const Tree tree = layout.tree(root, layout.size() <= small_group ? 2 : 8);
     const SizeTable table(schedule, tree.mine, mine.size());
     const std::span blocks = scratch_filled(schedule, tree.parent ? 0 : layout.size(), Block());
     for (int position = 0; position < std::ssize(blocks); ++position) {

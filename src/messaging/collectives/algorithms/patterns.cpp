@@ -56,7 +56,7 @@ void circulate(Schedule& schedule, Team team, Buffer bytes, std::span<const std:
 }
 
 void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstBlocks& to_each,
-                     const Blocks& from_each, Reach reach) {
+                     const Blocks& from_each) {
   // In turn t a rank sends t places ahead, so nobody is everybody's target at once.
   constexpr int turns_at_once = 32;
   const int turns = std::max(own_size, others.size());
@@ -68,9 +68,7 @@ void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstB
       schedule.receive(others[source], from_each[source]);
     }
     if (target < others.size() && to_each[target].size() > 0) {
-      const ConstBuffer block = to_each[target];
-      const bool lends = reach == Reach::this_node && block.size() > worth_lending;
-      lends ? schedule.lend(others[target], block) : schedule.send(others[target], block);
+      schedule.lend(others[target], to_each[target]);
     }
     if ((turn + 1) % turns_at_once == 0) schedule.wait();
   }

@@ -1,7 +1,9 @@
 // The parts that algorithms are put together from. Each ends with all its transfers waited for.
 #pragma once
 
+#include <algorithm>
 #include <cstddef>
+#include <optional>
 #include <span>
 
 #include "messaging/collectives/algorithms.hpp"
@@ -12,14 +14,19 @@ namespace tocsin::messaging::collectives {
 // parent, so its tree is binomial.
 inline constexpr std::size_t short_message = 2048;
 [[nodiscard]] constexpr int radix_for(std::size_t size) { return size <= short_message ? 8 : 2; }
+// Where every rank has a core, a hop costs little more than a send, so the tree is less flat.
+[[nodiscard]] inline int radix_for(std::size_t size, const Layout& layout) {
+  return std::min(radix_for(size), layout.roomy() ? 4 : 8);
+}
 
 // Up to this many ranks, one may deal with all the others directly. Beyond, a rank must keep to a
 // few peers: each costs a connection and its buffers.
 inline constexpr int small_group = 64;
 
-// A rank that sends more than this to each of many neighbours would fill its cache with their
-// rings.
-inline constexpr std::size_t worth_lending = 32 << 10;
+// Whether each rank may deal with every other at no more cost than the copying.
+[[nodiscard]] inline bool is_close_knit(const Layout& layout) {
+  return layout.roomy() && layout.size() > 1 && layout.size() <= small_group;
+}
 
 // Copies the root's buffer to all.
 void send_down(Schedule& schedule, const Tree& tree, Buffer buffer);
@@ -33,11 +40,35 @@ void circulate(Schedule& schedule, Team team, Buffer bytes, std::span<const std:
 
 // Sends block p to place p and receives block p from it, directly. `own_size` is the size of this
 // rank's group, which is not `others` on an intercommunicator.
-enum class Reach { anywhere, this_node };
 void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstBlocks& to_each,
-                     const Blocks& from_each, Reach reach = Reach::anywhere);
+                     const Blocks& from_each);
 
-// Two ways to reduce for everyone.
+// A message cut into one run of items for each place of a small group.
+class Shares {
+ public:
+  [[nodiscard]] static Shares even(std::size_t count, int places,
+                                   std::optional<int> left_out = std::nullopt);
+  [[nodiscard]] static Shares counted(std::span<const int> counts);
+
+  template <typename Memory>
+  [[nodiscard]] TypedMemory<Memory> of(const TypedMemory<Memory>& whole, int place) const {
+    return whole.slice(starts_[place], starts_[place + 1] - starts_[place]);
+  }
+  [[nodiscard]] std::size_t largest() const;
+
+ private:
+  boost::container::small_vector<std::size_t, small_group + 1> starts_{0};
+};
+
+// Each place gets the total of its share. The operation must commute. `result` may be its own
+// share of `whole`, but no other part of that.
+void combine_shares(Schedule& schedule, Team team, const Shares& shares, ConstBuffer whole,
+                    Buffer result);
+// Each place has its share of `whole`; afterwards each has all. One that is left out does not call.
+void swap_shares(Schedule& schedule, Team team, const Shares& shares, Buffer whole,
+                 std::optional<int> left_out = std::nullopt);
+
+// Two more ways to reduce for everyone.
 void allreduce_by_exchange(Schedule& schedule, const Layout& layout, const void* input,
                            Buffer result);
 // Every rank needs the room of a `result`, even if only the first is to get it.

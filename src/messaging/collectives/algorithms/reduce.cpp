@@ -1,13 +1,30 @@
 // Combines up a tree that enters each node once: log(ranks) latencies, and the whole message on
 // every edge. An operation that does not commute needs a tree in rank order, which ends at rank 0,
-// and so one more hop to any other root. So does halving, by which all ranks share a long message's
-// work.
+// and so one more hop to any other root. All ranks share a long message's work, by halving, which
+// also ends at rank 0, or else directly.
 #include "messaging/collectives/algorithms/patterns.hpp"
 
 namespace tocsin::messaging::collectives {
 namespace {
 
 constexpr std::size_t worth_halving = 64 << 10;
+constexpr std::size_t worth_sharing = 256 << 10;
+
+void reduce_by_shares(Schedule& schedule, Team team, ConstBuffer input, void* result, int root) {
+  const Shares shares = Shares::even(input.count, team.size());
+  if (team.self != root) {
+    const Buffer total = schedule.scratch_like(shares.of(input, team.self));
+    combine_shares(schedule, team, shares, input, total);
+    schedule.send(team[root], total);
+    return schedule.wait();
+  }
+  const Buffer whole{result, input.count, input.type};
+  combine_shares(schedule, team, shares, input, shares.of(whole, root));
+  for (int distance = 1; distance < team.size(); ++distance) {
+    schedule.receive(team.around(distance), shares.of(whole, team.place_around(distance)));
+  }
+  schedule.wait();
+}
 
 void reduce_long(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result,
                  int root) {
@@ -25,13 +42,18 @@ void reduce_long(Schedule& schedule, const Layout& layout, ConstBuffer input, vo
 
 void reduce(Schedule& schedule, const Layout& layout, ConstBuffer input, void* result, int root) {
   if (input.size() == 0) return;
-  if (input.size() >= worth_halving && layout.size() > 2) {
+  if (is_close_knit(layout) && schedule.reduction().commutative()) {
+    if (input.size() >= worth_sharing && layout.size() > 2) {
+      return reduce_by_shares(schedule, layout.all(), input, result, root);
+    }
+  } else if (input.size() >= worth_halving && layout.size() > 2) {
     return reduce_long(schedule, layout, input, result, root);
   }
-  const int radix = radix_for(input.size());
+  const int radix = radix_for(input.size(), layout);
   const int top = schedule.reduction().commutative() ? root : 0;
-  const Tree tree =
-      may_go_by_node(schedule, layout) ? layout.tree(top, radix) : Tree(layout.all(), radix);
+  std::optional<Tree> in_rank_order;
+  const Tree& tree = may_go_by_node(schedule, layout) ? layout.tree(top, radix)
+                                                      : in_rank_order.emplace(layout.all(), radix);
 
   const bool is_root = layout.self() == root;
   Buffer accumulator{result, input.count, input.type};
