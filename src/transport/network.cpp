@@ -81,7 +81,11 @@ bool Network::poll_memory() {
 
 bool Network::poll_sockets() {
   if (tcp_links_.empty()) return false;
-  bool any = poller_.dispatch();
+  // With one socket there is nothing to choose, and asking first would add a system call.
+  TcpLink& first = tcp_links_.front();
+  const bool just_read = &first == &tcp_links_.back() && !fabric_ && !poller_.has_events() &&
+                         first.is_between_records();
+  bool any = just_read ? first.try_to_read() : poller_.dispatch();
   const Instant now = coarse_now();
   if (now >= next_tending_) {
     next_tending_ = now + tending_interval;

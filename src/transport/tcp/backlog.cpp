@@ -6,7 +6,25 @@
 #include <array>
 #include <cerrno>
 
+#include "base/copy_bytes.hpp"
+
 namespace tocsin::transport {
+namespace {
+
+// The kernel takes one short piece faster than it takes two.
+ssize_t write_parts(int socket, const msghdr& message, std::size_t size) {
+  constexpr int flags = MSG_DONTWAIT | MSG_NOSIGNAL;
+  std::array<std::byte, 2048> joined;
+  if (size > joined.size()) return sendmsg(socket, &message, flags);
+  std::byte* end = joined.data();
+  for (const iovec& part : std::span(message.msg_iov, message.msg_iovlen)) {
+    copy_bytes({static_cast<const std::byte*>(part.iov_base), part.iov_len}, end);
+    end += part.iov_len;
+  }
+  return send(socket, joined.data(), size, flags);
+}
+
+}  // namespace
 
 void Backlog::Record::copy_payload() {
   if (!copy.empty()) return;
@@ -49,7 +67,7 @@ bool Backlog::write_to(int socket) {
       }
     }
 
-    const ssize_t taken = sendmsg(socket, &message, MSG_DONTWAIT | MSG_NOSIGNAL);
+    const ssize_t taken = write_parts(socket, message, offered);
     if (taken < 0) return errno == EAGAIN;
     count_written(taken);
     if (static_cast<std::size_t>(taken) < offered) break;

@@ -37,6 +37,7 @@ class Poller {
   void wait(Duration limit);
   // Handles the events that `wait` kept, or else those ready now. Returns whether there were any.
   bool dispatch();
+  [[nodiscard]] bool has_events() const { return event_count_ > 0; }
 
   // Room to read into, for use within one call.
   [[nodiscard]] std::span<std::byte> scratch() { return {scratch_.get(), scratch_size}; }

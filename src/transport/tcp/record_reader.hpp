@@ -35,6 +35,8 @@ class RecordReader {
   // Takes the next bytes of the stream. Returns false if they are malformed.
   [[nodiscard]] bool consume(ByteView bytes, Sink& sink);
 
+  [[nodiscard]] bool is_between_records() const { return preamble_read_ == 0; }
+
  private:
   [[nodiscard]] bool has_preamble() const { return preamble_read_ == sizeof(Preamble); }
   [[nodiscard]] bool is_lent() const { return preamble_.kind >= RecordKind::lent; }

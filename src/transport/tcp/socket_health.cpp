@@ -23,11 +23,24 @@ constexpr int unanswered_max = 4;
 constexpr int resend_timeout_option = 45;
 constexpr Duration resend_timeout_min = 20ms;
 
+bool stays_on_this_machine(int socket) {
+  sockaddr_in here{};
+  sockaddr_in there{};
+  socklen_t size = sizeof here;
+  return getsockname(socket, reinterpret_cast<sockaddr*>(&here), &size) == 0 &&
+         here.sin_family == AF_INET &&
+         getpeername(socket, reinterpret_cast<sockaddr*>(&there), &size) == 0 &&
+         here.sin_addr.s_addr == there.sin_addr.s_addr;
+}
+
 }  // namespace
 
 void tune_socket(int socket) {
   set_option(socket, IPPROTO_TCP, TCP_NODELAY, 1);
   set_option(socket, IPPROTO_TCP, resend_timeout_option, resend_timeout_min / 1us);
+  // Within a machine there is no network to congest, and a default such as BBR paces by timers.
+  // Reno is the one that every user may choose.
+  if (stays_on_this_machine(socket)) setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, "reno", 4);
   set_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
   set_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, 10);
   set_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, 2);

@@ -118,6 +118,11 @@ void TcpLink::tend() {
   receipt_overdue_ = weight_unreported_ > 0;
 }
 
+bool TcpLink::is_between_records() const {
+  return backlog_.all_written() && connections_.size() == 1 &&
+         connections_.front().reader.is_between_records();
+}
+
 void TcpLink::on_ready(bool hung_up) {
   read_connections(hung_up);
   write();

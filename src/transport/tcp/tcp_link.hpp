@@ -42,6 +42,11 @@ class TcpLink final : public Link,
   void recall(const Header& header) override { backlog_.copy_those_with(header); }
   bool receive() override { return read_connections(true); }
 
+  // Whether nothing is half sent or half received, so that all there is to do is to read.
+  [[nodiscard]] bool is_between_records() const;
+  // Reads without having been told that there is anything. Returns whether there was.
+  bool try_to_read() { return read_connections(false); }
+
   // Call a few times a second: replaces a broken or silent connection, and sends overdue receipts.
   void tend();
 
