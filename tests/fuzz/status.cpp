@@ -3,6 +3,7 @@
 #include <stdexcept>
 
 #include "agent/status/credentials.hpp"
+#include "agent/status/tickets.hpp"
 #include "cli/status/picture.hpp"
 #include "input.hpp"
 
@@ -16,6 +17,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   const auto forgery = input.draw<Bytes>();
   TOCSIN_ASSERT(!credentials.open_knock(forgery));
   TOCSIN_ASSERT(!credentials.open(Credentials::Step::question, {}, forgery));
+  fuzz::check_decoder<Reply>(forgery);
+  fuzz::check_decoder<agent::status::Ticket>(forgery);
 
   Survey survey{.first = input.draw<Snapshot>()};
   for (board::RankBlock& block : survey.first.placement) block.count %= 16;

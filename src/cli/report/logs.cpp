@@ -37,6 +37,15 @@ std::optional<Kind> kind_of(const std::string& event, const std::string& cause) 
   return found == kinds.end() ? std::nullopt : std::optional(found->second);
 }
 
+// These numbers size tables, and are added up and subtracted.
+bool is_in_range(const Line& line) {
+  constexpr Time time_max = Time{1} << 62;  // In the year 2116.
+  const bool is_about_nodes = line.kind == Kind::agent_start || line.kind == Kind::eviction;
+  const std::int64_t number_max = is_about_nodes ? node_count_max : INT32_MAX;
+  return line.time > 0 && line.time < time_max && line.node <= node_count_max &&
+         (line.kind == Kind::checkpoint || (line.number >= 0 && line.number <= number_max));
+}
+
 // Empty for a kind that is not wanted. Throws if the text is no event.
 std::optional<Line> parse(const std::string& text) {
   const Json json = Json::parse(text);
@@ -59,11 +68,7 @@ std::optional<Line> parse(const std::string& text) {
   if (json.contains("ranks") && json["ranks"].is_array()) json["ranks"].get_to(line.ranks);
   if (json.contains("new_nodes")) json["new_nodes"].get_to(line.new_nodes);
 
-  const bool counts_nodes = json.contains("subject") || json.contains("node_count");
-  if (line.time <= 0 || line.node > node_count_max ||
-      (counts_nodes && static_cast<std::uint64_t>(line.number) > node_count_max)) {
-    throw Error("out of range");
-  }
+  if (!is_in_range(line)) throw Error("out of range");
   return line;
 }
 

@@ -1,0 +1,72 @@
+// How the ends of a fabric link meet. The provider is given any name that a peer may send, and
+// nobody without the pass is heard on the fabric, before the introduction or after it.
+#include <cstdlib>
+
+#include "../transport/fake_routes.hpp"
+#include "input.hpp"
+#include "transport/fabric/endpoint.hpp"
+#include "transport/fabric/fabric.hpp"
+
+using namespace tocsin;
+using namespace tocsin::transport;
+
+namespace {
+
+struct ShutInbox final : Inbox {
+  bool on_frame(const Header& /*header*/, ByteView /*payload*/) override { std::abort(); }
+  std::byte* landing(const Header& /*header*/, std::size_t /*size*/) override { std::abort(); }
+  bool on_landed(const Header& /*header*/, std::size_t /*size*/) override { std::abort(); }
+};
+
+// It only resolves: nothing may be sent to an address that the fuzzer made up.
+Endpoint& real_endpoint() {
+  ::setenv("FI_PROVIDER", "tcp", 1);
+  static auto* const endpoint = new Endpoint("127.0.0.1", 2);
+  return *endpoint;
+}
+
+Pass forge(Pass pass, fuzz::Input& input) {
+  (input.draw<bool>() ? pass.link : pass.secret) ^= input.draw<std::uint64_t>() | 1;
+  return pass;
+}
+
+}  // namespace
+
+extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
+  fuzz::Input input(data, size);
+  ShutInbox inbox;
+  Fabric fabric(std::make_unique<FakeDatagrams>());
+  auto& datagrams = static_cast<FakeDatagrams&>(fabric.datagrams());
+  FakeSocket* socket = nullptr;
+  const auto make_socket = [&](Inbox& packets) {
+    auto made = std::make_unique<FakeSocket>(packets);
+    socket = made.get();
+    return made;
+  };
+  FabricLink link(inbox, fabric, make_socket, [](bool) {});
+  TOCSIN_ASSERT(link.send({}, {}));
+  const Pass pass = Packet::from(socket->outgoing.front()).value().head.pass;
+
+  for (Instant now; !input.empty(); now += 100ms) {
+    const Bytes bytes = input.draw<Bytes>();
+    const std::size_t choice = input.below(4);
+    if (choice == 0) {
+      (void)real_endpoint().resolve(bytes);
+      const PacketHead head{forge(pass, input), PacketKind::introduction};
+      TOCSIN_ASSERT(socket->inbox.on_frame({}, Packet{head, bytes}.bytes()));
+    } else if (choice == 1) {
+      datagrams.incoming.push_back(bytes);
+    } else {
+      const PacketHead head{forge(pass, input), input.draw<PacketKind>(),
+                            input.draw<std::uint64_t>(), input.draw<std::uint64_t>()};
+      datagrams.incoming.push_back(Packet{head, bytes}.bytes());
+    }
+    fabric.poll(now);
+    (void)link.send({}, {});
+    // An echo would show that a probe was heard, and data that an echo was.
+    for (const Bytes& sent : std::exchange(datagrams.outgoing, {})) {
+      TOCSIN_ASSERT(Packet::from(sent).value().head.kind == PacketKind::probe);
+    }
+  }
+  return 0;
+}
