@@ -114,7 +114,7 @@ TEST(Reduction, ATieGoesToTheLowerLocation) {
 TEST(Reduction, ExistsOnlyWhereItMakesSense) {
   EXPECT_FALSE(Reduction::of(Operator::bitwise_and, predefined(c_double)));
   EXPECT_FALSE(Reduction::of(Operator::maximum, predefined(c_double_complex)));
-  EXPECT_FALSE(Reduction::of(Operator::sum, predefined(byte)));
+  EXPECT_FALSE(Reduction::of(Operator::sum, predefined(packed)));
   EXPECT_FALSE(Reduction::of(Operator::sum, *made_of({{type(c_int), 0, 2}})));
 }
 
