@@ -1,6 +1,7 @@
 #include "board/attachment.hpp"
 
 #include <poll.h>
+#include <sched.h>
 
 #include <cstdlib>
 
@@ -80,6 +81,13 @@ void Attachment::send(const Request& request, std::span<const int> descriptors) 
     channel_.flush();
   }
   note_risen();
+}
+
+void Attachment::return_lent_priority() {
+  seat_.on_loan = false;
+  const sched_param ordinary{};
+  if (sched_getscheduler(getpid()) != (SCHED_RR | SCHED_RESET_ON_FORK)) return;
+  sched_setscheduler(getpid(), SCHED_OTHER | SCHED_RESET_ON_FORK, &ordinary);
 }
 
 std::optional<Parcel<Reply>> Attachment::receive() {

@@ -32,6 +32,10 @@ class Attachment {
 
   // Says that the process has acted on any news that woke it. Every request says so too.
   void note_risen() { board_.risers().remove(seat_.rising); }
+  // Call this before waiting busily, which would keep all ordinary processes from the core.
+  void return_priority() {
+    if (seat_.on_loan.load(std::memory_order_relaxed)) return_lent_priority();
+  }
 
   [[nodiscard]] bool has_mail() const {
     return seat_.mail.load(std::memory_order_acquire) != mail_seen_;
@@ -47,6 +51,7 @@ class Attachment {
 
  private:
   Attachment(Channel channel, Parcel<Reply> first);
+  void return_lent_priority();
 
   Channel channel_;
   Welcome welcome_;

@@ -8,7 +8,7 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 4;
+constexpr std::uint64_t board_version = 5;
 
 // The memory is sparse: only the pages that are used exist.
 constexpr std::size_t losses_max = 1 << 20;
@@ -89,7 +89,7 @@ void Board::wake_all() {
     }
     any_on_descriptor |= seat.doorbell.serve_summons_on_descriptor();
   }
-  header_->next_to_wake = 0;
+  ask_for_help();
   if (any_on_descriptor) strike_bell(bell_.get());
   help_to_wake();
   // A helper may have been stopped or killed with a seat in hand.

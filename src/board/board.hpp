@@ -49,6 +49,8 @@ class Board {
   // Called by a process that news has woken. Each wake-up costs the waker some microseconds, which
   // on a large node would add up to most of the time from a crash to the last rank.
   void help_to_wake();
+  // Has whoever wakes next go through the seats, for the summonses issued so far.
+  void ask_for_help() { header_->next_to_wake = 0; }
   [[nodiscard]] Risers& risers() { return header_->risers; }
 
   // Until when the agent vouches that the node has not been evicted.

@@ -19,7 +19,7 @@ class Risers {
     if (mark.load(std::memory_order_relaxed) && mark.exchange(false)) count_down();
   }
 
-  [[nodiscard]] bool any() const { return count_ > 0; }
+  [[nodiscard]] std::int32_t count() const { return count_; }
   // Sleeps until none is left, for as long as they keep rising, and for 2 ms at most.
   void await();
   void forget() { count_ = 0; }

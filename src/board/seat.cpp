@@ -7,6 +7,7 @@ namespace tocsin::board {
 void Seat::reset() {
   doorbell.finish();
   rising = false;
+  on_loan = false;
   life.reset();
   wait.erase();
   for (Line& line : lines_) {

@@ -17,6 +17,7 @@ class Seat {
  public:
   alignas(64) Doorbell doorbell;
   Risers::Mark rising;
+  std::atomic<bool> on_loan;  // The process may still have priority that the agent lent it.
   // The agent adds one after each write to the channel, so that looking costs no system call.
   alignas(64) std::atomic<std::uint64_t> mail;
   LifeLock life;

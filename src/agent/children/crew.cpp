@@ -221,13 +221,15 @@ Process* Crew::find(ProcessId process) {
 
 void Crew::await_risers() {
   board::Risers& risers = board_->risers();
-  // A single core may have yet to send what we have forwarded, so there they first try unaided.
-  if (context_.settings.usable_cores == 1) risers.await();
-  if (risers.any()) {
+  // If they must take turns anyway, they first try unaided: their cores may have yet to send what
+  // we have forwarded.
+  if (std::cmp_greater(risers.count(), context_.settings.usable_cores)) risers.await();
+  if (risers.count() > 0) {
     // The scheduler may leave a woken rank behind one that computes, until its next tick.
     std::deque<PriorityLoan> loans;
     for (const auto& [seat, process] : processes_) {
-      if (process.seat().rising && !process.has_ended()) loans.emplace_back(process.pid());
+      if (!process.seat().rising || process.has_ended()) continue;
+      if (loans.emplace_back(process.pid()).was_made()) board_->seat(seat).on_loan = true;
     }
     risers.await();
   }

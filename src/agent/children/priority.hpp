@@ -18,6 +18,8 @@ class PriorityLoan {
   PriorityLoan& operator=(const PriorityLoan&) = delete;
   ~PriorityLoan();
 
+  [[nodiscard]] bool was_made() const { return borrower_ != 0; }
+
  private:
   pid_t borrower_ = 0;  // Zero if nothing was lent.
 };

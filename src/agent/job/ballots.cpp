@@ -9,8 +9,9 @@
 namespace tocsin::agent {
 namespace {
 
-// Beyond this many voters it is faster to wake the whole node, whose ranks then help.
-constexpr std::size_t rung_max = 16;
+// A wake-up costs more than a letter. So after this many voters the agent wakes only one in so
+// many, who wakes the others while the agent writes on.
+constexpr std::size_t party_size = 8;
 
 }  // namespace
 
@@ -35,9 +36,12 @@ bool Ballots::deliver(Process& voter, const protocol::Decided& decided) {
   if (group && memory_for(*group)) descriptors.push_back(memory_.get());
 
   const board::Decided reply{decided.key, decided.decision};
-  if (++delivered_ > rung_max) {
-    voter.send_quietly(reply, descriptors);
-    return true;
+  if (++delivered_ > party_size) {
+    if (delivered_ % party_size != 0) {
+      voter.send_quietly(reply, descriptors);
+      return true;
+    }
+    crew_.board().ask_for_help();
   }
   voter.send(reply, descriptors);
   return false;

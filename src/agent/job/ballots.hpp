@@ -14,7 +14,7 @@ namespace tocsin::agent {
 // Takes the votes of this node's processes to the agreement protocol, and its decisions to them.
 class Ballots {
  public:
-  Ballots(protocol::Node& node, const Crew& crew) : node_(node), crew_(crew) {}
+  Ballots(protocol::Node& node, Crew& crew) : node_(node), crew_(crew) {}
 
   void cast(ProcessId voter, const board::Agree& request);
   void forget(ProcessId voter);
@@ -28,7 +28,7 @@ class Ballots {
   [[nodiscard]] const Descriptor& memory_for(GroupKey group);
 
   protocol::Node& node_;
-  const Crew& crew_;
+  Crew& crew_;
   std::map<std::pair<ProcessId, AgreementKey>, std::uint64_t> tickets_;  // Of shrinks under way.
 
   std::size_t delivered_ = 0;

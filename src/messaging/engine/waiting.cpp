@@ -26,6 +26,8 @@ void relax_core() {
 
 void Engine::poll() {
   if (make_progress() || calling_out_) return;
+  attachment_.note_risen();
+  attachment_.return_priority();
   if (gate_.enabled() || attachment_.board().crowded()) gate_.step_aside(yield);
 }
 
@@ -63,7 +65,9 @@ void Engine::block(const std::function<bool()>& condition) {
       attachment_.note_risen();
       if (!patience_.is_alarmed(now)) restore_slice();
     }
-    switch (patience_.next_step(now, now - *idle_since, crowded)) {
+    const Patience::Step step = patience_.next_step(now, now - *idle_since, crowded);
+    if (step != Patience::Step::sleep) attachment_.return_priority();
+    switch (step) {
       case Patience::Step::spin:
         moved = spin_on_memory(condition) || make_progress();
         break;
