@@ -10,6 +10,7 @@ The numbers are those of the day, so a later file may better them.
 | [agent](agent.md) | Why each node has a process that is always awake, and why it makes the ranks' connections |
 | [overlay](overlay.md) | Random rings against the binomial graph, and what a storm of revokes costs |
 | [tree-and-flood](tree-and-flood.md) | Sending news down a tree first, with the flood behind it |
+| [many-groups](many-groups.md) | Why revoking 128 groups collapsed, and links that batch under load |
 | [waking](waking.md) | Getting every rank onto a core once the news is there |
 | [links](links.md) | Reliable datagrams between agents, and why not TCP |
 | [group-identity](group-identity.md) | Lending ids with epochs, so that a late notice is harmless and memory is bounded |
@@ -22,6 +23,7 @@ The numbers are those of the day, so a later file may better them.
 | [detector](detector.md) | Telling a pause from a death, with several witnesses |
 | [majority](majority.md) | Who may evict a node, and how a job stays one job |
 | [wills](wills.md) | Proving a killed agent's death, so that the smallest job survives it |
+| [cold-paths](cold-paths.md) | Evicting in time on a network that forgets idle peers |
 | [node-loss](node-loss.md) | What losing nodes showed, once the processes were real |
 | [agreement](agreement.md) | Uniform agree and shrink |
 | [last-words](last-words.md) | Why a death does not fail a collective that the dead had finished |

@@ -37,13 +37,51 @@ We had blamed the slow first allreduce on dialling new links. But it grew with t
 to TCP's least timeout of 200 ms. 8dd4d82 lowers that where the kernel allows (6.15 on).
 What dialling costs beyond it has not been measured.
 
+### Three further cuts, not kept
+
+With 5 ms of delay and 1% loss, 64 machines took 146 ms to the first allreduce. The samples say where:
+20 ms to the last survivor, and 49 for the shrink, which is its eight hops with no resend. The other
+77 are an allreduce of six hops, so about half of them go to TCP's resends. None of these switches was committed.
+
+| Simulated as above, after 45 s of warming up; median of 12 | 1% loss | 5% | 1%, `--tunnel-ms 0.09` | 5%, likewise |
+|---|---|---|---|---|
+| **Twice, for 20 s after a loss** | 92 | 119 | 114 | 153 |
+| Twice, for 60 s | 91 | 119 | | |
+| Three times, for 60 s | 76 | 93 | 120 | 122 |
+
+With no loss it is 73. A third copy pays only where datagrams are cheap or loss is heavy, and overload is
+itself a cause of loss. TCP resending after 8 ms and not 20 took the time from shrink to allreduce from 96 ms to 80, against
+35 with no loss (differences of medians; 16 network namespaces on a busy machine, 5 ms and 3%, 60 crashes).
+But real virtual machines stall for longer than 8 ms, and we did not measure what needless resends of halos would cost there.
+
+## Under overload
+
+Agreements and views do not [collapse as revokes did](many-groups.md). An agreement has one message on
+a link at a time, and a judge repeats itself only every 250 ms. **Simulated**, 512 nodes, median of 4:
+
+| Each datagram costs | `tocsin-sim shrink` | `tocsin-sim evict` |
+|---|---|---|
+| No tunnel | 14 ms | 3.94 s |
+| 90 µs in a tunnel | 37 ms | 4.06 s; 4.70 with 1,000 nodes |
+| 300 µs | 173 ms | 4.49 s |
+| 90 µs, in a tunnel that eight nodes share | 449 ms | 4.11 s |
+| 1 ms of the agent to send, and 0.5 to receive | 339 ms | 5.04 s |
+
+No healthy node was evicted, and a shrink never took twice its usual datagrams. It is slow where one
+tunnel serves the whole top of the tree, which had a fan-out of 32. Acknowledging after 15 ms and not 5 took the 37 ms
+to 28, but the shrink under 5% loss from 119 to 152, so we left it.
+
+**The shrink of 627 ms** on 64 machines is not explained. It fits one path that lost everything for
+0.4 to 0.6 s, since a parcel's seventh resend comes after about 620 ms. It fits a machine that stalled just as
+well, and that run kept no log.
+
 ## Paths that have gone cold
 
 With more than 256 machines, our test network holds up the first packet to a peer that has not been
 spoken to for half a minute, by seconds if many start at once. A shrink is just such a start. Since
 2ba9979 each agent sends one datagram every 10 s to its parent and children in the tree of a job-wide
-agreement. This was done on the network's description, and not on a measurement. The paths of smaller
-groups, of a spawn and of an eviction's vote are still cold.
+agreement. This was done on the network's description, and not on a measurement. [Evictions](cold-paths.md)
+came later.
 
 ## Replacements: on demand, or kept warm
 

@@ -60,6 +60,16 @@ That is a high-water mark, and so it creeps: an id is added only when all are ou
 stall seen so far sets how many that is. A million cycles, also with no wrong or lost revoke, ended
 at 861.
 
+We later traced a million cycles, with counters added to 1356b94. Nothing accumulates: the keys out
+on loan averaged 55 or 56 in every tenth. The busiest lender had 63 ids from cycle 40,000 on, which is its batch of 32 and
+what it lends in the longest recall, of 0.5 s. A node keeps one revoke and about one outcome for each id of
+every lender. So the bound is set by how many groups are alive or being recalled at once, and not by how many there have been.
+That run ended at 522 records; we did not run the older code again to find the stall behind its 861.
+
+What does grow is the record of deaths, which are final. Killing one rank of four 4,000 times, we saw steady growth for each of
+160 bytes in another node's agent (100 on its heap, 60 on the board), 180 in a rank (120 and the same 60), and 760 in the victim's
+own agent, which keeps its cause and a seat. A job ends at a million deaths.
+
 It was twice as high at first, 1,018 after 10,000 cycles, which failed the test's limit. We suspected
 a leak. The cause was recalls waiting for resends that had become far too slow; see
 [links.md](links.md).

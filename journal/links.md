@@ -38,7 +38,8 @@ did help: see [after-the-crash.md](after-the-crash.md).
 
 After 5 ms, or with the next datagram that goes that way. At once would double a flood's datagrams
 while it is still spreading and the ranks that it woke want the processor. The price is 5 ms on
-every resend. We chose the figure to outlast a flood, and have not tuned it.
+every resend. We chose the figure to outlast a flood; [15 ms was no clear gain](after-the-crash.md#under-overload).
+Notices are now [held and resent by rules of their own](many-groups.md).
 
 ## The MAC
 

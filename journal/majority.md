@@ -22,7 +22,7 @@ was built; the others were weighed on paper.
 | **Paxos from one judge straight to everyone** | Chosen. |
 
 Nothing is sent until some node has business. The nodes then take turns to be the judge, in an order
-that each view shuffles, twice as many with every 120 ms. In index order, losing the first rack
+that is [shuffled once](cold-paths.md), twice as many with every 120 ms. In index order, losing the first rack
 would take the whole head of the line.
 
 Paxos's first phase doubles as the trial. The promises carry the testimony, so a verdict uses only

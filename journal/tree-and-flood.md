@@ -76,7 +76,8 @@ revoked, and one flood is about 1,330 datagrams:
 | **Tree first, four times in 5 ms at most** (2fee188) | 5,425; 14.9 | 4,994; 15.1 |
 
 Further revokes wait for the flood, and share its datagrams. The price is up to 5 ms a hop for the
-fifth revoke in a burst. Deaths never wait.
+fifth revoke in a burst. Deaths never wait. That limit did not hold under overload, and 7f19009
+[replaced it](many-groups.md).
 
 ## One overlay for the job, or one for each group
 
