@@ -12,6 +12,7 @@ The numbers are those of the day, so a later file may better them.
 | [tree-and-flood](tree-and-flood.md) | Sending news down a tree first, with the flood behind it |
 | [many-groups](many-groups.md) | Why revoking 128 groups collapsed, and links that batch under load |
 | [waking](waking.md) | Getting every rank onto a core once the news is there |
+| [risers](risers.md) | The agent stands aside for the ranks that it woke, and lends them its priority |
 | [links](links.md) | Reliable datagrams between agents, and why not TCP |
 | [group-identity](group-identity.md) | Lending ids with epochs, so that a late notice is harmless and memory is bounded |
 

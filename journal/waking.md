@@ -46,11 +46,10 @@ The baseline's first allreduce came after 9.9 and 3.8 ms, in the first sitting.
 run. Repeated on a loaded machine, 48 crashes had a median of about 6 ms and a worst of 17. The
 fault-free `busy:8` recovered only in part (4.1 to about 3.2 ms on 16 nodes), and it varies a lot.
 
-## What is left
+## Where that left us
 
-The busy times come in steps of 4 ms, which is this kernel's tick: some rank still waits for one. On 16
-nodes nothing here moved the plain case. A shrink with nobody dead took 2.3 ms at the baseline and 2.8
-at 244e62a, in the same sitting; we did not find the cause.
+The busy times came in steps of 4 ms, which is this kernel's tick. On 16 nodes nothing had moved the
+plain case. We blamed the kernel for the rest, and were wrong: [risers.md](risers.md) goes on from here.
 
 Each death used to make a rank sort all the dead of every group again before it left its call. 8703139
 looks only at the new ones. That was found by reading, and its gain was not measured.
