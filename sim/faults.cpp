@@ -13,6 +13,15 @@ Nodes draw_victims(Cluster& cluster, std::size_t count) {
   return {drawn.begin(), drawn.end()};
 }
 
+Nodes with_witnesses(const Cluster& cluster, const Nodes& nodes) {
+  std::set<NodeId> all(nodes.begin(), nodes.end());
+  for (const NodeId node : nodes) {
+    const std::span<const NodeId> witnesses = cluster.machine(node).node().neighbors();
+    all.insert(witnesses.begin(), witnesses.end());
+  }
+  return {all.begin(), all.end()};
+}
+
 Nodes all_but(const Cluster& cluster, const Nodes& nodes) {
   const std::set<NodeId> left_out(nodes.begin(), nodes.end());
   Nodes rest = cluster.all_nodes();

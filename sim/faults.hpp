@@ -10,6 +10,7 @@ namespace tocsin::sim {
 
 // Distinct nodes, at random, and never node 0: so up to half can be lost and leave a majority.
 [[nodiscard]] Nodes draw_victims(Cluster& cluster, std::size_t count);
+[[nodiscard]] Nodes with_witnesses(const Cluster& cluster, const Nodes& nodes);
 [[nodiscard]] Nodes all_but(const Cluster& cluster, const Nodes& nodes);
 
 // Each runs the cluster for that long, and then ends the fault.

@@ -47,6 +47,7 @@ struct EvictionTrials {
   Options options{.nodes = 512};
   std::string fault = "power-off";
   std::size_t victims = 1;
+  bool with_witnesses = false;
   std::uint64_t runs = 20;
   unsigned jobs = std::thread::hardware_concurrency();
 };
@@ -57,11 +58,12 @@ struct Outcome {
   std::size_t healthy_evicted = 0;
 };
 
-Outcome run_eviction(const Options& options, const Fault& fault, std::size_t victim_count) {
+Outcome run_eviction(const Options& options, const Fault& fault, const EvictionTrials& trials) {
   Cluster cluster(options);
   // Long enough, if that matters, for the paths that only the start has used to go cold.
   cluster.run_for((options.tunnels.cold_delay > 0s ? 40s : 2s) + cluster.random().up_to(1s));
-  const Nodes victims = draw_victims(cluster, victim_count);
+  Nodes victims = draw_victims(cluster, trials.victims);
+  if (trials.with_witnesses) victims = with_witnesses(cluster, victims);
   const Instant start = cluster.now();
   fault(cluster, victims);
   if (!run_until_evicted(cluster, victims, 2min)) cluster.fail(victims[0], "the victims stay");
@@ -75,7 +77,7 @@ void measure(const EvictionTrials& trials) {
   for_each_in_parallel(trials.runs, trials.jobs, [&](std::uint64_t run) {
     Options options = trials.options;
     options.seed += run;
-    outcomes[run] = run_eviction(options, faults().at(trials.fault), trials.victims);
+    outcomes[run] = run_eviction(options, faults().at(trials.fault), trials);
   });
   const auto percentile = [&](auto Outcome::*field, std::size_t percent) {
     std::ranges::sort(outcomes, {}, field);
@@ -95,6 +97,7 @@ void add_evict(CLI::App& app) {
   command.add_option("fault", trials->fault)->check(CLI::IsMember(faults()));
   add_cluster_options(command, trials->options);
   command.add_option("--victims", trials->victims, "At most half of the nodes");
+  command.add_flag("--with-witnesses", trials->with_witnesses, "Their overlay neighbors fail too");
   command.add_option("--runs", trials->runs, "Each has the next seed")->check(CLI::PositiveNumber);
   command.add_option("--jobs", trials->jobs, "How many threads")->check(CLI::PositiveNumber);
   command.callback([trials] {

@@ -56,6 +56,25 @@ std::vector<NodeId> Overlay::neighbors_of(NodeId node) const {
   return neighbors;
 }
 
+std::vector<NodeId> Overlay::neighbors_beyond(std::span<const NodeId> doubtful) const {
+  constexpr int places_max = 2;
+  std::vector<NodeId> beyond;
+  if (is_complete()) return beyond;
+  for (const Shuffle& ring : rings_) {
+    for (const std::size_t step : {std::size_t{1}, present_.size() - 1}) {
+      NodeId node = next_on(ring, self_, step);
+      for (int place = 0; place < places_max && std::ranges::binary_search(doubtful, node);
+           ++place) {
+        node = next_on(ring, node, step);
+        if (node != self_ && !std::ranges::binary_search(neighbors_, node)) beyond.push_back(node);
+      }
+    }
+  }
+  std::ranges::sort(beyond);
+  beyond.erase(std::ranges::unique(beyond).begin(), beyond.end());
+  return beyond;
+}
+
 Overlay::Map Overlay::map() const {
   Map map{.degree = 2 * rings_.size()};
   map.neighbors.reserve(node_count() * map.degree);

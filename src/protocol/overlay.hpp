@@ -45,6 +45,9 @@ class Overlay {
   [[nodiscard]] std::span<const NodeId> neighbors() const { return neighbors_; }
   // Those of any node that is present, sorted.
   [[nodiscard]] std::vector<NodeId> neighbors_of(NodeId node) const;
+  // Who would become this node's neighbors if those in `doubtful` left, up to a few places along
+  // each ring. Both are sorted.
+  [[nodiscard]] std::vector<NodeId> neighbors_beyond(std::span<const NodeId> doubtful) const;
   [[nodiscard]] Map map() const;
 
  private:

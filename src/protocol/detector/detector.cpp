@@ -12,6 +12,9 @@ using std::chrono::milliseconds;
 // Whoever reports a failing link tries again within this time, for as long as it matters.
 constexpr Duration link_retry_max = 5s;
 
+// One who is not a neighbor promises no heartbeats, and is asked again this long after an answer.
+constexpr Duration stranger_interval = 1s;
+
 template <typename Count>
 Count milliseconds_in(Duration duration) {
   return static_cast<Count>(std::chrono::duration_cast<milliseconds>(duration).count());
@@ -37,23 +40,35 @@ void Detector::on_neighbors_changed(Instant now, std::span<const NodeId> neighbo
   std::vector<Neighbor> next;
   for (const NodeId node : neighbors) {
     const Neighbor* known = find(node);
-    next.push_back(known ? *known : Neighbor{Watch(node, now)});
+    const auto successor = successors_.extract(node);
+    next.push_back(known ? *known : Neighbor{successor ? successor.mapped() : Watch(node, now)});
     next.back().ticks_to_heartbeat = static_cast<int>(next.size()) % ticks_per_heartbeat_;
   }
   neighbors_ = std::move(next);
 }
 
+void Detector::on_successors_changed(Instant now, std::span<const NodeId> successors) {
+  std::erase_if(successors_, [&](const auto& each) {
+    return !std::ranges::binary_search(successors, each.first);
+  });
+  for (const NodeId node : successors)
+    successors_.try_emplace(node, node, now - timing::probe_after);
+}
+
 void Detector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat) {
   notice_own_stall(now);
   Neighbor* neighbor = find(from);
-  if (!neighbor || !neighbor->watch.on_heartbeat(heartbeat)) return;
+  if (!neighbor) return on_stranger(now, from, heartbeat);
+  if (!neighbor->watch.on_heartbeat(now, heartbeat)) return;
   Watch& watch = neighbor->watch;
   neighbor->wants_answer |= heartbeat.wants_answer;
 
-  if (heartbeat.echo > milliseconds_in<std::uint64_t>(now - start_)) return;
-  const Instant echoed = start_ + milliseconds(heartbeat.echo);
-  last_heard_by_others_ = std::max(last_heard_by_others_, echoed);
-  if (now - echoed > timing::echo_age_max(settings_)) return watch.on_stale_echo(now);
+  const std::optional<Instant> echoed = echoed_by(now, heartbeat);
+  if (!echoed) return;
+  last_heard_by_others_ = std::max(last_heard_by_others_, *echoed);
+  // We have answered each time that it asked, which is as good as having probed it since then.
+  if (watch.is_deaf(now)) return watch.on_stale_echo(now - timing::late_after);
+  if (now - *echoed > timing::echo_age_max(settings_)) return watch.on_stale_echo(now);
 
   // If one that we had given up on is back, the network is healing, and the rest may follow.
   const std::optional<Accusation> accusation = watch.accusation(now, settings_);
@@ -63,8 +78,24 @@ void Detector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat
   watch.vindicate(now + milliseconds(heartbeat.next_in));
 }
 
+void Detector::on_stranger(Instant now, NodeId from, const Heartbeat& heartbeat) {
+  if (heartbeat.wants_answer) for_strangers_.emplace_back(from, Heartbeat{.echo = heartbeat.sent});
+  const auto successor = successors_.find(from);
+  if (successor == successors_.end() || !successor->second.on_heartbeat(now, heartbeat)) return;
+  const std::optional<Instant> echoed = echoed_by(now, heartbeat);
+  if (echoed && now - *echoed <= timing::echo_age_max(settings_)) {
+    successor->second.vindicate(now + stranger_interval);
+  }
+}
+
+std::optional<Instant> Detector::echoed_by(Instant now, const Heartbeat& heartbeat) const {
+  if (heartbeat.echo > milliseconds_in<std::uint64_t>(now - start_)) return std::nullopt;
+  return start_ + milliseconds(heartbeat.echo);
+}
+
 bool Detector::on_probe_result(Instant now, NodeId node, ProbeResult result) {
   notice_own_stall(now);
+  if (successors_.contains(node)) successors_.at(node).on_probe_result(now, result);
   Neighbor* neighbor = find(node);
   if (!neighbor) return false;
   const bool was_refused = neighbor->watch.is_refused();
@@ -101,12 +132,14 @@ void Detector::advance(Instant now, Effects& out) {
     }
     isolated_ &= neighbor.suspected;
   }
+  greet_strangers(now, out);
   testify(now);
 }
 
 Instant Detector::next_deadline() const {
   // Testimony changes only about a neighbor that is being probed, so these wake us for that too.
-  Instant deadline = next_tick_;
+  Instant deadline = for_strangers_.empty() ? next_tick_ : Instant{};
+  for (const auto& [node, watch] : successors_) deadline = std::min(deadline, watch.next_probe());
   for (const Neighbor& neighbor : neighbors_) {
     if (neighbor.wants_answer || neighbor.doubted) return {};
     deadline = std::min(deadline, neighbor.watch.next_probe());
@@ -122,6 +155,17 @@ std::vector<NodeId> Detector::suspects() const {
   return suspects;
 }
 
+std::vector<NodeId> Detector::late(Instant now) const {
+  std::vector<NodeId> late;
+  const auto consider = [&](const Watch& watch) {
+    if (watch.overdue(now) >= timing::late_after) late.push_back(watch.node());
+  };
+  for (const Neighbor& neighbor : neighbors_) consider(neighbor.watch);
+  for (const auto& [node, watch] : successors_) consider(watch);
+  std::ranges::sort(late);
+  return late;
+}
+
 Detector::Neighbor* Detector::find(NodeId node) {
   const auto found =
       std::ranges::find(neighbors_, node, [](const Neighbor& each) { return each.watch.node(); });
@@ -134,16 +178,17 @@ void Detector::notice_own_stall(Instant now) {
   if (lateness >= timing::stall_min) {
     restart_clocks(now);
   } else if (lateness >= timing::lag_min) {
-    for (Neighbor& neighbor : neighbors_) {
-      if (neighbor.watch.overdue(now) > 0s) {
-        neighbor.watch.discount(std::min(lateness, neighbor.watch.overdue(now)));
-      }
-    }
+    const auto discount = [&](Watch& watch) {
+      if (watch.overdue(now) > 0s) watch.discount(std::min(lateness, watch.overdue(now)));
+    };
+    for (Neighbor& neighbor : neighbors_) discount(neighbor.watch);
+    for (auto& [node, watch] : successors_) discount(watch);
   }
 }
 
 void Detector::restart_clocks(Instant now) {
   for (Neighbor& neighbor : neighbors_) neighbor.watch.restart(now);
+  for (auto& [node, watch] : successors_) watch.restart(now);
   failing_links_.clear();
   isolated_ = false;
   steady_from_ = now + link_retry_max;
@@ -161,6 +206,19 @@ void Detector::greet(Instant now, Neighbor& neighbor, bool is_tick, Effects& out
       milliseconds_in<std::uint16_t>(next_tick_ - now + neighbor.ticks_to_heartbeat * timing::tick);
   heartbeat.wants_answer = is_probe;
   out.heartbeats.emplace_back(neighbor.watch.node(), heartbeat);
+}
+
+void Detector::greet_strangers(Instant now, Effects& out) {
+  for (auto& [node, watch] : successors_) {
+    if (watch.take_kernel_probe(now)) out.kernel_probes.push_back(node);
+    if (!watch.take_probe(now)) continue;
+    for_strangers_.emplace_back(node, watch.next_heartbeat()).second.wants_answer = true;
+  }
+  for (auto& [node, heartbeat] : std::exchange(for_strangers_, {})) {
+    heartbeat.sent = milliseconds_in<std::uint64_t>(now - start_);
+    heartbeat.next_in = milliseconds_in<std::uint16_t>(stranger_interval);
+    out.heartbeats.emplace_back(node, heartbeat);
+  }
 }
 
 void Detector::testify(Instant now) {

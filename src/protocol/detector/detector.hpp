@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <span>
 #include <utility>
 #include <vector>
@@ -27,6 +28,9 @@ namespace tocsin::protocol {
 //
 // A witness is as likely to be at fault as its neighbor. So only a round trip counts as a sign of
 // life, and a witness starts all its clocks again whenever it finds that it has been blind.
+//
+// A node may fall silent together with all its witnesses. So while a neighbor is late, its
+// successor, the node that would take its place, is watched too, and then brings its history along.
 class Detector {
  public:
   struct Effects {  // Appended to; the caller drains and reuses it.
@@ -38,6 +42,8 @@ class Detector {
   Detector(const Settings& settings, std::span<const NodeId> neighbors, Instant now);
 
   void on_neighbors_changed(Instant now, std::span<const NodeId> neighbors);
+  // Sorted. They are probed, and no testimony is given on them.
+  void on_successors_changed(Instant now, std::span<const NodeId> successors);
   void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat);
   // True if that is the first refusal by a neighbor.
   bool on_probe_result(Instant now, NodeId node, ProbeResult result);
@@ -54,6 +60,8 @@ class Detector {
   // As of the last `advance`.
   [[nodiscard]] const Testimony& testimony() const { return testimony_; }
   [[nodiscard]] std::vector<NodeId> suspects() const;
+  // Neighbors and successors that have not answered the first probes. Sorted.
+  [[nodiscard]] std::vector<NodeId> late(Instant now) const;
   // It has several neighbors and misses them all, so the fault is probably its own.
   [[nodiscard]] bool is_isolated() const { return isolated_; }
   // When the latest heartbeat that is known to have reached a neighbor was sent.
@@ -73,14 +81,20 @@ class Detector {
   };
 
   [[nodiscard]] Neighbor* find(NodeId node);
+  void on_stranger(Instant now, NodeId from, const Heartbeat& heartbeat);
+  // When the heartbeat that it echoes was sent, unless that is yet to come.
+  [[nodiscard]] std::optional<Instant> echoed_by(Instant now, const Heartbeat& heartbeat) const;
   void notice_own_stall(Instant now);
   void restart_clocks(Instant now);
   void greet(Instant now, Neighbor& neighbor, bool is_tick, Effects& out);
+  void greet_strangers(Instant now, Effects& out);
   void testify(Instant now);
 
   Settings settings_;
   Instant start_;
   std::vector<Neighbor> neighbors_;
+  std::map<NodeId, Watch> successors_;
+  std::vector<std::pair<NodeId, Heartbeat>> for_strangers_;
   std::map<NodeId, FailingLink> failing_links_;
   std::vector<NodeId> stuck_links_;
   int ticks_per_heartbeat_ = 1;

@@ -18,6 +18,7 @@ inline constexpr int ticks_per_heartbeat_max = 4;
 inline constexpr Duration probe_after = 100ms;
 inline constexpr Duration kernel_probe_after = 250ms;
 inline constexpr Duration first_answer_within = 300ms;
+inline constexpr Duration late_after = 400ms;  // Sooner, and one lost heartbeat would often do it.
 inline constexpr Duration suspect_after = 1s;
 
 inline constexpr Duration probe_interval = 100ms;

@@ -1,6 +1,7 @@
 #include "protocol/detector/watch.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/detector/timing.hpp"
 
@@ -21,7 +22,7 @@ Heartbeat Watch::next_heartbeat() {
       .number = ++sent_count_, .echo = heard_time_, .hears_badly = loss_score_ >= loss_score_lossy};
 }
 
-bool Watch::on_heartbeat(const Heartbeat& heartbeat) {
+bool Watch::on_heartbeat(Instant now, const Heartbeat& heartbeat) {
   const bool after_gap =
       heartbeat.number > heard_number_ + 1 && heartbeat.number <= heard_number_ + gap_max;
   loss_score_ = std::clamp(loss_score_ + (after_gap ? 1 : -1), 0, loss_score_max);
@@ -29,8 +30,14 @@ bool Watch::on_heartbeat(const Heartbeat& heartbeat) {
   if (heartbeat.sent < heard_time_) return false;
   heard_number_ = heartbeat.number;
   heard_time_ = heartbeat.sent;
+  if (std::exchange(heard_echo_, heartbeat.echo) != heartbeat.echo) asking_since_.reset();
+  if (heartbeat.wants_answer && !asking_since_) asking_since_ = now;
   hears_us_badly_ = heartbeat.hears_badly;
   return true;
+}
+
+bool Watch::is_deaf(Instant now) const {
+  return asking_since_ && now - *asking_since_ >= timing::late_after;
 }
 
 void Watch::vindicate(Instant due) {
@@ -41,7 +48,7 @@ void Watch::vindicate(Instant due) {
   kernel_probe_allowed_ = {};
 }
 
-void Watch::on_stale_echo(Instant now) { due_ = std::min(due_, now); }
+void Watch::on_stale_echo(Instant since) { due_ = std::min(due_, since); }
 
 void Watch::on_probe_result(Instant now, ProbeResult result) {
   refused_ = result == ProbeResult::refused;
@@ -61,6 +68,7 @@ void Watch::discount(Duration lost) {
 
 void Watch::restart(Instant now) {
   due_ = std::max(due_, now - timing::probe_after);
+  asking_since_.reset();
   refused_ = false;
   kernel_probe_allowed_ = {};
 }

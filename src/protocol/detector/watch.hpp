@@ -21,11 +21,13 @@ class Watch {
   // The part of a heartbeat to this neighbor that concerns the link.
   [[nodiscard]] Heartbeat next_heartbeat();
   // False for one that a later one has overtaken.
-  [[nodiscard]] bool on_heartbeat(const Heartbeat& heartbeat);
+  [[nodiscard]] bool on_heartbeat(Instant now, const Heartbeat& heartbeat);
+  // The neighbor has been asking for an answer for `timing::late_after`, and has heard none.
+  [[nodiscard]] bool is_deaf(Instant now) const;
   // A round trip has worked, and the next word is expected at `due`.
   void vindicate(Instant due);
   // The neighbor is talking, but does not hear us.
-  void on_stale_echo(Instant now);
+  void on_stale_echo(Instant since);
   void on_probe_result(Instant now, ProbeResult result);
   // For when the witness cannot vouch for what it saw: it was not running, or could not hear.
   void discount(Duration lost);
@@ -57,6 +59,8 @@ class Watch {
   std::uint64_t sent_count_ = 0;
   std::uint64_t heard_number_ = 0;
   std::uint64_t heard_time_ = 0;
+  std::uint64_t heard_echo_ = 0;
+  std::optional<Instant> asking_since_;
   int loss_score_ = 0;
   bool hears_us_badly_ = false;
 };

@@ -54,6 +54,7 @@ void Roster::doubt(Instant now, NodeId node) {
 
 void Roster::advance(Instant now) {
   enter_new_views(now);
+  choose_successors(now);
   run_detector(now);
   membership_.on_testimony(now, detector_.testimony(), detector_.is_isolated());
   membership_.advance(now, outbox_);
@@ -75,7 +76,16 @@ void Roster::enter_new_views(Instant now) {
     const Change& change = membership_.log().changes()[view_++];
     host_.enter_view({view_, change.evictions, change.attempt});
     detector_.on_neighbors_changed(now, overlay_.neighbors());
+    late_.reset();
   }
+}
+
+void Roster::choose_successors(Instant now) {
+  // A node that hears nobody would only add to the noise.
+  std::vector<NodeId> late = detector_.is_isolated() ? std::vector<NodeId>{} : detector_.late(now);
+  if (late == late_) return;
+  detector_.on_successors_changed(now, overlay_.neighbors_beyond(late));
+  late_ = std::move(late);
 }
 
 void Roster::run_detector(Instant now) {

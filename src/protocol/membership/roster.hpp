@@ -71,6 +71,7 @@ class Roster {
  private:
   void enter_new_views(Instant now);
   void run_detector(Instant now);
+  void choose_successors(Instant now);
   void extend_lease(Instant now);
 
   Host& host_;
@@ -82,6 +83,7 @@ class Roster {
 
   std::uint32_t view_ = 0;
   Instant lease_{};
+  std::optional<std::vector<NodeId>> late_;  // Those for whom the successors were chosen.
   std::map<NodeId, Instant> doubt_allowed_;
   Detector::Effects detected_;
   std::vector<std::pair<NodeId, views::Message>> outbox_;

@@ -7,6 +7,7 @@ namespace {
 TOCSIN_SCENARIO_SUITE(Loss, 2);
 TOCSIN_SCENARIO_SUITE(LossAmongThree, 3);
 TOCSIN_SCENARIO_SUITE(LossAmongMany, 16);
+TOCSIN_SCENARIO_SUITE(LossAmongHundreds, 100);
 
 TEST_P(Loss, ASilentNodeGoesWithinFiveSeconds) {
   const Nodes victim = some(1);
@@ -62,7 +63,7 @@ TEST_P(Loss, ANodeCutOffForTenSecondsIsFenced) {
 TEST_P(Loss, ADeafNodeGoesAlone) {
   const Nodes victim = some(1);
   cluster.network().cut_one_way(others(victim), victim);
-  EXPECT_TRUE(survivors_evict(victim, 6s));
+  EXPECT_TRUE(survivors_evict(victim, 5s));
   cluster.run_for(10s);
   expect_final_losses(victim);
 }
@@ -134,6 +135,32 @@ TEST_P(LossAmongMany, TheWholeHeadOfTheLineGoesWithinFiveSeconds) {
   const Nodes victims = ViewLog(size()).head_of_line(5);
   for (const NodeId node : victims) cluster.machine(node).power_off();
   EXPECT_TRUE(survivors_evict(victims, 5s));
+  expect_final_losses(victims);
+}
+
+TEST_P(LossAmongHundreds, ANodeGoesWithinFiveSecondsThoughAllItsWitnessesGoWithIt) {
+  const Nodes victims = sim::with_witnesses(cluster, some(1));
+  for (const NodeId node : victims) cluster.machine(node).power_off();
+  EXPECT_TRUE(survivors_evict(victims, 5s));
+  expect_final_losses(victims);
+}
+
+TEST_P(LossAmongHundreds, ANodeThatIsOnlyFrozenOutlivesAllItsWitnesses) {
+  const NodeId frozen = some(1)[0];
+  const std::span<const NodeId> witnesses = cluster.machine(frozen).node().neighbors();
+  const Nodes victims(witnesses.begin(), witnesses.end());
+  for (const NodeId node : victims) cluster.machine(node).power_off();
+  sim::pause_for(cluster, {frozen}, 10s);
+  expect_final_losses(victims);
+}
+
+TEST_P(LossAmongHundreds, SoDoesOneThatIsCutOffForThreeSecondsAroundTheirEviction) {
+  const Nodes spared = some(1);
+  const std::span<const NodeId> witnesses = cluster.machine(spared[0]).node().neighbors();
+  const Nodes victims(witnesses.begin(), witnesses.end());
+  for (const NodeId node : victims) cluster.machine(node).power_off();
+  cluster.run_for(cluster.random().up_to(3s));
+  sim::cut_off_for(cluster, spared, 3s);
   expect_final_losses(victims);
 }
 

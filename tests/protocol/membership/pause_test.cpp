@@ -36,6 +36,16 @@ TEST_P(Interruption, AllPaused) { expect_harmless_pauses(cluster.all_nodes()); }
 TEST_P(Interruption, OneNodeCutOff) { expect_harmless_cuts(some(1)); }
 TEST_P(Interruption, HalfCutOff) { expect_harmless_cuts(some(size() / 2)); }
 
+TEST_P(Interruption, HalfDeafOnASlowAndLossyNetwork) {
+  cluster.network().set_conditions({.jitter = 200ms, .loss = 0.1});
+  const Nodes deaf = some(size() / 2);
+  expect_harmless([&](Duration length) {
+    const sim::Network::CutId cut = cluster.network().cut_one_way(others(deaf), deaf);
+    cluster.run_for(length);
+    cluster.network().mend(cut);
+  });
+}
+
 TEST_P(Interruption, AllCutOff) {
   expect_harmless([&](Duration length) { sim::black_out_for(cluster, length); });
 }
