@@ -146,14 +146,54 @@ One seed hid most of these. They came from running each scenario under a few hun
   it cannot convict.
 - **A two-node job kept a lossy node for ever**, because the rule for loss wanted two witnesses.
 
+## Three limits that were lifted later
+
+The `deaf` and `cut` rows above are from before these.
+
+**A node that fell silent with all its witnesses** was found only by the new ones, in 8 s. We could not evict it
+for missing the roll call, since nobody knew how long it had been quiet. Now somebody does: while a neighbor is
+late, a witness also probes its *successors*, the next two nodes along that ring, and a successor that becomes a
+neighbor brings its clock along.
+
+**A deaf node** vouched for itself until its echo was 1.6 s old. But it gives itself away sooner: it keeps
+asking for an answer, and its echo does not move. Our first rule took one such request for deafness. On a lossy
+network that nearly tripled the traffic, presumably as each end's probes set off the other's. We first blamed
+the successors, and starting those later hardly helped (52.0). Now the asking must last 400 ms, and the clock
+is then set back by as much.
+
+`tocsin-sim evict`, seconds, median / worst; and `tocsin-sim endure --nodes 128 --minutes 20 --loss 0.1
+--jitter-ms 200`. None evicted a healthy node. Only the last column was committed.
+
+| | Before | Late after 250 ms, deaf at once | Both after 550 ms | **Both after 400 ms** |
+|---|---|---|---|---|
+| `power-off --with-witnesses`, 512 nodes, 20 runs | 7.77 / 8.09 | 4.21 / 4.31 | 4.46 / 4.57 | 4.26 / 4.37 |
+| The same, `--loss 0.1`, 12 runs | 8.17 / 8.45 | 4.37 / 4.54 | 4.78 / 5.27 | 4.55 / 4.78 |
+| `cut`, 8 of 16, 1,000 runs | 4.50 / 8.11 | 4.37 / 4.85 | 4.41 / 4.82 | 4.37 / 5.003 |
+| `cut`, 16 of 32, 1,000 runs | 4.61 / 8.09 | 4.42 / 4.86 | 4.47 / 5.05 | 4.44 / 4.85 |
+| `cut`, 256 of 512, 6 runs | 4.61 / 8.06 | 4.44 / 4.55 | 4.55 / 4.64 | 4.46 / 4.55 |
+| `deaf`, 2 nodes, 1,000 runs | 5.34 / 5.47 | 4.11 / 4.26 | 4.12 / 4.26 | 4.12 / 4.27 |
+| `deaf`, 16 nodes, 1,000 runs | 4.76 / 5.40 | 4.12 / 4.69 | 4.20 / 4.94 | 4.16 / 4.84 |
+| `endure`: datagrams a second from each node | 20.1 | 56.5 | 20.2 | 20.7 |
+| `endure`: suspicions | 2 | 1 | 5 | 10 |
+
+**A firewall that answers with resets** looked like a dead agent, and got a healthy node evicted at once.
+
+| Further evidence | Trouble |
+|---|---|
+| Wait out the 3 s | Gives up the 1 s for a node whose programs are gone |
+| Demand "port unreachable" for UDP too | `REJECT` sends that as well. And Linux limits those replies, and many networks drop them, so real deaths would be found late |
+| **An idle connection to each neighbor** | A descriptor for each, and a keepalive a minute |
+
+Only the last was built (`agent/network/lifelines`). A firewall only ever answers, but a dead agent's kernel also
+closes its connections unasked. So a refusal counts as silence until that close has come. The close is also
+news in itself: `bench/node_loss.py --faults killed` gave 0.05 s (worst 0.20; 10 runs of 16 nodes), where
+[20 nodes had taken](node-loss.md) 0.17 s. Nodes that share an address have none, because hundreds of local nodes would use up the
+machine's ports with closed connections.
+
 ## Limits
 
-- A node that falls silent together with *all* its witnesses is found by the new ones, after about 8
-  s. With exactly half of 32 nodes gone that happened in about one run of a hundred, and with three
-  eighths gone never in 1,000. Half of 512 should do it once in 250 runs, and did so in our first
-  20. We could evict such a node for missing the roll call, but nobody knows how long it has been
-  quiet, and it might be in a harmless pause.
-- A deaf node still talks, so it takes up to 1.6 s longer than a silent one.
 - A verdict takes several round trips, so the 1 s and 5 s do not hold with 200 ms of delay.
-- A firewall that cuts a node off and answers TCP with resets looks like a dead agent, and gets no 3 s.
+- Without a lifeline, or before it is up, a firewall's reset is still believed. If a lifeline's close is
+  lost for good, the node is evicted as a silent one.
+- Successors are watched two places deep. A node whose whole surroundings go with it can still take 8 s.
 - The judge's load grows with the job: see [majority.md](majority.md).

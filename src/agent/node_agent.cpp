@@ -47,12 +47,11 @@ NodeAgent::NodeAgent(const Settings& settings, Resources resources)
                           attempt_->on_link(link, std::move(socket), dialled_here);
                         },
                     .on_keeper_link = std::bind_front(&KeeperHost::on_link, &keeper_),
+                    .on_lifeline = std::bind_front(&Lifelines::adopt, &lifelines_),
                     .on_stranger = std::bind_front(&status::Desk::on_stranger, &desk_)}),
-      prober_(loop_, settings.nodes,
-              [this](NodeId node, protocol::ProbeResult result) {
-                node_.on_probe_result(Clock::now(), node, result);
-                if (farewell_ && result == protocol::ProbeResult::refused) farewell_->excuse(node);
-              }),
+      prober_(loop_, settings.nodes, std::bind_front(&NodeAgent::on_probe_result, this)),
+      lifelines_(context_, {.dial = [this](NodeId node) { switchboard_.dial(node, Lifeline{}); },
+                            .on_closed = [this](NodeId node) { prober_.probe(node); }}),
       keeper_(context_, switchboard_, std::bind_front(&NodeAgent::give_up, this)),
       chronicle_(context_),
       desk_(context_, [this] { return chronicle_.snapshot(*attempt_, keeper_); }),
@@ -73,6 +72,7 @@ Outcome NodeAgent::run() {
                 {"node_count", std::ssize(settings.nodes)},
                 {"rank_count", settings.rank_count}}});
   attempt_ = make_attempt(0);
+  lifelines_.follow_overlay();
   attempt_->crew().start_ranks();
   flush();  // So that there is a will before there is a rank.
   protocol_deadline_.start(Duration::zero());
@@ -178,7 +178,15 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
     switchboard_.on_eviction(eviction.node);
     keeper_.on_eviction(eviction.node);
   }
+  lifelines_.follow_overlay();
   if (change.attempt > attempt_->number() && !is_over()) restart(change.attempt);
+}
+
+void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
+  using enum protocol::ProbeResult;
+  if (result == refused && lifelines_.holds(node)) result = silent;
+  node_.on_probe_result(Clock::now(), node, result);
+  if (farewell_ && result == refused) farewell_->excuse(node);
 }
 
 std::unique_ptr<Attempt> NodeAgent::make_attempt(std::uint16_t number) {

@@ -7,6 +7,7 @@
 #include "agent/job/attempt.hpp"
 #include "agent/job/farewell.hpp"
 #include "agent/network/datagram_socket.hpp"
+#include "agent/network/lifelines.hpp"
 #include "agent/network/prober.hpp"
 #include "agent/status/chronicle.hpp"
 #include "agent/status/desk.hpp"
@@ -33,6 +34,7 @@ class NodeAgent {
   void act_on(const protocol::Event& event);
   void on_message(NodeId from, ByteView payload);
   void on_view(const protocol::ViewChanged& change);
+  void on_probe_result(NodeId node, protocol::ProbeResult result);
   void on_must_exit(const protocol::MustExit& exit);
   void on_signal(int signal);
   void on_guardian_gone();
@@ -58,6 +60,7 @@ class NodeAgent {
   DatagramSocket datagrams_;
   Switchboard switchboard_;
   Prober prober_;
+  Lifelines lifelines_;
   KeeperHost keeper_;
   status::Chronicle chronicle_;
   status::Desk desk_;

@@ -14,6 +14,14 @@ def test_all_programs_of_a_node_are_killed(job, node):
     load.finish(lost=[node])
 
 
+@pytest.mark.parametrize("node", [0, 9])
+def test_a_machine_that_loses_all_its_programs_is_not_taken_for_a_firewall(job, new_network, node):
+    load = Load(job, new_network(16))
+    job.kill_nodes(node)
+    load.finish(lost=[node])
+    assert {event["cause"] for event in job.events("eviction")} == {"its agent is gone"}
+
+
 def test_an_agent_alone_is_killed_and_its_ranks_go_with_it(job, new_network):
     load = Load(job, new_network(16))
     os.kill(job.launchers[4].pid, signal.SIGSTOP)  # Or it would see to them itself.

@@ -45,6 +45,18 @@ def test_a_firewall_rejects_a_node_for_a_moment(job, new_network):
     load.finish()
 
 
+@pytest.mark.parametrize("nodes", [2, 16])
+def test_a_firewall_answers_just_as_a_dead_node_would(job, new_network, nodes):
+    load = Load(job, new_network(nodes))
+    for _ in range(2):
+        load.network.reject(1, resets=True)
+        load.endure(2.5)  # Less than the tolerance, since this cut is ended by hand.
+        load.network.end_losses()
+        load.wait_for_progress()
+    assert load.network.packets_harmed() > 0
+    load.finish()
+
+
 def test_ranks_pause_while_their_agents_run(job):
     load = Load(job)
     pids = [job.rank_pid(rank) for rank in range(0, 32, 3)]

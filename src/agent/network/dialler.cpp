@@ -125,7 +125,13 @@ void Dialler::finish(Dial& dial) {
 
 void Dialler::examine_destinations() {
   for (auto& [node, destination] : destinations_) {
-    if (!std::exchange(destination.answered_lately, false)) handlers_.on_unreachable(node);
+    // A job can do without a lifeline, so no node is evicted for want of one.
+    const bool matters = !destination.waiting.empty() ||
+                         std::ranges::any_of(destination.active, [](const Dial& dial) {
+                           return !std::holds_alternative<Lifeline>(dial.call.purpose);
+                         });
+    if (!std::exchange(destination.answered_lately, !matters) && matters)
+      handlers_.on_unreachable(node);
   }
   if (!destinations_.empty()) examination_.start(examination_interval);
 }

@@ -26,7 +26,8 @@ struct ProcessLink {
   static auto fields(auto& self) { return std::tie(self.from, self.to, self.number); }
 };
 struct KeeperLink {};
-using Purpose = std::variant<ProcessLink, KeeperLink>;
+struct Lifeline {};
+using Purpose = std::variant<ProcessLink, KeeperLink, Lifeline>;
 
 struct Call {
   NodeId from{};

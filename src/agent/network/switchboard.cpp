@@ -40,11 +40,14 @@ std::optional<Answer> Switchboard::judge_incoming(const Call& call) const {
 
 void Switchboard::hand_over(const Call& call, Descriptor socket) const {
   const bool dialled_here = call.from == context_.settings.self;
-  if (dialled_here) context_.node.report_reachable(call.to);
+  const NodeId peer = dialled_here ? call.to : call.from;
+  if (std::holds_alternative<Lifeline>(call.purpose))
+    return handlers_.on_lifeline(peer, std::move(socket));
+  if (dialled_here) context_.node.report_reachable(peer);
   if (const auto* link = std::get_if<ProcessLink>(&call.purpose)) {
     handlers_.on_link(*link, std::move(socket), dialled_here);
   } else {
-    handlers_.on_keeper_link(dialled_here ? call.to : call.from, std::move(socket), dialled_here);
+    handlers_.on_keeper_link(peer, std::move(socket), dialled_here);
   }
 }
 

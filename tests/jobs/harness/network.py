@@ -138,10 +138,13 @@ class Network:
         self._nft(f"add rule ip faults losses ip daddr {self.addresses[node]} {protocol} dport {port} "
                   "counter name harmed drop")
 
-    def reject(self, node):
-        """Answers all to and from a host with "port unreachable", as `iptables -j REJECT` does."""
-        self._nft(*(f"add rule ip faults losses ip {end} {self.addresses[node]} "
-                    "counter name harmed reject" for end in ("saddr", "daddr")))
+    def reject(self, node, resets=False):
+        """Answers all to and from a host with "port unreachable", as `iptables -j REJECT` does.
+
+        With `resets` it answers TCP with a reset, just as the host would with no program running."""
+        verdicts = ["ip protocol tcp counter name harmed reject with tcp reset"] if resets else []
+        self._nft(*(f"add rule ip faults losses ip {end} {self.addresses[node]} {verdict}"
+                    for verdict in [*verdicts, "counter name harmed reject"] for end in ("saddr", "daddr")))
 
     def unplug(self, node):
         """Takes the link down, which the host notices, and the router reports to the others."""
