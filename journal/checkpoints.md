@@ -87,4 +87,5 @@ progress for 5 s is now dialled again (`test_copies_get_past_connections_that_ar
 - A rank that needs one block of a remote part fetches the whole part.
 - In the tests, power loss is the killing of every process, which does not drop the page cache. Real
   power loss was tried [once](real-machines.md).
-- A drain that an eviction or a kill cuts short stays on disk until a later one is confirmed.
+- A drain that an eviction or a kill cuts short stays on disk until a later one is confirmed. A copy has no
+  name until it is whole (`O_TMPFILE`), so only whole ones stay, where the file system can do that.

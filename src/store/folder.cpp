@@ -24,6 +24,32 @@ Descriptor open_file(const fs::path& path, int flags) {
   return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, 0600), action));
 }
 
+// A file of which a kill leaves nothing until it is published, if the file system can do that.
+class Draft {
+ public:
+  explicit Draft(fs::path path)
+      : path_(std::move(path)),
+        file_(::open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600)),
+        has_name_(!file_) {
+    if (has_name_) file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL);
+  }
+
+  [[nodiscard]] int get() const { return file_.get(); }
+  [[nodiscard]] const fs::path& path() const { return path_; }
+
+  void publish() const {
+    if (has_name_) return;
+    const std::string source = fmt::format("/proc/self/fd/{}", get());
+    const std::string action = "write " + path_.string();
+    checked(::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path_.c_str(), AT_SYMLINK_FOLLOW), action);
+  }
+
+ private:
+  fs::path path_;
+  Descriptor file_;
+  bool has_name_;
+};
+
 void sync(int file, const fs::path& path) {
   const std::string action = "sync " + path.string();
   checked(::fsync(file), action);
@@ -93,18 +119,17 @@ void Folder::write(const Drain& drain, const std::vector<Shelf::Duty>& duties,
   make_folder(path_);
   make_folder(path_of(drain));
   // All are under way before the first is waited for.
-  std::vector<std::pair<Descriptor, fs::path>> files;
+  std::vector<Draft> files;
   for (const auto& [part, copy] : duties) {
     if (stop.stop_requested()) throw Error("the job is over");
     if (!is_intact(*part)) throw Error("a copy in memory was found damaged");
-    const fs::path path = path_of(drain, part->key.number, copy);
-    Descriptor file = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
-    append(file.get(), map_sealed(part->file.get()).bytes(), "write " + path.string());
+    const Draft& file = files.emplace_back(path_of(drain, part->key.number, copy));
+    append(file.get(), map_sealed(part->file.get()).bytes(), "write " + file.path().string());
     ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-    files.emplace_back(std::move(file), path);
   }
-  for (const auto& [file, path] : files) {
-    sync(file.get(), path);
+  for (const Draft& file : files) file.publish();
+  for (const Draft& file : files) {
+    sync(file.get(), file.path());
     ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The memory has a copy already.
   }
   sync_folder(path_of(drain));

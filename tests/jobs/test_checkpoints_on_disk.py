@@ -2,9 +2,11 @@
 
 import os
 import shutil
+import stat
 import subprocess
 
 import pytest
+from harness import processes
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
 
@@ -51,6 +53,28 @@ def test_a_power_cut_at_any_moment_and_another_size(job, resume, tmp_path, layou
     job.kill_nodes(*range(6))
     job.wait()
     assert resume(tmp_path / layout, ranks, nodes) >= confirmed(job, "on_disk")[-1]
+
+
+def test_a_kill_in_the_middle_of_a_write_leaves_no_torn_file(job, tmp_path):
+    try:
+        os.close(os.open(tmp_path, os.O_TMPFILE | os.O_WRONLY))
+    except OSError:
+        pytest.skip("this file system has no files without a name")
+    folder = tmp_path / "shared"
+    job.start(*checkpoints(folder=folder, blocks=2, words=4_000_000, every=1, wait=2))
+    agent = job.agent_pid(0)
+
+    def caught_writing():
+        job.freeze_nodes(0)
+        job.wait_until(lambda: all(processes.state(thread) == "T" for thread in os.listdir(
+            f"/proc/{agent}/task")), "the agent to stop")
+        files = [file.stat() for file in os.scandir(f"/proc/{agent}/fd") if str(folder) in os.readlink(file)]
+        return any(stat.S_ISREG(file.st_mode) and file.st_nlink == 0 for file in files) or job.thaw_nodes(0)
+
+    job.wait_until(caught_writing, "a write")
+    job.kill_nodes(0)
+    job.wait()
+    assert all(part.stat().st_size > 32_000_000 for part in folder.glob("*/part-*"))
 
 
 def test_only_the_newest_version_stays(save, tmp_path):
