@@ -18,8 +18,8 @@ authors know what the README means. So it was tried from the README alone, in ro
 
 ## Left as they are
 
-- Forgetting `tocsin_protect` gives a wrong answer after a crash, and no message. A checkpoint with no
-  blocks is legal. The README now says that only protected memory is restored.
+- Forgetting `tocsin_protect` gives a wrong answer after a crash, and no message. The README now says
+  that only protected memory is restored. (Later, a checkpoint or a restore of no blocks at all became an error.)
 - A program that survives a kill and then omits `MPI_Finalize` fails, rightly. But the message blames
   the kill, which was the first death, and not the omission.
 - A copied build folder compiles and runs programs as it is. To install or package from it, run

@@ -43,10 +43,13 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
       before.fate(latest_, Level::memory) == Fate::failed ? uncopied_in_a_row_ + 1 : 0;
 
   const auto number = static_cast<std::uint64_t>(label);
-  std::array<std::uint64_t, 3> maxima{number, ~number, uncopied_in_a_row_};
+  std::array<std::uint64_t, 4> maxima{number, ~number, uncopied_in_a_row_, blocks_.size()};
   allreduce(comm, messaging::Operator::maximum, maxima);
   if (label < 0 || maxima[0] != ~maxima[1]) {
     throw Trouble(TOCSIN_ERR_USAGE, "the version must be the same at all ranks, and not negative");
+  }
+  if (maxima[3] == 0) {
+    throw Trouble(TOCSIN_ERR_USAGE, "no rank has anything to save: call tocsin_protect first");
   }
   if (maxima[2] >= uncopied_in_a_row_max) {
     throw Trouble(

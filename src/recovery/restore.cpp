@@ -37,6 +37,7 @@ class Gathering {
   [[nodiscard]] bool lacking() const { return !sought_.empty(); }
   // A copy was damaged or has gone. The keepers have been told, so a new survey will differ.
   [[nodiscard]] bool let_down() const { return let_down_; }
+  [[nodiscard]] bool wants_any() const { return !blocks_.empty(); }
   [[nodiscard]] std::vector<std::string> mismatch() const;
 
   void copy_out() const {
@@ -137,13 +138,14 @@ struct Verdict {
   bool lacking;
   bool let_down;
   bool mismatched;
+  bool wants_any;
 };
 
 Verdict judge(Communicator& comm, const Gathering& gathering) {
-  std::array<std::uint64_t, 3> flags{gathering.lacking(), gathering.let_down(),
-                                     !gathering.mismatch().empty()};
+  std::array<std::uint64_t, 4> flags{gathering.lacking(), gathering.let_down(),
+                                     !gathering.mismatch().empty(), gathering.wants_any()};
   allreduce(comm, messaging::Operator::bitwise_or, flags);
-  return {flags[0] != 0, flags[1] != 0, flags[2] != 0};
+  return {flags[0] != 0, flags[1] != 0, flags[2] != 0, flags[3] != 0};
 }
 
 }  // namespace
@@ -158,6 +160,13 @@ Restored restore(Communicator& comm, KeeperClient& keeper, const store::Blocks& 
     Gathering gathering(comm, keeper, blocks);
     gathering.gather(survey.listings_here(*version));
     Verdict verdict = judge(comm, gathering);
+    // The program would go on from that step with whatever its memory happens to hold.
+    if (!verdict.wants_any) {
+      throw Trouble(
+          TOCSIN_ERR_USAGE,
+          fmt::format("no rank has anywhere to put checkpoint {}: call tocsin_protect first",
+                      version->label));
+    }
     if (verdict.lacking && !verdict.let_down) {
       gathering.gather(survey.listings_everywhere(*version));
       verdict = judge(comm, gathering);

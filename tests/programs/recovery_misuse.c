@@ -22,6 +22,13 @@ int main(int argc, char** argv) {
   expect(tocsin_checkpoint(comm, 1), TOCSIN_ERR_USAGE, "a checkpoint before a restore");
   expect(tocsin_restore(comm, &version), MPI_SUCCESS, "the restore");
   expect(tocsin_checkpoint(comm, -1), TOCSIN_ERR_USAGE, "a negative version");
+  expect(tocsin_checkpoint(comm, 1), TOCSIN_ERR_USAGE, "a checkpoint of nothing");
+
+  if (rank == 2) tocsin_protect(0, &rank, sizeof rank);
+  expect(tocsin_checkpoint(comm, 1), MPI_SUCCESS, "a checkpoint in which most ranks have nothing");
+  expect(tocsin_wait(comm, TOCSIN_IN_MEMORY), MPI_SUCCESS, "the wait");
+  tocsin_unprotect_all();
+  expect(tocsin_restore(comm, &version), TOCSIN_ERR_USAGE, "a restore into nothing");
 
   /* Only the revoke brings the others out of the barrier. */
   const int error = rank == 1 ? MPI_ERR_OTHER : MPI_Barrier(comm);
