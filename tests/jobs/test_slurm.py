@@ -2,6 +2,7 @@
 
 import re
 import signal
+import sys
 
 import pytest
 from harness import processes, program, tool
@@ -96,6 +97,14 @@ def test_a_slow_reader_loses_nothing(site, job):
     site.launch(job, "sh", "-c", "salloc -Q -N2 -n2 mpiexec seq 3000000 | (sleep 13; wc -l)")
     assert job.wait() == 0
     assert (job.stdout, job.stderr) == ("6000000\n", "")
+
+
+def test_hosts_that_end_while_their_output_is_held_up_lose_none_of_it(site, job):
+    reader = "import sys, time\nwhile block := sys.stdin.read(65536): time.sleep(0.02); print(end=block)"
+    site.launch(job, "sh", "-c", 'salloc -Q -N4 -n4 mpiexec seq 2000000 | '
+                f'{sys.executable} -c "$0" | wc -l', reader)
+    assert job.wait() == 0
+    assert (job.stdout, job.stderr) == ("8000000\n", "")
 
 
 def test_sigint_ends_the_job(site, job):

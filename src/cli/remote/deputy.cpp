@@ -84,7 +84,7 @@ class Deputy {
         loop_, uplink_, host_name(),
         [this] { return run_nodes(options_, first_, std::move(sockets_)); },
         [this] { sockets_.clear(); });  // A port has to close when its agent dies.
-    uplink_.send(Ended{outcome});
+    uplink_.sign_off({outcome});
     return outcome.status;
   }
 

@@ -122,6 +122,7 @@ void Fleet::on_report(HostIndex index, Report report) {
                  [&](InputTaken) { awaits_input_ = true; },
                  [&](const Ended& ended) {
                    if (!outcome_ || !outcome_->job_is_over) outcome_ = ended.outcome;
+                   couriers_[courier_of_[index]].orders().write(framed(Released{index}));
                  },
              },
              report);

@@ -63,7 +63,15 @@ struct Input {
   static auto fields(auto& self) { return std::tie(self.text); }
 };
 
-using Order = std::variant<Briefing, Directory, Go, Pulse, Stop, Input>;
+// The answer to a host's Ended. Until then its deputy stays, because srun no longer keeps the lines
+// of a task whole once that has closed its output.
+struct Released {
+  HostIndex host = 0;
+
+  static auto fields(auto& self) { return std::tie(self.host); }
+};
+
+using Order = std::variant<Briefing, Directory, Go, Pulse, Stop, Input, Released>;
 
 struct Ready {
   std::vector<Endpoint> nodes;

@@ -30,6 +30,16 @@ std::optional<Order> Uplink::next_order() {
   return order;
 }
 
+void Uplink::sign_off(const Ended& ended) {
+  send(ended);
+  for (; !is_deserted(); turn()) {
+    while (const std::optional<Order> order = next_order()) {
+      const auto* released = std::get_if<Released>(&*order);
+      if (released != nullptr && released->host == host_) return;
+    }
+  }
+}
+
 void Uplink::flush() {
   while (!is_drained() && !is_deserted()) turn();
 }

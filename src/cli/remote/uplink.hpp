@@ -24,6 +24,8 @@ class Uplink {
   void send(const Report& report) { reports_.write(frame(host_, wire::encode(report))); }
   // Waits until all has been sent, if anybody is listening.
   void flush();
+  // Waits until all has been read, if anybody is listening.
+  void sign_off(const Ended& ended);
 
   [[nodiscard]] bool is_drained() const { return reports_.is_drained(); }
   [[nodiscard]] bool has_ended() const { return orders_.has_ended() || reports_.is_closed(); }
