@@ -32,6 +32,8 @@
 | Bug | Its test |
 |---|---|
 | A repair was missing from the event log if the rank that was to log it died partway. The job itself recovered. `test_kills_during_checkpoints_repairs_and_restores` failed once, on a busy machine, waiting for that event | `test_a_repair_is_logged_although_its_first_sponsor_dies` |
+| A crash behind a wrapper was put down to the wrapper's pid, if the program was gone before its agent had read that it was there. `test_a_crash_is_explained_through_a_wrapper` failed once | `test_a_wrapped_program_is_named_even_if_it_is_gone_before_its_agent_hears_of_it` |
+| Under Slurm, the end of a host's output could be lost if it was held up when the host finished. Slurm stops keeping a task's lines whole once the task has closed its output, so ours were cut and mixed. A deputy now stays until the launcher has read all. `test_a_slow_reader_loses_nothing` failed once | `test_hosts_that_end_while_their_output_is_held_up_lose_none_of_it`, which showed it in one run of three |
 
 ## By reading the promises afresh
 

@@ -30,6 +30,8 @@ the decision alone. Texts travel apart, as announcements of which the earliest p
   and its eviction the message can still be lost; the status cannot.
 - **Every machine explained the failure** under `--node-index`, at first, so that each terminal would show
   it. In a batch log that is 512 copies. Now one does, and the others have it in their `agent_end` event.
+- **A handled death decided the status** if all survivors later exited with 3, though not if one of them
+  exited with 0. Now it is 3 in both cases, and the message tells of the death as well.
 
 ## Leaving nothing behind
 
@@ -38,7 +40,7 @@ or a pid namespace would catch everything, but needs privilege. Instead each ran
 and the agent holds both ends of a pipe that is set to send that group SIGKILL when an end closes
 (`children/tether.hpp`). So the kernel does the killing, even when the agent is killed itself. The agent
 also adopts orphans, and does not exit while it has a child. One case escapes: a descendant that is no MPI
-process and has left the group, when `mpiexec` itself gets SIGKILL.
+process and has left the group, when `mpiexec` and the agent [both](wills.md) get SIGKILL.
 
 ## Measured
 

@@ -43,6 +43,15 @@ and nodes, with a checkpoint at every step. All 200 jobs ended right and left no
 logs hold 12,805 kills, 3,713 repairs, and 748 newcomers that exited because their sponsor had died,
 which shows that the kills do land inside repairs.
 
+## A crash that comes back
+
+A bug that struck at the same step every time was repaired for ever. Counting recoveries in the library would
+also have ended a job whose ranks are killed from outside in quick succession, since ranks do not learn causes.
+The agent does, and a replacement starts where the rank died. So it counts each rank's crashes, other than by
+SIGKILL or SIGTERM, since the last confirmed checkpoint, and aborts at the tenth (`agent/job/relapses.hpp`).
+At first it also counted replacements that never reached `MPI_Init`, and so took from the program the error that
+a failed repair gives; two tests caught that.
+
 ## Left to try
 
 Dialling a replacement's neighbours while it starts. Keeping replacements warm

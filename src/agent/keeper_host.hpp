@@ -23,6 +23,7 @@ class KeeperHost final : store::Host {
   [[nodiscard]] store::Confirmed confirmed() const {
     return keeper_ ? keeper_->confirmed() : store::Confirmed{};
   }
+  [[nodiscard]] bool is_relied_on() const { return keeper_ && keeper_->is_relied_on(); }
 
  private:
   void dial_keeper(NodeId node) override;

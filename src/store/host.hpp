@@ -50,6 +50,8 @@ class Guest {
   // From now on, nothing that this node sends may be accepted.
   virtual void on_eviction(NodeId node) = 0;
   [[nodiscard]] virtual Confirmed confirmed() const = 0;
+  // Whether the program has ever looked for a checkpoint to restore.
+  [[nodiscard]] virtual bool is_relied_on() const = 0;
 };
 
 }  // namespace tocsin::store

@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <atomic>
 #include <list>
 #include <map>
 #include <mutex>
@@ -25,6 +26,7 @@ class Keeper final : public Guest {
   void adopt_connection(NodeId peer, Descriptor socket, bool dialled) override;
   void on_eviction(NodeId node) override;
   [[nodiscard]] Confirmed confirmed() const override;
+  [[nodiscard]] bool is_relied_on() const override { return is_relied_on_; }
 
  private:
   using Responder = std::function<void(Answer, const PartPointer&)>;
@@ -57,6 +59,7 @@ class Keeper final : public Guest {
   std::uint64_t last_ticket_ = 0;
   mutable std::mutex confirmed_mutex_;
   Confirmed confirmed_;
+  std::atomic<bool> is_relied_on_ = false;
   Disk disk_{self_, loop_, host_, commit_, shelf_};
   Worker worker_{
       loop_, "keeper", {[this] { settle(); }, std::bind_front(&Host::on_failure, &host_)}};
@@ -167,7 +170,10 @@ void Keeper::consider(Question question, Descriptor payload, const Responder& re
     respond({.marks = commit_.marks(), .holdings = shelf_.holdings()}, nullptr);
   };
   const auto& subject = question.subject;
-  if (std::holds_alternative<ListMemory>(subject)) return with_holdings();
+  if (std::holds_alternative<ListMemory>(subject)) {
+    is_relied_on_ = true;
+    return with_holdings();
+  }
   if (const auto* load = std::get_if<Load>(&subject)) return disk_.load(*load, with_holdings);
   if (std::holds_alternative<ListDisk>(subject)) {
     return disk_.list([respond](Answer answer) { respond(std::move(answer), nullptr); });

@@ -63,6 +63,13 @@ def test_what_happens_after_finalize_counts_too(run, survivors, how, status):
     assert job.stderr == "" if status == 0 else f"rank {VICTIM} " in the_message(job)
 
 
+def test_a_death_that_was_handled_does_not_decide_the_status_of_a_later_failure(run):
+    job = run("sh", "-c", '"$@" || exit; exit 9', "wrapper", MISHAP, "recover", VICTIM, "after_init", "kill",
+              **LAYOUT)
+    assert job.status == 9
+    assert re.match(rf"mpiexec: rank {VICTIM} .* SIGKILL.*\n  The program went on.* status 9", the_message(job))
+
+
 def test_a_job_with_no_survivor_has_failed_whatever_its_handler(run):
     job = run(MISHAP, "recover", 0, "after_init", "kill")
     assert job.status == 137
@@ -89,6 +96,14 @@ def test_a_crash_is_explained_through_a_wrapper(run, how, status):
     assert job.status == status
     pid = int(re.match(rf"mpiexec: rank {VICTIM} \(pid (\d+)", the_message(job))[1])
     assert {"pid": pid} in job.records("running"), "it names the program, not the wrapper"
+
+
+def test_a_wrapped_program_is_named_even_if_it_is_gone_before_its_agent_hears_of_it(run):
+    job = run("sh", "-c", 'kill -STOP $PPID; "$@"; status=$?; kill -CONT $PPID; exit $status', "wrapper",
+              MISHAP, "wait", 0, "after_init", "kill",
+              flags=["--pause-tolerance", "5m", "--stall-timeout", "never"])  # So that its lease lasts.
+    assert job.status == 137
+    assert f"rank 0 (pid {job.records('running')[0]['pid']} " in the_message(job)
 
 
 def test_a_wrapper_that_lingers_hides_no_death(run):

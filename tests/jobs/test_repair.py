@@ -15,6 +15,7 @@ from recovering import (
 
 ORIGINAL, SURVIVOR, REPLACEMENT = range(3)
 ERR_LOST, ERR_SYSTEM = -3, -6
+GAVE_UP_STATUS = 3  # The program's own.
 
 
 @pytest.mark.parametrize("victim", [0, 5])
@@ -108,7 +109,8 @@ def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
     wait_for_checkpoint(job)
     job.freeze_nodes(0, 3, 6)  # Or one might pass its copies on before its turn comes.
     job.kill_nodes(0, 3, 6)
-    assert job.wait() == 1  # For the eviction, which was the first failure.
+    assert job.wait() == GAVE_UP_STATUS
+    assert "was evicted" in job.stderr
     assert {record["result"] for record in job.records("done")} == {ERR_LOST}
     assert "3 of its 9 parts have no good copy" in job.stderr
 
@@ -158,13 +160,33 @@ def test_checkpoints_outlive_a_restart_of_all_ranks(job):
     assert job.events("restart")
 
 
+@pytest.mark.parametrize("step", [5, 55], ids=["before any checkpoint", "after some"])
+def test_a_crash_that_every_repair_leads_back_to_ends_the_job(run, step):
+    job = run(*checkpoints(steps=100, bug=f"step:3:{step}"), ranks=4, nodes=2)
+    assert job.status == 128 + signal.SIGILL
+    assert "was killed by SIGILL" in job.stderr and "10 times with no new checkpoint" in job.stderr
+
+
+def test_crashes_are_repaired_for_as_long_as_the_job_gets_on(job):
+    job.start(*checkpoints(), ranks=4, nodes=2)
+    for _ in range(12):
+        wait_for_checkpoint(job)
+        wait_for_checkpoint(job)
+        pid = latest_restore(job)[3]["pid"]
+        os.kill(pid, signal.SIGILL)
+        job.wait_until(lambda: latest_restore(job)[3]["pid"] != pid, "the repair")
+    finish(job, 4)
+    assert job.status == 0
+
+
 def test_a_program_that_cannot_be_started_again_is_an_error(job):
     copy = shutil.copy(program("checkpoints"), job.folder)
     job.start(copy, ranks=4, nodes=2, env={"LD_LIBRARY_PATH": str(program("").parents[1] / "lib")})
     ranks = latest_restore(job)
     os.remove(copy)
     os.kill(ranks[1]["pid"], signal.SIGKILL)
-    assert job.wait() == 128 + signal.SIGKILL
+    assert job.wait() == GAVE_UP_STATUS
+    assert "was killed by SIGKILL" in job.stderr
     assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
 
 
@@ -174,7 +196,8 @@ def test_a_program_that_no_longer_reaches_mpi_init_is_an_error(job):
     ranks = latest_restore(job)
     (job.folder / "broken").touch()
     os.kill(ranks[1]["pid"], signal.SIGKILL)
-    assert job.wait() == 128 + signal.SIGKILL
+    assert job.wait() == GAVE_UP_STATUS
+    assert "was killed by SIGKILL" in job.stderr
     assert [record["result"] for record in job.records("done")] == [ERR_SYSTEM] * 3
 
 
@@ -185,7 +208,8 @@ def test_the_first_death_is_blamed_even_if_its_replacements_are_reaped_sooner(jo
     ranks = latest_restore(job)
     (job.folder / "broken").touch()
     os.kill(ranks[1]["pid"], signal.SIGKILL)
-    assert job.wait() == 128 + signal.SIGKILL
+    assert job.wait() == GAVE_UP_STATUS
+    assert "was killed by SIGKILL" in job.stderr
     assert "mpiexec: rank 1 " in job.stderr
 
 

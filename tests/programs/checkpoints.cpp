@@ -10,6 +10,7 @@
 //   older=1       If the newest checkpoint is lost, take an older one.
 //   unsealed=1    Leave this rank's parts open to a test that plays at bad memory.
 //   wait=1|2      Wait for each checkpoint to be confirmed in memory, or on disk.
+//   bug=POINT:RANK:STEP         Strikes every time, with SIGILL.
 //   die=POINT:RANK[:STEP],...   Each strikes once, the first before any other.
 //                               The points are the calls of `reach`.
 #include <fcntl.h>
@@ -51,6 +52,7 @@ void check(bool condition, const char* promise) {
 
 void reach(const std::string& point) {
   const std::string here = point + ":" + std::to_string(rank);
+  if (options["bug"] == here + ":" + std::to_string(step)) std::raise(SIGILL);
   std::istringstream deaths(options["die"]);
   int index = 0;
   for (std::string death; std::getline(deaths, death, ','); ++index) {

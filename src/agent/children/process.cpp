@@ -161,9 +161,11 @@ void Process::on_attached(pid_t pid) {
   if (adopted_ || pid == fate_.pid) return;
 
   fate_.wrapped = true;
-  // In a container the number means some other process to us; then the group has to do.
-  if (child_above(pid) == 0) return;
-  fate_.pid = pid;
+  // In a container the number means some other process to us; then the group has to do. Or else the
+  // wrapper has reaped the program already, and the number is good only to name it by.
+  const bool is_ours = child_above(pid) != 0;
+  if (is_ours || ::getpgid(pid) < 0) fate_.pid = pid;
+  if (!is_ours) return;
   wrapped_program_ = Tether::to_process(pid);
   stall_watch_.watch(pid);
 }

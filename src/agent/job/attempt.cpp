@@ -1,5 +1,6 @@
 #include "agent/job/attempt.hpp"
 
+#include <fmt/format.h>
 #include <sys/mman.h>
 
 #include <array>
@@ -182,6 +183,19 @@ void Attempt::on_fate(const Fate& fate) {
       fate.kind() == Fate::Kind::died ? "death" : "exit", fate.cause(), {{"pid", fate.pid}}};
   describe(fate.process, fate.rank, event);
   context_.log.record(std::move(event), fate.time_ns);
+  if (fate.kind() == Fate::Kind::died) stop_if_hopeless(fate);
+}
+
+void Attempt::stop_if_hopeless(const Fate& fate) {
+  // A program that keeps its own checkpoints may be getting on, for all that we know.
+  const KeeperHost& keeper = facilities_.keeper;
+  if (!keeper.is_relied_on() || !relapses_.count(fate, keeper.confirmed().in_memory.version.label))
+    return;
+  inquest_.abort(
+      {.reason = fmt::format("that rank has crashed {} times with no new checkpoint in between.\n"
+                             "  Each repair takes it back to the same bug.",
+                             Relapses::limit),
+       .victim = fate.process});
 }
 
 }  // namespace tocsin::agent

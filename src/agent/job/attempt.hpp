@@ -5,6 +5,7 @@
 #include "agent/job/ending.hpp"
 #include "agent/job/inquest.hpp"
 #include "agent/job/placement.hpp"
+#include "agent/job/relapses.hpp"
 #include "agent/job/spawner.hpp"
 #include "agent/keeper_host.hpp"
 #include "agent/network/switchboard.hpp"
@@ -52,6 +53,7 @@ class Attempt final : Process::Observer {
   void on_ended(Process& process) override;
   void on_fate(const Fate& fate) override;
 
+  void stop_if_hopeless(const Fate& fate);
   void dial(const ProcessLink& link);
   void link_within_node(const ProcessLink& link);
   void lend_group(Process& process, const board::BorrowGroup& request);
@@ -61,6 +63,7 @@ class Attempt final : Process::Observer {
   std::uint16_t number_;
   Placement placement_;
   std::map<std::uint32_t, Fate> deaths_here_;
+  Relapses relapses_;
   Crew crew_;
   Ballots ballots_;
   Spawner spawner_;

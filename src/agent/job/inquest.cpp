@@ -112,7 +112,13 @@ std::optional<Inquest::Account> Inquest::account(Findings found) const {
     const Evidence* death = first_death();
     const bool exit_came_first =
         death != nullptr && bad_exit != nullptr && bad_exit->time < death->time;
-    return plainly(exit_came_first ? bad_exit : death);
+    if (exit_came_first) return plainly(bad_exit);
+    if (!found.has(Finding::handles_errors) || !found.has(Finding::exited_badly))
+      return plainly(death);
+    // The program dealt with the death, so the failure is what it went on to report.
+    if (death == nullptr || bad_exit == nullptr) return std::nullopt;
+    return Account{bad_exit->status,
+                   death->text + "\n  The program went on, and then " + bad_exit->text};
   }
   return found.has(Finding::exited_badly) ? plainly(bad_exit) : Account{};
 }
