@@ -37,7 +37,7 @@ owner recalls 32 keys at a time.
 
 "Nobody here holds this key" does not mean that it can go back, because it may be on its way to a
 slow member. So a key is requested only after every member has entered the creation, and a node
-returns it only when the creations that were open at the recall have ended. The agent must first
+returns it only when the creations that they had open at the recall have ended. The agent must first
 read its channels, or the slow member's "I have begun" may still be lying in one.
 
 Both steps are needed. With the first removed, 88 of 200 random seeds lend an id that is still held;
@@ -74,8 +74,16 @@ It was twice as high at first, 1,018 after 10,000 cycles, which failed the test'
 a leak. The cause was recalls waiting for resends that had become far too slow; see
 [links.md](links.md).
 
+## A bystander used up the ids
+
+At first a recall waited for every creation that was open on the node. That was listed here as a cost, with
+an unfinished `MPI_Comm_idup` as the example, but a blocking call does it too: one rank waits in
+`MPI_Comm_dup` of the world while its neighbours make and free communicators of their own. On 32 nodes
+their 49,152nd failed. A recall now names the key's members on that node, and waits only for them. The
+price is that a rank tells its agent the members when it borrows a key, and not just their nodes.
+
 ## Costs
 
-- A group whose creation is left pending at one rank (an unfinished `MPI_Comm_idup`, say) holds up
-  every later recall on that node. A node owns at least 16,384 ids; when all are out, creation fails.
+- A creation that is left pending (an unfinished `MPI_Comm_idup`, say) holds up the recall of every group
+  that the same rank makes meanwhile. A node owns at least 16,384 ids; when all are out, creation fails.
 - The ids of an evicted node are never lent again.

@@ -67,8 +67,8 @@ struct CreationEnded {
 // Answered by GroupLent. Every member of the new group must be inside its creation by now.
 struct BorrowGroup {
   std::uint64_t ticket = 0;
-  std::vector<NodeId> nodes;  // Where the members are. Sorted, each once.
-  static auto fields(auto& self) { return std::tie(self.ticket, self.nodes); }
+  std::vector<ProcessId> members;
+  static auto fields(auto& self) { return std::tie(self.ticket, self.members); }
 };
 
 struct ReleaseGroup {

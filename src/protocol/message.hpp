@@ -10,6 +10,7 @@
 #include "protocol/agreement/messages.hpp"
 #include "protocol/facts.hpp"
 #include "protocol/membership/roster.hpp"
+#include "protocol/registry/lender.hpp"
 
 namespace tocsin::protocol {
 
@@ -22,9 +23,9 @@ struct Notice {
 
 // Give these keys back when you no longer need them.
 struct KeysRecalled {
-  std::vector<GroupKey> keys;
+  std::vector<Recall> recalls;
 
-  static auto fields(auto& self) { return std::tie(self.keys); }
+  static auto fields(auto& self) { return std::tie(self.recalls); }
 };
 
 struct KeysReturned {

@@ -98,7 +98,7 @@ void Node::dispatch(NodeId from, Message message) {
   std::visit(Overloaded{
                  [&](const Notice& notice) { learn(from, notice); },
                  [&](const KeysRecalled& recalled) {
-                   if (borrower_.on_recalled(from, recalled.keys)) report(DrainWanted{});
+                   if (borrower_.on_recalled(from, recalled.recalls)) report(DrainWanted{});
                  },
                  [&](const KeysReturned& returned) { lender_.on_returned(from, returned.keys); },
                  [&](AgentMessage& sent) {
@@ -198,7 +198,9 @@ void Node::send_unreliably(NodeId to, const RosterMessage& message) {
 }
 
 void Node::run_local_exchanges() {
-  for (auto& [node, keys] : lender_.take_recalls()) post(node, KeysRecalled{std::move(keys)});
+  for (auto& [node, recalls] : lender_.take_recalls()) {
+    post(node, KeysRecalled{std::move(recalls)});
+  }
   for (auto& [node, keys] : borrower_.take_returns()) post(node, KeysReturned{std::move(keys)});
   while (!to_self_.empty()) {
     for (Message& message : std::exchange(to_self_, {})) {
@@ -264,11 +266,9 @@ void Node::on_creation_ended(ProcessId process, std::uint64_t ticket,
 }
 
 std::optional<GroupKey> Node::lend_key(std::span<const ProcessId> members) {
-  std::vector<NodeId> nodes;
-  for (const ProcessId member : members) {
-    if (!is_evicted(member.node)) nodes.push_back(member.node);
-  }
-  return lender_.lend(std::move(nodes));
+  std::vector<ProcessId> present(members.begin(), members.end());
+  std::erase_if(present, [this](ProcessId member) { return is_evicted(member.node); });
+  return lender_.lend(std::move(present));
 }
 
 void Node::release_key(ProcessId process, GroupKey group) { borrower_.release(process, group); }

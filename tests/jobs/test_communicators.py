@@ -18,6 +18,11 @@ def test_creations(act, ranks, nodes):
     act("communicators", "creations", ranks // nodes, ranks=ranks, nodes=nodes)
 
 
+def test_a_rank_that_waits_in_a_creation_does_not_use_up_its_neighbours_ids(act):
+    # Each of 32 nodes owns 49,152.
+    act("communicators", "bystanders", 60_000, ranks=64, nodes=32)
+
+
 def test_windows_of_shared_memory(act):
     act("windows", "loads_and_stores", nodes=2)
 

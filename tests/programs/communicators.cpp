@@ -115,6 +115,15 @@ void creations_in_threads() {
   }
 }
 
+// Takes how many communicators rank 1 makes and frees while the others wait for it in a creation.
+void bystanders() {
+  for (long made = 0; world_rank == 1 && made < numbers.at(0); ++made) {
+    MPI_Comm own = duplicate(MPI_COMM_SELF);
+    CHECK_OK(MPI_Comm_free(&own));
+  }
+  check_works(duplicate());
+}
+
 void attributes() {
   static std::string deleted;
   const auto note = [](MPI_Comm, int, void* value, void*) {
@@ -219,6 +228,6 @@ int main(int argc, char** argv) {
   return act(
       argc, argv,
       {SCENARIO(groups), SCENARIO(creations), SCENARIO(intercommunicators),
-       SCENARIO(creations_in_threads), SCENARIO(attributes), SCENARIO(hints),
+       SCENARIO(creations_in_threads), SCENARIO(bystanders), SCENARIO(attributes), SCENARIO(hints),
        SCENARIO(invalid_arguments), SCENARIO(fatal_argument), SCENARIO(call_after_finalize)});
 }

@@ -109,7 +109,9 @@ void Attempt::on_request(Process& process, board::Request request,
             node.on_creation_ended(id, ended.ticket, ended.group);
             if (ended.ticket == 0) spawner_.on_arrival();
           },
-          [&](const board::BorrowGroup& wanted) { lend_group(process, wanted); },
+          [&](const board::BorrowGroup& wanted) {
+            process.send(board::GroupLent{wanted.ticket, node.lend_key(wanted.members)});
+          },
           [&](const board::ReleaseGroup& release) { node.release_key(id, release.group); },
           [&](const board::Agree& agree) { ballots_.cast(id, agree); },
           [&](const board::HandlesErrors&) { inquest_.on_handles_errors(); },
@@ -156,13 +158,6 @@ void Attempt::link_within_node(const ProcessLink& link) {
                std::array{memory.get(), caller->doorbell()});
   caller->send(board::LinkOpened{link.to, true, link.number, callee->seat_index()},
                std::array{memory.get(), callee->doorbell()});
-}
-
-void Attempt::lend_group(Process& process, const board::BorrowGroup& request) {
-  std::vector<ProcessId> members;  // Only their nodes matter.
-  members.reserve(request.nodes.size());
-  for (const NodeId node : request.nodes) members.push_back({.node = node});
-  process.send(board::GroupLent{request.ticket, context_.node.lend_key(members)});
 }
 
 void Attempt::on_ended(Process& process) {

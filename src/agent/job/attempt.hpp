@@ -56,7 +56,6 @@ class Attempt final : Process::Observer {
   void stop_if_hopeless(const Fate& fate);
   void dial(const ProcessLink& link);
   void link_within_node(const ProcessLink& link);
-  void lend_group(Process& process, const board::BorrowGroup& request);
 
   const Context& context_;
   Facilities facilities_;

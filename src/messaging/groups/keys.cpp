@@ -12,7 +12,7 @@ KeyLoan::KeyLoan(Engine& engine, const std::vector<Group>& groups)
   next_ticket += groups.size();
   engine.add(*this);
   for (std::size_t index = 0; index < groups.size(); ++index) {
-    engine.attachment().send(board::BorrowGroup{first_ticket_ + index, groups[index].nodes()});
+    engine.attachment().send(board::BorrowGroup{first_ticket_ + index, groups[index].members()});
   }
 }
 

@@ -1,18 +1,16 @@
 #include "protocol/registry/borrower.hpp"
 
-#include <algorithm>
-
 namespace tocsin::protocol {
 
 void Borrower::on_creation_began(ProcessId process, std::uint64_t ticket) {
-  open_creations_.try_emplace({process, ticket}, creations_begun_++);
+  open_creations_.try_emplace({process, ticket}, Creation{creations_begun_++});
 }
 
 void Borrower::on_creation_ended(ProcessId process, std::uint64_t ticket,
                                  std::optional<GroupKey> joined) {
   if (joined) holdings_.emplace(*joined, process);
-  open_creations_.erase({process, ticket});
-  review_recalls();
+  const auto creation = open_creations_.find({process, ticket});
+  if (creation != open_creations_.end()) end(creation);
 }
 
 void Borrower::release(ProcessId process, GroupKey key) {
@@ -26,37 +24,42 @@ void Borrower::on_process_gone(ProcessId process) {
     if (holder == process) held.push_back(key);
   }
   for (const GroupKey key : held) release(process, key);
-  std::erase_if(open_creations_, [&](const auto& open) { return open.first.first == process; });
-  review_recalls();
+  auto creation = open_creations_.lower_bound({process, 0});
+  while (creation != open_creations_.end() && creation->first.first == process) end(creation++);
 }
 
-bool Borrower::on_recalled(NodeId lender, std::span<const GroupKey> keys) {
+bool Borrower::on_recalled(NodeId lender, std::span<const Recall> recalls) {
   const bool is_draining = !awaiting_drain_.empty();
-  for (const GroupKey key : keys) {
-    (is_draining ? awaiting_next_drain_ : awaiting_drain_).push_back({lender, key});
+  for (const Recall& recall : recalls) {
+    (is_draining ? awaiting_next_drain_ : awaiting_drain_).push_back({lender, recall});
   }
-  return !is_draining && !keys.empty();
+  return !is_draining && !recalls.empty();
 }
 
 bool Borrower::on_channels_drained() {
-  for (const Recall& recall : awaiting_drain_)
-    awaiting_creations_.emplace(creations_begun_, recall);
-  awaiting_drain_ = std::exchange(awaiting_next_drain_, {});
-  review_recalls();
+  for (Debt& debt : std::exchange(awaiting_drain_, std::exchange(awaiting_next_drain_, {}))) {
+    debt.creations_begun = creations_begun_;
+    review(std::move(debt));
+  }
   return !awaiting_drain_.empty();
 }
 
-void Borrower::review_recalls() {
-  if (awaiting_creations_.empty()) return;
-  std::uint64_t oldest_open = creations_begun_;
-  for (const auto& [creation, number] : open_creations_)
-    oldest_open = std::min(oldest_open, number);
+void Borrower::end(Creations::iterator creation) {
+  const auto ended = open_creations_.extract(creation);
+  for (Debt& debt : ended.mapped().held_up) review(std::move(debt));
+}
 
-  while (!awaiting_creations_.empty() && awaiting_creations_.begin()->first <= oldest_open) {
-    const Recall recall = awaiting_creations_.extract(awaiting_creations_.begin()).mapped();
-    awaiting_release_.emplace(recall.key, recall.lender);
-    return_if_unheld(recall.key);
+void Borrower::review(Debt debt) {
+  for (const ProcessId member : debt.recall.members) {
+    for (auto open = open_creations_.lower_bound({member, 0});
+         open != open_creations_.end() && open->first.first == member; ++open) {
+      Creation& creation = open->second;
+      if (creation.number < debt.creations_begun)
+        return creation.held_up.push_back(std::move(debt));
+    }
   }
+  awaiting_release_.emplace(debt.recall.key, debt.lender);
+  return_if_unheld(debt.recall.key);
 }
 
 bool Borrower::is_held(GroupKey key) const {
@@ -70,8 +73,10 @@ void Borrower::return_if_unheld(GroupKey key) {
 }
 
 std::size_t Borrower::size() const {
-  return open_creations_.size() + holdings_.size() + awaiting_next_drain_.size() +
-         awaiting_drain_.size() + awaiting_creations_.size() + awaiting_release_.size();
+  std::size_t count = holdings_.size() + awaiting_next_drain_.size() + awaiting_drain_.size() +
+                      awaiting_release_.size();
+  for (const auto& [name, creation] : open_creations_) count += 1 + creation.held_up.size();
+  return count;
 }
 
 }  // namespace tocsin::protocol

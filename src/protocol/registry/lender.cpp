@@ -10,7 +10,7 @@ namespace tocsin::protocol {
 Lender::Lender(NodeId self, std::size_t node_count)
     : node_count_(node_count), next_fresh_id_(first_lent_group_id + index_of(self)) {}
 
-std::optional<GroupKey> Lender::lend(std::vector<NodeId> nodes) {
+std::optional<GroupKey> Lender::lend(std::vector<ProcessId> members) {
   if (free_.empty()) {
     if (next_fresh_id_ >= group_id_limit(node_count_)) return std::nullopt;
     free_.push_back({.id = static_cast<std::uint32_t>(next_fresh_id_), .epoch = 1});
@@ -19,13 +19,16 @@ std::optional<GroupKey> Lender::lend(std::vector<NodeId> nodes) {
   const GroupKey key = free_.back();
   free_.pop_back();
 
-  if (nodes.empty()) {
+  if (members.empty()) {
     reclaim(key);
     return key;
   }
-  std::ranges::sort(nodes);
-  loans_[key].assign(nodes.begin(), std::ranges::unique(nodes).begin());
-  unrecalled_.push_back(key);
+  std::ranges::sort(members);
+  std::vector<NodeId>& nodes = loans_[key];
+  for (const ProcessId member : members) {
+    if (nodes.empty() || nodes.back() != member.node) nodes.push_back(member.node);
+  }
+  unrecalled_.push_back({key, std::move(members)});
   return key;
 }
 
@@ -39,13 +42,16 @@ void Lender::on_evicted(NodeId node) {
   for (auto loan = loans_.begin(); loan != loans_.end();) loan = strike_off(loan, node);
 }
 
-KeysByNode Lender::take_recalls() {
-  KeysByNode recalls;
+std::map<NodeId, std::vector<Recall>> Lender::take_recalls() {
+  std::map<NodeId, std::vector<Recall>> recalls;
   if (!has_recalls()) return recalls;
-  for (const GroupKey key : std::exchange(unrecalled_, {})) {
+  for (const auto& [key, members] : std::exchange(unrecalled_, {})) {
     const auto loan = loans_.find(key);
     if (loan == loans_.end()) continue;
-    for (const NodeId node : loan->second) recalls[node].push_back(key);
+    for (const NodeId node : loan->second) {
+      const auto there = std::ranges::equal_range(members, node, {}, &ProcessId::node);
+      recalls[node].push_back({key, {there.begin(), there.end()}});
+    }
   }
   return recalls;
 }

@@ -5,6 +5,7 @@
 #include <map>
 #include <optional>
 #include <span>
+#include <tuple>
 #include <vector>
 
 #include "base/ids.hpp"
@@ -12,6 +13,15 @@
 namespace tocsin::protocol {
 
 using KeysByNode = std::map<NodeId, std::vector<GroupKey>>;
+
+// Asks one node to give a key back.
+struct Recall {
+  GroupKey key;
+  std::vector<ProcessId> members;  // Those on that node.
+
+  friend bool operator==(const Recall&, const Recall&) = default;
+  static auto fields(auto& self) { return std::tie(self.key, self.members); }
+};
 
 // Lends this node's group ids. An id is lent again, with the next epoch, only after every member
 // node has given it back or been evicted. So at most one epoch of an id is in use at any time, and
@@ -25,13 +35,13 @@ class Lender {
 
   Lender(NodeId self, std::size_t node_count);
 
-  // `nodes` must not be evicted. Empty if every id is in use.
-  [[nodiscard]] std::optional<GroupKey> lend(std::vector<NodeId> nodes);
+  // No member may be on an evicted node. Empty if every id is in use.
+  [[nodiscard]] std::optional<GroupKey> lend(std::vector<ProcessId> members);
   void on_returned(NodeId from, std::span<const GroupKey> keys);
   void on_evicted(NodeId node);
 
   [[nodiscard]] bool has_recalls() const { return unrecalled_.size() >= recall_batch; }
-  [[nodiscard]] KeysByNode take_recalls();
+  [[nodiscard]] std::map<NodeId, std::vector<Recall>> take_recalls();
 
   [[nodiscard]] std::size_t ids_used() const { return loans_.size() + free_.size(); }
 
@@ -45,8 +55,8 @@ class Lender {
   std::size_t node_count_;
   std::size_t next_fresh_id_;
   Loans loans_;
-  std::vector<GroupKey> unrecalled_;
-  std::vector<GroupKey> free_;  // With the epoch that each is to have next.
+  std::vector<Recall> unrecalled_;  // With all their members, sorted.
+  std::vector<GroupKey> free_;      // With the epoch that each is to have next.
 };
 
 }  // namespace tocsin::protocol
