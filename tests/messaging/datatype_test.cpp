@@ -71,6 +71,31 @@ TEST(Arrays, SelectRangesAndDealtBlocks) {
   EXPECT_EQ(share_of(type(c_int), 4, 2, 2, 3)->size(), 0);
 }
 
+TEST(Packing, MayBeCutAnywhere) {
+  const DatatypeRef pair = made_of({{type(c_short), 6}, {type(c_char), 0, 3}});
+  const DatatypeRef layout =
+      made_of({{pair, 0, 2, 3, 20}, {type(c_int), 100, 2, 2, -12}, {pair, 110, 0}, {pair, 120}});
+  std::vector<std::uint8_t> memory(256);
+  std::iota(memory.begin(), memory.end(), 0);
+  const ConstBuffer source{memory.data(), 2, layout.get()};
+  Bytes whole(source.size());
+  pack(source, whole);
+  std::vector<std::uint8_t> expected(memory.size());
+  unpack(whole, {expected.data(), 2, layout.get()});
+
+  for (std::size_t step = 1; step < whole.size(); ++step) {
+    Bytes packed(whole.size());
+    std::vector<std::uint8_t> unpacked(memory.size());
+    for (std::size_t done = 0; done < whole.size(); done += step) {
+      const std::span part = std::span(packed).subspan(done, std::min(step, whole.size() - done));
+      pack(source, part, done);
+      unpack(part, {unpacked.data(), 2, layout.get()}, done);
+    }
+    ASSERT_EQ(packed, whole) << "in steps of " << step;
+    ASSERT_EQ(unpacked, expected) << "in steps of " << step;
+  }
+}
+
 TEST(ReceiveBytes, AShortMessageFillsOnlyTheBeginningAndOutlivesItsType) {
   std::vector<int> memory(6, -1);
   const ReceiveBytes receive({memory.data(), 1, made_of({{type(c_int), 0, 2, 2, 12}}).get()});

@@ -173,8 +173,11 @@ void revoke_midway() {
 
 // Two ranks stream long messages at full speed until the third revokes, at a random moment. Each
 // seals its buffers the instant that it has its error.
-template <int length>
+template <int length, int gap = 0>
 void revokes_at_random_moments() {
+  MPI_Datatype halves;
+  MPI_Type_vector(2, length / 2 - gap, length / 2 + gap, MPI_BYTE, &halves);
+  MPI_Type_commit(&halves);
   std::mt19937 random(1);
   auto* bytes = static_cast<std::uint8_t*>(
       mmap(nullptr, length, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
@@ -189,8 +192,8 @@ void revokes_at_random_moments() {
     for (int number = 1; code == MPI_SUCCESS; ++number) {
       std::uint8_t& last = bytes[length - 1];
       last = world_rank == 0 ? number : 0;
-      code = world_rank == 0 ? MPI_Send(bytes, length, MPI_BYTE, 1, 0, comm)
-                             : MPI_Recv(bytes, length, MPI_BYTE, 0, 0, comm, MPI_STATUS_IGNORE);
+      code = world_rank == 0 ? MPI_Send(bytes, 1, halves, 1, 0, comm)
+                             : MPI_Recv(bytes, 1, halves, 0, 0, comm, MPI_STATUS_IGNORE);
       CHECK(code != MPI_SUCCESS || last == number % 256);
       ++last;
     }
@@ -201,6 +204,7 @@ void revokes_at_random_moments() {
     line_up();
     mprotect(bytes, length, PROT_READ | PROT_WRITE);
   }
+  MPI_Type_free(&halves);
 }
 
 void wildcard_waits_for_acknowledgement() {
@@ -275,6 +279,7 @@ int main(int argc, char** argv) {
               {"middling_sender_dies_at_random", death_at_a_random_moment<middling, true>},
               {"middling_receiver_dies_at_random", death_at_a_random_moment<middling, false>},
               {"revokes_at_random_moments", revokes_at_random_moments<3 * mebibyte>},
+              {"revokes_while_packing", revokes_at_random_moments<3 * mebibyte, 4>},
               {"revokes_among_middling_messages", revokes_at_random_moments<middling>},
               SCENARIO(receiver_dies_midway),
               {"sender_revokes_midway", revoke_midway<0>},

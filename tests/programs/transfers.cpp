@@ -34,6 +34,35 @@ void sizes_with_no_access_to_peers() {
   sizes();
 }
 
+// These are packed and unpacked piece by piece, and the pieces end in the middle of blocks.
+void long_types_with_gaps() {
+  constexpr int length = 3 * 7 * 50'000;
+  const auto spread = [](int bytes, int block) {
+    MPI_Datatype type;
+    MPI_Type_vector(bytes / block, block, 2 * block, MPI_BYTE, &type);
+    MPI_Type_commit(&type);
+    return type;
+  };
+  const auto place = [](int index, int block) { return index / block * 2 * block + index % block; };
+  const auto outgoing = message(2 * length, world_rank);
+  for (const int room : {length, length - 7}) {
+    MPI_Datatype threes = spread(length, 3);
+    MPI_Datatype sevens = spread(room, 7);
+    std::vector<std::uint8_t> incoming(2 * length), expected(2 * length);
+    MPI_Request request;
+    MPI_Isend(outgoing.data(), 1, threes, next_rank(), 0, world, &request);
+    MPI_Type_free(&threes);
+    CHECK_EQ(MPI_Recv(incoming.data(), 1, sevens, previous_rank(), 0, world, MPI_STATUS_IGNORE),
+             room == length ? MPI_SUCCESS : MPI_ERR_TRUNCATE);
+    CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+    for (int index = 0; index < room; ++index) {
+      expected[place(index, 7)] = byte_at(previous_rank(), place(index, 3));
+    }
+    CHECK(incoming == expected);
+    MPI_Type_free(&sevens);
+  }
+}
+
 void beyond_four_gibibytes() {
   constexpr int blocks = 4097;
   constexpr std::size_t length = std::size_t{blocks} * mebibyte;
@@ -228,8 +257,9 @@ void leftovers_do_not_pile_up() {
 int main(int argc, char** argv) {
   return act(
       argc, argv,
-      {SCENARIO(sizes), SCENARIO(sizes_with_no_access_to_peers), SCENARIO(beyond_four_gibibytes),
-       SCENARIO(wildcards_keep_order), SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
+      {SCENARIO(sizes), SCENARIO(sizes_with_no_access_to_peers), SCENARIO(long_types_with_gaps),
+       SCENARIO(beyond_four_gibibytes), SCENARIO(wildcards_keep_order),
+       SCENARIO(everyone_sends_first), SCENARIO(flood_is_held_back),
        SCENARIO(first_contact_needs_one_side), SCENARIO(synchronous_send_waits_for_its_receive),
        SCENARIO(middling_sends_need_no_receiver), SCENARIO(truncation_spares_the_rest),
        SCENARIO(leftovers_do_not_pile_up)});

@@ -2,18 +2,20 @@
 
 #include <algorithm>
 #include <cstring>
+#include <utility>
 
 namespace tocsin::messaging {
 namespace {
 
 enum class Direction { pack, unpack };
 
-// Moves data between typed memory and the packed form, until the latter is used up.
+// Moves data between typed memory and the packed form, until the latter is used up. It begins
+// `skipped` bytes into the data.
 template <Direction direction>
 class Mover {
  public:
-  Mover(const std::byte* packed, std::size_t size)
-      : packed_(const_cast<std::byte*>(packed)), left_(size) {}
+  Mover(const std::byte* packed, std::size_t size, std::size_t skipped)
+      : packed_(const_cast<std::byte*>(packed)), left_(size), to_skip_(skipped) {}
 
   void move_items(const void* base, std::size_t count, const Datatype& type) {
     if (type.contiguous(1)) {
@@ -21,19 +23,30 @@ class Mover {
       if (type.contiguous(count)) return move_blocks(first, 1, count * type.size(), 0);
       return move_blocks(first, count, type.size(), type.extent());
     }
-    for (; count > 0 && left_ > 0; --count, base = displaced(base, type.extent())) {
+    const std::size_t skipped = skip(count, type.size());
+    base = displaced(base, static_cast<std::ptrdiff_t>(skipped) * type.extent());
+    for (count -= skipped; count > 0 && left_ > 0; --count, base = displaced(base, type.extent())) {
       for (const Run& run : type.runs()) move_run(displaced(base, run.offset), run);
     }
   }
 
  private:
+  // Passes over as many whole blocks as are to be skipped, and returns their number.
+  std::size_t skip(std::size_t blocks, std::size_t size) {
+    if (to_skip_ == 0 || size == 0) return 0;
+    const std::size_t skipped = std::min(blocks, to_skip_ / size);
+    to_skip_ -= skipped * size;
+    return skipped;
+  }
+
   void move_run(const void* base, const Run& run) {
     const Datatype& item = *run.item;
     if (item.contiguous(run.length)) {
       return move_blocks(displaced(base, item.true_bounds().lower), run.blocks,
                          run.length * item.size(), run.stride);
     }
-    for (std::size_t block = 0; block < run.blocks && left_ > 0; ++block) {
+    for (std::size_t block = skip(run.blocks, run.length * item.size());
+         block < run.blocks && left_ > 0; ++block) {
       move_items(displaced(base, static_cast<std::ptrdiff_t>(block) * run.stride), run.length,
                  item);
     }
@@ -41,6 +54,14 @@ class Mover {
 
   void move_blocks(const void* first, std::size_t blocks, std::size_t size, std::ptrdiff_t stride) {
     if (size == 0 || left_ == 0) return;
+    if (to_skip_ > 0) {
+      const std::size_t skipped = skip(blocks, size);
+      if (skipped == blocks) return;
+      first = displaced(first, static_cast<std::ptrdiff_t>(skipped) * stride);
+      const std::size_t within = std::exchange(to_skip_, 0);
+      move_blocks(displaced(first, static_cast<std::ptrdiff_t>(within)), 1, size - within, 0);
+      return move_blocks(displaced(first, stride), blocks - skipped - 1, size, stride);
+    }
     if (blocks * size > left_) {
       const std::size_t whole = left_ / size;
       move_blocks(first, whole, size, stride);
@@ -75,16 +96,27 @@ class Mover {
 
   std::byte* packed_;
   std::size_t left_;
+  std::size_t to_skip_;
 };
 
 }  // namespace
 
-void pack(ConstBuffer from, std::span<std::byte> to) {
-  Mover<Direction::pack>(to.data(), to.size()).move_items(from.base, from.count, *from.type);
+void pack(ConstBuffer from, std::span<std::byte> to, std::size_t skipped) {
+  Mover<Direction::pack>(to.data(), to.size(), skipped)
+      .move_items(from.base, from.count, *from.type);
 }
 
-void unpack(ByteView from, Buffer to) {
-  Mover<Direction::unpack>(from.data(), from.size()).move_items(to.base, to.count, *to.type);
+void unpack(ByteView from, Buffer to, std::size_t skipped) {
+  Mover<Direction::unpack>(from.data(), from.size(), skipped)
+      .move_items(to.base, to.count, *to.type);
+}
+
+bool is_quick_to_skip(const Datatype& type) {
+  constexpr std::size_t runs_max = 16;
+  return type.contiguous(1) ||
+         (type.runs().size() <= runs_max && std::ranges::all_of(type.runs(), [](const Run& run) {
+            return is_quick_to_skip(*run.item);
+          }));
 }
 
 void copy(ConstBuffer from, Buffer to) {
@@ -95,10 +127,18 @@ void copy(ConstBuffer from, Buffer to) {
   if (size > 0) std::memmove(to.first_byte(), from.first_byte(), size);
 }
 
-void SendBytes::stage(ConstBuffer buffer) {
-  staged_ = std::make_unique_for_overwrite<std::byte[]>(buffer.size());
-  pack(buffer, {staged_.get(), buffer.size()});
-  bytes_ = {staged_.get(), buffer.size()};
+void SendBytes::make_room(std::size_t size) {
+  staged_ = std::make_unique_for_overwrite<std::byte[]>(size);
+  bytes_ = {staged_.get(), size};
+}
+
+void SendBytes::pack_part(const ConstBuffer& buffer, std::size_t offset, std::size_t size) {
+  pack(buffer, {staged_.get() + offset, size}, offset);
+}
+
+void ReceiveBytes::unpack_up_to(std::size_t received) const {
+  const std::size_t before = std::exchange(staged_->unpacked, received);
+  unpack(bytes_.subspan(before, received - before), staged_->target, before);
 }
 
 void ReceiveBytes::stage(Buffer buffer) {

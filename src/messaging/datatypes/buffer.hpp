@@ -44,10 +44,13 @@ using ConstBuffer = TypedMemory<const void>;
   return {bytes.data(), bytes.size(), &predefined(Predefined::byte)};
 }
 
-// Each of these stops when either side runs out, even in the middle of an item.
-void pack(ConstBuffer from, std::span<std::byte> to);
-void unpack(ByteView from, Buffer to);
+// Each of these stops when either side runs out, even in the middle of an item. The packed
+// bytes stand for those that follow the first `skipped`.
+void pack(ConstBuffer from, std::span<std::byte> to, std::size_t skipped = 0);
+void unpack(ByteView from, Buffer to, std::size_t skipped = 0);
 void copy(ConstBuffer from, Buffer to);
+// False for a long list of blocks, which would be searched from its start for every part.
+[[nodiscard]] bool is_quick_to_skip(const Datatype& type);
 
 // What to send for a buffer: its own memory if that is contiguous, or else a packed copy.
 // Moving this does not move the bytes.
@@ -60,15 +63,17 @@ class SendBytes {
     staged_.reset();
     bytes_ = {static_cast<const std::byte*>(buffer.first_byte()), buffer.size()};
     if (!buffer.contiguous()) [[unlikely]] {
-      stage(buffer);
+      make_room(buffer.size());
+      pack_part(buffer, 0, buffer.size());
     }
   }
+  // In place of `assign`, to pack a buffer bit by bit.
+  void make_room(std::size_t size);
+  void pack_part(const ConstBuffer& buffer, std::size_t offset, std::size_t size);
 
   [[nodiscard]] ByteView bytes() const { return bytes_; }
 
  private:
-  void stage(ConstBuffer buffer);
-
   ByteView bytes_;
   std::unique_ptr<std::byte[]> staged_;
 };
@@ -93,8 +98,12 @@ class ReceiveBytes {
   // Call when `received` bytes have been written to `bytes()`, and not if the receive failed.
   void deliver(std::size_t received) const {
     if (staged_) [[unlikely]] {
-      unpack(bytes_.first(received), staged_->target);
+      unpack_up_to(received);
     }
+  }
+  // May be called on the way there, while those bytes are in the cache.
+  void deliver_part(std::size_t received) const {
+    if (staged_ && is_quick_to_skip(*staged_->target.type)) unpack_up_to(received);
   }
 
  private:
@@ -102,9 +111,11 @@ class ReceiveBytes {
     Buffer target;
     DatatypeRef type;
     std::unique_ptr<std::byte[]> memory;
+    std::size_t unpacked = 0;
   };
 
   void stage(Buffer buffer);
+  void unpack_up_to(std::size_t received) const;
 
   std::span<std::byte> bytes_;
   std::unique_ptr<Staged> staged_;

@@ -81,6 +81,7 @@ bool Peer::on_landed(const transport::Header& header, std::size_t size) {
   if (receive == nullptr) return true;
   if (size > receive->room().size()) return false;
   receive->landed_ += size;
+  receive->on_landed(receive->landed_);
   if (receive->room().empty()) receive->finish();
   return true;
 }

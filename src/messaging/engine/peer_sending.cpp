@@ -41,7 +41,8 @@ void Peer::send(Send& send) {
 bool Peer::post(Send& send) {
   const std::size_t size = send.envelope_.size;
   if (send.mode_ == SendMode::synchronous || size > transport::payload_max || throttled_by_peer_) {
-    if (size > 0) show(send);
+    const bool overlaps = send.mode_ == SendMode::piecemeal && link_->is_prompt();
+    if (size > 0 && !overlaps && show(send)) send.ready_part(size);
     return offer(send, offered_);
   }
   if (size > worth_showing(send.mode_) && link_->is_prompt() && show(send)) {
@@ -118,9 +119,10 @@ bool Peer::on_accepted(const Frame& acceptance) {
 
 // Gives the link the next piece of an accepted send. Returns false if it has no room.
 bool Peer::stream(Send& send) {
-  const std::size_t taken = link_->lend(piece_of(send.envelope_), send.unsent_);
+  const ByteView ready = send.ready_part(link_->is_prompt() ? 16 << 10 : 128 << 10);
+  const std::size_t taken = link_->lend(piece_of(send.envelope_), ready);
   if (taken == 0) return false;
-  send.lent_ = true;
+  send.sent_ += taken;
   send.unsent_ = send.unsent_.subspan(taken);
   send.mark_ = link_->mark();
   if (send.unsent_.empty()) move_to(returning_, send);
@@ -184,7 +186,7 @@ void Peer::finish(Send& send, const Status& status) {
 }
 
 void Peer::recall(Send& send) {
-  if (send.lent_) link_->recall(piece_of(send.envelope_));
+  if (send.sent_ > 0) link_->recall(piece_of(send.envelope_));
 }
 
 }  // namespace tocsin::messaging

@@ -30,6 +30,8 @@ class Receive : public Request, public Listed<Receive> {
  protected:
   // Called when the buffer holds the message, just before the request is done: a time to unpack.
   virtual void on_received(std::size_t /*size*/) {}
+  // Called before that, for some long messages, when the buffer holds the first `size` bytes.
+  virtual void on_landed(std::size_t /*size*/) {}
 
  private:
   friend class Matcher;

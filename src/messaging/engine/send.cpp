@@ -1,5 +1,7 @@
 #include "messaging/engine/send.hpp"
 
+#include <algorithm>
+
 #include "messaging/engine/engine.hpp"
 
 namespace tocsin::messaging {
@@ -25,8 +27,17 @@ void Send::start(Context& context, const Address& to, ByteView data, SendMode mo
                .size = data.size()};
   unsent_ = data;
   mode_ = mode;
-  lent_ = false;
+  sent_ = 0;
+  produced_ = mode == SendMode::piecemeal ? 0 : data.size();
   peer->send(*this);
+}
+
+ByteView Send::ready_part(std::size_t least) {
+  if (const std::size_t end = sent_ + std::min(least, unsent_.size()); produced_ < end) {
+    produce(produced_, end - produced_);
+    produced_ = end;
+  }
+  return unsent_.first(std::min(unsent_.size(), produced_ - sent_));
 }
 
 bool Send::awaits_first_contact() const { return peer_ != nullptr && !peer_->link().was_opened(); }

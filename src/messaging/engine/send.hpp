@@ -18,6 +18,7 @@ enum class SendMode : std::uint8_t {
   standard,
   fresh,        // They were only just written, and are slow to fetch from this core's cache.
   one_of_many,  // Copies for many receivers at once would crowd the cache.
+  piecemeal,    // It is too long to go whole, and `Send::produce` has yet to write the bytes.
   synchronous,  // Not done until a receive has matched it.
 };
 
@@ -35,15 +36,23 @@ class Send : public Request, public Listed<Send> {
   // Whether it is held up because the agents have yet to link this process with the receiver.
   [[nodiscard]] bool awaits_first_contact() const;
 
+ protected:
+  // Of a piecemeal send: writes the next part, while the receiver deals with the one before.
+  virtual void produce(std::size_t /*offset*/, std::size_t /*size*/) {}
+
  private:
   friend class Peer;
+
+  // As much of `unsent_` as has been produced, once that is at least `least` bytes or all.
+  ByteView ready_part(std::size_t least);
 
   Peer* peer_ = nullptr;  // Set while it is under way.
   Frame envelope_;
   ByteView unsent_;
+  std::size_t sent_ = 0;
+  std::size_t produced_ = 0;
   transport::Link::Mark mark_ = 0;  // Of the last frame that the link took.
   SendMode mode_ = SendMode::standard;
-  bool lent_ = false;
 };
 
 }  // namespace tocsin::messaging

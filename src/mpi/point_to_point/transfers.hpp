@@ -42,13 +42,30 @@ class TypedSend final : private messaging::SendBytes, public messaging::Send {
              const messaging::ConstBuffer& buffer,
              messaging::SendMode mode = messaging::SendMode::standard) {
     if (destination == MPI_PROC_NULL) return complete();
-    assign(buffer);
     using enum messaging::SendMode;
-    if (mode == standard && !buffer.contiguous()) mode = fresh;
+    if (mode == standard && !buffer.contiguous()) [[unlikely]] {
+      mode = buffer.size() > transport::payload_max && is_quick_to_skip(*buffer.type) ? piecemeal
+                                                                                      : fresh;
+    }
+    if (mode == piecemeal) {
+      make_room(buffer.size());
+      unpacked_ = buffer;
+      type_ = buffer.type->share();
+    } else {
+      assign(buffer);
+    }
     Send::start(comm, {destination, tag}, bytes(), mode);
   }
   // For a send whose work was done elsewhere.
   using Send::complete;
+
+ private:
+  void produce(std::size_t offset, std::size_t size) override {
+    pack_part(unpacked_, offset, size);
+  }
+
+  messaging::ConstBuffer unpacked_;
+  messaging::DatatypeRef type_;
 };
 
 class TypedReceive final : public messaging::Receive {
@@ -87,6 +104,7 @@ class TypedReceive final : public messaging::Receive {
     complete();
   }
   void on_received(std::size_t size) override { bytes_.deliver(size); }
+  void on_landed(std::size_t size) override { bytes_.deliver_part(size); }
 
   messaging::ReceiveBytes bytes_;
   bool from_nobody_ = false;
