@@ -14,10 +14,12 @@
 namespace tocsin::agent {
 namespace {
 
-// How long a node that leaves waits to hear that the others have taken note.
-constexpr Duration leave_timeout = 1s;
 // How long a node that is already on its way out may still take, once a signal asks it to go.
 constexpr Duration last_moment = 1s;
+
+// How long a node that leaves waits to hear that the others have taken note. It outlasts a harmless
+// cut, since they may have no majority without that word.
+Duration leave_timeout(const Settings& settings) { return settings.pause_tolerance + 1s; }
 
 }  // namespace
 
@@ -242,7 +244,7 @@ void NodeAgent::leave(Departure departure) {
   departure_ = std::move(departure);
   if (protocols_stopped_) return;
   node_.leave();
-  leave_timeout_.start(leave_timeout);
+  leave_timeout_.start(leave_timeout(context_.settings));
   protocol_deadline_.start(Duration::zero());
 }
 
@@ -271,7 +273,7 @@ void NodeAgent::on_guardian_gone() {
                             ? fmt::format("node {} ({}) lost its mpiexec, and has left the job",
                                           index_of(self), context_.name_of(self))
                             : ""});
-  last_moment_.start(last_moment);
+  last_moment_.start(job_goes_on ? leave_timeout(context_.settings) : last_moment);
 }
 
 bool NodeAgent::may_exit() {

@@ -1,6 +1,7 @@
 """A death that is proved counts against no majority, so even the smallest job can lose any node."""
 
 import itertools
+import signal
 
 import pytest
 from harness import Load
@@ -40,4 +41,12 @@ def test_the_proof_gets_through_after_a_short_cut(job, new_network):
     load = Load(job, new_network(2))
     load.network.isolate(0, seconds=3)
     job.kill_agents(0)
+    load.finish(lost=[0])
+
+
+@pytest.mark.parametrize("number", [signal.SIGTERM, signal.SIGKILL], ids=lambda number: number.name)
+def test_a_leave_gets_through_after_a_short_cut(job, new_network, number):
+    load = Load(job, new_network(2))
+    load.network.isolate(0, seconds=3)
+    job.launchers[0].send_signal(number)
     load.finish(lost=[0])
