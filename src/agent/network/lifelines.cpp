@@ -4,7 +4,6 @@
 #include <netinet/tcp.h>
 
 #include <cerrno>
-#include <cstring>
 
 #include "base/socket_option.hpp"
 
@@ -14,12 +13,9 @@ namespace {
 // Address translators forget a quiet connection after a few minutes, and would then drop its close.
 constexpr int keepalive_seconds = 60;
 
-// The port is at the same place in both families' addresses.
-bool same_host(Address one, Address other) {
-  for (Address* address : {&one, &other}) {
-    reinterpret_cast<sockaddr_in&>(address->storage).sin_port = 0;
-  }
-  return one.length == other.length && std::memcmp(one.get(), other.get(), one.length) == 0;
+bool same_host(Address one, const Address& other) {
+  one.set_port(other.port());
+  return one == other;
 }
 
 }  // namespace
