@@ -70,6 +70,7 @@ The numbers are those of the day, so a later file may better them.
 | [history-checker](history-checker.md) | A judge that knows only the promises |
 | [security](security.md) | What fuzzing and attacks turned up |
 | [bugs-found](bugs-found.md) | The bugs that those two found, each with its test |
+| [reading-the-runtime](reading-the-runtime.md) | What a second reading of the agent, the store and the protocols found |
 | [applications](applications.md) | What other people's programs taught us |
 | [first-use](first-use.md) | Where a new user stumbled |
 | [real-machines](real-machines.md) | The first runs on separate kernels |

@@ -40,3 +40,7 @@
 | Bug | Its test |
 |---|---|
 | A healthy node was evicted in 0.06 s when a firewall answered for it with "port unreachable", which `connect` reports just as it does a dead agent's reset | `test_a_firewall_rejects_a_node_for_a_moment` |
+
+## By reading the runtime again
+
+See [reading-the-runtime.md](reading-the-runtime.md).
