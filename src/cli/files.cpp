@@ -118,7 +118,9 @@ std::string find_program(const std::string& program) {
   std::error_code ignored;
   if (std::filesystem::is_regular_file(program, ignored)) {
     throw Error(
-        fmt::format("cannot run {0}: it is not executable\n  Run `chmod +x {0}`.", program));
+        fmt::format("cannot run {0}: it is not executable\n  If it is source code, compile it with "
+                    "mpicc, mpicxx or mpifort. If not, run `chmod +x {0}`.",
+                    program));
   }
   throw Error(fmt::format(
       "cannot run {}: no such program was found{}\n  Check the spelling, and that it is "

@@ -212,12 +212,17 @@ std::uint32_t count_ranks(const Given& given) {
   const std::size_t nodes = given.options.node_count();
   const std::uint32_t spares = given.options.job.spare_nodes;
   if (spares >= nodes) {
-    throw Error(fmt::format("--spare-nodes {} leaves none of the {} nodes to work", spares, nodes));
+    throw Error(
+        fmt::format("--spare-nodes {} leaves no node to work, since the job has {} in all\n"
+                    "  Spare nodes count among those of --local-nodes or --hosts, so ask for more.",
+                    spares, nodes));
   }
   const std::size_t filled = (nodes - spares) * given.ranks_per_node.value_or(1);
   if (given.ranks && given.ranks_per_node && *given.ranks > filled) {
-    throw Error(fmt::format("{} ranks do not fit on {} nodes with {} on each", *given.ranks,
-                            nodes - spares, *given.ranks_per_node));
+    throw Error(
+        fmt::format("{} ranks do not fit: with -ppn {} there is room for {}\n"
+                    "  Add nodes with --local-nodes or --hosts, or leave out -ppn.",
+                    *given.ranks, *given.ranks_per_node, filled));
   }
   if (filled > rank_count_max) throw Error(fmt::format("more than {} ranks", rank_count_max));
   return given.ranks.value_or(static_cast<std::uint32_t>(filled));

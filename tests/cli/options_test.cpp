@@ -59,7 +59,7 @@ TEST(Options, EachMistakeIsNamed) {
       {"--node-index 0 prog", "needs --hosts"},
       {"--hosts a,b --node-index 2 prog", "from 0 to 1"},
       {"--hosts a,b --node-index 1 prog", "needs --key-file"},
-      {"--local-nodes 2 --spare-nodes 2 prog", "leaves none"},
+      {"--local-nodes 2 --spare-nodes 2 prog", "leaves no node"},
       {"-n 5 -ppn 2 --local-nodes 2 prog", "do not fit"},
       {"-n 1 one : -n 2 other", "one program"},
   };

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "board/advice.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -119,11 +121,9 @@ void Ending::check_backstop() {
     backstop_.start(backstop_delay / 4);
     return;
   }
-  inquest_.abort(
-      {.reason = "its error handler is MPI_ERRORS_ARE_FATAL.\n"
-                 "  To survive a crash, set MPI_ERRORS_RETURN on the communicator, then revoke and "
-                 "shrink it.",
-       .victim = first_victim_});
+  inquest_.abort({.reason = "its error handler is MPI_ERRORS_ARE_FATAL.\n" +
+                            std::string(board::how_to_survive),
+                  .victim = first_victim_});
 }
 
 // Other launchers end such a job. Here it may start slowly, and yet survive the death.

@@ -66,8 +66,10 @@ int dispatch(Words words) {
   }
   constexpr auto commands =
       std::to_array<std::string_view>({"run", "status", "report", "doctor", "--help", "--version"});
-  throw Error(fmt::format("there is no command `{}`.{}\n  `tocsin --help` lists the commands.",
-                          command, suggestion(command, commands)));
+  throw Error(
+      fmt::format("there is no command `{}`.{}\n  `tocsin run` starts a program, and `tocsin "
+                  "--help` lists the other commands.",
+                  command, suggestion(command, commands)));
 }
 
 }  // namespace

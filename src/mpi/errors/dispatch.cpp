@@ -3,6 +3,7 @@
 #include <new>
 
 #include "base/error.hpp"
+#include "board/advice.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/abort.hpp"
 #include "mpi/environment/process.hpp"
@@ -37,16 +38,16 @@ std::string call_with_address(const char* call, const Failure& failure) {
     place += fmt::format(" on {},\nwhose error handler is MPI_ERRORS_ARE_FATAL", label_of(*comm));
   }
 
-  const char* cure = "set MPI_ERRORS_RETURN on the communicator, then";
   std::string reason;
   if (failure.victim) {
     reason =
-        fmt::format("{} was waiting for it in {}.\nTo survive a crash, {} revoke and shrink it.",
-                    own_name(), place, cure);
+        fmt::format("{} was waiting for it in {}.\n{}", own_name(), place, board::how_to_survive);
   } else {
     reason = fmt::format("{} failed in {}:\n{}{}{}.", own_name(), place, meaning_of(code),
                          failure.detail.empty() ? "" : ": ", failure.detail);
-    if (code == MPIX_ERR_REVOKED) reason += fmt::format("\nTo go on, {} shrink it.", cure);
+    if (code == MPIX_ERR_REVOKED) {
+      reason += "\nTo go on, set MPI_ERRORS_RETURN on the communicator, then shrink it.";
+    }
   }
   abort_job(code, reason, failure.victim);
 }

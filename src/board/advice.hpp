@@ -1,0 +1,12 @@
+#pragma once
+
+#include <string_view>
+
+namespace tocsin::board {
+
+// The last lines of the message when a death ends a job, whether a rank or an agent ends it.
+constexpr std::string_view how_to_survive =
+    "To survive a crash, use <tocsin/recovery.h>, or MPI_ERRORS_RETURN with revoke and shrink.\n"
+    "A program that resumes from restart files of its own needs only enough --max-restarts.";
+
+}  // namespace tocsin::board
