@@ -131,7 +131,7 @@ bool Collective::take(const Step& step) {
       Outgoing& send = workspace_->sends.push();
       send.data.assign(step.from);
       send.transfer.start(series_.context(), Series::address(number_, step.peer), send.data.bytes(),
-                          step.lent ? SendMode::one_of_many : SendMode::fresh);
+                          step.among_many ? SendMode::one_of_many : SendMode::fresh);
       break;
     }
     case Step::Kind::receive: {

@@ -22,8 +22,8 @@ struct Step {
   Step(Kind its_kind, int its_peer) : kind(its_kind), peer(its_peer) {}
 
   Kind kind;
-  bool lent = false;  // Of a send.
-  int peer;           // A place in the context's members.
+  bool among_many = false;  // Of a send.
+  int peer;                 // A place in the context's members.
   ConstBuffer from;
   const void* right = nullptr;  // `from.base` is the left operand.
   Buffer to;
@@ -40,9 +40,9 @@ class Schedule {
     assign(add(Step::Kind::send, peer).from, from);
   }
   // One of many sends at once. A peer on this node fetches the bytes, unless they are few.
-  void lend(int peer, const ConstBuffer& from) {
+  void send_among_many(int peer, const ConstBuffer& from) {
     send(peer, from);
-    steps_.back().lent = true;
+    steps_.back().among_many = true;
   }
   void receive(int peer, const Buffer& to) {
     keep(*to.type);

@@ -68,7 +68,7 @@ void allgather(Schedule& schedule, const Layout& layout, ConstBuffer mine, const
     const ConstBuffer own = mine.contiguous() ? mine : ConstBuffer(block_at(own_position));
     const Team team = layout.all();
     for (int distance = 1; distance < team.size(); ++distance) {
-      schedule.lend(team.around(distance), own);
+      schedule.send_among_many(team.around(distance), own);
     }
     for (int distance = 1; distance < team.size(); ++distance) {
       schedule.receive(team.around(-distance), block_at(team.place_around(-distance)));

@@ -54,7 +54,7 @@ void exchange_directly(Schedule& schedule, Team team, const ConstBlocks& to_each
     const int end = std::min(team.size(), first + turns_at_once);
     for (int turn = first; turn < end; ++turn) {
       const int target = team.place_around(turn);
-      if (to_each[target].size() > 0) schedule.lend(team[target], to_each[target]);
+      if (to_each[target].size() > 0) schedule.send_among_many(team[target], to_each[target]);
     }
     for (int turn = first; turn < end; ++turn) {
       const int source = team.place_around(-turn);

@@ -37,7 +37,8 @@ void deal_and_swap(Schedule& schedule, Team team, Buffer buffer, int root) {
   if (team.self == root) {
     if (!buffer.contiguous()) schedule.copy(buffer, bytes);
     for (int distance = 1; distance < team.size(); ++distance) {
-      schedule.lend(team.around(distance), shares.of(bytes, team.place_around(distance)));
+      schedule.send_among_many(team.around(distance),
+                               shares.of(bytes, team.place_around(distance)));
     }
     return schedule.wait();
   }

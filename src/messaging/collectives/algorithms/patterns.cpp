@@ -68,7 +68,7 @@ void exchange_blocks(Schedule& schedule, Team others, int own_size, const ConstB
       schedule.receive(others[source], from_each[source]);
     }
     if (target < others.size() && to_each[target].size() > 0) {
-      schedule.lend(others[target], to_each[target]);
+      schedule.send_among_many(others[target], to_each[target]);
     }
     if ((turn + 1) % turns_at_once == 0) schedule.wait();
   }

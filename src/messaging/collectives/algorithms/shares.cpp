@@ -44,7 +44,7 @@ void combine_shares(Schedule& schedule, Team team, const Shares& shares, ConstBu
     const int turns = std::min(at_once, team.size() - first);
     for (int turn = 0; turn < turns; ++turn) {
       const int target = team.place_around(first + turn);
-      schedule.lend(team[target], shares.of(whole, target));
+      schedule.send_among_many(team[target], shares.of(whole, target));
     }
     for (int turn = 0; turn < turns; ++turn) {
       if (first == 1) incoming.push_back(schedule.scratch_like(result));
@@ -62,7 +62,7 @@ void swap_shares(Schedule& schedule, Team team, const Shares& shares, Buffer who
                  std::optional<int> left_out) {
   for (int distance = 1; distance < team.size(); ++distance) {
     const int target = team.place_around(distance);
-    if (target != left_out) schedule.lend(team[target], shares.of(whole, team.self));
+    if (target != left_out) schedule.send_among_many(team[target], shares.of(whole, team.self));
   }
   for (int distance = 1; distance < team.size(); ++distance) {
     const int source = team.place_around(-distance);
