@@ -72,6 +72,7 @@ The numbers are those of the day, so a later file may better them.
 | [bugs-found](bugs-found.md) | The bugs that those two found, each with its test |
 | [reading-the-runtime](reading-the-runtime.md) | What a second reading of the agent, the store and the protocols found |
 | [applications](applications.md) | What other people's programs taught us |
+| [reading-the-library](reading-the-library.md) | What a reader who had not written it found in the library |
 | [first-use](first-use.md) | Where a new user stumbled |
 | [real-machines](real-machines.md) | The first runs on separate kernels |
 | [baseline](baseline.md) | The commit that later speed is measured against |
