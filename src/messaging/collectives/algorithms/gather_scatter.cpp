@@ -95,7 +95,7 @@ class Funnel {
 
   static void by_tree(Schedule& schedule, const Layout& layout, const BlocksOf<Memory>& all,
                       Own mine, int root, Sizes sizes) {
-    const Tree tree = layout.tree(root, layout.size() <= small_group ? 2 : 8);
+    const Tree& tree = layout.tree(root, layout.size() <= small_group ? 2 : 8);
     const SizeTable table(schedule, tree.mine, mine.size());
     const std::span blocks = scratch_filled(schedule, tree.parent ? 0 : layout.size(), Block());
     for (int position = 0; position < std::ssize(blocks); ++position) {
