@@ -70,3 +70,10 @@ def test_cmake_finds_the_build(tmp_path):
     flags = ["-DCMAKE_C_FLAGS=-fsanitize=address,undefined"] if SANITIZED else []
     report = output_of("cmake", "-GNinja", "-Bout", f"-DMPI_HOME={BUILD}", *flags, cwd=tmp_path)
     assert f"Found MPI_C: {BUILD}/lib/libmpi.so" in report
+
+
+def test_a_missing_compiler_is_named():
+    result = subprocess.run([BUILD / "bin" / "mpifort", "model.f90"], text=True, capture_output=True,
+                            env={"PATH": "/usr/bin", "TOCSIN_FC": "absent -O2"})
+    assert result.returncode == 127
+    assert "there is no absent" in result.stderr and "TOCSIN_FC" in result.stderr
