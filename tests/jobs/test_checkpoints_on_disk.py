@@ -62,6 +62,7 @@ def test_a_kill_in_the_middle_of_a_write_leaves_no_torn_file(job, tmp_path):
         pytest.skip("this file system has no files without a name")
     folder = tmp_path / "shared"
     job.start(*checkpoints(folder=folder, blocks=2, words=4_000_000, every=1, wait=2))
+    latest_restore(job)  # An agent that is in vfork waits for its stopped child, and never stops itself.
     agent = job.agent_pid(0)
 
     def caught_writing():
