@@ -91,3 +91,18 @@ datagram, at which the old code collapses on separate machines too.
 
 Packed at 90 µs it takes 151 ms and 60 / 78. At 200 µs even the late resends come too soon, and it misses the target
 with 86 / 162. Nor can it be met when revokes come so far apart that they share nothing: 128 bare trees are 8.8 floods.
+
+## One tree for all of them
+
+Trees from different origins share few links, and so few datagrams. We tried sending revokes up and down node
+0's tree instead, as a switch that was not committed. **Simulated**, `tocsin-sim grid --diagonal --runs 3`; ms to the last,
+and thousands of datagrams with new notices:
+
+| | `--tunnel-ms 0.09` | `--tunnel-ms 0.02 --skew-ms 60` |
+|---|---|---|
+| **Each its own tree** | 15.2; 36 | 67.0; 105 |
+| Node 0's, once another's revoke has been heard | 22.9; 41 | 72.9; 74 |
+| Always node 0's | 17.8; 20 | 74.8; 65 |
+
+That would meet the target even for revokes that are spread over 60 ms, but every revoke would go twice as
+far. The time matters more, so we keep the miss.
