@@ -1,11 +1,19 @@
-"""history-client on hosts in network namespaces, each with a disk of its own."""
+"""A job of history-client, and what can be seen of it from outside."""
 
 import json
 import signal
+from dataclasses import dataclass
 
 from harness import Job, processes, tool
 
 ERAS_PER_ATTEMPT = 100_000  # See client/main.cpp.
+
+
+@dataclass
+class Command:
+    flags: list  # For mpiexec.
+    arguments: list  # For the client.
+    cores: list
 
 
 class Tail:
@@ -24,12 +32,14 @@ class Tail:
 
 
 class Cluster:
-    def __init__(self, folder, network, flags, arguments):
-        self.job, self.network = Job(folder), network
+    """Its nodes are hosts in network namespaces, each with a disk of its own."""
+
+    def __init__(self, folder, nodes, network, command):
+        self.job, self.nodes, self.network = Job(folder), range(nodes), network
         self.records = self.job.folder / "records"
         self.records.mkdir()
         self.job.make_key("key")
-        self._flags, self._arguments = flags, arguments
+        self._command = command
         self._progress = Tail(self.records / "progress")
         self.run = -1
         self.rounds = self.era = 0
@@ -43,19 +53,26 @@ class Cluster:
     def start(self, ranks):
         """Starts a new job on all hosts, which resumes from whatever their disks hold."""
         self.run += 1
-        self.ranks, self.live = ranks, list(self.network.nodes)
-        self.evictions, self.version, self.has_drained = {}, -1, False
+        self.ranks, self.live = ranks, list(self.nodes)
+        self.evictions, self.evicted_at, self.version, self.has_drained = {}, {}, -1, False
         self._event_file = self.job.folder / f"events{self.run}.jsonl"
         self._events = Tail(self._event_file)
-        self.launchers = [self.start_node(node) for node in self.live]
+        self.launchers = self._start_nodes()
+
+    def _start_nodes(self):
+        return [self.start_node(node) for node in self.nodes]
 
     def start_node(self, node):
         self.disk(node).mkdir(exist_ok=True)
+        return self._launch([*self.network.enter(node), "env", "-C", self.disk(node)],
+                            ["--hosts", ",".join(self.network.addresses), "--node-index", node,
+                             "--key-file", self.job.folder / "key"])
+
+    def _launch(self, wrapper, placement):
         return self.job.launch(
-            *self.network.enter(node), "env", "-C", self.disk(node), tool("mpiexec"), "-n", self.ranks,
-            "--hosts", ",".join(self.network.addresses), "--node-index", node,
-            "--key-file", self.job.folder / "key", "--events", self._event_file, *self._flags,
-            tool("history-client"), self.records, "--run", self.run, *self._arguments)
+            *wrapper, "taskset", "-c", ",".join(map(str, self._command.cores)), tool("mpiexec"),
+            "-n", self.ranks, *placement, "--events", self._event_file, *self._command.flags,
+            tool("history-client"), self.records, "--run", self.run, *self._command.arguments)
 
     def agent_pids(self, nodes):
         return [pid for node in nodes for pid in processes.children(self.launchers[node].pid)]
@@ -66,8 +83,10 @@ class Cluster:
 
     def node_pids(self, nodes):
         """Agents first, so that they can tell nobody."""
-        launchers = [self.launchers[node].pid for node in nodes]
-        return self.agent_pids(nodes) + launchers + self.rank_pids(nodes)
+        return self.agent_pids(nodes) + self.launcher_pids(nodes) + self.rank_pids(nodes)
+
+    def launcher_pids(self, nodes):
+        return [self.launchers[node].pid for node in nodes]
 
     def kill_ranks(self, pids):
         self.harmed_pids.update(pids)
@@ -111,6 +130,7 @@ class Cluster:
             elif '"event":"eviction"' in line:
                 event = json.loads(line)
                 node, view = event["subject"], event["view"]
+                self.evicted_at[node] = max(self.evicted_at.get(node, 0), event["time_ns"] / 1e9)
                 if (self.run, node) not in self.harmed_nodes:
                     self.wrong_evictions.append(f"a healthy node was evicted: {line}")
                 if self.evictions.setdefault(node, view) != view:
@@ -127,3 +147,19 @@ class Cluster:
         self.job.wait()
         self._update()
         return {self.launchers[node].returncode for node in self.live}
+
+
+class LocalCluster(Cluster):
+    """Its nodes share one mpiexec and one disk, and have no network that could fail."""
+
+    def _start_nodes(self):
+        launcher = self._launch([], ["--local-nodes", len(self.nodes)])
+        self.job.wait_until(lambda: len(processes.children(launcher.pid)) == len(self.nodes), "the agents")
+        self._agents = processes.children(launcher.pid)
+        return [launcher for _ in self.nodes]
+
+    def agent_pids(self, nodes):
+        return [self._agents[node] for node in nodes]
+
+    def launcher_pids(self, nodes):
+        return []

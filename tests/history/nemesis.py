@@ -9,7 +9,7 @@ import random
 import shutil
 import signal
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 
 from cluster import ERAS_PER_ATTEMPT
 from harness import FENCED_STATUS, processes
@@ -19,17 +19,23 @@ MIXES = {"ranks": {"ranks": 60, "weather": 24, "nodes": 8, "all": 2, "stall": 0.
          "nodes": {"ranks": 15, "weather": 35, "nodes": 40, "all": 10, "stall": 1}}
 WEATHER = {"pause nodes": 3, "pause ranks": 2, "pause agents": 2, "partition": 3, "one-way cut": 2,
            "loss": 4, "duplication": 3, "connection reset": 8, "no majority": 0.2, "dead connections": 0.2}
+LAST_WEATHER = {"pause agents": 1, "partition": 2, "one-way cut": 2, "loss": 1}
 NODE_LOSSES = {"kill agent": 4, "kill node": 4, "reboot": 3, "leave": 3, "power off": 2,
                "split off": 2, "mute": 1, "deaf": 1, "freeze": 0.5}
 # These leave the node running, so it must find out that it is fenced.
 ZOMBIES = {"split off", "mute", "deaf", "freeze"}
+# One of a machine's two processes lives to tell of these, so they need no majority.
+PROVED_LOSSES = {"kill agent": 4, "kill mpiexec": 3, "leave": 2}
+NEED_NO_NETWORK = {"pause nodes", "pause ranks", "pause agents", "kill agent", "freeze"}
 
 
 class Nemesis:
-    def __init__(self, cluster, dice, keeps_checkpoints, longest_silence):
+    def __init__(self, cluster, dice, keeps_checkpoints, longest_silence, fewest_nodes):
         self.cluster, self.network, self.dice = cluster, cluster.network, dice
         self.keeps_checkpoints, self.longest_silence = keeps_checkpoints, longest_silence
+        self.fewest_nodes = fewest_nodes
         self.faults = Counter()
+        self.eviction_seconds = defaultdict(list)  # By the kind of loss, where nothing else interfered.
         self._silence_ended = 0
         self._edge_dice = random.Random(str(dice.getstate()))  # For the start and the end of a job.
 
@@ -47,11 +53,17 @@ class Nemesis:
             cluster.harmed_attempts.add(attempt - 1)
 
     def finish(self):
-        """Ends the job, and may kill a rank in or around MPI_Finalize. Returns the job's statuses."""
+        """Ends the job, and may kill a rank in or around MPI_Finalize, or make the nodes
+        part in bad weather. Returns the job's statuses."""
+        time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
         self.cluster.stop()
         if self._edge_dice.random() < 0.7:
             time.sleep(self._edge_dice.uniform(0, 0.04))
             self.kill_any_rank("kill rank at the end")
+        if self._edge_dice.random() < 0.5:
+            time.sleep(self._edge_dice.uniform(0, 0.02))
+            with self.weather(self.choose_fault(LAST_WEATHER)):
+                pass
         return self.cluster.wait_for_end()
 
     def kill_any_rank(self, kind):
@@ -67,6 +79,10 @@ class Nemesis:
     def choose(self, weights):
         return self.dice.choices(list(weights), list(weights.values()))[0]
 
+    def choose_fault(self, weights):
+        return self.choose({kind: weight for kind, weight in weights.items()
+                            if self.network or kind in NEED_NO_NETWORK})
+
     def some(self, members):
         return self.dice.sample(members, self.dice.choice([1, self.dice.randint(1, len(members))]))
 
@@ -76,10 +92,12 @@ class Nemesis:
             self.black_out() if self.dice.random() < 0.6 else self.kill_all_ranks()
         elif kind == "stall":
             self.stall_rank()
+        elif kind == "nodes" and self.fewest_nodes == 1 and self.dice.random() < 0.6:
+            self.lose_nodes_with_proof()
         elif kind == "nodes" and (victims := self.choose_victims()):
-            self.lose_nodes(victims)
+            self.lose_nodes(victims, self.choose_fault(NODE_LOSSES))
         elif kind == "weather":
-            with self.weather(self.choose(WEATHER)):
+            with self.weather(self.choose_fault(WEATHER)):
                 self.kill_ranks(self.dice.randint(0, 3))
         else:
             self.kill_ranks(self.dice.randint(1, 4))
@@ -101,9 +119,16 @@ class Nemesis:
         self.cluster.harmed_pids.add(pid)
         processes.send([pid], signal.SIGSTOP)
 
+    def brief_weather(self):
+        return self.weather(self.choose_fault(WEATHER | {"no majority": 0, "dead connections": 0}))
+
     @contextlib.contextmanager
     def weather(self, kind):
         live, network = self.cluster.live, self.network
+        if len(live) == 1 and kind not in NEED_NO_NETWORK:
+            kind = "pause agents"
+        elif len(live) == 2 and kind == "no majority":  # The lower is one by itself.
+            kind = "partition"
         nodes, stopped = self.some(live), []
         others = [node for node in live if node not in nodes] or nodes
         # Cuts are what come nearest to an eviction, so they often last as long as is allowed.
@@ -150,7 +175,7 @@ class Nemesis:
     def choose_victims(self):
         """As many as the promises allow, at most. The lowest node has duties, so it goes often."""
         live = self.cluster.live
-        most = min(2 if self.keeps_checkpoints else len(live), len(live) // 2, len(live) - 3)
+        most = min(2 if self.keeps_checkpoints else len(live), len(live) // 2, len(live) - self.fewest_nodes)
         if most < 1:
             return []
         victims = self.dice.sample(live, self.dice.choice([1, most]))
@@ -161,16 +186,30 @@ class Nemesis:
         spared = [node for node in live if node not in victims]
         return victims if len(self.cluster.rank_pids(spared)) >= 6 else []
 
-    def lose_nodes(self, victims):
-        cluster, kind = self.cluster, self.choose(NODE_LOSSES)
+    def lose_nodes_with_proof(self):
+        """Any but one may go, perhaps in the middle of a cut that holds the proof up."""
+        live = self.cluster.live
+        most = min(2 if self.keeps_checkpoints else len(live), len(live) - 1)
+        victims = self.dice.sample(live, min(most, self.dice.choice([1, most])))
+        spared = [node for node in live if node not in victims]
+        if victims and len(self.cluster.rank_pids(spared)) >= 4:
+            self.lose_nodes(victims, self.choose_fault(PROVED_LOSSES), in_weather=self.dice.random() < 0.4)
+        else:
+            self.black_out()
+
+    def lose_nodes(self, victims, kind, in_weather=False):
+        cluster = self.cluster
         self.kill_ranks(self.dice.randint(0, 1))
         time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
-        cluster.condemn(victims)
-        self.record(kind, victims, count=1 if kind == "split off" else len(victims))
-        pids = self.strike_nodes(kind, victims)
+        pids = cluster.node_pids(victims)
+        with self.brief_weather() if in_weather else contextlib.nullcontext():
+            cluster.condemn(victims)
+            self.record(kind, victims, count=1 if kind == "split off" else len(victims))
+            frozen = self.strike_nodes(kind, victims)
+        struck_at = time.time()
         rebooted = [cluster.start_node(node) for node in victims] if kind == "reboot" else []
-        with self.weather(self.choose(WEATHER | {"no majority": 0, "dead connections": 0})
-                          ) if self.dice.random() < 0.3 else contextlib.nullcontext():
+        more_weather = not in_weather and self.dice.random() < 0.3
+        with self.brief_weather() if more_weather else contextlib.nullcontext():
             self.kill_ranks(self.dice.randint(0, 1))
         cluster.wait_until(lambda: cluster.evictions.keys() >= set(victims), f"the eviction of {victims}")
         self.kill_ranks(self.dice.randint(0, 1))
@@ -178,8 +217,18 @@ class Nemesis:
         # What the fenced have to say arrives during the recovery, or after it.
         if self.dice.random() < 0.5:
             cluster.wait_for_rounds()
-        self.network.heal()
-        processes.send(reversed(pids), signal.SIGCONT)
+        if self.network:
+            self.network.heal()
+        processes.send(reversed(frozen), signal.SIGCONT)
+        if self.network:
+            self.see_hosts_out(victims, kind, rebooted)
+        cluster.wait_until(lambda: all(processes.state(pid) in "Z" for pid in pids), f"{victims} to go")
+        self.wait_until_safe()
+        if not in_weather and not more_weather:
+            self.eviction_seconds[kind] += [max(0, cluster.evicted_at[node] - struck_at) for node in victims]
+
+    def see_hosts_out(self, victims, kind, rebooted):
+        cluster = self.cluster
         for node in victims:
             status = cluster.job.wait_for_exit(cluster.launchers[node])
             if kind in ZOMBIES:
@@ -190,7 +239,6 @@ class Nemesis:
             rebooted = [cluster.start_node(victims[0])]
         for launcher in rebooted:
             assert cluster.job.wait_for_exit(launcher) != 0, "a restarted node took part in the job"
-        self.wait_until_safe()
 
     def strike_nodes(self, kind, victims):
         """Returns the processes that are to be woken later."""
@@ -205,7 +253,9 @@ class Nemesis:
         elif kind == "freeze":
             processes.send(pids, signal.SIGSTOP)
             return pids
-        if kind in ("kill agent", "leave"):
+        if kind == "kill mpiexec":
+            processes.send(cluster.launcher_pids(victims), signal.SIGKILL)
+        elif kind in ("kill agent", "leave"):
             processes.send(pids[: len(victims)], signal.SIGTERM if kind == "leave" else signal.SIGKILL)
         elif kind not in ZOMBIES:
             processes.send(pids, signal.SIGKILL)
@@ -233,10 +283,17 @@ class Nemesis:
         nodes = cluster.live
         cluster.condemn(nodes)
         self.record("kill all nodes")
-        processes.send(cluster.node_pids(nodes), signal.SIGKILL)
+        # On one machine, the job dies with its mpiexec.
+        processes.send(cluster.node_pids(nodes) if self.network else [cluster.launchers[0].pid], signal.SIGKILL)
         cluster.job.wait()
+        if self.network:
+            self.spoil_disks(nodes)
+        self.start(max(len(cluster.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))
+
+    def spoil_disks(self, nodes):
+        cluster = self.cluster
         # Until this run has drained a version, the disks may still lack what the last one lost.
-        for node in self.dice.sample(nodes, self.dice.randint(0, 2) if cluster.has_drained else 0):
+        for node in self.dice.sample(nodes, self.dice.randint(0, min(2, len(nodes) - 1)) if cluster.has_drained else 0):
             old = cluster.disk(node).with_suffix(".old")
             shutil.rmtree(cluster.disk(node))
             if old.exists() and self.dice.random() < 0.7:
@@ -246,4 +303,3 @@ class Nemesis:
             old = cluster.disk(node).with_suffix(".old")
             if cluster.disk(node).exists() and not old.exists():
                 shutil.copytree(cluster.disk(node), old)
-        self.start(max(len(self.network.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))

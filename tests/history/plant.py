@@ -1,6 +1,8 @@
 #!/usr/bin/python3
 """Shows that the history checker can fail: plants one bug at a time in a scratch copy of the tree,
 and runs jobs until one is caught. Prints a row for docs/verification.md for each.
+
+With --no-alarms it plants no bug, but hunts for lost wake-ups in the tree as it is.
 """
 
 import argparse
@@ -12,7 +14,7 @@ import sys
 import tempfile
 from pathlib import Path
 
-from planted_bugs import BUGS
+from planted_bugs import BUGS, HUNTING_GROUNDS, NO_ALARMS
 
 ROOT = Path(__file__).resolve().parents[2]
 
@@ -27,27 +29,35 @@ def edited(edits):
     return texts
 
 
-def hunt(scratch, options):
+def hunt(scratch, edits, grounds, options):
     """Returns the first seed that fails, and the checks that it fails."""
+    texts = edited(edits)
+    for name, text in texts.items():
+        (scratch / "src" / name).write_text(text)
     subprocess.run(["ninja", "-C", scratch / "build", f"-j{options.cores}", "tocsin", "history-client"],
                    check=True, stdout=sys.stderr)
+    for name in texts:
+        shutil.copyfile(ROOT / "src" / name, scratch / "src" / name)
+
     environment = {**os.environ, "TOCSIN_BUILD": str(scratch / "build"), "TMPDIR": str(scratch),
                    "TOCSIN_HANG_LIMIT": "30"}
-    for mix in ("ranks", "nodes"):
-        command = [ROOT / "tests/history/run.py", "--mix", mix, "--bursts", 20, "--faults", options.faults,
-                   "--jobs", max(1, options.cores // 2)]
+    for shape, mix in grounds:
+        command = [ROOT / "tests/history/run.py", "--shape", shape, "--mix", mix, "--bursts", 20,
+                   "--first", options.first, "--faults", options.faults, "--jobs", max(1, options.cores // 2)]
         output = subprocess.run([str(word) for word in command], env=environment, stdout=subprocess.PIPE,
                                 text=True).stdout
         print(output, file=sys.stderr)
         if seeds := re.findall(r"^seed (\d+) FAILED", output, re.MULTILINE):
             checks = sorted(set(re.findall(r"^VIOLATED: (.*) \(", output, re.MULTILINE)))
-            return f"{mix} {min(map(int, seeds))}", ", ".join(checks)
+            return f"{shape}, {mix}, {min(map(int, seeds))}", ", ".join(checks)
     return None
 
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("bugs", nargs="*", default=BUGS, help=f"any of {', '.join(BUGS)}")
+    parser.add_argument("--no-alarms", action="store_true")
+    parser.add_argument("--first", type=int, default=1, help="the first job's seed")
     parser.add_argument("--faults", type=int, default=1000, help="give up on a mix after this many")
     parser.add_argument("--cores", type=int, default=6)
     options = parser.parse_args()
@@ -58,16 +68,14 @@ def main():
         shutil.copytree(ROOT, scratch, dirs_exist_ok=True, ignore=shutil.ignore_patterns(".git", "build", "build-*"))
         subprocess.run(["cmake", "-G", "Ninja", "-S", scratch, "-B", scratch / "build"],
                        check=True, stdout=sys.stderr)
+        if options.no_alarms:
+            return hunt(scratch, NO_ALARMS, [("local", "ranks")], options) is not None
         for bug in options.bugs:
             description, edits = BUGS[bug]
-            texts = edited(edits)
-            for name, text in texts.items():
-                (scratch / "src" / name).write_text(text)
-            if not (caught := hunt(scratch, options)):
+            grounds = [HUNTING_GROUNDS[bug]] if bug in HUNTING_GROUNDS else [("hosts", mix) for mix in ("ranks", "nodes")]
+            if not (caught := hunt(scratch, edits, grounds, options)):
                 missed.append(bug)
             print(f"| `{bug}` | {description} | {' | '.join(caught or ('', 'MISSED'))} |", flush=True)
-            for name in texts:
-                shutil.copyfile(ROOT / "src" / name, scratch / "src" / name)
     return bool(missed)
 
 

@@ -1,5 +1,10 @@
 """Bugs for plant.py, each as edits to src/: a file, some text in it, and what replaces that."""
 
+# A rank that sleeps wakes now and then to look around, which turns a lost wake-up into a mere delay.
+# Without that it is a hang. Local jobs have no link to mend, so they must pass all the same.
+NO_ALARMS = [("transport/network.cpp", "(limit, 1s)", "(limit, 1000s)"),
+             ("transport/network.cpp", "sleep_max_ = tending_interval;", "sleep_max_ = 1000s;")]
+
 BUGS = {
     "overtaking": ("An unexpected message is queued before the earlier ones", [
         ("messaging/engine/mailbox.hpp", "all_.push_back(", "all_.push_front("),
@@ -11,14 +16,13 @@ BUGS = {
     "late-read": ("A resend reads the buffer of a send that has completed", [
         ("transport/tcp/tcp_link.cpp", "backlog_.copy_newest();", "")]),
     "late-write": ("A long message still lands after a revoke has failed its receive", [
-        ("messaging/engine/peer.cpp", "}  // namespace\n",
-         "std::map<std::pair<Peer*, std::uint32_t>, std::byte*> orphans;\n}  // namespace\n"),
-        ("messaging/engine/peer.cpp", "#include <utility>", "#include <map>\n#include <utility>"),
-        ("messaging/engine/peer.cpp", "    if (!group || receive.context_->key() == group) receive.fail(why);",
-         "    if (receive.context_->key() == group) orphans[{this, receive.transfer_}] = receive.buffer_.data();\n"
-         "    if (!group || receive.context_->key() == group) receive.fail(why);"),
-        ("messaging/engine/peer.cpp", "if (receive == nullptr || size >",
-         "if (receive == nullptr) return std::exchange(orphans[{this, Frame::from(header).transfer}], nullptr);\n"
+        ("messaging/engine/peer.hpp", "#pragma once", "#pragma once\n#include <map>\n#include <utility>"),
+        ("messaging/engine/peer.hpp", " private:\n", " private:\n  std::map<std::uint32_t, std::byte*> orphans_;\n"),
+        ("messaging/engine/peer.cpp", "      if (!group || receive.context_->key() == group) receive.fail(why);",
+         "      if (receive.context_->key() == group) orphans_[receive.transfer_] = receive.buffer_.data();\n"
+         "      if (!group || receive.context_->key() == group) receive.fail(why);"),
+        ("messaging/engine/peer_receiving.cpp", "if (receive == nullptr || size >",
+         "if (receive == nullptr) return std::exchange(orphans_[Frame::from(header).transfer], nullptr);\n"
          "  if (size >")]),
     "no-fence": ("Messages of a process that has been reported dead stay in the queue", [
         ("messaging/engine/news.cpp", "if (is_dead(process)) matcher_.drop", "if (!is_dead(process)) matcher_.drop")]),
@@ -59,4 +63,32 @@ BUGS = {
          "  floor_ = 0;\n  if (auto older = search_disk(reach)) version = older;")]),
     "same-stamp": ("A version that is saved again after a rollback has the name of the first", [
         ("recovery/checkpoints.cpp", "version{next_stamp_++,", "version{static_cast<store::Stamp>(label + 1),")]),
+    "late-fetch": ("A receiver on the node may still fetch from a send that has failed", [
+        ("messaging/engine/peer_sending.cpp", "const Status& status) {\n  withdraw(send);",
+         "const Status& status) {\n  if (status.ok()) withdraw(send);")]),
+    "hasty-withdrawal": ("A failed send does not wait for a fetch that is under way", [
+        ("transport/shared_memory/showcase.cpp", "while (reading_.load() ==", "while (false && reading_.load() ==")]),
+    "shared-pool": ("A shrunk group is given the memory of the one before", [
+        ("agent/job/ballots.cpp", "  delivered_ = 0;\n  memory_.reset();", "  delivered_ = 0;"),
+        ("agent/job/ballots.cpp", "group) == group) return", "group) == group || memory_) return")]),
+    "kept-priority": ("The agent does not take back the priority that it lends", [
+        ("agent/children/priority.cpp", "if (borrower_ != 0) schedule", "if (borrower_ < 0) schedule")]),
+    "lost-wake": ("Only the revoke of a predefined group wakes anybody", [
+        *NO_ALARMS,
+        ("protocol/node.hpp", " || borrower_.may_be_in_use(group)", "")]),
+    "no-will": ("Nobody proves the death of a killed agent", [
+        ("cli/guardian/guardian.cpp", "if (!ward.legacy.will().empty())", "if (false)")]),
+    "not-uniform": ("A collective that succeeds here ignores mpi_error_uniform's agreement", [
+        ("mpi/faults/uniform.cpp", "  const Status status = agreement.done()",
+         "  if (!local.failed()) return local;\n  const Status status = agreement.done()")]),
+    "short-stall": ("A stopped rank is killed after a hundredth of --stall-timeout", [
+        ("agent/children/process.cpp", "context.settings.stall_timeout,", "*context.settings.stall_timeout / 100,")]),
+    "false-failure": ("A death that the program has handled fails the job", [
+        ("agent/job/inquest.cpp", "  if (found.crashed()) {", "  if (found.has(Finding::died)) {")]),
+}
+
+# The shape and the mix of the jobs that are likeliest to show a bug, where those are not the defaults.
+HUNTING_GROUNDS = {
+    "late-fetch": ("local", "ranks"), "hasty-withdrawal": ("local", "ranks"), "lost-wake": ("local", "ranks"),
+    "short-stall": ("local", "nodes"), "no-will": ("few-hosts", "nodes"), "no-majority": ("hosts", "nodes"),
 }

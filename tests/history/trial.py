@@ -1,13 +1,20 @@
 """One job, of a shape and with faults that are drawn from a seed, and the check of its records."""
 
+import contextlib
+import os
 import random
 from collections import Counter
 from dataclasses import dataclass
 
 from checker import Record, violations
-from cluster import Cluster
+from cluster import Cluster, Command, LocalCluster
 from harness import Network
 from nemesis import Nemesis
+
+# How many nodes a job of each shape may start with, and how few the faults may leave it.
+SHAPES = {"hosts": ([4, 5, 6, 7, 8, 9, 12, 14], 3),
+          "few-hosts": ([2, 2, 3, 3, 4], 1),
+          "local": ([1, 1, 2, 2, 3, 4, 6], 1)}
 
 
 @dataclass
@@ -15,15 +22,24 @@ class Verdict:
     faults: Counter
     totals: Counter
     violations: dict
+    eviction_seconds: dict
 
 
-def run_trial(folder, seed, bursts, mix, more_nodes=0):
+def choose_cores(seed, shape):
+    """Ranks wait, and pass their messages, in other ways when they outnumber their cores."""
+    cores, dice = sorted(os.sched_getaffinity(0)), random.Random(f"cores {seed}")
+    is_crowded = shape != "hosts" and dice.random() < 0.3
+    return dice.sample(cores, min(len(cores), dice.choice([1, 2, 4]))) if is_crowded else cores
+
+
+def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts"):
     dice = random.Random(seed)
-    nodes = dice.choice([4, 5, 6, 7, 8, 9, 12, 14]) + more_nodes
-    delay = dice.choice([0] * 20 + [1, 1, 2, 5, 100])
+    sizes, fewest_nodes = SHAPES[shape]
+    nodes, is_local = dice.choice(sizes) + more_nodes, shape == "local"
+    delay = 0 if is_local else dice.choice([0] * 20 + [1, 1, 2, 5, 100])
     keeps_checkpoints = dice.random() < 0.8
-    flags = ["--spare-nodes", dice.choice([0, 0, 1, 2]), "--max-restarts", 99, "--stall-timeout", "10s",
-             *dice.choice([[], [], ["--overlay-degree", 4]])]
+    flags = ["--spare-nodes", min(nodes - 1, dice.choice([0, 0, 1, 2])), "--max-restarts", 99,
+             "--stall-timeout", "10s", *dice.choice([[], [], ["--overlay-degree", 4]])]
     # The delay line is slow, so it gets no large messages.
     arguments = ["--seed", seed, "--blocks", 61 + more_nodes, "--die-every", 12, "--largest", 1 << (16 if delay else 26),
                  "--checkpoint-every", dice.choice([1, 2, 4]) if keeps_checkpoints else 0,
@@ -31,10 +47,11 @@ def run_trial(folder, seed, bursts, mix, more_nodes=0):
                  *dice.choice([[], [], [], ["--shrink"]])]
 
     found, statuses = {}, {0}
-    with Network(nodes) as network:
-        cluster = Cluster(folder, network, flags, arguments)
-        nemesis = Nemesis(cluster, dice, keeps_checkpoints, longest_silence=2 if delay else 3)
-        nemesis.record("start", nodes, "nodes", *flags, *arguments, count=0)
+    with contextlib.nullcontext() if is_local else Network(nodes) as network:
+        command = Command(flags, arguments, choose_cores(seed, shape))
+        cluster = (LocalCluster if is_local else Cluster)(folder, nodes, network, command)
+        nemesis = Nemesis(cluster, dice, keeps_checkpoints, 2 if delay else 3, fewest_nodes)
+        nemesis.record("start", nodes, "nodes", len(command.cores), "cores", *flags, *arguments, count=0)
         try:
             if delay:
                 network.delay(delay, jitter=min(delay, 5))
@@ -62,4 +79,5 @@ def run_trial(folder, seed, bursts, mix, more_nodes=0):
         found["true status"] = [f"the job succeeded, but its nodes exited with {statuses}"]
     if cluster.wrong_evictions:
         found["right evictions"] = cluster.wrong_evictions
-    return Verdict(+nemesis.faults, Counter(record.summary()), found | judged)
+    return Verdict(+nemesis.faults, Counter(record.summary()), found | judged,
+                   {} if delay else nemesis.eviction_seconds)

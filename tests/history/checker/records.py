@@ -11,6 +11,7 @@ A history has one line for each thing that its process was about to do, or had j
     confirmed MEMORY DISK         touched                       doomed
     mpi_error_uniform SLOT        mpi_error_range SLOT          (set to coll, and to group)
     recover                       finalize CODE                 end
+    raised                                                      (it waits to lose real-time priority)
 """
 
 import tarfile
@@ -150,7 +151,7 @@ class Process:
                 self.final_code = first
             elif word == "end":
                 self.ended = True
-            elif word != "recover":
+            elif word not in ("recover", "raised"):
                 seat = slots[first]
                 call = Call(seat, word, rest, turn, number)
                 (seat.notes if word in CHECKPOINT_CALLS else seat.collectives).append(call)

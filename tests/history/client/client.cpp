@@ -1,12 +1,25 @@
 #include "client.hpp"
 
+#include <sched.h>
+
 #include <numeric>
 #include <utility>
 
 namespace history {
+namespace {
+
+// A rank that is left with the priority that its agent lent it shows as a hang.
+void await_ordinary_priority(const Log& log) {
+  const auto is_raised = [] { return (sched_getscheduler(0) & ~SCHED_RESET_ON_FORK) == SCHED_RR; };
+  if (is_raised()) log.write("raised");
+  while (is_raised()) usleep(200);
+}
+
+}  // namespace
 
 void Client::note(const Group& group, Outcome outcome) {
   if (outcome == success || outcome == cancelled) return;
+  if (modest) await_ordinary_priority(log);
   if (outcome == revoked && group.slot != 0) return;
   if (std::exchange(troubled, true) || !hasty) return;
   for (const Group& each : groups) {

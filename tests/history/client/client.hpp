@@ -59,6 +59,7 @@ struct Client {
   Log log;
   std::array<Group, 4> groups;
   bool hasty = false;     // In this round, a rank that learns of a death revokes all that it has.
+  bool modest = false;    // In this round, a rank that meets an error waits to lose its priority.
   bool troubled = false;  // This rank will vote to end the era.
   bool doomed = false;    // A timer is about to kill this process.
   std::deque<Buffer> retired;
@@ -69,6 +70,8 @@ struct Client {
 // Messages on all groups at once. `midway` runs while some are under way and some not yet sent.
 void exchange_messages(Client& client, Dice dice, const std::function<void()>& midway);
 void run_collective(Client& client, const Group& group, Dice dice);
+// Enough short allreduces in a row that the ranks of a node come to make them in shared memory.
+void run_short_sums(Client& client, const Group& group, Dice dice);
 void run_barrier(Client& client, const Group& group);
 // Returns the union of the objections, which is all of them if the agreement reports a death.
 int agree(Client& client, const Group& group, int objections, Dice dice);

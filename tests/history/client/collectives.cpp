@@ -1,5 +1,7 @@
 // Each rank puts one number into a collective and reads one out: checker/collectives.py says which.
 
+#include <string_view>
+
 #include "client.hpp"
 
 namespace history {
@@ -75,15 +77,10 @@ std::int64_t weigh(const Buffer& buffer, int blocks, int count) {
   return sum;
 }
 
-}  // namespace
-
-void run_collective(Client& client, const Group& group, Dice dice) {
-  // Those that connect every pair of ranks come last, and are left to small groups.
-  const Collective& collective =
-      collectives[dice.below(std::ssize(collectives) - (group.size > 64 ? 2 : 0))];
+void run(const Collective& collective, Client& client, const Group& group, int largest, Dice dice) {
   const int blocks_in = collective.sends_blocks ? group.size : 1;
   const int blocks_out = collective.receives_blocks ? group.size : 1;
-  const int bytes = std::min(client.options.largest, dice.one_in(6) ? 512 << 10 : 4 << 10);
+  const int bytes = std::min(largest, dice.one_in(6) ? 512 << 10 : 4 << 10);
   const int count = 1 + dice.up_to(bytes / 8 / std::max(blocks_in, blocks_out));
   const int root = dice.below(group.size);
   const int value = dice.fork(group.rank).value();
@@ -101,6 +98,20 @@ void run_collective(Client& client, const Group& group, Dice dice) {
   client.retire(std::move(in), outcome);
   client.retire(std::move(out), outcome);
   client.note(group, outcome);
+}
+
+}  // namespace
+
+void run_collective(Client& client, const Group& group, Dice dice) {
+  // Those that connect every pair of ranks come last, and are left to small groups.
+  const int choice = dice.below(std::ssize(collectives) - (group.size > 64 ? 2 : 0));
+  run(collectives[choice], client, group, client.options.largest, dice);
+}
+
+void run_short_sums(Client& client, const Group& group, Dice dice) {
+  const Collective& allreduce =
+      *std::ranges::find(collectives, std::string_view("allreduce"), &Collective::name);
+  for (int sum = 0; sum < 24; ++sum) run(allreduce, client, group, 256, dice.fork(sum));
 }
 
 void run_barrier(Client& client, const Group& group) {

@@ -49,6 +49,7 @@ void run_collectives(Client& client, const Group* revoked_group, Dice dice) {
     Dice own = dice.fork(group.slot).fork(group.color);
     if (!own.one_in(3)) run_collective(client, group, own.fork(0));
     if (group.slot != 0 && own.one_in(6)) agree(client, group, 0, own.fork(1));
+    if (own.fork(2).one_in(40)) run_short_sums(client, group, own.fork(3));
     // Only the notice lets anybody out of this, once one member has seen it.
     if (own.one_in(8) || &group == revoked_group) run_barrier(client, group);
   }
@@ -109,6 +110,7 @@ int run_era(Client& client, MPI_Comm comm, int era) {
     Dice dice = Dice(options.seed).fork(era).fork(round);
     client.log.write("round");
     client.hasty = dice.one_in(3);
+    client.modest = dice.fork(3).one_in(8);
     if (code == MPI_SUCCESS) code = save_sometimes(client, state, round, dice.fork(0));
     run_round(client, dice.fork(1));
     client.inspect_retired(32);
