@@ -3,7 +3,7 @@
 import collections
 
 import pytest
-from harness import SANITIZED
+from harness import SANITIZED, program
 
 
 @pytest.mark.parametrize("scenario", [
@@ -54,6 +54,23 @@ def test_a_storm_costs_one_flood(act, revokers):
     assert len(notices) == nodes
     assert max(notices) <= degree
     assert sorted(event["node"] for event in job.events("revoke")) == list(range(nodes))
+
+
+@pytest.mark.parametrize("degree", [2, 8])
+def test_waves_of_revokes_cross_a_bad_network_while_ids_are_reused(job, new_network, full, degree):
+    network = new_network(10)
+    network.delay(1, jitter=5)
+    network.duplicate(10)
+    network.lose(10)
+    job.start_nodes(program("revokes"), "comes_in_waves", degree, 40 if full else 4, ranks=20, nodes=10,
+                    network=network, flags=["--overlay-degree", degree])
+    assert job.wait(limit=1800 if full else 300) == 0
+    assert len(job.records("passed")) == 20
+
+    revokes = [(event["node"], event["group"], event["epoch"]) for event in job.events("revoke")]
+    assert len(set(revokes)) == len(revokes) and any(epoch > 1 for _, _, epoch in revokes)
+    for counters in job.events("counters"):
+        assert counters["revoke_notices_sent"] <= degree * sum(node == counters["node"] for node, _, _ in revokes)
 
 
 def test_ids_are_reused_with_no_wrong_or_lost_revoke_in_flat_memory(act, full):

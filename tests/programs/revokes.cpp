@@ -141,6 +141,33 @@ void ends_many_busy_communicators() {
   }
 }
 
+// Each wave makes many groups and revokes most at once. Nobody waits for some of those notices, so
+// they are still on their way when the next wave uses the ids again. The numbers are a seed and how
+// many waves.
+void comes_in_waves() {
+  enum Fate { spared, awaited, ignored, fate_count };
+  std::mt19937 random = shared_random();
+  for (long wave = 0; wave < numbers.at(1); ++wave) {
+    std::vector<std::pair<MPI_Comm, Fate>> groups;
+    for (int index = 0; index < 12; ++index) {
+      const int colors = 1 + static_cast<int>(random() % 6);
+      const int color = (world_rank / (1 + static_cast<int>(random() % 4))) % colors;
+      groups.emplace_back(colors == 1 ? shrunk(MPI_COMM_WORLD) : split(MPI_COMM_WORLD, color),
+                          static_cast<Fate>(random() % fate_count));
+    }
+    for (const auto& [comm, fate] : groups) {
+      const bool is_revoker = static_cast<int>(random() % size_of(comm)) == rank_in(comm);
+      if (is_revoker && fate != spared) CHECK_OK(MPIX_Comm_revoke(comm));
+    }
+    for (auto& [comm, fate] : groups) {
+      if (fate == awaited) CHECK_EQ(receive_nothing(comm, MPI_ANY_SOURCE), MPIX_ERR_REVOKED);
+      if (fate == spared) check_works(comm);
+      CHECK(fate != spared || !is_revoked(comm));
+      CHECK_OK(MPI_Comm_free(&comm));
+    }
+  }
+}
+
 void follows_a_death_in_range() {
   const MPI_Comm everyone = duplicate();
   const MPI_Comm half = split(MPI_COMM_WORLD, world_rank % 2);
@@ -176,5 +203,5 @@ int main(int argc, char** argv) {
               SCENARIO(spares_the_creation_of_its_target), SCENARIO(spares_derived_communicators),
               SCENARIO(reaches_derived_communicators_on_request),
               SCENARIO(comes_from_a_second_thread), SCENARIO(ends_many_busy_communicators),
-              SCENARIO(follows_a_death_in_range), SCENARIO(storm)});
+              SCENARIO(comes_in_waves), SCENARIO(follows_a_death_in_range), SCENARIO(storm)});
 }
