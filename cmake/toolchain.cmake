@@ -33,6 +33,10 @@ if(TOCSIN_SANITIZE)
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-pass-failed>
                       $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
+if(TOCSIN_SANITIZE STREQUAL thread)
+  # With this instrumentation GCC 12 loses track of a moved small_vector's size.
+  add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-stringop-overread>)
+endif()
 if(TOCSIN_SANITIZE MATCHES fuzzer)
   # ASan misses an index that lands inside some other object, and an empty optional that is read.
   add_compile_definitions(_GLIBCXX_ASSERTIONS)
