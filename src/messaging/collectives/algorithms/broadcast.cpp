@@ -56,8 +56,7 @@ void broadcast(Schedule& schedule, const Layout& layout, Buffer buffer, int root
   constexpr int enough = 8;
   const bool many_copy_at_once = (layout.roomy() ? layout.size() : layout.node_count()) >= enough;
   if (buffer.size() == 0) return;
-  const std::size_t worth_dealing =
-      many_copy_at_once ? layout.size() * share_min : worth_scattering;
+  const std::size_t worth_dealing = many_copy_at_once ? layout.size() * share_min : 32 << 10;
   if (is_close_knit(layout) && buffer.size() >= worth_dealing) {
     return deal_and_swap(schedule, layout.all(), buffer, root);
   }
