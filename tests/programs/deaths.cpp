@@ -1,4 +1,6 @@
 // No call hangs on the dead. Nobody here revokes unless the story says so.
+#include <sys/mman.h>
+
 #include <algorithm>
 #include <csetjmp>
 #include <cstring>
@@ -88,24 +90,31 @@ void stalls_a_wildcard_until_acknowledged() {
   CHECK_EQ(value, world_size - 1);
 }
 
-// One receiver shares the victim's node, and one does not.
+// One receiver shares the victim's node, and one does not. Neither can get the whole message,
+// however late the death: the victim has left MPI, and the end of its buffer cannot be fetched.
 void after_matching_a_wildcard() {
-  std::vector<char> large(64 << 20);
-  const int bytes = static_cast<int>(large.size());
+  constexpr int bytes = 64 << 20;
+  constexpr int page = 4096;
+  auto* large = static_cast<char*>(
+      mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  CHECK(large != MAP_FAILED);
   const std::vector receivers{0, world_size - 1};
   MPI_Request request = MPI_REQUEST_NULL;
   if (world_rank == victim) {
     for (const int receiver : receivers) {
-      CHECK_OK(MPI_Isend(large.data(), bytes, MPI_BYTE, receiver, 0, MPI_COMM_WORLD, &request));
+      CHECK_OK(MPI_Isend(large, bytes, MPI_BYTE, receiver, 0, MPI_COMM_WORLD, &request));
       CHECK_OK(MPI_Send(nullptr, 0, MPI_INT, receiver, 1, MPI_COMM_WORLD));
     }
+    CHECK(mprotect(large + bytes - page, page, PROT_NONE) == 0);
+    signal_file("offered");
     for (const int receiver : receivers) await_file("matched" + std::to_string(receiver));
     die_if(true);
   }
   if (std::ranges::count(receivers, world_rank) == 0) return;
 
   CHECK_OK(MPI_Recv(nullptr, 0, MPI_INT, victim, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
-  CHECK_OK(MPI_Irecv(large.data(), bytes, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &request));
+  await_file("offered");
+  CHECK_OK(MPI_Irecv(large, bytes, MPI_BYTE, MPI_ANY_SOURCE, 0, MPI_COMM_WORLD, &request));
   signal_file("matched" + std::to_string(world_rank));
   CHECK_EQ(MPI_Wait(&request, MPI_STATUS_IGNORE), MPIX_ERR_PROC_FAILED);
   CHECK_EQ(request, MPI_REQUEST_NULL);
