@@ -76,4 +76,5 @@ The numbers are those of the day, so a later file may better them.
 | [first-use](first-use.md) | Where a new user stumbled |
 | [real-machines](real-machines.md) | The first runs on separate kernels |
 | [baseline](baseline.md) | The commit that later speed is measured against |
+| [fetching](fetching.md) | A receiver on the node copies a message out of its sender, and from what size |
 | [fault-free](fault-free.md) | What fault tolerance costs while nothing fails |

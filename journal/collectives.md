@@ -126,6 +126,8 @@ the median of three runs. MPICH 4.0.2 ran with `-bind-to core`.
 - Types with gaps needed nothing. Every other double, 1 MiB of them, goes one way in 541 us; MPICH takes 3,467
   and Open MPI 4.1 takes 1,185.
 
+Long messages among the cores of one node have since been [dealt directly](fault-free.md#collectives).
+
 ### Between nodes
 
 `mpiexec -n RANKS --local-nodes NODES fault_free 0.25 allreduce:8 uneven_step:32768`, over loopback on those 32
@@ -162,7 +164,6 @@ its suite, and `struct-no-real-types` (a negative extent for a lone `MPI_LB`), w
 
 ## Known limits
 
-- A derived type that is not contiguous is packed whole before it is sent, so it needs a copy's worth of memory.
-- The scans send the whole message in every round; there is no variant for long ones.
+- A derived type that is not contiguous is packed, so it needs a copy's worth of memory.
 - `MPI_Alltoall` with blocks above 2 KiB, a dense `MPI_Alltoallv`, and gathers and scatters on an
   intercommunicator connect a rank to every peer that it has data for.

@@ -66,9 +66,8 @@ time, never an answer.
 The two-copy path stays, for systems that forbid the call. There is no probe: the first loan that is
 refused is sent again through the ring, and so is all that follows.
 
-Messages of 16 to 64 KiB are still copied twice, and not in a pipeline, because they go whole (see
-[flow-control.md](flow-control.md)). From a buffer that never changes, 64 KiB takes 12 to 23 us one
-way against Open MPI's 4; freshly written, 14 to 24 against 15.
+These loans have since given way to [fetching](fetching.md), which needs nothing of the sender, and serves
+messages of middle size too.
 
 ## TCP: numbered records, no handshake
 

@@ -102,7 +102,7 @@ class Schedule {
 
  private:
   // A step is filled where it will lie, word by word. Loading whole what was just stored in parts
-  // stalls the processor, and took a third of a short collective's time.
+  // stalls the processor.
   Step& add(Step::Kind kind, int peer = 0) { return steps_.emplace_back(kind, peer); }
   template <typename Memory>
   static void assign(TypedMemory<Memory>& to, const TypedMemory<Memory>& from) {
