@@ -4,7 +4,7 @@ Most of `base`, `protocol`, `board`, `store`, `agent`, `recovery` and `cli` had 
 wrote it. All of it was read again at 2870040, for wrong answers first, and then for what a thousand nodes
 or thirty hours would do.
 
-No way was found to a wrong answer, a split job or a lost checkpoint. The bugs lay where no fault test had
+No way was found to a wrong answer, a split job or a lost checkpoint. Most of the bugs lay where no fault test had
 gone: a resource that runs out, and a program that does something legal but odd. Each was first shown on
 the old code, except where the table says otherwise.
 
@@ -16,6 +16,7 @@ the old code, except where the table says otherwise.
 | If a node could not take copies, no checkpoint was confirmed again, the program was not told, and the versions piled up in memory | `test_checkpoints_that_a_node_cannot_take_do_not_pile_up_in_silence` |
 | If those were the copies lost with a node, a wait for the disk never ended | `Commit.NobodyWaitsForTheDrainOfAVersionWhoseCopiesCannotBeMadeAgain` |
 | With `--events` on a pipe, the reader's exit killed every agent. `ulimit -f` killed them without a word | `test_an_event_log_whose_reader_has_gone_costs_only_the_log`, `test_a_limit_on_the_size_of_files_is_named` |
+| In the changes made since: a SIGTERM to all of a node's processes reached the agent twice, and the second cut its farewell to 1 s. In a 3 s cut, the other of two nodes then lost its majority | `test_a_second_sigterm_does_not_cut_a_leave_short` |
 | `tocsin report` sized a table by any number in a damaged line | The fuzzer `event_logs`, within 200 inputs |
 | A node with 65,536 processes looked for a free seat for ever | None, and it was not shown: that takes more descriptors than the machine allowed |
 

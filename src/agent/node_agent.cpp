@@ -254,7 +254,10 @@ void NodeAgent::on_signal(int signal) {
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change()) attempt_->crew().on_child_change(*change);
   } else if (is_over()) {
-    if (!last_moment_.running()) last_moment_.start(last_moment);
+    // A SIGTERM to all the node's processes comes twice, since the guardian passes its own on.
+    const bool is_leaving = leave_timeout_.running() && signal != SIGINT;
+    if (last_moment_.running()) return;
+    last_moment_.start(is_leaving ? leave_timeout(context_.settings) : last_moment);
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     leave({status, fmt::format("node {} ({}) got {}, and has left the job", index_of(self),
                                context_.name_of(self), signal_name(signal))});

@@ -1,6 +1,7 @@
 """A death that is proved counts against no majority, so even the smallest job can lose any node."""
 
 import itertools
+import os
 import signal
 
 import pytest
@@ -49,4 +50,14 @@ def test_a_leave_gets_through_after_a_short_cut(job, new_network, number):
     load = Load(job, new_network(2))
     load.network.isolate(0, seconds=3)
     job.launchers[0].send_signal(number)
+    load.finish(lost=[0])
+
+
+# A scheduler signals every process, so the agent gets one of its own and one from its guardian.
+def test_a_second_sigterm_does_not_cut_a_leave_short(job, new_network):
+    load = Load(job, new_network(2))
+    load.network.isolate(0, seconds=3)
+    os.kill(job.agent_pid(0), signal.SIGTERM)
+    job.wait_for_output("got SIGTERM, and has left the job")
+    job.launchers[0].send_signal(signal.SIGTERM)
     load.finish(lost=[0])
