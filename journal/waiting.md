@@ -98,3 +98,12 @@ helps there, by taking more of the machine, and hurts before; we keep one sessio
 What did break was binding, which had just become the default: 28 ranks and 2 strangers took 53 us bound
 and 2.2 unbound. Ranks are now bound by default only on machines with several memory domains, and there
 this weakness remains.
+
+### When the host takes cores
+
+On a virtual machine whose host was short of cores, 28 ranks with a core each had calls of milliseconds where
+the peers had microseconds. A yield that the host interrupts is slow too, so a rank concluded that somebody was
+computing beside it, and slept at every hop for up to 640 ms. It now asks the kernel whether there was a context
+switch. To imitate the host we stopped all of 8 ranks for 4 ms in every 25, which is no such switch either. The mean
+8-byte allreduce, in three runs each, went from 2.4 to 3.0 us down to 1.3 to 1.7; unstopped, both take 1.0 to 1.2.
+Where ranks share cores every yield is a switch, so there this tells nothing, and is not asked.

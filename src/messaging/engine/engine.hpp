@@ -150,6 +150,7 @@ class Engine {
 
   // waiting.cpp
   void block(const std::function<bool()>& condition);
+  [[nodiscard]] bool offer_core(bool crowded);
   bool spin_on_memory(const std::function<bool()>& condition);
   bool sleep_unless(const std::function<bool()>& condition, bool urgent);
 

@@ -1,5 +1,6 @@
 // How the engine passes the time until something happens.
 #include <sched.h>
+#include <sys/resource.h>
 
 #include <optional>
 
@@ -15,6 +16,12 @@ namespace {
 constexpr Duration long_wait = 500ms;
 
 void yield() { sched_yield(); }
+
+long turns_given_up() {
+  rusage usage{};
+  getrusage(RUSAGE_THREAD, &usage);
+  return usage.ru_nivcsw;
+}
 
 void relax_core() {
 #if defined(__x86_64__)
@@ -72,8 +79,7 @@ void Engine::block(const std::function<bool()>& condition) {
         moved = spin_on_memory(condition) || make_progress();
         break;
       case Patience::Step::yield:
-        gate_.step_aside(yield);
-        patience_.on_yielded(now, Clock::now());
+        patience_.on_yielded(now, offer_core(crowded) ? Clock::now() : now);
         moved = make_progress();
         break;
       case Patience::Step::sleep:
@@ -87,6 +93,14 @@ void Engine::block(const std::function<bool()>& condition) {
     }
   }
   if (noted) attachment_.seat().wait.erase();
+}
+
+// Yields, and returns whether another process may have run. The time that it took cannot tell that,
+// since a virtual machine's host also takes the core away, and sleeping would not help against it.
+bool Engine::offer_core(bool crowded) {
+  const long before = crowded ? 0 : turns_given_up();
+  gate_.step_aside(yield);
+  return crowded || turns_given_up() != before;
 }
 
 // Polls only memory for a moment, so that its latency does not include a whole round's. Observers
