@@ -14,9 +14,17 @@ A test that fails shows the end of each job's output and events, and a hang show
 """
 
 import contextlib
+import signal
 
 import pytest
 from harness import HANG_LIMIT, Job, Network, Site, program
+
+
+@pytest.fixture(scope="session", autouse=True)
+def audible_hangups():
+    """Under nohup, jobs would inherit its deafness to SIGHUP. A handler is not inherited."""
+    if signal.getsignal(signal.SIGHUP) == signal.SIG_IGN:
+        signal.signal(signal.SIGHUP, lambda *_: None)
 
 
 @pytest.fixture
