@@ -3,3 +3,8 @@
 
 def pytest_addoption(parser):
     parser.addoption("--full", action="store_true", help="run the long tests at their full size")
+    parser.addoption("--every", type=int, default=1, metavar="N", help="run only every Nth test")
+
+
+def pytest_collection_modifyitems(config, items):
+    items[:] = items[::config.getoption("--every")]
