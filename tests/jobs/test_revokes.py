@@ -1,9 +1,11 @@
 """Promises 1, 4 and 5: a revoke reaches everyone, at the cost of one flood, and only its group."""
 
 import collections
+import os
+import signal
 
 import pytest
-from harness import SANITIZED, program
+from harness import SANITIZED, processes, program
 
 
 @pytest.mark.parametrize("scenario", [
@@ -18,6 +20,19 @@ from harness import SANITIZED, program
 @pytest.mark.parametrize("nodes", [1, 4])
 def test_a_revoke(act, scenario, nodes):
     act("revokes", scenario, nodes=nodes)
+
+
+def test_a_revoke_wakes_a_rank_whose_agent_has_yet_to_read_of_the_group(job):
+    job.start(program("unread_creation"), "revoke_overtakes_the_agent", ranks=2, nodes=2,
+              flags=["--pause-tolerance", "5m", "--stall-timeout", "never"])  # So that its lease lasts.
+    job.wait_for_output("^ready", count=2)
+    agent = job.agent_pid(1)
+    os.kill(agent, signal.SIGSTOP)
+    job.wait_until(lambda: processes.state(agent) == "T", "the agent to stop")
+    (job.folder / "stopped").touch()
+    job.wait_until(lambda: job.events("revoke"), "the notice to be sent")
+    os.kill(agent, signal.SIGCONT)
+    assert job.wait() == 0 and len(job.records("passed")) == 2
 
 
 # Most pairs of 24 nodes are not neighbours, so the notice has to be forwarded.

@@ -1,0 +1,50 @@
+// Rank 1 makes a group and falls asleep in it while its agent is stopped, and then rank 0 revokes
+// that group. The agent wakes to the notice before it has read that any group is being made.
+#include <sys/epoll.h>
+
+#include "scenario.hpp"
+
+namespace {
+
+using namespace scenario;
+
+bool has_no_alarm = false;
+
+void revoke_overtakes_the_agent() {
+  // Freeing these takes the agent three turns to read, and the notice only one.
+  std::vector<MPI_Comm> ballast(150);
+  for (MPI_Comm& each : ballast) each = duplicate(MPI_COMM_SELF);
+  check_works(duplicate());  // The ranks need their agents to make a link.
+  line_up();
+  std::printf("ready\n");
+  await_file("stopped");
+
+  for (MPI_Comm& each : ballast) CHECK_OK(MPI_Comm_free(&each));
+  const MPI_Comm comm = duplicate();
+  if (world_rank == 0) {
+    await_file("asleep");
+    CHECK_OK(MPIX_Comm_revoke(comm));
+    await_file("heard");
+  } else {
+    has_no_alarm = true;
+    CHECK_EQ(receive_nothing(comm, 0), MPIX_ERR_REVOKED);
+    has_no_alarm = false;
+    signal_file("heard");
+  }
+}
+
+}  // namespace
+
+// Takes the place of the C library's. A rank wakes now and then to look around, which would turn a
+// lost wake-up into a mere delay.
+extern "C" [[gnu::visibility("default")]] int sound_sleep(int epoll, epoll_event* events, int most,
+                                                          int timeout) asm("epoll_wait");
+int sound_sleep(int epoll, epoll_event* events, int most, int timeout) {
+  if (has_no_alarm && timeout > 0) {
+    signal_file("asleep");
+    timeout = -1;
+  }
+  return epoll_pwait(epoll, events, most, timeout, nullptr);
+}
+
+int main(int argc, char** argv) { return act(argc, argv, {SCENARIO(revoke_overtakes_the_agent)}); }
