@@ -2,9 +2,10 @@
 
 import os
 import signal
+import time
 
 import pytest
-from harness import processes, program
+from harness import HANG_LIMIT, processes, program
 
 MISHAP = program("mishap")
 # One grandchild stays in the rank's process group; the other makes a session of its own.
@@ -41,6 +42,23 @@ def test_a_kill_does_not_spare_a_daemon_that_left_the_ranks_group(job, nodes, vi
     else:
         job.launchers[0].kill()
     assert job.wait() == (128 + signal.SIGKILL if victim == "agents" else -signal.SIGKILL)
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("wrapper", ['exec "$@"', '"$@"; true', 'setsid -w "$@"; true'])
+def test_with_nobody_left_to_clear_up_only_such_a_daemon_is_spared(job, nodes, wrapper):
+    # The one exception, which docs/promises.md states. The kernel has to see to all the rest.
+    job.start("sh", "-c", f"sleep 1000 & setsid sh -c 'echo daemon pid=$$; exec sleep 1000' & {wrapper}",
+              "wrapper", MISHAP, "compute", 0, "after_init", "never", ranks=4, nodes=nodes)
+    job.wait_for_output("^(running|daemon)", count=8)
+    daemons = {record["pid"] for record in job.records("daemon")}
+    keepers = [job.launchers[0].pid, *map(job.agent_pid, range(nodes))]
+    processes.send(keepers, signal.SIGSTOP)
+    processes.send(reversed(keepers), signal.SIGKILL)
+    deadline = time.monotonic() + HANG_LIMIT
+    while left := set(job.pids()) - daemons:
+        assert time.monotonic() < deadline, f"processes were left behind: {left}"
+        time.sleep(0.02)
 
 
 def test_a_job_makes_no_file_that_could_be_left(job, tmp_path):
