@@ -44,9 +44,10 @@ def test_a_fault_where_all_fetch_from_all_unblocks_everyone(run, fault, moment, 
 
 
 @pytest.mark.parametrize("name", ["barrier", "allreduce", "bcast"])
-def test_a_collective_that_the_dead_had_finished_succeeds_at_slow_ranks(run, name):
+@pytest.mark.parametrize("variant", [[], ["copied"]], ids=["shrunk", "copied"])
+def test_a_collective_that_the_dead_had_finished_succeeds_at_slow_ranks(run, name, variant):
     # On one node, because a socket may lose what a killed process had already sent.
-    job = run(program("last_words"), name, 8, ranks=24)
+    job = run(program("last_words"), name, 8, *variant, ranks=24)
     assert job.status == 0 and [each["failures"] for each in job.records("round")] == [0] * 8
 
 

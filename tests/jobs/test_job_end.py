@@ -70,6 +70,12 @@ def test_a_death_that_was_handled_does_not_decide_the_status_of_a_later_failure(
     assert re.match(rf"mpiexec: rank {VICTIM} .* SIGKILL.*\n  The program went on.* status 9", the_message(job))
 
 
+def test_a_handled_death_does_decide_the_status_if_nobody_gets_through_finalize(run):
+    job = run(MISHAP, "give_up", VICTIM, "after_init", "kill", **LAYOUT)
+    assert job.status == 137
+    assert re.match(rf"mpiexec: rank {VICTIM} .* SIGKILL", the_message(job))
+
+
 def test_a_job_with_no_survivor_has_failed_whatever_its_handler(run):
     job = run(MISHAP, "recover", 0, "after_init", "kill")
     assert job.status == 137

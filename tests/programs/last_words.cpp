@@ -1,9 +1,10 @@
 // In each round a rank finishes a collective and is killed at once, while another may be slow to
 // look at its own. Prints how many ranks that collective failed at.
 //
-// Usage: last_words NAME ROUNDS [held]
+// Usage: last_words NAME ROUNDS [held|copied]
 // With `held`, a rank that must pass on a broadcast from the root enters it only once it has been
-// told of the root's death.
+// told of the root's death. With `copied`, each round has a duplicate of the shrunk group, whose
+// short collectives go by messages and not through a pool.
 #include <csignal>
 #include <cstdlib>
 
@@ -13,7 +14,8 @@ int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   const std::string name = argv[1];
-  const bool held = argc > 3;
+  const std::string variant = argc > 3 ? argv[3] : "";
+  const bool held = variant == "held";
 
   MPI_Comm comm = MPI_COMM_WORLD;
   for (int round = 1; round <= std::atoi(argv[2]); ++round) {
@@ -45,6 +47,10 @@ int main(int argc, char** argv) {
     MPIX_Comm_shrink(comm, &smaller);
     if (comm != MPI_COMM_WORLD) MPI_Comm_free(&comm);
     comm = smaller;
+    if (variant == "copied") {
+      require(MPI_Comm_dup(smaller, &comm) == MPI_SUCCESS, "dup");
+      MPI_Comm_free(&smaller);
+    }
     MPI_Allreduce(MPI_IN_PLACE, &failures, 1, MPI_INT, MPI_SUM, comm);
     MPI_Comm_rank(comm, &rank);
     if (rank == 0) std::printf("round survivors=%d failures=%d\n", size - 1, failures);

@@ -2,7 +2,7 @@
 //
 // Usage: mishap SURVIVORS VICTIM WHEN HOW
 //   SURVIVORS  wait (in a collective, with the default handler), compute (for ever, outside MPI),
-//              or recover (shrink, and print `survivor size=N`)
+//              recover (shrink, and print `survivor size=N`), or give_up (and then exit with 3)
 //   WHEN       before_init, after_init, in_finalize or after_finalize
 //   HOW        kill, segv, heavy_segv (with 128 MiB), stop, abort (with code 7), exit0, exit3,
 //              exec (of a program that never ends), or never
@@ -56,7 +56,8 @@ int main(int count, char** arguments) {
 
   if (is_victim && when == "before_init") come_to_grief(how);
   MPI_Init(&count, &arguments);
-  if (survivors == "recover") MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
+  if (survivors == "recover" || survivors == "give_up")
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_RETURN);
   std::printf("running pid=%d\n", ::getpid());
   if (is_victim && when == "after_init") come_to_grief(how);
 
@@ -73,6 +74,7 @@ int main(int count, char** arguments) {
   } else if (when != "after_finalize") {
     recover();
   }
+  if (survivors == "give_up") come_to_grief("exit3");
   MPI_Finalize();
   if (is_victim && when == "after_finalize") come_to_grief(how);
 }

@@ -268,6 +268,13 @@ void last_messages_count_until_the_death_is_told() {
   CHECK(hear_from_victim(2) == MPIX_ERR_PROC_FAILED);
 }
 
+// Within a node, the message then goes through the ring, as the sender pushes it.
+template <void (*story)()>
+void without_fetching() {
+  forbid_access_to_peers();
+  story();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -284,6 +291,9 @@ int main(int argc, char** argv) {
               SCENARIO(receiver_dies_midway),
               {"sender_revokes_midway", revoke_midway<0>},
               {"receiver_revokes_midway", revoke_midway<1>},
+              {"receiver_dies_in_a_stream", without_fetching<receiver_dies_midway>},
+              {"sender_revokes_in_a_stream", without_fetching<revoke_midway<0>>},
+              {"receiver_revokes_in_a_stream", without_fetching<revoke_midway<1>>},
               SCENARIO(wildcard_waits_for_acknowledgement),
               SCENARIO(waitall_returns_with_others_pending),
               SCENARIO(last_messages_count_until_the_death_is_told)});

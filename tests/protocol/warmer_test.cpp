@@ -1,5 +1,7 @@
 #include <gtest/gtest.h>
 
+#include <algorithm>
+
 #include "sim/cluster.hpp"
 #include "sim/faults.hpp"
 
@@ -29,6 +31,20 @@ TEST(ColdPaths, DoNotDelayAnAgreementOfTheWholeJob) {
   }
   cluster.run_for(100ms);
   EXPECT_EQ(waiting, 0);
+}
+
+TEST(ColdPaths, CostAnIdleNodeHalfADatagramASecond) {
+  constexpr std::size_t nodes = 512;
+  sim::Cluster cluster({.nodes = nodes, .seed = sim::test_seed()});
+  cluster.run_for(10s);
+  std::size_t beyond_the_overlay = 0;
+  cluster.network().intercept([&](NodeId from, const protocol::Datagram& sent) {
+    beyond_the_overlay +=
+        std::ranges::count(cluster.machine(from).node().neighbors(), sent.to) == 0;
+    return false;
+  });
+  cluster.run_for(40s);
+  EXPECT_LE(beyond_the_overlay, nodes * 40 / 2);
 }
 
 }  // namespace
