@@ -47,6 +47,12 @@ def job(new_job):
     return new_job()
 
 
+@pytest.fixture(params=["proved", "unproved"])
+def either_loss(request, job):
+    """Runs a test that kills local nodes twice: with their mpiexec's word for it, and without."""
+    job.proves_losses = request.param == "proved"
+
+
 @pytest.fixture
 def run(new_job):
     """Takes what Job.start takes, and returns the job once it has ended and left nothing behind."""

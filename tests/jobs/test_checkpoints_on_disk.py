@@ -148,6 +148,7 @@ def test_another_models_checkpoint_is_refused(save, resume, tmp_path, change, co
     assert code == ERR_MISMATCH and complaint in text
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_the_disk_stands_in_when_every_copy_in_memory_is_lost(job):
     job.start(*checkpoints(folder="shared", last=10), ranks=9, nodes=9)
     job.wait_until(lambda: confirmed(job, "on_disk"), "the checkpoint")

@@ -48,6 +48,7 @@ def strike(job, fault, *victims):
 
 
 @pytest.mark.parametrize("policy", ["repair", "shrink"])
+@pytest.mark.usefixtures("either_loss")
 def test_ranks_a_node_and_two_nodes_at_once(job, recoveries, policy):
     job.start(*PACED, "--recover", policy, ranks=16, nodes=8)
     strike(job, job.kill_rank, 0)
@@ -57,6 +58,7 @@ def test_ranks_a_node_and_two_nodes_at_once(job, recoveries, policy):
     assert recoveries(job) >= 4 and job.status == 0
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_an_idle_spare_and_a_working_one(job, recoveries):
     job.start(*PACED, ranks=8, nodes=7, flags=["--spare-nodes", 3])
     wait_for_checkpoint(job)

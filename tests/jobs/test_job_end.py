@@ -145,6 +145,7 @@ def test_an_interrupt_ends_what_a_rank_has_become_after_finalize(job):
 
 
 @pytest.mark.parametrize("node", [0, 2])
+@pytest.mark.usefixtures("either_loss")
 def test_a_lost_node_ends_a_job_that_does_not_handle_it(job, node):
     job.start(MISHAP, "compute", 0, "after_init", "never", **LAYOUT)
     job.wait_for_output("^running", count=8)
@@ -154,6 +155,7 @@ def test_a_lost_node_ends_a_job_that_does_not_handle_it(job, node):
                     the_message(job))
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_lost_spare_is_no_failure(job):
     job.start(program("restartable"), 0, ranks=6, nodes=4, flags=["--spare-nodes", 1])
     job.wait_for_output("^running", count=6)

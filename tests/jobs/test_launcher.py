@@ -114,6 +114,7 @@ def test_what_a_dead_node_left_running_is_ended(job):
     assert job.wait() != 0
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_lost_node_fails_a_job_that_never_chose_to_handle_it(job):
     job.start(*shell("echo ready; until test -e stop; do sleep 0.05; done"), ranks=4, nodes=4)
     job.wait_for_output("ready", count=4)

@@ -8,6 +8,7 @@ from harness import Load, processes
 
 
 @pytest.mark.parametrize("node", [0, 9])
+@pytest.mark.usefixtures("either_loss")
 def test_all_programs_of_a_node_are_killed(job, node):
     load = Load(job)
     job.kill_nodes(node)
@@ -47,12 +48,14 @@ def test_a_tenth_of_the_nodes_fall_silent_and_go_in_two_views_at_most(job, new_n
     assert len(set(load.evictions().values())) <= 2
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_node_with_128_ranks_dies(job):
     load = Load(job, nodes=16, spares=14, ranks_per_node=128, arguments=[50])
     job.kill_nodes(0)
     load.finish(lost=[0])
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_the_lowest_node_dies_again_and_again(job):
     load = Load(job)
     for node in range(14):

@@ -61,6 +61,7 @@ def test_a_shrink_finds_the_blocks_on_nodes_that_have_no_ranks_left(job):
     assert {record["version"] for record in latest_restore(job).values()} == {50}
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_dead_nodes_ranks_go_to_a_spare_and_on_when_that_dies(job):
     job.start(*checkpoints(), ranks=12, nodes=6, flags=["--spare-nodes", 2])
     for victim, nodes_of_its_ranks in [(0, [4, 4, 4]), (4, [5, 5, 5]), (5, [1, 2, 3])]:
@@ -73,6 +74,7 @@ def test_a_dead_nodes_ranks_go_to_a_spare_and_on_when_that_dies(job):
     assert job.status == 0
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_an_idle_spare_dies_unnoticed(job):
     job.start(*checkpoints(), ranks=6, nodes=4, flags=["--spare-nodes", 1])
     wait_for_checkpoint(job)
@@ -84,6 +86,7 @@ def test_an_idle_spare_dies_unnoticed(job):
 
 
 @pytest.mark.parametrize("policy, size", [("repair", 18), ("shrink", 10)])
+@pytest.mark.usefixtures("either_loss")
 def test_one_checkpoint_outlives_two_losses_of_two_nodes_that_share_its_parts(job, policy, size):
     job.start(*checkpoints(policy=policy, last=10), ranks=18, nodes=9)
     job.wait_until(lambda: confirmed(job), "the checkpoint")
@@ -96,6 +99,7 @@ def test_one_checkpoint_outlives_two_losses_of_two_nodes_that_share_its_parts(jo
     assert job.status == 0
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_job_of_two_nodes_outlives_one(job):
     job.start(*checkpoints(), ranks=4, nodes=2)
     version = wait_for_checkpoint(job)
@@ -104,6 +108,7 @@ def test_a_job_of_two_nodes_outlives_one(job):
     finish(job, 4)
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
     job.start(*checkpoints(), ranks=9, nodes=9)
     wait_for_checkpoint(job)
@@ -240,6 +245,7 @@ def test_copies_get_past_connections_that_are_reset_or_fall_silent(job, new_netw
 
 
 @pytest.mark.parametrize("seed", range(int(os.environ.get("TOCSIN_STORMS", 2))))
+@pytest.mark.usefixtures("either_loss")
 def test_a_storm_of_kills_strikes_inside_every_call(job, seed):
     """Kills follow each other faster than repairs, and a checkpoint is taken at every step."""
     chance = random.Random(seed)

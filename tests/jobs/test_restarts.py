@@ -37,6 +37,7 @@ def test_a_failure_that_is_no_crash_is_not_retried(run, when, how, status):
     assert not job.events("restart")
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_spare_takes_a_dead_nodes_block_and_then_the_blocks_are_cut_anew(job):
     job.start(RESTARTABLE, 0, ranks=8, nodes=5, flags=["--max-restarts", 2, "--spare-nodes", 1])
     for attempt, node in enumerate([0, 2]):
@@ -49,6 +50,7 @@ def test_a_spare_takes_a_dead_nodes_block_and_then_the_blocks_are_cut_anew(job):
         [0, 0, 1, 1, 2, 2, 3, 3], [4, 4, 1, 1, 2, 2, 3, 3], [4, 4, 4, 1, 1, 1, 3, 3]]
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_a_node_may_die_while_the_job_keeps_restarting(job):
     (job.folder / "stop").touch()
     job.start(RESTARTABLE, 40, ranks=8, nodes=4, flags=["--max-restarts", 41])

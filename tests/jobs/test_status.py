@@ -92,6 +92,7 @@ def test_a_job_over_ssh_is_found_on_the_login_machine_and_on_its_hosts(new_site,
         assert json.loads(asking.output.read_text())["live_processes"] == 3
 
 
+@pytest.mark.usefixtures("either_loss")
 def test_the_dead_are_listed_with_their_causes(job):
     start(job, "idle")
     job.kill_rank(5)

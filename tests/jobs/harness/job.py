@@ -7,6 +7,7 @@ import random
 import re
 import signal
 import subprocess
+import threading
 import time
 import uuid
 from concurrent.futures import ThreadPoolExecutor
@@ -43,10 +44,12 @@ class Job:
         self.folder.mkdir(parents=True, exist_ok=True)
         self.launchers = []  # Each mpiexec, in order of starting.
         self.status = None
+        self.proves_losses = True  # See kill_nodes.
         self._mark = uuid.uuid4().hex
         self._agents = {}
         self._guardians = {}  # The mpiexec of each node that has one to itself.
         self._local_nodes = 1
+        self._gag = None
 
     # Starting
 
@@ -196,13 +199,30 @@ class Job:
     def kill_nodes(self, *nodes):
         """All their programs die, and their kernel lives. Agents go first, so they tell nobody.
 
-        Local nodes share an mpiexec, which lives to speak for them."""
+        Local nodes share an mpiexec, which lives to speak for them. Unless `proves_losses`, it is
+        stopped until they are evicted, so the others must find out as they would between machines."""
+        if not self.proves_losses:
+            self._gag_launcher(nodes)
         pids = self.node_pids(*nodes)
         guardians = [self._guardians[node] for node in nodes if node in self._guardians]
         agents = [pid for guardian in guardians for pid in processes.children(guardian)]
         agents += [self.agent_pid(node) for node in nodes if node not in self._guardians]
         processes.send(guardians, signal.SIGSTOP)
         processes.send(agents + pids, signal.SIGKILL)
+
+    def _gag_launcher(self, nodes):
+        def release():
+            while self.running() and set(nodes) - {event["subject"] for event in self.events("eviction")}:
+                time.sleep(0.02)
+            launcher.send_signal(signal.SIGCONT)
+
+        if self._gag:
+            self._gag.join(HANG_LIMIT)
+        (launcher,) = self.launchers
+        self.agent_pid(0)  # It must have started them all.
+        launcher.send_signal(signal.SIGSTOP)
+        self._gag = threading.Thread(target=release, daemon=True)
+        self._gag.start()
 
     def kill_agents(self, *nodes):
         processes.send([self.agent_pid(node) for node in nodes], signal.SIGKILL)
