@@ -55,12 +55,13 @@ class Nemesis:
     def finish(self):
         """Ends the job, and may kill a rank in or around MPI_Finalize, or make the nodes
         part in bad weather. Returns the job's statuses."""
-        time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
+        if in_weather := self.dice.random() < 0.5:
+            time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
         self.cluster.stop()
         if self._edge_dice.random() < 0.7:
             time.sleep(self._edge_dice.uniform(0, 0.04))
             self.kill_any_rank("kill rank at the end")
-        if self._edge_dice.random() < 0.5:
+        if in_weather:
             time.sleep(self._edge_dice.uniform(0, 0.02))
             with self.weather(self.choose_fault(LAST_WEATHER)):
                 pass
@@ -258,6 +259,7 @@ class Nemesis:
         elif kind in ("kill agent", "leave"):
             processes.send(pids[: len(victims)], signal.SIGTERM if kind == "leave" else signal.SIGKILL)
         elif kind not in ZOMBIES:
+            processes.send(cluster.launcher_pids(victims), signal.SIGSTOP)  # Or one might prove the loss.
             processes.send(pids, signal.SIGKILL)
             for node in victims:
                 cluster.launchers[node].wait()
