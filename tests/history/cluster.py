@@ -2,9 +2,10 @@
 
 import json
 import signal
+import time
 from dataclasses import dataclass
 
-from harness import Job, processes, tool
+from harness import HANG_LIMIT, Job, processes, tool
 
 ERAS_PER_ATTEMPT = 100_000  # See client/main.cpp.
 
@@ -107,6 +108,12 @@ class Cluster:
             return condition()
 
         self.job.wait_until(updated, what)
+
+    def wait_until_gone(self, pids):
+        deadline = time.monotonic() + HANG_LIMIT
+        while left := [pid for pid in pids if not processes.is_gone(pid)]:
+            assert time.monotonic() < deadline, f"processes were left behind: {left}"
+            time.sleep(0.002)
 
     def wait_for_rounds(self):
         """Until a round has gone well after this call. No new fault may let a hung call off."""

@@ -223,7 +223,7 @@ class Nemesis:
         processes.send(reversed(frozen), signal.SIGCONT)
         if self.network:
             self.see_hosts_out(victims, kind, rebooted)
-        cluster.wait_until(lambda: all(processes.state(pid) in "Z" for pid in pids), f"{victims} to go")
+        cluster.wait_until_gone(pids)
         self.wait_until_safe()
         if not in_weather and not more_weather:
             self.eviction_seconds[kind] += [max(0, cluster.evicted_at[node] - struck_at) for node in victims]
@@ -261,8 +261,7 @@ class Nemesis:
         elif kind not in ZOMBIES:
             processes.send(cluster.launcher_pids(victims), signal.SIGSTOP)  # Or one might prove the loss.
             processes.send(pids, signal.SIGKILL)
-            for node in victims:
-                cluster.launchers[node].wait()
+            cluster.wait_until_gone(pids)
         return []
 
     def wait_until_safe(self):
@@ -286,8 +285,10 @@ class Nemesis:
         cluster.condemn(nodes)
         self.record("kill all nodes")
         # On one machine, the job dies with its mpiexec.
-        processes.send(cluster.node_pids(nodes) if self.network else [cluster.launchers[0].pid], signal.SIGKILL)
+        pids = cluster.node_pids(nodes)
+        processes.send(pids if self.network else [cluster.launchers[0].pid], signal.SIGKILL)
         cluster.job.wait()
+        cluster.wait_until_gone(pids)
         if self.network:
             self.spoil_disks(nodes)
         self.start(max(len(cluster.nodes), 12, cluster.ranks + self.dice.randint(-3, 3)))

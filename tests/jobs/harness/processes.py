@@ -22,6 +22,13 @@ def state(pid):
     return read(pid, "stat").rpartition(")")[2][1:2]
 
 
+def is_gone(pid):
+    """A killed process keeps its ports for as long as one of its threads waits for the disk."""
+    with contextlib.suppress(OSError):
+        return os.listdir(f"/proc/{pid}/task") == [str(pid)] and state(pid) in ("", "Z", "X")
+    return True
+
+
 def children(pid):
     """Oldest first."""
     return [int(child) for child in read(pid, f"task/{pid}/children").split()]
