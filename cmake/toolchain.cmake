@@ -33,10 +33,7 @@ if(TOCSIN_SANITIZE)
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,Clang>:-Wno-pass-failed>
                       $<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-tsan>)
 endif()
-if(TOCSIN_SANITIZE STREQUAL "address,undefined")
-  # This check opens a pipe to probe memory, so out of descriptors it condemns every exception.
-  add_compile_options($<$<COMPILE_LANGUAGE:CXX>:-fno-sanitize=vptr>)
-elseif(TOCSIN_SANITIZE STREQUAL thread)
+if(TOCSIN_SANITIZE STREQUAL thread)
   # With this instrumentation GCC 12 loses track of a moved small_vector's size.
   add_compile_options($<$<COMPILE_LANG_AND_ID:CXX,GNU>:-Wno-stringop-overread>)
 endif()

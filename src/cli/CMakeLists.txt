@@ -13,6 +13,14 @@ foreach(name mpiexec mpirun)
   file(CREATE_LINK tocsin ${CMAKE_RUNTIME_OUTPUT_DIRECTORY}/${name} SYMBOLIC)
 endforeach()
 
+# This check opens a pipe to probe memory, so it condemns every exception of an agent that is out of
+# descriptors. The library keeps it, and so do the fuzzers.
+if(TOCSIN_SANITIZE STREQUAL "address,undefined")
+  foreach(target tocsin_base tocsin_protocol tocsin_board tocsin_store tocsin_agent tocsin_cli tocsin)
+    target_compile_options(${target} PRIVATE -fno-sanitize=vptr)
+  endforeach()
+endif()
+
 function(tocsin_compiler_wrapper language variable compiler flags libraries)
   if(TOCSIN_SANITIZE)
     set(sanitizer_flag -fsanitize=${TOCSIN_SANITIZE})
