@@ -68,6 +68,7 @@ The numbers are those of the day, so a later file may better them.
 | | |
 |---|---|
 | [history-checker](history-checker.md) | A judge that knows only the promises |
+| [changed-tests](changed-tests.md) | Whether the tests that were changed are as strict, and what the others had stopped reaching |
 | [security](security.md) | What fuzzing and attacks turned up |
 | [bugs-found](bugs-found.md) | The bugs that those two found, each with its test |
 | [reading-the-runtime](reading-the-runtime.md) | What a second reading of the agent, the store and the protocols found |

@@ -1,0 +1,44 @@
+# Tests that were changed
+
+A fault test may be replaced only if it was itself wrong, and only by one as strict. Somebody who had made
+none of the changes read `git diff 2870040 -- tests sim models` with that in mind.
+
+The edits were mostly sound. What had been lost was in tests that **nobody had edited**: the runtime had gained
+an easier path, and they took it and went on passing.
+
+## Verdicts
+
+| Change | Was the old test wrong? | As strict? | What we did |
+|---|---|---|---|
+| 8c9a522: killing a local node leaves its `mpiexec` to prove the death | Not edited | **No.** 18 tests no longer met the detector or a majority vote | Each also runs with `mpiexec` stopped (`either_loss`) |
+| 8c9a522: `test_leftovers.py` demands that a daemon goes too | Outdated | Stricter, but **nothing there needed the kernel's tethers** any more | A test kills `mpiexec` and the agents together |
+| 8c9a522: an agent alone is killed; `mpiexec` is one of a node's processes | Outdated | Yes. The history's kill left `mpiexec` a moment to speak | It is stopped first |
+| 996f9e3: a new kind of simulated fault; a narrower excuse for a tie; three flaws for the model | No | Stricter, but each seed draws other faults, and fewer of the old kinds | 200 seeds in place of 160; 2,000 passed with the old list |
+| 1356b94, **after it failed**: the budget for idle traffic | Partly: for the same 15.8 datagrams a second, its limit was 16 or 17 by the seed. But it failed because warming adds 0.48 | **No.** The total rose on purpose, and the new allowance was twice the need. No fault or promise is involved | A test holds warming to 0.5. The old total is not restored |
+| 509bf5a: a shrunk group's pool is open at once | No; `pools.cpp` gained a case | There, yes. **Not in `last_words.cpp`**, where 7 rounds of 8 now had a pool | It also runs on duplicates |
+| cbb1d70: `sender_dies_midway` forbids fetching; `showcase_test.cpp` | Yes: a receiver may now finish alone | Yes, but three other faults in mid-transfer no longer met a stream within a node | They also run without fetching |
+| 580f8e7, **after it failed**: `after_matching_a_wildcard` | Yes, likewise. The success was right | Yes | |
+| e162f28: four tests of repair expect 3, and not 137 or 1 | No: the rule changed, to another fair reading of "the first failure" | Yes: exact statuses, and the cause is named. The rule's other half had no test | It has one |
+| 6c11963, **after it hung**: wait for the rank before freezing | Yes: it hung before its fault, on an agent in `vfork` | Yes | |
+| bd54042: the history's new shapes | No | Yes, except that no job ended within 1 s of a cut any more | Half of them may again |
+| bd54042, **after it failed**: no "no majority" between two nodes | Yes: the lower of two is a majority | Yes; larger jobs are as before | |
+| 50ff4e4, **after it failed**: wait until killed threads are gone | Yes: it restarted nodes that had not yet died | Yes | |
+| d9e4177, **after a test failed**: no `-fsanitize=vptr` | The report was false: that check needs a descriptor | **No.** It was dropped everywhere | Back for all but the agent's layers. A suppression file did not silence it |
+| b5d77ba: a quarter of the sanitized job tests under 4 cores | No | **No**, on such machines, which say so. All still run optimised | Left, for the sake of their time |
+| 0512992, 8010763 (**after it failed**): a null status, aliased buffers and sums of bytes are allowed | Outdated; MPI leaves erroneous calls open | Yes: `liberties.cpp` checks the results. No fault is involved | |
+| Recalls name members; 12 cores in a rehearsal; a deaf node in 5 s; planted bugs moved; a message reworded | Outdated | Yes, or stricter | |
+
+## A race that no test reached
+
+Since 7d21dc1 an agent wakes nobody for the revoke of a group that it does not know. But a rank can make a group
+and fall asleep in it before its agent has read that the creation began. Stopping the agent does not force that,
+since it reads all its sockets before it acts. `unread_creation.cpp` puts 150 other requests first, of which the
+agent reads 64 a turn. It also takes away the rank's alarm, which would hide a lost wake-up after 200 ms.
+
+## Do the new tests bite?
+
+| Bug planted | The older tests | The new ones |
+|---|---|---|
+| No wake-up after a late `CreationBegan` | | Hang, 5 runs of 5. Without the bug, 32 of 32 pass on two cores |
+| A refused probe counts as an answer | `test_all_programs_of_a_node_are_killed` passes, 2 of 2 | Its unproved half fails, 2 of 2 |
+| A tether kills nobody | The kills in `test_leftovers.py` pass, 10 of 10 | Fail, 6 of 6 |
