@@ -30,6 +30,9 @@ int main(int argc, char** argv) {
   tocsin_unprotect_all();
   expect(tocsin_restore(comm, &version), TOCSIN_ERR_USAGE, "a restore into nothing");
 
+  /* Rank 1 must not revoke while others are in that restore. It may while they are in here. */
+  (void)MPI_Barrier(comm);
+
   /* Only the revoke brings the others out of the barrier. */
   const int error = rank == 1 ? MPI_ERR_OTHER : MPI_Barrier(comm);
   expect(tocsin_recover(&comm, error), TOCSIN_ERR_GAVE_UP, "a recovery from one rank's own error");
