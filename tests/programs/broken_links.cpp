@@ -39,7 +39,11 @@ std::map<int, std::pair<int, int>> dialled_connections() {
 void reset_connections() {
   const sockaddr nowhere{.sa_family = AF_UNSPEC};
   for (const auto& [descriptor, ports] : connections()) {
-    CHECK(connect(descriptor, &nowhere, sizeof nowhere) == 0);
+    // libfabric has a thread that may close one of its own meanwhile, after the peer's reset.
+    const int held = dup(descriptor);
+    if (held < 0 && errno == EBADF) continue;
+    CHECK(connect(held, &nowhere, sizeof nowhere) == 0);
+    close(held);
     std::printf("reset rank=%d\n", world_rank);
   }
 }
