@@ -52,10 +52,11 @@ class Nemesis:
         if is_struck and (attempt := cluster.era // ERAS_PER_ATTEMPT) % 100 == 1:
             cluster.harmed_attempts.add(attempt - 1)
 
-    def finish(self):
-        """Ends the job, and may kill a rank in or around MPI_Finalize, or make the nodes
-        part in bad weather. Returns the job's statuses."""
-        if in_weather := self.dice.random() < 0.5:
+    def finish(self, in_weather=False):
+        """Ends the job, and may kill a rank in or around MPI_Finalize. The nodes part in bad
+        weather if that is asked for, and otherwise half the time. Returns the job's statuses."""
+        in_weather = in_weather or self.dice.random() < 0.5
+        if in_weather:
             time.sleep(max(0, self._silence_ended + 1 - time.monotonic()))
         self.cluster.stop()
         if self._edge_dice.random() < 0.7:

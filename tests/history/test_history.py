@@ -6,12 +6,22 @@ from harness import Network
 from trial import run_trial
 
 
+def assert_promises_kept(folder, shape, mix, seed, bursts, ends_in_weather=False):
+    if shape != "local" and (reason := Network.unavailable()):
+        pytest.skip(reason)
+    verdict = run_trial(folder, seed, bursts, mix, shape=shape, ends_in_weather=ends_in_weather)
+    assert not verdict.violations, describe(verdict.violations)
+    assert verdict.faults.total() >= bursts and verdict.totals["failed calls"] > 0
+
+
 @pytest.mark.parametrize("shape, mix, seed, bursts", [
     ("hosts", "ranks", 1, 25), ("hosts", "ranks", 2, 25), ("hosts", "nodes", 3, 10),
     ("few-hosts", "nodes", 4, 10), ("local", "ranks", 5, 25)])
 def test_random_faults_break_no_promise(tmp_path, shape, mix, seed, bursts):
-    if shape != "local" and (reason := Network.unavailable()):
-        pytest.skip(reason)
-    verdict = run_trial(tmp_path, seed, bursts, mix, shape=shape)
-    assert not verdict.violations, describe(verdict.violations)
-    assert verdict.faults.total() >= bursts and verdict.totals["failed calls"] > 0
+    assert_promises_kept(tmp_path, shape, mix, seed, bursts)
+
+
+# Left to their dice, these seeds end in calm.
+@pytest.mark.parametrize("mix, seed, bursts", [("ranks", 2, 25), ("nodes", 3, 10)])
+def test_bad_weather_at_the_end_breaks_no_promise(tmp_path, mix, seed, bursts):
+    assert_promises_kept(tmp_path, "hosts", mix, seed, bursts, ends_in_weather=True)

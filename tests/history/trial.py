@@ -32,7 +32,7 @@ def choose_cores(seed, shape):
     return dice.sample(cores, min(len(cores), dice.choice([1, 2, 4]))) if is_crowded else cores
 
 
-def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts"):
+def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts", ends_in_weather=False):
     dice = random.Random(seed)
     sizes, fewest_nodes = SHAPES[shape]
     nodes, is_local = dice.choice(sizes) + more_nodes, shape == "local"
@@ -59,7 +59,7 @@ def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts"):
             nemesis.start(dice.randint(max(nodes, 12), 24 + more_nodes))
             for _ in range(bursts if delay < 100 else 2):
                 nemesis.burst(mix)
-            statuses = nemesis.finish()
+            statuses = nemesis.finish(ends_in_weather)
         except AssertionError as error:
             found["seen from outside"] = [str(error)]
         finally:
