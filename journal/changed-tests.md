@@ -1,7 +1,8 @@
 # Tests that were changed
 
 A fault test may be replaced only if it was itself wrong, and only by one as strict. Somebody who had made
-none of the changes read `git diff 2870040 -- tests sim models` with that in mind.
+none of the changes read `git diff 2870040 -- tests sim models` with that in mind. A second reader, who had
+made none either, judged the last three rows.
 
 The edits were mostly sound. What had been lost was in tests that **nobody had edited**: the runtime had gained
 an easier path, and they took it and went on passing.
@@ -20,13 +21,16 @@ an easier path, and they took it and went on passing.
 | 580f8e7, **after it failed**: `after_matching_a_wildcard` | Yes, likewise. The success was right | Yes | |
 | e162f28: four tests of repair expect 3, and not 137 or 1 | No: the rule changed, to another fair reading of "the first failure" | Yes: exact statuses, and the cause is named. The rule's other half had no test | It has one |
 | 6c11963, **after it hung**: wait for the rank before freezing | Yes: it hung before its fault, on an agent in `vfork` | Yes | |
-| bd54042: the history's new shapes | No | Yes, except that no job ended within 1 s of a cut any more | Half of them may again |
+| bd54042: the history's new shapes | No | Yes, except that no job ended within 1 s of a cut any more | Half of them may again (463156c, below) |
 | bd54042, **after it failed**: no "no majority" between two nodes | Yes: the lower of two is a majority | Yes; larger jobs are as before | |
 | 50ff4e4, **after it failed**: wait until killed threads are gone | Yes: it restarted nodes that had not yet died | Yes | |
 | d9e4177, **after a test failed**: no `-fsanitize=vptr` | The report was false: that check needs a descriptor | **No.** It was dropped everywhere | Back for all but the agent's layers. A suppression file did not silence it |
 | b5d77ba: a quarter of the sanitized job tests under 4 cores | No | **No**, on such machines, which say so. All still run optimised | Left, for the sake of their time |
 | 0512992, 8010763 (**after it failed**): a null status, aliased buffers and sums of bytes are allowed | Outdated; MPI leaves erroneous calls open | Yes: `liberties.cpp` checks the results. No fault is involved | |
 | Recalls name members; 12 cores in a rehearsal; a deaf node in 5 s; planted bugs moved; a message reworded | Outdated | Yes, or stricter | |
+| 463156c: the history stops a killed node's `mpiexec` first, and draws the weather at a job's end from other dice | Not wrong, but lax: it never ended right after a cut. The proof that it feared came in 0 of 16 kills, as with the stop | The stop, yes, though no seed of CI draws that fault. **The dice, no.** The odds are the same, but seeds 2 and 3 lost their last cut, and libfabric had no other | Those seeds also run with bad weather at the end, and draw the same cuts as before |
+| 872c9a5, **after it failed**: a barrier before the revoke in `recovery_misuse.c` | Yes: a revoke may end a restore that another rank has left. On 2 cores, 22 runs of 300 failed, all with `MPIX_ERR_REVOKED` | Yes: the same expectations, and 300 of 300 pass. The revoke still finds ranks in the old barrier: it ended only 19 of 1,200 calls of the new one | |
+| 866a829, **after it failed**: `broken_links.cpp` skips a socket that has been closed | Yes. With 2 ms before each reset, 12 runs of 39 failed, all with `EBADF` on a socket that libfabric's own thread had closed. The failure in CI did not record its `errno` | Yes: only `EBADF` is excused, and a skip does not count towards the 24 resets. With that delay 33 of 33 pass, with 52 to 60 resets (54 to 62 in the old runs that passed). On TCP, 44 to 50 against 45 to 49 | |
 
 ## A race that no test reached
 
