@@ -107,3 +107,9 @@ computing beside it, and slept at every hop for up to 640 ms. It now asks the ke
 switch. To imitate the host we stopped all of 8 ranks for 4 ms in every 25, which is no such switch either. The mean
 8-byte allreduce, in three runs each, went from 2.4 to 3.0 us down to 1.3 to 1.7; unstopped, both take 1.0 to 1.2.
 Where ranks share cores every yield is a switch, so there this tells nothing, and is not asked.
+
+### A wrong guess: two ranks on one core
+
+One run in three, 8 bytes over loopback TCP took 7.7 us and not 3.7. That looked like two ranks yielding to each
+other on one core, so we had a rank move itself after 256 answered yields. Nothing changed, and we threw that away:
+the slow runs were on two cores, with no context switches, and Open MPI and MPICH have them too.
