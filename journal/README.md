@@ -76,6 +76,7 @@ The numbers are those of the day, so a later file may better them.
 | [reading-the-library](reading-the-library.md) | What a reader who had not written it found in the library |
 | [first-use](first-use.md) | Where a new user stumbled |
 | [real-machines](real-machines.md) | The first runs on separate kernels |
+| [scale](scale.md) | Where a crash's time goes on a hundred machines |
 | [baseline](baseline.md) | The commit that later speed is measured against |
 | [fetching](fetching.md) | A receiver on the node copies a message out of its sender, and from what size |
 | [fault-free](fault-free.md) | What fault tolerance costs while nothing fails |
