@@ -41,7 +41,8 @@ static int run(MPI_Comm comm, int victim, double* heat) {
   MPI_Comm_size(comm, &size);
 
   int64_t step;
-  tocsin_protect(rank, rod, sizeof rod);
+  /* With the size in the id, a checkpoint from another number of ranks is refused. */
+  tocsin_protect((int64_t)size << 32 | rank, rod, sizeof rod);
   int error = tocsin_restore(comm, &step);
   if (error) return error;
   if (step == TOCSIN_NO_VERSION) {

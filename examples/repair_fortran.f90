@@ -45,7 +45,8 @@ contains
     call MPI_Comm_rank(comm, rank)
     call MPI_Comm_size(comm, ranks)
     error = tocsin_get_status(status)
-    error = tocsin_protect(int(rank, int64), rod, c_sizeof(rod))
+    ! With the size in the id, a checkpoint from another number of ranks is refused.
+    error = tocsin_protect(shiftl(int(ranks, int64), 32) + rank, rod, c_sizeof(rod))
     error = tocsin_restore(comm%MPI_VAL, step)
     if (error /= MPI_SUCCESS) return
     if (step == TOCSIN_NO_VERSION) then

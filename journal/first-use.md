@@ -79,4 +79,4 @@ rank 0 or 5, the agent of node 0 or 1, or all of either node. All 28 runs gave t
 | A crash advised revoke and shrink, the hardest way. | It names `tocsin/recovery.h` and `--max-restarts` too. |
 | `mpiexec ring.c` advised `chmod +x`. `-ppn`, `--spare-nodes`, `tocsin ./ring` and `mpicc` with no compiler gave no cure. | Each gives one. |
 | Making the package needed two tools that only the tests installed, and `dpkg -i` lacked `libgfortran5`. | The demo installs them, and the page says `apt-get install`. |
-| Resuming the README's loop on fewer ranks gives a wrong answer in silence. | Only documented: restoring some of the blocks is allowed. |
+| Resuming the README's loop on fewer ranks gives a wrong answer in silence. | Restoring some of the blocks is allowed, so the library cannot tell. The loop now puts the size in the id, and the restore fails. |

@@ -3,8 +3,8 @@
  *   MPI_Init(&argc, &argv);
  *   tocsin_start(TOCSIN_REPAIR, "checkpoints", &comm);
  *   do {
- *     MPI_Comm_rank(comm, &rank);
- *     tocsin_protect(rank, state, sizeof state);
+ *     MPI_Comm_rank(comm, &rank), MPI_Comm_size(comm, &size);
+ *     tocsin_protect((int64_t)size << 32 | rank, state, sizeof state);
  *     error = tocsin_restore(comm, &step);
  *     if (step == TOCSIN_NO_VERSION) step = 0, initialize(state);
  *     while (!error && step < steps) {
