@@ -40,6 +40,16 @@
 | Bug | Its test |
 |---|---|
 | A healthy node was evicted in 0.06 s when a firewall answered for it with "port unreachable", which `connect` reports just as it does a dead agent's reset | `test_a_firewall_rejects_a_node_for_a_moment` |
+| A node that left, or lost its `mpiexec`, said farewell for only 1 s, though a cut of 3 s must be harmless. If it was node 0 of two, the other never had the proof, and exited after a minute. The guardian's will already outlasted such a cut; the agent's own word did not | `test_a_leave_gets_through_after_a_short_cut` |
+
+## By timing the checker's evictions
+
+Neither is fixed, and both are now [exceptions](../docs/promises.md#where-they-fall-short) to the 1 s of promise 7.
+
+| Miss | Why |
+|---|---|
+| 2.8 s, for a node killed 1 s after a cut that had left nobody a majority | A judge that has just lacked a majority evicts nobody for 3.8 s, because the network may still be healing |
+| 3.7 s, for a node whose `mpiexec` was started again at once | The new one held the port before any witness had probed it, so the node looked frozen until that one gave up |
 
 ## By reading the runtime again
 

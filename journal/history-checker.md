@@ -26,6 +26,16 @@ The alternatives here were set aside on paper, so there are no numbers for them.
 - One planted bug, a detector with half the patience, was missed. We blamed the rarity of long cuts, and made
   six in ten last the full 3 s. It was missed again: the edit had changed a limit that no verdict uses. In the
   right place, the first job caught it. A planted bug that goes unnoticed must first be shown to be a bug.
+- Until late, every job had four hosts or more and kept a majority, so the checker never needed a will, and had no
+  node of its own with a core for each rank. Thinking through what it avoided found [a bug](bugs-found.md) that 2,861 random
+  faults in small jobs had just missed.
+- A lost wake-up costs only 0.2 or 1 s, because sleepers look around, and the checker reads no clock. A limit on time
+  would fail on a busy machine. So `plant.py --no-alarms` takes the looking out, and a lost wake-up becomes a hang.
+- Eight jobs failed with "port in use" after a kill of all nodes. Our first 626 kills to reproduce it showed nothing. On a busier
+  machine, 76 of 1,382 left an agent with no environment, by which the harness knew it, but with a thread in disk wait and its
+  port open, for up to 0.9 s.
+- On real machines, a network that is told to heal may not. We ran the first job without a witness of our own, and
+  so cannot prove that its seven extra evictions were just.
 
 ## What it does not reach
 
