@@ -34,6 +34,8 @@ The alternatives here were set aside on paper, so there are no numbers for them.
 - Eight jobs failed with "port in use" after a kill of all nodes. Our first 626 kills to reproduce it showed nothing. On a busier
   machine, 76 of 1,382 left an agent with no environment, by which the harness knew it, but with a thread in disk wait and its
   port open, for up to 0.9 s.
+- The planted minority that evicts was once reported as missed, and we put that down to a short hunt. In fact the two
+  halves had made one group in two sizes, and the checker had crashed on it.
 - On real machines, a network that is told to heal may not. We ran the first job without a witness of our own, and
   so cannot prove that its seven extra evictions were just.
 

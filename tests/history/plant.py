@@ -58,7 +58,7 @@ def main():
     parser.add_argument("bugs", nargs="*", default=BUGS, help=f"any of {', '.join(BUGS)}")
     parser.add_argument("--no-alarms", action="store_true")
     parser.add_argument("--first", type=int, default=1, help="the first job's seed")
-    parser.add_argument("--faults", type=int, default=4000, help="give up on a mix after this many")
+    parser.add_argument("--faults", type=int, default=1000, help="give up on a mix after this many")
     parser.add_argument("--cores", type=int, default=6)
     options = parser.parse_args()
 

@@ -30,6 +30,9 @@ def definition(name, root, values):
 def meetings(record, wanted):
     """Each collective whose name is wanted: its group, one of its calls, and all of them by rank."""
     for group in record.groups:
+        # Its ranks cannot be matched up, and one_job reports it.
+        if len({seat.size for seat in group.seats}) > 1:
+            continue
         for calls in group.collectives():
             if wanted((first := next(iter(calls.values()))).name):
                 yield group, first, calls
