@@ -27,6 +27,7 @@ an easier path, and they took it and went on passing.
 | d9e4177, **after a test failed**: no `-fsanitize=vptr` | The report was false: that check needs a descriptor | **No.** It was dropped everywhere | Back for all but the agent's layers. A suppression file did not silence it |
 | b5d77ba: a quarter of the sanitized job tests under 4 cores | No | **No**, on such machines, which say so. All still run optimised | Left, for the sake of their time |
 | 0512992, 8010763 (**after it failed**): a null status, aliased buffers and sums of bytes are allowed | Outdated; MPI leaves erroneous calls open | Yes: `liberties.cpp` checks the results. No fault is involved | |
+| 77009da: the checks of collectives pass over a group that exists in two sizes | Yes: they crashed on it | Yes: *one job* fails every such record | |
 | Recalls name members; 12 cores in a rehearsal; a deaf node in 5 s; planted bugs moved; a message reworded | Outdated | Yes, or stricter | |
 | 463156c: the history stops a killed node's `mpiexec` first, and draws the weather at a job's end from other dice | Not wrong, but lax: it never ended right after a cut. The proof that it feared came in 0 of 16 kills, as with the stop | The stop, yes, though no seed of CI draws that fault. **The dice, no.** The odds are the same, but seeds 2 and 3 lost their last cut, and libfabric had no other | Those seeds also run with bad weather at the end, and draw the same cuts as before |
 | 872c9a5, **after it failed**: a barrier before the revoke in `recovery_misuse.c` | Yes: a revoke may end a restore that another rank has left. On 2 cores, 22 runs of 300 failed, all with `MPIX_ERR_REVOKED` | Yes: the same expectations, and 300 of 300 pass. The revoke still finds ranks in the old barrier: it ended only 19 of 1,200 calls of the new one | |
