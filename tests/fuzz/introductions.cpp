@@ -38,12 +38,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Fabric fabric(std::make_unique<FakeDatagrams>());
   auto& datagrams = static_cast<FakeDatagrams&>(fabric.datagrams());
   FakeSocket* socket = nullptr;
-  const auto make_socket = [&](Inbox& packets) {
-    auto made = std::make_unique<FakeSocket>(packets);
-    socket = made.get();
-    return made;
-  };
-  FabricLink link(inbox, fabric, make_socket, [](bool) {});
+  FabricLink link(inbox, fabric, FakeSocket::maker(socket), [](bool) {});
   TOCSIN_ASSERT(link.send({}, {}));
   const Pass pass = Packet::from(socket->outgoing.front()).value().head.pass;
 

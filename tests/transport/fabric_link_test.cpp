@@ -13,14 +13,8 @@ namespace {
 struct End {
   End() : End(std::make_unique<FakeDatagrams>()) {}
   explicit End(std::unique_ptr<FakeDatagrams> fake) : datagrams(*fake), fabric(std::move(fake)) {
-    link.emplace(
-        inbox, fabric,
-        [this](Inbox& packets) {
-          auto made = std::make_unique<FakeSocket>(packets);
-          socket = made.get();
-          return made;
-        },
-        [this](bool works) { reports.push_back(works); });
+    link.emplace(inbox, fabric, FakeSocket::maker(socket),
+                 [this](bool works) { reports.push_back(works); });
     link->open({}, {});
   }
 

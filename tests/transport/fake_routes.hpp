@@ -1,6 +1,7 @@
 // The two routes of a fabric link. Neither carries anything until a test moves it by hand.
 #pragma once
 
+#include <memory>
 #include <utility>
 #include <vector>
 
@@ -44,6 +45,15 @@ class FakeDatagrams final : public Datagrams {
 class FakeSocket final : public Link {
  public:
   explicit FakeSocket(Inbox& packets) : inbox(packets) {}
+
+  // For a link that makes its own socket, which the test then reaches through `socket`.
+  static auto maker(FakeSocket*& socket) {
+    return [&socket](Inbox& packets) {
+      auto made = std::make_unique<FakeSocket>(packets);
+      socket = made.get();
+      return made;
+    };
+  }
 
   void open(const board::LinkOpened& /*opened*/, std::vector<Descriptor> /*sockets*/) override {}
   [[nodiscard]] bool was_opened() const override { return true; }
