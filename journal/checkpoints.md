@@ -89,3 +89,13 @@ progress for 5 s is now dialled again (`test_copies_get_past_connections_that_ar
   power loss was tried [once](real-machines.md).
 - A drain that an eviction or a kill cuts short stays on disk until a later one is confirmed. A copy has no
   name until it is whole (`O_TMPFILE`), so only whole ones stay, where the file system can do that.
+
+## A full disk that was reported as a missing folder
+
+The test of a full disk failed once, under the sanitizers. Node 0 ran out of space and removed the failed
+version's folder, which the nodes shared. Node 2, being slower, then failed to open a file in it. Marks merge
+by their maximum, so "node 2: ..." displaced "node 0: ...", and the one warning said "No such file or directory".
+No checkpoint was at risk. A failure for want of a file now ranks below any other of the same drain.
+
+One order of events is left: if the consequence reaches rank 0's node before its cause does, the warning can still
+name it. The cure is to remove the folder only once the root has ended the drain, which we have not built.

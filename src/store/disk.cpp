@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <cerrno>
+#include <cstring>
 #include <memory>
 
 #include "base/error.hpp"
@@ -91,7 +93,9 @@ void Disk::run(std::function<void(const Folder&)> task,
 void Disk::advance_drain(DrainStage stage, std::function<void(const Folder&)> task) {
   run(std::move(task), [this, stage, drain = progress_.drain](const std::string& trouble) {
     if (!trouble.empty()) {
-      commit_.merge({.undrained = {drain, trouble}});
+      // On a shared disk, a node that has failed removes the folder from under the others.
+      const bool was_missing = trouble.find(std::strerror(ENOENT)) != std::string::npos;
+      commit_.merge({.undrained = {drain, trouble, !was_missing}});
     } else if (progress_.drain == drain) {
       progress_.stage = stage;
     }

@@ -31,9 +31,13 @@ struct Marks {
   struct Failure {
     Drain drain;  // With `begun` 0 if the trouble was in memory.
     std::string reason;
+    bool is_first_hand = true;  // Or else it may only follow from another, which is to be told.
 
-    friend auto operator<=>(const Failure&, const Failure&) = default;
-    static auto fields(auto& self) { return std::tie(self.drain, self.reason); }
+    static auto fields(auto& self) { return std::tie(self.drain, self.is_first_hand, self.reason); }
+    friend bool operator==(const Failure&, const Failure&) = default;
+    friend auto operator<=>(const Failure& one, const Failure& other) {
+      return fields(one) <=> fields(other);
+    }
   };
 
   Version committed;  // Had all of its copies. Older versions may go, and may not be restored.

@@ -22,5 +22,17 @@ TEST(Commit, NobodyWaitsForTheDrainOfAVersionWhoseCopiesCannotBeMadeAgain) {
   EXPECT_EQ(commit.marks().fate(version, Level::memory), Fate::confirmed);
 }
 
+TEST(Marks, TheCauseOfAFailedDrainOutlastsItsConsequences) {
+  const Drain drain{{1, 40, 6}, 1};
+  const Marks cause{.undrained = {drain, "node 0: no space"}};
+  const Marks consequence{.undrained = {drain, "node 2: no folder", false}};
+  Marks early = cause;
+  early.merge(consequence);
+  Marks late = consequence;
+  late.merge(cause);
+  EXPECT_EQ(early, cause);
+  EXPECT_EQ(late, cause);
+}
+
 }  // namespace
 }  // namespace tocsin::store
