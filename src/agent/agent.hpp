@@ -12,6 +12,7 @@
 #include <vector>
 
 #include "agent/network/address.hpp"
+#include "agent/protect_settings.hpp"
 #include "base/descriptor.hpp"
 #include "base/ids.hpp"
 #include "base/time.hpp"
@@ -31,6 +32,7 @@ struct AgentSettings {
   std::uint32_t rank_count = 1;
   std::uint32_t spare_nodes = 0;
   std::uint16_t max_restarts = 0;
+  std::optional<ProtectSettings> protect;
   Duration pause_tolerance = 3s;
   std::optional<Duration> stall_timeout = 30s;      // Empty means never.
   std::optional<Duration> progress_warning = 5min;  // Empty means never.

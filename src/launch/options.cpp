@@ -49,6 +49,9 @@ struct Given {
   std::optional<std::uint32_t> local_nodes;
   // Deferred: only the launcher may have the file.
   std::function<std::vector<std::string>()> read_hosts;
+  bool protect = false;
+  agent::ProtectSettings protection;
+  std::string needs_protect;  // A flag that was given, and means nothing without --protect.
   bool help = false;
   bool version = false;
 };
@@ -128,6 +131,18 @@ std::vector<Flag> flags_for(Given& given) {
      number_into(job.spare_nodes, 0, node_count_max)},
     {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
      number_into(job.max_restarts, 0, 65534)},
+    {{"--protect"}, {}, "Checkpoint the whole program, and roll it and its files back after a fault",
+     [&](Words) { given.protect = true; }},
+    {{"--checkpoint-every"}, {"TIME"}, "With --protect; `auto` spends 1.5% of the time, and waits at least 10s (auto)",
+     [&](Words values) {
+       given.needs_protect = "--checkpoint-every";
+       given.protection.interval = values[0] == "auto" ? std::nullopt : std::optional(parse_duration(values[0]));
+     }},
+    {{"--protect-ignore"}, {"PATH"}, "With --protect: do not roll back files at or under this path; may be repeated",
+     [&](Words values) {
+       given.needs_protect = "--protect-ignore";
+       given.protection.ignored_paths.push_back(values[0]);
+     }},
     {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share if NUMA)",
      [&](Words values) { options.binding = parse_binding(values[0]); }},
     {{"--overlay-degree"}, {"LINKS"}, "For tests: limit each node's overlay links, so that notices take many hops",
@@ -177,6 +192,12 @@ void check_hosts(const RunOptions& options) {
         "  Make one with `(umask 077; head -c 32 /dev/urandom > job.key)`, and copy it to every "
         "machine.");
   }
+}
+
+std::optional<agent::ProtectSettings> protection_of(const Given& given) {
+  if (given.protect) return given.protection;
+  if (!given.needs_protect.empty()) throw Error(given.needs_protect + " needs --protect");
+  return std::nullopt;
 }
 
 // Returns the tasks that Slurm has given to each host, if srun can start them all.
@@ -261,6 +282,7 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   if (context.allocation) take_ranks_from(take_hosts_from(*context.allocation, given), given);
   check_hosts(given.options);
   given.options.job.rank_count = count_ranks(given);
+  given.options.job.protect = protection_of(given);
   given.options.job.command.assign(program.begin(), program.end());
   return given.options;
 }

@@ -72,6 +72,7 @@ std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) 
           {"-n", std::to_string(job.rank_count)},
           {"--spare-nodes", std::to_string(job.spare_nodes)},
           {"--max-restarts", std::to_string(job.max_restarts)},
+          {"--protect", job.protect ? "given" : "unset"},
           {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
           {"--transport", job.fabric_host ? "libfabric" : "tcp"},
           {"--pause-tolerance", seconds(job.pause_tolerance)},

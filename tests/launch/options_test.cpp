@@ -62,6 +62,7 @@ TEST(Options, EachMistakeIsNamed) {
       {"--hosts a,b --node-index 1 prog", "needs --key-file"},
       {"--local-nodes 2 --spare-nodes 2 prog", "leaves no node"},
       {"-n 5 -ppn 2 --local-nodes 2 prog", "do not fit"},
+      {"--checkpoint-every 1s prog", "needs --protect"},
       {"-n 1 one : -n 2 other", "one program"},
   };
   for (const auto& [line, message] : mistakes) {
