@@ -11,6 +11,10 @@
 
 namespace tocsin::agent {
 
+protocol::JobShape shape_of(const AgentSettings& settings) {
+  return {settings.nodes.size(), settings.spare_nodes, settings.rank_count};
+}
+
 protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self) {
   return {.job = settings.job,
           .self = self,

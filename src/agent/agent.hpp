@@ -17,6 +17,7 @@
 #include "base/ids.hpp"
 #include "base/time.hpp"
 #include "base/wire.hpp"
+#include "protocol/recovery/placement.hpp"
 #include "protocol/settings.hpp"
 
 namespace tocsin::agent {
@@ -54,6 +55,7 @@ struct AgentSettings {
   std::vector<cpu_set_t> core_shares;  // To bind this node's ranks to, one each. May be empty.
 };
 
+[[nodiscard]] protocol::JobShape shape_of(const AgentSettings& settings);
 [[nodiscard]] protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self);
 
 struct Resources {

@@ -184,8 +184,7 @@ void NodeAgent::on_port_unreachable(NodeId node) {
   if (shutdown_) shutdown_->mark_informed(node);
 }
 
-void NodeAgent::on_connected(const ConnectRequest& request, Descriptor socket) {
-  const bool dialled_here = request.from == context_.settings.self;
+void NodeAgent::on_connected(bool dialled_here, const ConnectRequest& request, Descriptor socket) {
   const NodeId peer = dialled_here ? request.to : request.from;
   const auto hand_over = Overloaded{
       [&](const ProcessLink& link) { attempt_->on_link(link, std::move(socket), dialled_here); },
@@ -263,7 +262,7 @@ void NodeAgent::restart(std::uint16_t number) {
   const AgentSettings& settings = context_.settings;
   const std::string crash = earlier->attribution().crash();
   log_.record({"restart", crash, {{"attempt", number}}});
-  if (attempt_->placement().blocks().front().node == settings.self) {
+  if (attempt_->placement().blocks().front().host == settings.self) {
     print_message(fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.", crash,
                               number, settings.max_restarts));
   }

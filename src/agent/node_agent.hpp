@@ -34,7 +34,7 @@ class NodeAgent {
   void act_on(const protocol::Event& event);
   void on_datagram(const SocketAddress& sender, ByteView datagram);
   void on_port_unreachable(NodeId node);
-  void on_connected(const ConnectRequest& request, Descriptor socket);
+  void on_connected(bool dialled_here, const ConnectRequest& request, Descriptor socket);
   void on_announced(const protocol::Announcement& announcement);
   void on_message(NodeId from, ByteView payload);
   void on_view(const protocol::ViewChanged& change);

@@ -1,7 +1,5 @@
 #include "agent/protocol_events.hpp"
 
-#include <numeric>
-
 #include "agent/job/wording.hpp"
 #include "base/overloaded.hpp"
 
@@ -21,7 +19,7 @@ LogEvent agreement_event(const protocol::Decided& decided) {
 
 }  // namespace
 
-void log_event(const AgentContext& context, const Placement& placement,
+void log_event(const AgentContext& context, const protocol::Placement& placement,
                const protocol::Event& event, std::int64_t time_ns) {
   const auto record = [&](LogEvent line) { context.log.record(std::move(line), time_ns); };
   const auto handle = Overloaded{
@@ -37,14 +35,12 @@ void log_event(const AgentContext& context, const Placement& placement,
       },
       [&](const protocol::ViewChanged& change) {
         for (const protocol::Eviction& eviction : change.evictions) {
-          const Placement::Range range = placement.ranks_on(eviction.node);
-          std::vector<std::int64_t> ranks(range.count);
-          std::iota(ranks.begin(), ranks.end(), range.first);
+          const std::vector<std::uint32_t> ranks = placement.ranks_on(eviction.node);
           record({"eviction",
                   std::string(in_words(eviction.cause)),
                   {{"subject", number(index_of(eviction.node))},
                    {"view", change.view},
-                   {"ranks", ranks}}});
+                   {"ranks", std::vector<std::int64_t>(ranks.begin(), ranks.end())}}});
         }
       },
       [&](const protocol::SuspicionChanged& change) {

@@ -4,12 +4,12 @@
 #include <cstdint>
 
 #include "agent/context.hpp"
-#include "agent/job/placement.hpp"
 #include "protocol/effects.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
 
-void log_event(const AgentContext& context, const Placement& placement,
+void log_event(const AgentContext& context, const protocol::Placement& placement,
                const protocol::Event& event, std::int64_t time_ns);
 void log_counters(const AgentContext& context);
 

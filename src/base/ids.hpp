@@ -13,17 +13,25 @@ namespace tocsin {
 // Drawn at random when a job forms, so that two jobs with one key file ignore each other.
 enum class JobId : std::uint64_t {};
 
-// A position in the job's host list. A node that leaves never returns, so this is its identity.
+// Identifies a host, that is, one agent, from its start until it leaves the job for good. The hosts
+// that form the job are numbered as in its host list. A logical node, which is a block of ranks
+// that move together, has the number of the host that it began on
+// (protocol/recovery/placement.hpp).
 enum class NodeId : std::uint16_t {};
 
 [[nodiscard]] constexpr std::size_t index_of(NodeId node) { return static_cast<std::size_t>(node); }
 [[nodiscard]] constexpr NodeId node_at(std::size_t index) { return static_cast<NodeId>(index); }
 
+// Each restart or rollback of the whole job begins the next generation, with new processes, a new
+// board and new links. So nothing that an older generation sent can reach them.
+using Generation = std::uint16_t;
+
 // Identifies one process. A replacement takes the rank of a dead process, but gets a new ProcessId.
+// Only the ranks of a protected job see ids that outlast a process: its logical ids.
 struct ProcessId {
   NodeId node{};
-  std::uint16_t attempt = 0;  // How often the whole job had been restarted.
-  std::uint32_t serial = 0;   // How many processes the node had started before, in this attempt.
+  Generation attempt = 0;
+  std::uint32_t serial = 0;  // Among the processes that the node has started in that generation.
 
   friend auto operator<=>(const ProcessId&, const ProcessId&) = default;
   static auto fields(auto& self) { return std::tie(self.node, self.attempt, self.serial); }

@@ -63,7 +63,12 @@ AgentClient::AgentClient(Channel channel, ChannelMessage<AgentReply> first)
       startup_info_(std::get<StartupInfo>(std::move(first.message))),
       board_(std::move(first.descriptors[0]), std::move(first.descriptors[2])),
       doorbell_(std::move(first.descriptors[1])),
-      slot_(board_.slot(Board::slot_of(startup_info_.self))) {}
+      slot_(slot_of(startup_info_.self)) {}
+
+ProcessSlot& AgentClient::slot_of(ProcessId process) const {
+  process.serial = process.serial * startup_info_.slot_stride + startup_info_.slot_offset;
+  return board_.slot(Board::slot_of(process));
+}
 
 void AgentClient::report_loaded_code() {
   std::vector<CodeFile> files = loaded_code_.take_new();

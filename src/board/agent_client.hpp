@@ -27,6 +27,8 @@ class AgentClient {
 
   [[nodiscard]] Board& board() { return board_; }
   [[nodiscard]] ProcessSlot& slot() { return slot_; }
+  // The slot of a process on the same node.
+  [[nodiscard]] ProcessSlot& slot_of(ProcessId process) const;
   [[nodiscard]] int doorbell_descriptor() const { return doorbell_.get(); }
 
   // Once this returns, the agent will get the request even if the process is killed.

@@ -160,9 +160,14 @@ struct StartupInfo {
   std::string node_name;
   std::optional<std::string> fabric_host;  // If libfabric is wanted: the node's numeric address.
   std::vector<std::string> command;        // What the agent ran, which may be a wrapper.
+  Generation generation = 0;               // Not in `self` if that is a logical id.
+  // Logical nodes that share a host share its board. See `AgentClient::slot_of`.
+  std::uint32_t slot_stride = 1;
+  std::uint32_t slot_offset = 0;
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
-                    self.node_name, self.fabric_host, self.command);
+                    self.node_name, self.fabric_host, self.command, self.generation,
+                    self.slot_stride, self.slot_offset);
   }
 };
 

@@ -39,10 +39,16 @@ std::vector<std::string> command_for(const board::Spawn& request,
   return command;
 }
 
+std::vector<board::RankBlock> rank_blocks(const protocol::Placement& placement) {
+  std::vector<board::RankBlock> blocks;
+  for (const auto& block : placement.blocks()) blocks.push_back({block.node, block.count});
+  return blocks;
+}
+
 }  // namespace
 
 LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
-                               const Placement& placement, std::uint16_t attempt,
+                               const protocol::Placement& placement, std::uint16_t attempt,
                                Process::Observer& observer,
                                std::function<void(const std::string&)> on_start_failure)
     : context_(context),
@@ -50,6 +56,9 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       program_(program),
       placement_(placement),
       attempt_(attempt),
+      names_(placement, attempt, context.settings.protect.has_value()),
+      world_(rank_blocks(placement)),
+      initial_world_(rank_blocks(protocol::Placement(shape_of(context.settings)))),
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
       board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
@@ -62,15 +71,16 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
 void LocalProcesses::start_ranks() {
   const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
-    add(std::move(resources_.singleton->channel), 0, {}, command)
+    add(placement_.first_process(0, attempt_), std::move(resources_.singleton->channel), 0, {},
+        command)
         .on_adopted(resources_.singleton->pid);
     return;
   }
-  const Placement::Range ranks = placement_.ranks_on(context_.settings.self);
+  const std::vector<std::uint32_t> ranks = placement_.ranks_on(context_.settings.self);
   try {
-    check_descriptor_limit(ranks.count);
-    for (std::uint32_t index = 0; index < ranks.count; ++index) {
-      enqueue(ranks.first + index, {}, command, nullptr);
+    check_descriptor_limit(ranks.size());
+    for (const std::uint32_t rank : ranks) {
+      enqueue(placement_.first_process(rank, attempt_), rank, {}, command, nullptr);
     }
   } catch (const Error& error) {
     on_start_failure_(error.what());
@@ -80,16 +90,17 @@ void LocalProcesses::start_ranks() {
 }
 
 void LocalProcesses::spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done) {
-  enqueue(request.rank, parent, command_for(request, context_.settings.command),
+  enqueue(next_spawned_id(), request.rank, parent, command_for(request, context_.settings.command),
           std::move(on_done));
   check_files();
   update_oversubscribed();
 }
 
-void LocalProcesses::enqueue(std::optional<std::uint32_t> rank, std::optional<ProcessId> parent,
-                             std::vector<std::string> command, SpawnHandler on_done) {
+void LocalProcesses::enqueue(ProcessId id, std::optional<std::uint32_t> rank,
+                             std::optional<ProcessId> parent, std::vector<std::string> command,
+                             SpawnHandler on_done) {
   auto [ours, theirs] = board::Channel::make_pair();
-  Process& process = add(std::move(ours), rank, parent, command);
+  Process& process = add(id, std::move(ours), rank, parent, command);
   // Wait for MPI_Init only if the program is known to call it.
   process.await_start(parent || (attempt_ > 0 && program_.time_to_init()),
                       rank ? std::move(interrupted_starts_[*rank]) : nullptr);
@@ -132,27 +143,37 @@ void LocalProcesses::start_next() {
   executing_.emplace(child, std::move(start));
 }
 
-Process& LocalProcesses::add(Descriptor channel, std::optional<std::uint32_t> rank,
-                             std::optional<ProcessId> parent,
-                             const std::vector<std::string>& command) {
+ProcessId LocalProcesses::next_spawned_id() const {
   if (processes_.size() == board::Board::slot_count) {
     throw Error(fmt::format("a node holds {} processes at most", board::Board::slot_count));
   }
-  const AgentSettings& settings = context_.settings;
-  ProcessId id{settings.self, attempt_, next_serial_++};
+  ProcessId id{context_.settings.self, attempt_, next_serial_};
   // Slots are reused as late as possible: a peer may still be ringing a dead process's doorbell.
-  while (processes_.contains(board::Board::slot_of(id))) id.serial = next_serial_++;
+  while (processes_.contains(board::Board::slot_of(id))) ++id.serial;
+  return id;
+}
+
+Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
+                             std::optional<ProcessId> parent,
+                             const std::vector<std::string>& command) {
+  const AgentSettings& settings = context_.settings;
+  next_serial_ = std::max(next_serial_, id.serial + 1);
+  const ProcessId name = names_.for_ranks(id);
+  const protocol::Placement::Serials serials = placement_.serials_of(name.node);
   const board::StartupInfo startup_info{
-      .self = id,
+      .self = name,
       .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
-      .world = placement_.blocks(),
-      .initial_world = Placement(settings, {}).blocks(),
+      .world = world_,
+      .initial_world = initial_world_,
       .parent = parent,
       .node_name = context_.name_of(settings.self),
       .fabric_host = settings.fabric_host,
-      .command = command};
+      .command = command,
+      .generation = attempt_,
+      .slot_stride = serials.stride,
+      .slot_offset = serials.offset};
   return processes_
-      .try_emplace(board::Board::slot_of(id), context_, observer_, board_, startup_info, rank,
+      .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))
       .first->second;
 }
@@ -160,13 +181,14 @@ Process& LocalProcesses::add(Descriptor channel, std::optional<std::uint32_t> ra
 std::vector<std::string> LocalProcesses::variables_of(const Process& process, int channel) const {
   const std::optional<std::uint32_t> rank = process.rank();
   // A replacement takes over whatever the dead rank had chosen by this number, such as a GPU.
-  const std::optional<std::uint32_t> local_rank =
-      rank ? placement_.local_rank_of(*rank) : std::nullopt;
+  const protocol::Placement::Block* block = rank ? placement_.block_of_rank(*rank) : nullptr;
+  const std::uint32_t local_rank =
+      block != nullptr ? *rank - block->first_rank : process.id().serial;
   return {
       fmt::format("{}={}", board::channel_variable, channel_broker_.locator_for(channel)),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
-      fmt::format("TOCSIN_LOCAL_RANK={}", local_rank.value_or(process.id().serial)),
+      fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
@@ -241,7 +263,7 @@ int LocalProcesses::channel_of_descendant(pid_t pid) const {
 // A process that is spawned gets the cores of one that has ended, or else is not bound.
 const cpu_set_t* LocalProcesses::take_share(ProcessId process) {
   const std::vector<cpu_set_t>& shares = context_.settings.core_shares;
-  const std::size_t first_ranks = placement_.ranks_on(process.node).count;
+  const std::size_t first_ranks = placement_.ranks_on(process.node).size();
   if (first_ranks > shares.size()) return nullptr;  // A restart has packed the ranks more tightly.
   const bool is_first_rank = process.serial < first_ranks;
   for (std::uint32_t index = is_first_rank ? process.serial : 0; index < shares.size(); ++index) {

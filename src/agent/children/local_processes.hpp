@@ -8,8 +8,9 @@
 
 #include "agent/children/process.hpp"
 #include "agent/children/program.hpp"
-#include "agent/job/placement.hpp"
+#include "agent/job/process_names.hpp"
 #include "board/channel_broker.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
 
@@ -22,7 +23,8 @@ class LocalProcesses {
   // `on_start_failure` gets the reason why the job cannot go on: a rank could not be started, or
   // the job's original code can no longer be run.
   LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
-                 const Placement& placement, std::uint16_t attempt, Process::Observer& observer,
+                 const protocol::Placement& placement, std::uint16_t attempt,
+                 Process::Observer& observer,
                  std::function<void(const std::string& error)> on_start_failure);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
@@ -40,6 +42,7 @@ class LocalProcesses {
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   // Includes dead processes, which may still be members of a group.
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }
+  [[nodiscard]] const ProcessNames& names() const { return names_; }
   [[nodiscard]] board::Board& board() { return *board_; }
 
   // See `board::wakeups::await_woken`.
@@ -66,9 +69,10 @@ class LocalProcesses {
     std::unique_ptr<AsyncExec> exec;
   };
 
-  Process& add(Descriptor channel, std::optional<std::uint32_t> rank,
+  [[nodiscard]] ProcessId next_spawned_id() const;
+  Process& add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
                std::optional<ProcessId> parent, const std::vector<std::string>& command);
-  void enqueue(std::optional<std::uint32_t> rank, std::optional<ProcessId> parent,
+  void enqueue(ProcessId id, std::optional<std::uint32_t> rank, std::optional<ProcessId> parent,
                std::vector<std::string> command, SpawnHandler on_done);
   void check_files();
   void on_plan(std::uint32_t serial_limit, const StartPlan& plan);
@@ -88,8 +92,11 @@ class LocalProcesses {
   const AgentContext& context_;
   Resources& resources_;
   Program& program_;
-  const Placement& placement_;
+  const protocol::Placement& placement_;
   std::uint16_t attempt_;
+  ProcessNames names_;
+  std::vector<board::RankBlock> world_;
+  std::vector<board::RankBlock> initial_world_;
   Process::Observer& observer_;
   std::function<void(const std::string&)> on_start_failure_;
 

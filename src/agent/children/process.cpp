@@ -27,18 +27,19 @@ constexpr Duration exit_grace = 200ms;
 }  // namespace
 
 Process::Process(const AgentContext& context, Observer& observer,
-                 std::shared_ptr<board::Board> board, const board::StartupInfo& startup_info,
-                 std::optional<std::uint32_t> rank, Descriptor channel)
+                 std::shared_ptr<board::Board> board, ProcessId id,
+                 const board::StartupInfo& startup_info, std::optional<std::uint32_t> rank,
+                 Descriptor channel)
     : context_(context),
       observer_(observer),
       board_(std::move(board)),
-      slot_(board_->open_slot(board::Board::slot_of(startup_info.self))),
+      slot_(board_->open_slot(board::Board::slot_of(id))),
       doorbell_(board::make_eventfd()),
       channel_(std::move(channel)),
       channel_watch_(context.loop, channel_->descriptor(), EPOLLIN,
                      [this](std::uint32_t) { read(requests_per_turn); }),
       backlog_timer_(context.loop, [this] { flush_backlog(); }),
-      exit_record_{.process = startup_info.self, .rank = rank},
+      exit_record_{.process = id, .rank = rank},
       stall_detector_(context.loop, context.settings.stall_timeout,
                       [this] {
                         exit_record_.stalled = true;

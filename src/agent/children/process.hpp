@@ -38,7 +38,7 @@ class Process {
   };
 
   Process(const AgentContext& context, Observer& observer, std::shared_ptr<board::Board> board,
-          const board::StartupInfo& startup_info, std::optional<std::uint32_t> rank,
+          ProcessId id, const board::StartupInfo& startup_info, std::optional<std::uint32_t> rank,
           Descriptor channel);
   Process(const Process&) = delete;
 

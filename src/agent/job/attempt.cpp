@@ -22,7 +22,7 @@ Attempt::Attempt(const AgentContext& context, Services services, std::uint16_t n
     : context_(context),
       services_(services),
       number_(number),
-      placement_(context.settings, services.exclusions.unavailable(evicted)),
+      placement_(shape_of(context.settings), services.exclusions.unavailable(evicted)),
       local_processes_(context, services.resources, services.program, placement_, number, *this,
                        std::bind_front(&Attempt::on_start_failure, this)),
       agreement_proxy_(context.node, local_processes_),
@@ -82,8 +82,8 @@ ConnectReply Attempt::admit(ProcessId local) {
 
 void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_here) {
   if (Process* process = local_processes_.find(dialled_here ? link.from : link.to)) {
-    process->send(board::LinkOpened{dialled_here ? link.to : link.from, dialled_here, link.number},
-                  std::array{socket.get()});
+    const ProcessId peer = names().for_ranks(dialled_here ? link.to : link.from);
+    process->send(board::LinkOpened{peer, dialled_here, link.number}, std::array{socket.get()});
   }
 }
 
@@ -98,12 +98,13 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         node.invalidate_completed_collectives(stale.process);
       },
       [&](const board::Dial& wanted) {
-        dial({id, wanted.peer, wanted.number});
+        dial({id, names().for_agents(wanted.peer), wanted.number});
       },
       [&](const board::LinkStalled& link) {
         const Instant now = Clock::now();
-        node.report_stalled_link(now, link.node,
-                                 now - std::chrono::milliseconds(link.milliseconds));
+        const NodeId host = placement_.host_of(link.node);
+        if (host == id.node) return;
+        node.report_stalled_link(now, host, now - std::chrono::milliseconds(link.milliseconds));
       },
       [&](const board::CreationBegan& began) {
         node.on_creation_began(id, began.request_id);
@@ -163,9 +164,10 @@ void Attempt::on_code_loaded(ProcessId process, std::span<const board::CodeFile>
 }
 
 void Attempt::dial(const ProcessLink& link) {
-  if (link.to.node == context_.settings.self) {
+  if (index_of(link.to.node) >= context_.settings.nodes.size()) return;
+  if (names().for_ranks(link.to).node == names().for_ranks(link.from).node) {
     link_within_node(link);
-  } else if (index_of(link.to.node) < context_.settings.nodes.size()) {
+  } else {
     services_.connections.dial(link.to.node, link);
   }
 }
@@ -181,9 +183,9 @@ void Attempt::link_within_node(const ProcessLink& link) {
   }
   const Descriptor memory(
       checked(::memfd_create("tocsin-link", MFD_CLOEXEC), "make memory for two ranks to share"));
-  callee->send(board::LinkOpened{link.from, false, link.number},
+  callee->send(board::LinkOpened{names().for_ranks(link.from), false, link.number},
                std::array{memory.get(), caller->doorbell()});
-  caller->send(board::LinkOpened{link.to, true, link.number},
+  caller->send(board::LinkOpened{names().for_ranks(link.to), true, link.number},
                std::array{memory.get(), callee->doorbell()});
 }
 

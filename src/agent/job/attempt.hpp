@@ -6,11 +6,11 @@
 #include "agent/job/crash_loop_detector.hpp"
 #include "agent/job/exclusions.hpp"
 #include "agent/job/failure_attribution.hpp"
-#include "agent/job/placement.hpp"
 #include "agent/job/spawner.hpp"
 #include "agent/job/termination.hpp"
 #include "agent/network/connection_manager.hpp"
 #include "agent/waits/progress_monitor.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
 
@@ -44,7 +44,7 @@ class Attempt final : Process::Observer {
   void on_link(const ProcessLink& link, Descriptor socket, bool dialled_here);
 
   [[nodiscard]] std::uint16_t number() const { return number_; }
-  [[nodiscard]] const Placement& placement() const { return placement_; }
+  [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
   // Ranks whose original process was reported dead, on any node. Evictions are not included.
   [[nodiscard]] const std::set<std::uint32_t>& dead_ranks() const { return dead_ranks_; }
   // For each rank that has died on this node, its latest death.
@@ -63,6 +63,7 @@ class Attempt final : Process::Observer {
   void on_ended(Process& process) override;
   void on_exit_record(const ExitRecord& exit_record) override;
 
+  [[nodiscard]] const ProcessNames& names() const { return local_processes_.names(); }
   void stop_if_crash_looping(const ExitRecord& exit_record);
   void on_start_failure(const std::string& error);
   void on_code_loaded(ProcessId process, std::span<const board::CodeFile> files);
@@ -72,7 +73,7 @@ class Attempt final : Process::Observer {
   const AgentContext& context_;
   Services services_;
   std::uint16_t number_;
-  Placement placement_;
+  protocol::Placement placement_;
   std::map<std::uint32_t, ExitRecord> deaths_here_;
   std::set<std::uint32_t> dead_ranks_;
   std::set<ProcessId> ended_after_abort_;

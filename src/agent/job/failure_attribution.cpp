@@ -7,10 +7,16 @@
 namespace tocsin::agent {
 namespace {
 
-std::string ranks_in_words(Placement::Range ranks) {
-  if (ranks.count == 0) return "a spare";
-  if (ranks.count == 1) return fmt::format("with rank {}", ranks.first);
-  return fmt::format("with ranks {} to {}", ranks.first, ranks.first + ranks.count - 1);
+std::string ranks_in_words(const std::vector<protocol::Placement::Block>& blocks) {
+  if (blocks.empty()) return "a spare";
+  std::vector<std::string> ranges;
+  ranges.reserve(blocks.size());
+  for (const auto& [node, host, first, count] : blocks) {
+    ranges.push_back(count == 1 ? std::to_string(first)
+                                : fmt::format("{} to {}", first, first + count - 1));
+  }
+  const bool is_one = blocks.size() == 1 && blocks.front().count == 1;
+  return fmt::format("with {} {}", is_one ? "rank" : "ranks", fmt::join(ranges, " and "));
 }
 
 }  // namespace
@@ -60,7 +66,7 @@ void FailureAttribution::on_announced(const protocol::Announcement& announcement
 void FailureAttribution::on_eviction(const protocol::Eviction& eviction) {
   const std::string text = fmt::format(
       "node {} ({}, {}) was evicted because {}, {} into the run", index_of(eviction.node),
-      context_.name_of(eviction.node), ranks_in_words(placement_.ranks_on(eviction.node)),
+      context_.name_of(eviction.node), ranks_in_words(placement_.blocks_on(eviction.node)),
       in_words(eviction.cause), in_words(Clock::now() - context_.started));
   evictions_.emplace(eviction.node, make_report(wall_clock_ns(), 1, text));
 }
@@ -178,7 +184,7 @@ const FailureAttribution::FailureReport* FailureAttribution::death_of(ProcessId 
 const FailureAttribution::FailureReport* FailureAttribution::first_death() const {
   const FailureReport* first = known(Topic::first_death);
   for (const auto& [node, eviction] : evictions_) {
-    if (placement_.ranks_on(node).count == 0) continue;
+    if (!placement_.has_ranks(node)) continue;
     if (first == nullptr || eviction.time < first->time) first = &eviction;
   }
   return first;

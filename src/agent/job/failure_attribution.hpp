@@ -6,10 +6,10 @@
 
 #include "agent/children/exit_record.hpp"
 #include "agent/context.hpp"
-#include "agent/job/placement.hpp"
 #include "agent/job/status_flags.hpp"
 #include "agent/topics.hpp"
 #include "board/messages.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
 
@@ -25,7 +25,8 @@ class FailureAttribution {
     std::string text;
   };
 
-  FailureAttribution(const AgentContext& context, const Placement& placement, std::uint16_t attempt)
+  FailureAttribution(const AgentContext& context, const protocol::Placement& placement,
+                     std::uint16_t attempt)
       : context_(context), placement_(placement), attempt_(attempt) {}
 
   // Local events.
@@ -76,7 +77,7 @@ class FailureAttribution {
   [[nodiscard]] const FailureReport* first_death() const;
 
   const AgentContext& context_;
-  const Placement& placement_;
+  const protocol::Placement& placement_;
   std::uint16_t attempt_;
   std::map<protocol::AnnouncementKey, FailureReport> announced_;
   std::map<ProcessId, FailureReport> local_ends_;

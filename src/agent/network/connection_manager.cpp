@@ -10,11 +10,11 @@ ConnectionManager::ConnectionManager(const AgentContext& context, Descriptor soc
                  context.settings.nodes.size()),
       listener_(context.loop, std::move(socket), handshake_,
                 {.admit = std::bind_front(&ConnectionManager::admit_incoming, this),
-                 .on_accepted = handlers_.on_connected,
+                 .on_accepted = std::bind_front(handlers_.on_connected, false),
                  .on_unknown_frame = handlers_.on_unknown_frame}),
       dialler_(context, handshake_,
                {.admit = std::bind_front(&ConnectionManager::admit_outgoing, this),
-                .on_connected = handlers_.on_connected}) {}
+                .on_connected = std::bind_front(handlers_.on_connected, true)}) {}
 
 ConnectReply ConnectionManager::admit_outgoing(NodeId node,
                                                const ConnectionPurpose& purpose) const {

@@ -15,8 +15,9 @@ class ConnectionManager {
   struct Handlers {
     // Whether a process of this node can take a link.
     std::function<ConnectReply(ProcessId local)> admit;
-    // For both dialled and accepted connections.
-    std::function<void(const ConnectRequest& request, Descriptor socket)> on_connected;
+    // Called twice for a connection between two logical nodes on this host: once for each end.
+    std::function<void(bool dialled_here, const ConnectRequest& request, Descriptor socket)>
+        on_connected;
     std::function<void(ByteView frame, Descriptor socket)> on_unknown_frame;
   };
 

@@ -142,6 +142,7 @@ bool Dialler::Destination::has_awaited_dial() const {
 void Dialler::check_destinations() {
   const Instant now = Clock::now();
   for (const auto& [node, destination] : destinations_) {
+    if (node == context_.settings.self) continue;
     if (now - destination.unanswered_since >= check_interval && destination.has_awaited_dial()) {
       context_.node.report_stalled_link(now, node, destination.unanswered_since);
     }

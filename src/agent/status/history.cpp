@@ -38,9 +38,11 @@ NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
       .evictions = evictions_,
       .revokes = revokes_,
       .in_memory = checkpoints.in_memory,
-      .on_disk = checkpoints.on_disk,
-      .placement = attempt.placement().blocks()};
+      .on_disk = checkpoints.on_disk};
 
+  for (const protocol::Placement::Block& block : attempt.placement().blocks()) {
+    snapshot.placement.push_back({block.host, block.count});
+  }
   for (const auto& [rank, exit_record] : attempt.deaths_here()) {
     snapshot.deaths.push_back({rank, exit_record.time_ns, exit_record.cause()});
   }

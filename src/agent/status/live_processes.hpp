@@ -13,11 +13,15 @@ namespace tocsin::agent::status {
   std::vector<LiveProcess> processes;
   for (const auto& [slot, process] : local_processes.processes()) {
     if (process.has_ended() || process.stage() == ExitRecord::Stage::finalized) continue;
+    std::optional<board::BlockedCall> wait = process.slot().wait.read(now);
+    if (wait) {
+      for (ProcessId& peer : wait->peers) peer = local_processes.names().for_agents(peer);
+    }
     processes.push_back({.id = process.id(),
                          .rank = process.rank(),
                          .pid = process.pid(),
                          .finalizing = process.stage() == ExitRecord::Stage::finalizing,
-                         .wait = process.slot().wait.read(now)});
+                         .wait = std::move(wait)});
   }
   return processes;
 }

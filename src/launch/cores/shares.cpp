@@ -5,9 +5,9 @@
 #include <cstdlib>
 #include <numeric>
 
-#include "agent/job/placement.hpp"
 #include "launch/addresses.hpp"
 #include "launch/cores/allowance.hpp"
+#include "protocol/recovery/placement.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -26,13 +26,13 @@ std::size_t threads_per_rank(const agent::AgentSettings& job) {
 
 // How many ranks start on each node of the machine of node `here`, and 0 for the other nodes.
 std::vector<std::size_t> ranks_beside(const agent::AgentSettings& job, std::size_t here) {
-  const agent::Placement placement(job, {});
+  const protocol::Placement placement(agent::shape_of(job));
   std::vector<std::size_t> counts(job.nodes.size());
   // A machine of spares is laid out for the blocks that it may have to take over.
-  const bool has_only_spares = placement.ranks_on(node_at(here)).count == 0;
+  const bool has_only_spares = !placement.has_ranks(node_at(here));
   for (std::size_t node = 0; node < counts.size(); ++node) {
     if (!same_machine(job.nodes[node], job.nodes[here])) continue;
-    counts[node] = placement.ranks_on(node_at(has_only_spares ? 0 : node)).count;
+    counts[node] = placement.ranks_on(node_at(has_only_spares ? 0 : node)).size();
   }
   return counts;
 }

@@ -41,8 +41,7 @@ void Engine::wake(ProcessId process) {
   const Peer* known = find_peer(process);
   if (known != nullptr && known->link().was_opened()) return known->link().wake_peer();
   // The peer's own eventfd is known only through a link, so use the node's broadcast eventfd.
-  const board::Board& board = agent_client_->board();
-  board.slot(board::Board::slot_of(process)).doorbell.ring(board.broadcast_descriptor());
+  agent_client_->slot_of(process).doorbell.ring(agent_client_->board().broadcast_descriptor());
 }
 
 void Engine::yield_if_single_core() {

@@ -25,6 +25,7 @@ struct Shared {
 SharedMemoryLink::SharedMemoryLink(Inbox& inbox, board::AgentClient& agent_client, End end,
                                    std::size_t area_size, std::function<void()> dial)
     : inbox_(inbox),
+      agent_client_(agent_client),
       board_(agent_client.board()),
       own_slot_(agent_client.slot()),
       end_(end),
@@ -41,7 +42,7 @@ void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descrip
   TOCSIN_ASSERT(descriptors.size() == 2);
   map(descriptors[0].get());
   peer_ = opened.peer;
-  doorbell_ = &board_.slot(board::Board::slot_of(peer_)).doorbell;
+  doorbell_ = &agent_client_.slot_of(peer_).doorbell;
   doorbell_descriptor_ = std::move(descriptors[1]);
 }
 

@@ -60,6 +60,7 @@ class SharedMemoryLink final : public Link, public ListHook<SharedMemoryLink> {
   CmaTable* peer_cma_table_ = nullptr;
   ProcessId peer_;
   Inbox& inbox_;
+  const board::AgentClient& agent_client_;
   board::Board& board_;
   board::ProcessSlot& own_slot_;
   board::Doorbell* doorbell_ = nullptr;

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <set>
+#include <span>
+#include <vector>
+
+#include "base/ids.hpp"
+
+namespace tocsin::protocol {
+
+struct JobShape {
+  std::size_t host_count = 1;
+  std::size_t spare_count = 0;  // The last hosts, which start with no ranks.
+  std::uint32_t rank_count = 1;
+};
+
+// Which host runs which ranks in one generation.
+//
+// The ranks are dealt in consecutive blocks of nearly equal size. Each block is a logical node, and
+// is named after the host that it was dealt to. A rollback moves a logical node as a whole, so its
+// ranks still share memory and still add up in the same order. A host may come to run several.
+//
+// A process has two ids. Its logical id is (logical node, 0, index in the block) in every
+// generation, so a process image may hold it. Its physical id is (host, generation, serial), and is
+// never used again. The agents know only physical ids.
+class Placement {
+ public:
+  struct Block {
+    NodeId node{};
+    NodeId host{};
+    std::uint32_t first_rank = 0;
+    std::uint32_t count = 0;
+
+    friend bool operator==(const Block&, const Block&) = default;
+  };
+  // The logical nodes of a host take its serials in turn, so that each can have any number of
+  // processes: the one with index i gets serial i * stride + offset.
+  struct Serials {
+    std::uint32_t stride = 1;
+    std::uint32_t offset = 0;
+  };
+
+  // Deals the ranks anew, which only processes that start from the beginning can bear. A spare
+  // takes over the block of an unavailable host, so that the other ranks keep their hosts and their
+  // local files. The blocks change size only when the spares run out.
+  explicit Placement(const JobShape& shape, const std::set<NodeId>& unavailable = {});
+  // Moves each logical node whose host is unavailable to the host with the fewest ranks, which is a
+  // spare if there is one. Some host must be available.
+  [[nodiscard]] Placement without(const std::set<NodeId>& unavailable) const;
+
+  [[nodiscard]] std::span<const Block> blocks() const { return blocks_; }  // In order of rank.
+  [[nodiscard]] std::vector<Block> blocks_on(NodeId host) const;
+  [[nodiscard]] std::vector<std::uint32_t> ranks_on(NodeId host) const;
+  [[nodiscard]] bool has_ranks(NodeId host) const { return !by_host_[index_of(host)].empty(); }
+  // Null if the job has no such rank.
+  [[nodiscard]] const Block* block_of_rank(std::uint32_t rank) const;
+  // The host of a logical node. A host with no block stands for itself, for what is spawned there.
+  [[nodiscard]] NodeId host_of(NodeId node) const;
+  [[nodiscard]] Serials serials_of(NodeId node) const;
+
+  // These take physical ids. The rank is empty for a process that was spawned later.
+  [[nodiscard]] std::optional<std::uint32_t> rank_of(ProcessId process) const;
+  [[nodiscard]] ProcessId logical(ProcessId process) const;
+  [[nodiscard]] ProcessId physical(ProcessId logical, Generation generation) const;
+  // The physical id of the process that a generation starts for `rank`.
+  [[nodiscard]] ProcessId first_process(std::uint32_t rank, Generation generation) const;
+
+  friend bool operator==(const Placement&, const Placement&) = default;
+
+ private:
+  [[nodiscard]] const Block* block_of_node(NodeId node) const;
+
+  std::vector<Block> blocks_;
+  // Indexes into `blocks_`.
+  std::vector<std::vector<std::uint32_t>> by_host_;
+  std::vector<std::optional<std::uint32_t>> by_node_;
+};
+
+}  // namespace tocsin::protocol
