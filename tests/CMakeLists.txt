@@ -13,6 +13,7 @@ tocsin_unit_tests(tools tocsin_tools)
 tocsin_unit_tests(flood flood_physics)
 
 add_subdirectory(programs)
+add_subdirectory(old_kernel)
 
 add_subdirectory(history)
 

@@ -11,6 +11,7 @@
 #include "agent/topics.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
+#include "base/signal_name.hpp"
 
 namespace tocsin::agent {
 namespace {

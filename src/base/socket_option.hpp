@@ -10,16 +10,16 @@
 
 namespace tocsin {
 
-// A kernel that lacks the option leaves the socket as it was.
-inline void set_option(int socket, int level, int name, int value) {
-  ::setsockopt(socket, level, name, &value, sizeof value);
+// A kernel that lacks the option leaves the socket as it was, and the result is false.
+inline bool set_option(int socket, int level, int name, int value) {
+  return ::setsockopt(socket, level, name, &value, sizeof value) == 0;
 }
 
 // Lowers TCP's minimum retransmission timeout from 200 ms to 20 ms. The kernel shortens its delayed
 // ACKs to match, so call this at both ends.
-inline void shorten_retransmission_timeout(int socket) {
+inline bool shorten_retransmission_timeout(int socket) {
   constexpr int rto_min_option = 45;  // TCP_RTO_MIN_US, which kernels before 6.15 lack.
-  set_option(socket, IPPROTO_TCP, rto_min_option, 20ms / 1us);
+  return set_option(socket, IPPROTO_TCP, rto_min_option, 20ms / 1us);
 }
 
 // The bytes written to a TCP socket that the peer's kernel has not acknowledged. 0 on failure.

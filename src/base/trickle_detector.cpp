@@ -1,15 +1,11 @@
 #include "base/trickle_detector.hpp"
 
-// The C library's tcp_info lacks the fields that are needed here.
-#include <linux/sockios.h>
-#include <linux/tcp.h>
-#include <netinet/in.h>
-#include <sys/ioctl.h>
-#include <sys/socket.h>
-
 #include <algorithm>
 #include <array>
 #include <string_view>
+
+#include "base/send_progress.hpp"
+#include "base/socket_option.hpp"
 
 namespace tocsin {
 namespace {
@@ -31,19 +27,18 @@ void restart_bbr(int socket) {
 
 bool TrickleDetector::check(int socket, Instant now) {
   if (now < sampled_at_ + sample_interval) return false;
-  tcp_info info{};
-  socklen_t size = sizeof info;
-  int queued = 0;
-  if (::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size) < 0 ||
-      ::ioctl(socket, SIOCOUTQ, &queued) < 0) {
-    return false;
-  }
+  const std::optional<SendProgress> progress = send_progress_of(socket);
+  if (!progress) return false;
   // After a reconnection the difference wraps round, and so is large.
-  const bool is_slow = info.tcpi_bytes_acked - acknowledged_ < std::min(queued_, trickle_bytes_max);
-  const bool is_window_open = info.tcpi_snd_wnd >= info.tcpi_snd_mss;
+  const bool is_slow =
+      progress->bytes_acknowledged - acknowledged_ < std::min(queued_, trickle_bytes_max);
+  // Where the kernel hides the window, it was open if the sender has not had to wait for it.
+  const bool is_window_open = progress->window ? *progress->window >= progress->segment_size
+                                               : progress->window_limited_us == window_limited_us_;
   sampled_at_ = now;
-  acknowledged_ = info.tcpi_bytes_acked;
-  queued_ = is_window_open ? queued : 0;
+  acknowledged_ = progress->bytes_acknowledged;
+  window_limited_us_ = progress->window_limited_us;
+  queued_ = is_window_open ? send_queue_size(socket) : 0;
   if (!is_slow || !is_window_open) return false;
   restart_bbr(socket);
   return true;

@@ -18,6 +18,7 @@ class TrickleDetector {
  private:
   Instant sampled_at_ = Instant::min();
   std::uint64_t acknowledged_ = 0;
+  std::uint64_t window_limited_us_ = 0;
   std::uint64_t queued_ = 0;
 };
 

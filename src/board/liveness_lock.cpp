@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/error.hpp"
+#include "base/thread_id.hpp"
 
 namespace tocsin::board {
 
@@ -20,7 +21,7 @@ void LivenessLock::reset() {
 }
 
 void LivenessLock::hold_until_exit() {
-  if (gettid() == getpid()) {
+  if (thread_id() == getpid()) {
     TOCSIN_ASSERT(pthread_mutex_lock(&mutex_) == 0);
     return;
   }

@@ -7,6 +7,7 @@
 #include <filesystem>
 #include <string>
 
+#include "base/close_descriptors.hpp"
 #include "base/error.hpp"
 #include "board/channel.hpp"
 
@@ -35,7 +36,7 @@ Descriptor start_singleton_agent() {
     // As a grandchild, the agent stays out of sight of the program's own calls to wait().
     if (fork() == 0) {
       dup2(theirs.get(), STDIN_FILENO);
-      close_range(STDERR_FILENO + 1, ~0U, 0);
+      close_descriptors(STDERR_FILENO + 1);
       execl(program.c_str(), "tocsin", "adopt", pid.c_str(), nullptr);
     }
     _exit(0);

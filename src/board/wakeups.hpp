@@ -41,5 +41,7 @@ void drop_boost(ProcessSlot& own_slot);
 void shorten_slice();
 // Undoes that, which may cost the thread its core. Free if there is nothing to undo.
 void restore_slice();
+// False if the kernel would ignore `shorten_slice`.
+[[nodiscard]] bool can_shorten_slice();
 
 }  // namespace tocsin::board::wakeups

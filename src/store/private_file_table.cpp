@@ -1,16 +1,18 @@
 #include "store/private_file_table.hpp"
 
+#include "base/close_descriptors.hpp"
+
 #include <fcntl.h>
 #include <unistd.h>
 
 namespace tocsin::store {
 namespace {
 
-// A kernel before 5.9 leaves the table shared. So does ThreadSanitizer, which tells descriptors
-// apart by number alone.
+// If the kernel refuses, the table stays shared, and `tocsin doctor` says so. It also stays shared
+// under ThreadSanitizer, which tells descriptors apart by number alone.
 void unshare_and_empty_file_table() {
 #ifndef __SANITIZE_THREAD__
-  if (::close_range(0, ~0U, CLOSE_RANGE_UNSHARE) < 0) return;
+  if (!unshare_and_close_descriptors()) return;
   // Occupy descriptors 0 to 2, so that output to a standard stream cannot land in a checkpoint.
   for (int stream = 0; stream <= STDERR_FILENO; ++stream) ::open("/dev/null", O_RDWR | O_CLOEXEC);
 #endif

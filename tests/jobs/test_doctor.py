@@ -4,7 +4,8 @@ import re
 import resource
 import socket
 
-from harness import tool
+import pytest
+from harness import BUILD, SANITIZED, tool
 
 
 def check_results(job, severity):
@@ -59,3 +60,13 @@ def test_an_allocation_is_examined_through_srun(new_site, job):
     assert job.wait() == 0
     assert "on every host, true can be run" in check_results(job, "ok")
     assert "every host answers, and reaches the others by UDP and TCP" in check_results(job, "ok")
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer's runtime must be the first library")
+def test_what_an_old_kernel_lacks_is_named_with_its_cost(job):
+    job.launch(tool("tocsin"), "doctor", "-n", 1, env={"LD_PRELOAD": BUILD / "tests/libold_kernel.so"})
+    assert job.wait() == 0
+    warnings = "\n".join(check_results(job, "warning"))
+    for cost in ("a link that trickles", "200 ms", "some milliseconds later"):
+        assert cost in warnings
+    assert "a thread may have its own descriptor table" in check_results(job, "ok")

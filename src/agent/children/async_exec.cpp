@@ -13,13 +13,11 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "base/close_descriptors.hpp"
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "base/pipe.hpp"
-
-// The child shares the thread-local storage of the thread that started it, and runs at the same
-// time. So it must not call the C library, which sets errno, nor the runtime of a sanitizer.
-#define TOCSIN_IN_CHILD __attribute__((no_sanitize("address", "thread", "undefined")))
+#include "base/raw_system_call.hpp"
 
 // The C library's other name for `clone`. ThreadSanitizer intercepts the usual one, takes it for a
 // fork, and has the child reset the sanitizer's state, in memory that the parent still uses.
@@ -47,67 +45,58 @@ struct ExecPlan {
   int outcome_pipe;
 };
 
-// Returns minus the error number on failure.
-TOCSIN_IN_CHILD long system_call(long number, long first = 0, long second = 0, long third = 0,
-                                 long fourth = 0) {
-  asm volatile("mov %4, %%r10; syscall"
-               : "+a"(number)
-               : "D"(first), "S"(second), "d"(third), "r"(fourth)
-               : "rcx", "r10", "r11", "memory");
-  return number;
-}
-
-TOCSIN_IN_CHILD long address(const void* pointer) { return reinterpret_cast<long>(pointer); }
-
 // execve would close them only after it has opened the program, which may block. Until then, these
-// copies would keep the agent's sockets and pipes open. Before Linux 5.9 this does nothing.
-TOCSIN_IN_CHILD void close_all_but(const int* kept) {
+// copies would keep the agent's sockets and pipes open.
+TOCSIN_FREESTANDING void close_all_but(const int* kept) {
   for (long first = STDERR_FILENO + 1; first < INT_MAX; first = *kept++ + 1L) {
-    if (first < *kept) system_call(SYS_close_range, first, *kept - 1);
+    close_descriptors(static_cast<int>(first), *kept - 1);
   }
 }
 
-// Returns only on failure, as `system_call` does.
-TOCSIN_IN_CHILD long prepare_and_execute(const ExecPlan& plan) {
-  system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
-  if (system_call(SYS_getppid) != plan.parent) return -ESRCH;
+// Returns only on failure, as `raw_system_call` does.
+TOCSIN_FREESTANDING long prepare_and_execute(const ExecPlan& plan) {
+  raw_system_call(SYS_prctl, PR_SET_PDEATHSIG, SIGKILL);
+  if (raw_system_call(SYS_getppid) != plan.parent) return -ESRCH;
   // A process group, not a session: with autogroup, each session gets its own share of the CPU.
-  long result = system_call(SYS_setpgid);
+  long result = raw_system_call(SYS_setpgid);
   // SCHED_RESET_ON_FORK has also reset the niceness that the job was started with.
-  system_call(SYS_setpriority, PRIO_PROCESS, 0, plan.niceness);
+  raw_system_call(SYS_setpriority, PRIO_PROCESS, 0, plan.niceness);
   // If the cpuset has shrunk since, the process runs on whichever cores are left.
   if (plan.cores != nullptr) {
-    system_call(SYS_sched_setaffinity, 0, sizeof(cpu_set_t), address(plan.cores));
+    raw_system_call(SYS_sched_setaffinity, 0, sizeof(cpu_set_t), pointer_argument(plan.cores));
   }
 
   const AsyncExec::Streams& streams = plan.streams;
   // Outside the foreground group, reading one's controlling terminal would stop the process.
-  system_call(SYS_ioctl, streams.input, TIOCNOTTY);
+  raw_system_call(SYS_ioctl, streams.input, TIOCNOTTY);
   const int sources[] = {streams.input, streams.output, streams.errors};
   for (int target = STDIN_FILENO; target <= STDERR_FILENO && result >= 0; ++target) {
-    if (sources[target] >= 0) result = system_call(SYS_dup2, sources[target], target);
+    if (sources[target] >= 0) result = raw_system_call(SYS_dup2, sources[target], target);
   }
-  if (result >= 0) result = system_call(SYS_fcntl, streams.channel, F_SETFD);
+  if (result >= 0) result = raw_system_call(SYS_fcntl, streams.channel, F_SETFD);
   if (result < 0) return result;
   close_all_but(plan.kept);
 
   // In the kernel's layout, all zeros are both SIG_DFL and the empty signal set.
   static constexpr long zeroes[4] = {};
-  system_call(SYS_rt_sigaction, SIGPIPE, address(zeroes), 0, signal_set_size);
-  system_call(SYS_rt_sigprocmask, SIG_SETMASK, address(zeroes), 0, signal_set_size);
+  raw_system_call(SYS_rt_sigaction, SIGPIPE, pointer_argument(zeroes), 0, signal_set_size);
+  raw_system_call(SYS_rt_sigprocmask, SIG_SETMASK, pointer_argument(zeroes), 0, signal_set_size);
 
-  const long environment = address(plan.environment);
-  result = system_call(SYS_execve, address(plan.executable), address(plan.arguments), environment);
+  const long environment = pointer_argument(plan.environment);
+  result = raw_system_call(SYS_execve, pointer_argument(plan.executable),
+                           pointer_argument(plan.arguments), environment);
   if (result != -ENOEXEC) return result;
   // As execvp does, hand a script with no #! line to the shell.
-  return system_call(SYS_execve, address(plan.shell_arguments[0]), address(plan.shell_arguments),
-                     environment);
+  return raw_system_call(SYS_execve, pointer_argument(plan.shell_arguments[0]),
+                         pointer_argument(plan.shell_arguments), environment);
 }
 
-TOCSIN_IN_CHILD int run_child(void* argument) {
+// The child shares the thread-local storage of the thread that started it, and runs at the same
+// time. So all that it calls is freestanding.
+TOCSIN_FREESTANDING int run_child(void* argument) {
   const ExecPlan& plan = *static_cast<const ExecPlan*>(argument);
   const int error = static_cast<int>(-prepare_and_execute(plan));
-  system_call(SYS_write, plan.outcome_pipe, address(&error), sizeof error);
+  raw_system_call(SYS_write, plan.outcome_pipe, pointer_argument(&error), sizeof error);
   return cannot_run_status;
 }
 

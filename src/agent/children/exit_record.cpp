@@ -4,6 +4,8 @@
 
 #include <csignal>
 
+#include "base/signal_name.hpp"
+
 namespace tocsin::agent {
 
 int ExitRecord::signal() const {

@@ -13,6 +13,7 @@
 #include <filesystem>
 #include <fstream>
 
+#include "base/close_descriptors.hpp"
 #include "base/error.hpp"
 #include "base/time.hpp"
 
@@ -115,7 +116,7 @@ bool has_other_threads() { return list_ids("/proc/self/task").size() > 1; }
 
 void close_all_and_exit(int status) {
   std::fflush(nullptr);
-  ::closefrom(0);
+  close_descriptors(0);
   ::_exit(status);
 }
 
@@ -136,10 +137,5 @@ std::optional<std::uint64_t> stop_signature(pid_t pid) {
 }
 
 bool has_memory(pid_t pid) { return read_status(pid).has_memory; }
-
-std::string signal_name(int signal) {
-  const char* name = ::sigabbrev_np(signal);
-  return name != nullptr ? fmt::format("SIG{}", name) : fmt::format("signal {}", signal);
-}
 
 }  // namespace tocsin::agent

@@ -56,7 +56,4 @@ std::vector<pid_t> end_children();
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);
 
-// "SIGSEGV" for 11.
-[[nodiscard]] std::string signal_name(int signal);
-
 }  // namespace tocsin::agent

@@ -9,6 +9,7 @@
 
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "launch/checks/kernel_features.hpp"
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/topology.hpp"
 #include "launch/files.hpp"
@@ -131,6 +132,7 @@ std::vector<CheckResult> run_host_checks(const RunOptions& options) {
   std::vector<CheckResult> results{check_descriptors(options, size), check_processes(size),
                                    check_processor_time(), check_priority(),
                                    check_cores(options, size)};
+  std::ranges::move(check_kernel_features(), std::back_inserter(results));
   if (options.node_count() > 1) {
     constexpr std::size_t probes_of_a_frozen_node = 1024;
     constexpr std::size_t buffer_per_datagram = 2048;

@@ -8,6 +8,7 @@
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
 #include "base/pipe.hpp"
+#include "base/signal_name.hpp"
 #include "launch/messages.hpp"
 
 namespace tocsin::launch {
@@ -69,8 +70,8 @@ class StdioRelay {
     agent::end_children();  // The child has already reported any that are stuck.
     for (PipeReader* reader : {&output_, &errors_, &completion_}) reader->finish();
     if (exit_->signal != 0) {
-      report_to_launcher(fmt::format("tocsin on {} was killed by {}", host_name_,
-                                     agent::signal_name(exit_->signal)));
+      report_to_launcher(
+          fmt::format("tocsin on {} was killed by {}", host_name_, signal_name(exit_->signal)));
     }
     return {exit_->as_number(), job_is_over_};
   }

@@ -12,6 +12,7 @@
 #include "agent/signals.hpp"
 #include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "base/signal_name.hpp"
 #include "launch/messages.hpp"
 #include "launch/supervisor/leave_proxy_runner.hpp"
 #include "launch/supervisor/shared_agent_state.hpp"
@@ -181,7 +182,7 @@ class Supervisor {
       const int signal = last_exit_.signal;
       if (signal != 0 && signal != SIGKILL && signal != interruption_) {
         output.print(as_message(fmt::format("the agent of node {} (pid {}) was killed by {}",
-                                            child.index, change->pid, agent::signal_name(signal))));
+                                            child.index, change->pid, signal_name(signal))));
       }
     }
     // A dead agent's children are reparented to this process, which kills them, as a crash of their

@@ -1,0 +1,23 @@
+#pragma once
+
+// Marks code that calls neither the C library nor the runtime of a sanitizer. It can run in a child
+// that shares its parent's memory and thread-local storage, errno included.
+#define TOCSIN_FREESTANDING __attribute__((no_sanitize("address", "thread", "undefined")))
+
+namespace tocsin {
+
+// Returns minus the error number on failure.
+TOCSIN_FREESTANDING inline long raw_system_call(long number, long first = 0, long second = 0,
+                                                long third = 0, long fourth = 0) {
+  asm volatile("mov %4, %%r10; syscall"
+               : "+a"(number)
+               : "D"(first), "S"(second), "d"(third), "r"(fourth)
+               : "rcx", "r10", "r11", "memory");
+  return number;
+}
+
+TOCSIN_FREESTANDING inline long pointer_argument(const void* pointer) {
+  return reinterpret_cast<long>(pointer);
+}
+
+}  // namespace tocsin

@@ -1,0 +1,6 @@
+file(GLOB sources CONFIGURE_DEPENDS *.c)
+add_library(old_kernel MODULE ${sources})
+target_compile_definitions(old_kernel PRIVATE _GNU_SOURCE)
+target_compile_options(old_kernel PRIVATE -fno-sanitize=all)
+target_link_options(old_kernel PRIVATE -fno-sanitize=all)
+set_target_properties(old_kernel PROPERTIES LIBRARY_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR}/tests)
