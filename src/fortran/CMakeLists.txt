@@ -1,10 +1,10 @@
-# A separate library on top of the C interface, so that C programs need no Fortran runtime.
+# A separate library on top of the C interface, which calls no Fortran runtime, so that it suits a
+# program of any compiler.
 set(generated ${PROJECT_BINARY_DIR}/generated/fortran)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.f90)
 add_library(mpifort SHARED ${sources} ${generated}/entry_points.cpp
                            ${generated}/mpi_handles.f90)
 target_include_directories(mpifort PRIVATE ${PROJECT_SOURCE_DIR}/src ${generated})
-target_compile_options(mpifort PRIVATE $<$<COMPILE_LANGUAGE:Fortran>:-ffree-line-length-none>)
 target_link_libraries(mpifort PUBLIC mpi)
 target_link_options(mpifort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map
                                     LINKER:--no-undefined)
@@ -12,3 +12,5 @@ set_target_properties(mpifort PROPERTIES
                       SOVERSION 12 CXX_VISIBILITY_PRESET default LINKER_LANGUAGE CXX
                       Fortran_MODULE_DIRECTORY ${PROJECT_BINARY_DIR}/include)
 file(CREATE_LINK libmpifort.so.12 ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/libmpichfort.so.12 SYMBOLIC)
+
+include(other_compilers.cmake)

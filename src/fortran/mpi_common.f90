@@ -21,19 +21,16 @@ module mpi_common
 
   interface
     subroutine MPI_F_sync_reg(buf)
-      !GCC$ attributes no_arg_check :: buf
       type(*), dimension(*) :: buf
+      !GCC$ attributes no_arg_check :: buf
+      !DEC$ attributes no_arg_check :: buf
+      !DIR$ ignore_tkr buf
+    end subroutine
+    subroutine MPI_Sizeof(x, size, ierror) bind(C, name='mpi_sizeof_descriptor_')
+      use, intrinsic :: iso_c_binding, only: c_int
+      type(*), dimension(..), intent(in) :: x
+      integer(c_int), intent(out) :: size
+      integer(c_int), optional, intent(out) :: ierror
     end subroutine
   end interface
-
-contains
-
-  subroutine MPI_Sizeof(x, size, ierror)
-    class(*), dimension(..), intent(in) :: x
-    integer, intent(out) :: size
-    integer, optional, intent(out) :: ierror
-    size = storage_size(x) / 8
-    if (present(ierror)) ierror = 0
-  end subroutine
-
 end module

@@ -47,8 +47,10 @@ module tocsin_recovery
     integer(c_int) function tocsin_protect(id, data, size) bind(C)
       import
       integer(c_int64_t), value :: id
-      !GCC$ attributes no_arg_check :: data
       type(*), dimension(*), target :: data
+      !GCC$ attributes no_arg_check :: data
+      !DEC$ attributes no_arg_check :: data
+      !DIR$ ignore_tkr data
       integer(c_size_t), value :: size
     end function
     integer(c_int) function tocsin_unprotect_all() bind(C)
@@ -75,19 +77,33 @@ module tocsin_recovery
 
 contains
 
+  ! These copy strings letter by letter, because gfortran's intrinsics would make libmpifort need
+  ! gfortran's runtime.
+
   integer function tocsin_start(policy, folder, comm)
     integer, intent(in) :: policy
     character(len=*), intent(in) :: folder
     integer, intent(out) :: comm
-    tocsin_start = start(policy, trim(folder) // c_null_char, comm)
+    character(kind=c_char) :: letters(len(folder) + 1)
+    integer :: at
+    letters = c_null_char
+    do at = len(folder), 1, -1
+      if (iachar(folder(at:at)) == iachar(' ') .and. letters(at + 1) == c_null_char) cycle
+      letters(at) = folder(at:at)
+    end do
+    tocsin_start = start(policy, letters, comm)
   end function
 
   function tocsin_error_text() result(text)
     character(len=:), allocatable :: text
     character(kind=c_char), pointer :: letters(:)
+    integer :: at, failure
     call c_f_pointer(error_text(), letters, [strlen(error_text())])
-    allocate (character(len=size(letters)) :: text)
-    text = transfer(letters, text)
+    allocate (character(len=size(letters)) :: text, stat=failure)
+    if (failure /= 0) return
+    do at = 1, size(letters)
+      text(at:at) = letters(at)
+    end do
   end function
 
 end module

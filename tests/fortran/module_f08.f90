@@ -11,6 +11,11 @@ program module_f08
   integer(kind=MPI_ADDRESS_KIND) :: value
   integer :: error, kind, rank, ranks, flags, total
   logical :: found
+  interface
+    subroutine raise(signal) bind(C)
+      integer, value :: signal
+    end subroutine
+  end interface
 
   call MPI_Init()
   call MPI_Comm_dup(MPI_COMM_WORLD, comm)
@@ -33,7 +38,7 @@ program module_f08
   call MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN)
   flags = 1
   call MPIX_Comm_agree(comm, flags)
-  if (rank == ranks - 1) call kill(getpid(), 9)
+  if (rank == ranks - 1) call raise(9)
   call MPI_Barrier(comm, error)
   call MPI_Error_class(error, kind)
   if (kind /= MPIX_ERR_PROC_FAILED .and. kind /= MPIX_ERR_REVOKED) stop 5

@@ -22,6 +22,12 @@ def test_an_interface_works_across_nodes(run, tmp_path, name, survivors):
     assert (job.status, job.stdout) == (0, "passed\n" * survivors)
 
 
+def test_the_recovery_module_passes_strings_both_ways(run, tmp_path):
+    job = run(compiled(tool("mpifort"), "recovery_module.f90", tmp_path))
+    assert (job.status, job.stdout) == (0, "passed\n")
+    assert (job.folder / "a folder").is_dir()
+
+
 def test_attributes_pass_between_fortran_and_c(run, tmp_path):
     job = run(compiled(tool("mpifort"), "attributes_in_c.f90", tmp_path))
     assert (job.status, job.stdout) == (0, "passed\n")

@@ -1,11 +1,15 @@
 """Renders what Fortran programs see: mpif.h, and the parts of the two modules that follow the table."""
 
+import textwrap
+
 from c_header import symbols
 from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
 from kinds import KINDS
 
 NOTICE = "! Generated from src/mpi/api. Change the table, not this file.\n"
 PREDEFINED_KEYS = range(0x64400000, 0x67000000)
+# Lets an argument have any type and rank: in gfortran, in Intel's compilers, and in the rest.
+UNCHECKED = ("!GCC$ attributes no_arg_check ::", "!DEC$ attributes no_arg_check ::", "!DIR$ ignore_tkr")
 
 
 def value_of(constant, constants):
@@ -40,7 +44,7 @@ def declaration(call, parameter, f08):
     spelling = f08 and kind.f08 or kind.fortran
     # Outside mpi_f08, memory is handed out as an integer or as a C pointer, as the caller likes.
     if spelling == "choice" or (parameter.kind_name == "base_pointer" and not f08):
-        return [f"!GCC$ attributes no_arg_check :: {name}", f"type(*), dimension(*) :: {name}"]
+        return [f"type(*), dimension(*) :: {name}", *(f"{each} {name}" for each in UNCHECKED)]
     if kind.fortran == "external":
         return [f"external :: {name}"]
     extents = []
@@ -63,7 +67,9 @@ def interface(call, name, f08):
     specific, unit = name + "_f08" * f08, "function" if call.returns else "subroutine"
     if call.returns:
         body.append(f"{call.returns.fortran} :: {specific}")
-    lines = [f"interface {name * f08}", f"  {unit} {specific}({', '.join(names)})"]
+    # A line may have 132 characters.
+    heading = " &\n".join(textwrap.wrap(f"  {unit} {specific}({', '.join(names)})", 120))
+    lines = [f"interface {name * f08}", heading]
     return lines + [f"    {line}" for line in body] + [f"  end {unit}", "end interface"]
 
 

@@ -1,0 +1,24 @@
+! The two procedures of tocsin_recovery that convert strings, and a scalar as protected memory.
+program recovery_module
+  use, intrinsic :: iso_c_binding
+  use mpi
+  use tocsin_recovery
+  implicit none
+  integer, target :: state = 7
+  integer :: comm, error, bytes
+  integer(c_int64_t) :: version
+  character(len=40) :: folder = 'a folder'
+
+  call MPI_Init(error)
+  call MPI_Sizeof(1d0, bytes, error)
+  if (bytes /= 8) stop 1
+  if (tocsin_start(0, folder, comm) /= TOCSIN_ERR_USAGE) stop 2
+  if (index(tocsin_error_text(), 'TOCSIN_REPAIR') == 0) stop 3
+  if (tocsin_start(TOCSIN_REPAIR, folder, comm) /= MPI_SUCCESS) stop 4
+  if (tocsin_protect(1_c_int64_t, state, c_sizeof(state)) /= MPI_SUCCESS) stop 5
+  if (tocsin_restore(comm, version) /= MPI_SUCCESS) stop 6
+  if (tocsin_checkpoint(comm, 1_c_int64_t) /= MPI_SUCCESS) stop 7
+  if (tocsin_wait(comm, TOCSIN_ON_DISK) /= MPI_SUCCESS) stop 8
+  call MPI_Finalize(error)
+  print '(a)', 'passed'
+end program
