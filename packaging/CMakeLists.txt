@@ -30,3 +30,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "environment-modules, g++, gfortran, libfabric1, openssh-client")
 include(CPack)
+
+if(NOT TOCSIN_SANITIZE)
+  add_subdirectory(portable EXCLUDE_FROM_ALL)
+endif()

@@ -1,7 +1,7 @@
 find_library(PNG_ARCHIVE NAMES libpng.a png REQUIRED)
 find_library(ZLIB_ARCHIVE NAMES libz.a z REQUIRED)
 find_package(netCDF REQUIRED)
-find_package(CLI11 REQUIRED)
+find_package(CLI11 REQUIRED GLOBAL)
 
 file(GLOB physics_sources CONFIGURE_DEPENDS physics/*.cpp)
 add_library(flood_physics STATIC ${physics_sources})
