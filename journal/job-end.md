@@ -49,7 +49,10 @@ Runs of 30 in which the reason was seen, with `tests/programs/aborts.c` and `tes
 | The same on 4 nodes | 3, 2, 8 | 30 each |
 
 Fortran's files are flushed too. The first try called gfortran's `flush` with no unit, which is meant to cover them all,
-and the test's log stayed empty: it skips the units that `NEWUNIT=` gives.
+and the test's log stayed empty: it skips the units that `NEWUNIT=` gives. The second tried every number from -10 to -1023, and crashed
+in any program that had written to a string, as SCHISM does for each error message: such a write leaves a negative unit with no stream behind it.
+Now each open descriptor is looked up with `INQUIRE(FILE=)`, which skips those. Running the Fortran library's destructor would also flush,
+but it closes units under threads that still use them. A program that has that library linked in statically is not flushed.
 
 ## Leaving nothing behind
 

@@ -50,3 +50,12 @@ def test_a_rank_that_exits_once_others_have_aborted_causes_no_restart(run):
     job = run(ABORTS, "stdout", 500, "exit", ranks=8, nodes=4, flags=["--max-restarts", 2])
     assert job.status == 7 and "the reason is 7" in job.stdout
     assert not job.events("restart") and not job.events("death")
+
+
+def test_a_fortran_program_that_has_written_to_a_string_keeps_its_output(job):
+    subprocess.run([tool("mpifort"), ROOT / "tests/fortran/aborts_after_strings.f90", "-o", "aborts"], cwd=job.folder,
+                   check=True)
+    job.start("./aborts", ranks=1)
+    assert (job.wait(), job.stdout) == (7, "the reason is 7\n")
+    assert "SIGSEGV" not in job.stderr
+    assert [(job.folder / name).read_text().strip() for name in ("early", "late")] == ["the reason is 7"] * 2

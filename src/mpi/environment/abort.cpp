@@ -1,6 +1,5 @@
 #include "mpi/environment/abort.hpp"
 
-#include <dlfcn.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -9,6 +8,7 @@
 #include "base/error.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
+#include "mpi/environment/fortran_units.hpp"
 #include "mpi/environment/process.hpp"
 
 namespace tocsin::mpi {
@@ -20,13 +20,9 @@ int exit_status(int code) { return code != 0 && (code & 0xff) == 0 ? 1 : code & 
 // Flushes gfortran's own buffers, then tells the agent that all output has been written. The flush
 // deadlocks if MPI_Abort was called from within an I/O statement, so another thread does it.
 void finish_output(board::AgentClient& agent_client) {
-  using FlushFunction = void(int* unit);
-  auto* const flush = reinterpret_cast<FlushFunction*>(::dlsym(RTLD_DEFAULT, "_gfortran_flush_i4"));
-  if (flush == nullptr) return agent_client.send(board::Finalizing{});
-  std::thread([flush, &agent_client] {
-    flush(nullptr);
-    // Flushing all units skips those opened with NEWUNIT=, which count down from -10.
-    for (int unit = -10; unit > -1024; --unit) flush(&unit);
+  if (!has_fortran_units()) return agent_client.send(board::Finalizing{});
+  std::thread([&agent_client] {
+    flush_fortran_units();
     try {
       agent_client.send(board::Finalizing{});
     } catch (const Error&) {
