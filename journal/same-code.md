@@ -31,6 +31,34 @@ Only the last was built. The others fail on a case that matters, which needed no
 5. Whatever slips past that, such as another file earlier in a search path, is caught when the new process's own
    list reaches the agent. The job then ends. So the answer depends on step 5 alone, and steps 3 and 4 only save jobs.
 
+## One rule for plugins
+
+A trial from outside got 1430 for 1200 in four ways. Each had slipped between two of our special cases.
+
+| The plugin | Why it passed |
+|---|---|
+| Had a modification time 30 s ahead | It looked newer than `MPI_Init` by our clock, and so like a compiler's output |
+| Was opened, called and closed between two MPI calls | We only sampled the list of loaded objects |
+| Was shadowed in `LD_LIBRARY_PATH` | Plugins were matched by their whole path |
+| Was opened by its real path, which went from `.so.1.0` to `.so.1.1` | Libraries were matched by their file name |
+
+The rule is now: **a later process may load a build that the job has never loaded, but not in place of one that the job has.**
+"In place of" means that the job has a build of the same name, folder and version aside, which this process has not loaded.
+That lets two Python packages each have a `_utils.so`, which is why plugins had been matched by path. It needs two facts.
+
+| Fact | Option | Against it |
+|---|---|---|
+| Every load | Always run under `LD_AUDIT` | A second C library in every rank, and too little static thread-local storage |
+| | Export `dlclose` | We export only the API, and the C library's comes first under Python or behind `libmpifort` |
+| | Count `dlpi_subs`, and end the job at a restart | The C library unloads its own modules, so healthy jobs would end |
+| | **Redirect the `dlclose` slots of loaded objects**, as UCX does for `munmap` | Objects that are opened after `libmpi` are not covered |
+| Did the job write it? | Compare its time with our clock | The first case above |
+| | Take its `stat` at the start | The path is not known until it is opened |
+| | **Read its file system's clock, by making a file there** | One empty file for each rank and file system |
+
+None of these was measured: they differ in what they miss. The last compares two change times from one clock, and one duration from ours.
+Where it is too close to tell, the file counts as installed, so the error ends a job and does not change an answer.
+
 ## Choices within it
 
 - **Build IDs, not hashes.** A hash would make every node read each library whole, and numerical libraries have hundreds
@@ -47,7 +75,7 @@ Only the last was built. The others fail on a case that matters, which needed no
   missing, and went on to another `libmpi` further down the path. Such files are now matched by name.
 - A redirected library with no build ID was hashed by its path, which gave the new file, and the job ended for nothing.
 - Healthy jobs were ended, with no file changed. Plugins were matched by file name, which unrelated Python modules and the entries
-  of a compiler's cache share; they are now matched by path. Code that the program compiles as it runs counted as a rebuild; a
+  of a compiler's cache share; they were then matched by path, until the rule above. Code that the program compiles as it runs counted as a rebuild; a
   plugin written after `MPI_Init` is now left alone. And a node refused to start a process if its own file at a path was another build,
   which is always so for a container; it now leaves that to step 5.
 - Under `LD_AUDIT` the linker leaves too little static thread-local storage for a library such as ThreadSanitizer's, and no

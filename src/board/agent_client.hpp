@@ -7,6 +7,7 @@
 
 #include "board/board.hpp"
 #include "board/channel.hpp"
+#include "board/loaded_code.hpp"
 #include "board/messages.hpp"
 
 namespace tocsin::board {

@@ -7,10 +7,12 @@
 #include <cstdlib>
 #include <filesystem>
 #include <sstream>
+#include <utility>
 
 #include "base/build_id.hpp"
 #include "base/descriptor.hpp"
 #include "base/redirection.hpp"
+#include "board/closed_libraries.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -20,46 +22,15 @@ using Kind = CodeFile::Kind;
 
 constexpr const char* own_executable = "/proc/self/exe";
 
-std::uint64_t count_loads() {
+std::uint64_t count_loads_and_unloads() {
   std::uint64_t count = 0;
   ::dl_iterate_phdr(
       [](dl_phdr_info* object, std::size_t, void* result) {
-        *static_cast<std::uint64_t*>(result) = object->dlpi_adds;
+        *static_cast<std::uint64_t*>(result) = object->dlpi_adds + object->dlpi_subs;
         return 1;
       },
       &count);
   return count;
-}
-
-// Reads the mapped notes, since the file at the object's path may have been replaced.
-std::string build_id_of(const dl_phdr_info& object) {
-  for (const Elf64_Phdr& segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    if (segment.p_type != PT_NOTE) continue;
-    const auto* notes = reinterpret_cast<const std::byte*>(object.dlpi_addr + segment.p_vaddr);
-    std::string id = find_build_id({notes, segment.p_memsz}, segment.p_align);
-    if (!id.empty()) return id;
-  }
-  return {};
-}
-
-// Paths are as the dynamic linker has them. A build ID is empty unless the object has a GNU note.
-std::vector<CodeFile> list_objects() {
-  std::vector<CodeFile> files;
-  ::dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* result) {
-        auto& listed = *static_cast<std::vector<CodeFile>*>(result);
-        const std::string name = object->dlpi_name;
-        if (listed.empty()) {
-          listed.push_back({Kind::executable, own_executable, build_id_of(*object)});
-        } else if (name.find('/') != std::string::npos) {  // Skips the vDSO.
-          const bool is_linker = object->dlpi_addr == ::getauxval(AT_BASE);
-          listed.push_back(
-              {is_linker ? Kind::dynamic_linker : Kind::library, name, build_id_of(*object)});
-        }
-        return 0;
-      },
-      &files);
-  return files;
 }
 
 // The audit library may have redirected the path to another file.
@@ -83,32 +54,53 @@ fs::path path_of_executable() {
 
 }  // namespace
 
-// A file that is newer but has another build ID was replaced after the load, by a rebuild.
-bool LoadedCode::is_generated(const CodeFile& file) const {
-  std::error_code ignored;
-  return fs::last_write_time(file.path, ignored) > began_ &&
-         build_id_of_file(open_loaded_file(file.path).get()) == file.build_id;
+// A compiler may remove its output once that is loaded. A file that is newer, but is another build
+// than the one in memory, was replaced after the load by a rebuild.
+bool LoadedCode::is_generated(const CodeFile& file) {
+  const Descriptor now_there = open_loaded_file(file.path);
+  return !now_there || (ages_.is_newer_than_process(file.path) &&
+                        build_id_of_file(now_there.get()) == file.build_id);
 }
 
 std::vector<CodeFile> LoadedCode::take_new() {
-  const std::uint64_t count = count_loads();
-  if (load_count_ == count) return {};
-  const bool is_first_call = !std::exchange(load_count_, count);
+  const std::uint64_t count = count_loads_and_unloads();
+  std::vector<CodeFile> candidates = take_closed_libraries();
+  if (change_count_ == count && candidates.empty()) return {};
+  const bool is_first_call = !std::exchange(change_count_, count);
 
-  std::vector<CodeFile> files;
-  for (CodeFile& file : list_objects()) {
-    if (!seen_.emplace(file.path, file.build_id).second) continue;
+  for (CodeFile& file : candidates) {
+    loaded_.erase(file);
+    file.kind = Kind::plugin;
+  }
+  const std::set<CodeFile> loaded_before = std::exchange(loaded_, {});
+  for (CodeFile& file : list_loaded_objects()) {
+    loaded_.insert(file);
+    if (loaded_before.contains(file)) continue;
+    if (!is_first_call) file.kind = Kind::plugin;
+    candidates.push_back(std::move(file));
+  }
+
+  std::set<CodeFile> files;
+  for (CodeFile& file : candidates) {
     std::error_code ignored;
     file.path = fs::absolute(file.path, ignored);
     if (file.build_id.empty()) file.build_id = build_id_of_file(open_loaded_file(file.path).get());
     if (file.build_id.empty()) continue;
     if (file.kind == Kind::executable) file.path = fs::absolute(path_of_executable(), ignored);
-    if (!is_first_call) file.kind = is_generated(file) ? Kind::generated : Kind::plugin;
-    files.push_back(std::move(file));
+    const auto known = installed_.find(file.name());
+    if (known != installed_.end() && known->second.contains(file)) continue;
+    if (file.kind == Kind::plugin && is_generated(file)) {
+      file.kind = Kind::generated;
+      files.insert(file);
+    } else {
+      std::set<CodeFile>& namesakes = installed_[file.name()];
+      namesakes.insert(file);
+      files.insert(namesakes.begin(), namesakes.end());
+    }
   }
   // Programs that this one runs get the files that are there now, as those of other ranks do.
   if (is_first_call) ::unsetenv(redirection_variable);
-  return files;
+  return {files.begin(), files.end()};
 }
 
 }  // namespace tocsin::board

@@ -1,45 +1,31 @@
 #pragma once
 
 #include <cstdint>
-#include <filesystem>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
-#include <tuple>
-#include <utility>
 #include <vector>
+
+#include "board/code_file.hpp"
+#include "board/file_ages.hpp"
 
 namespace tocsin::board {
 
-// A file whose code a process runs.
-struct CodeFile {
-  enum class Kind : std::uint8_t {
-    executable,
-    dynamic_linker,
-    library,    // Loaded before MPI_Init.
-    plugin,     // Loaded later, by dlopen.
-    generated,  // A plugin that was written after MPI_Init, as by a just-in-time compiler.
-    script,
-  };
-
-  Kind kind = Kind::library;
-  std::string path;      // Absolute. Symbolic links are left as the process found them.
-  std::string build_id;  // See base/build_id.hpp.
-  static auto fields(auto& self) { return std::tie(self.kind, self.path, self.build_id); }
-};
-
-// Lists the executable and the libraries of this process.
+// Lists the executable and the libraries of this process, also those that it has closed again.
 class LoadedCode {
  public:
-  // The files that no earlier call returned. It takes some tens of nanoseconds if there are none.
+  // The files that no earlier call returned, with those of the same names that one did, which the
+  // agent needs in order to judge them. It takes some tens of nanoseconds if there are none.
   [[nodiscard]] std::vector<CodeFile> take_new();
 
  private:
-  [[nodiscard]] bool is_generated(const CodeFile& file) const;
+  [[nodiscard]] bool is_generated(const CodeFile& file);
 
-  std::filesystem::file_time_type began_ = std::filesystem::file_time_type::clock::now();
-  std::optional<std::uint64_t> load_count_;             // The dynamic linker's, at the last call.
-  std::set<std::pair<std::string, std::string>> seen_;  // The name, and any GNU build ID.
+  FileAges ages_;
+  std::optional<std::uint64_t> change_count_;            // The dynamic linker's, at the last call.
+  std::set<CodeFile> loaded_;                            // As they were listed at the last call.
+  std::map<std::string, std::set<CodeFile>> installed_;  // By name: all but the generated files.
 };
 
 }  // namespace tocsin::board

@@ -12,7 +12,7 @@
 #include "base/agreement_types.hpp"
 #include "base/ids.hpp"
 #include "base/log_event.hpp"
-#include "board/loaded_code.hpp"
+#include "board/code_file.hpp"
 
 namespace tocsin::board {
 

@@ -22,8 +22,9 @@ set_property(SOURCE environment/inquiries.cpp PROPERTY COMPILE_DEFINITIONS
 add_library(mpi SHARED ${generated}/mpi/entry_points.cpp)
 target_include_directories(mpi PUBLIC ${PROJECT_BINARY_DIR}/include)
 target_link_libraries(mpi PRIVATE tocsin_mpi)
+# It is never unloaded, because other objects' calls of dlclose lead into it.
 target_link_options(mpi PRIVATE LINKER:--version-script=${generated}/mpi/exports.map
-                                LINKER:--no-undefined LINKER:-z,now)
+                                LINKER:--no-undefined LINKER:-z,now LINKER:-z,nodelete)
 set_target_properties(mpi PROPERTIES SOVERSION 12 LINK_DEPENDS ${generated}/mpi/exports.map)
 
 # Binaries built against Debian's MPICH load the library under this name.

@@ -1,5 +1,6 @@
 #include "agent/code/code_registry.hpp"
 
+#include <algorithm>
 #include <string_view>
 
 #include "agent/topics.hpp"
@@ -10,16 +11,6 @@ namespace {
 using board::CodeFile;
 
 constexpr std::size_t files_per_announcement = 16;
-
-// Files with the same result must be the same build. Libraries are matched by base name and all
-// executables match, because a search path or a link may lead to another folder. Plugins are
-// matched by full path, because unrelated ones often share a base name.
-std::string name_of(const CodeFile& file) {
-  using enum CodeFile::Kind;
-  if (file.kind == executable) return "";
-  if (file.kind == plugin || file.kind == generated) return file.path;
-  return file.path.substr(file.path.rfind('/') + 1);
-}
 
 // Nodes that loaded the same files make identical announcements, which cost only one flood.
 protocol::Announcement announcement_of(const std::vector<CodeFile>& files) {
@@ -50,24 +41,33 @@ void CodeRegistry::on_announced(const protocol::Announcement& announcement) {
 
 bool CodeRegistry::insert(const CodeFile& file) {
   // A path in /proc, such as that of a pinned file, means nothing to any other process.
-  if (builds_.size() >= files_max || file.path.starts_with("/proc/")) return false;
-  if (generated_paths_.contains(file.path)) return false;
-  if (!builds_.emplace(file.build_id, file.path).second) return false;
+  if (file.path.starts_with("/proc/") || generated_paths_.contains(file.path)) return false;
   if (file.kind == CodeFile::Kind::generated) {
+    // Generated files have a limit of their own, so that they cannot crowd out the others.
+    if (generated_paths_.size() >= files_max) return false;
     generated_paths_.insert(file.path);
-    names_.erase(file.path);
-  } else {
-    names_.insert(name_of(file));
+    std::erase_if(installed_, [&](const Build& build) { return build.path == file.path; });
+  } else if (installed_.size() >= files_max ||
+             !installed_.insert({file.name(), file.build_id, file.path}).second) {
+    return false;
   }
   on_added_(file);
   return true;
 }
 
 const CodeFile* CodeRegistry::find_mismatch(std::span<const CodeFile> files) const {
+  const auto is_missing = [&](const Build& build) {
+    return std::ranges::find(files, build.build_id, &CodeFile::build_id) == files.end();
+  };
   for (const CodeFile& file : files) {
-    const auto build = builds_.lower_bound({file.build_id, ""});
-    const bool is_known = build != builds_.end() && build->first == file.build_id;
-    if (!is_known && names_.contains(name_of(file))) return &file;
+    const auto is_this = [&](const Build& build) { return build.build_id == file.build_id; };
+    if (generated_paths_.contains(file.path) || std::ranges::any_of(installed_, is_this)) continue;
+    // A compiler's cache has many files of one name, so a generated file displaces only its path.
+    const auto namesakes = std::ranges::equal_range(installed_, file.name(), {}, &Build::name);
+    for (const Build& build : namesakes) {
+      const bool competes = file.kind != CodeFile::Kind::generated || file.path == build.path;
+      if (competes && is_missing(build)) return &file;
+    }
   }
   return nullptr;
 }

@@ -6,7 +6,7 @@
 #include <span>
 #include <string>
 
-#include "board/loaded_code.hpp"
+#include "board/code_file.hpp"
 #include "protocol/node.hpp"
 
 namespace tocsin::agent {
@@ -27,16 +27,23 @@ class CodeRegistry {
   void add(std::span<const board::CodeFile> files);
   void on_announced(const protocol::Announcement& announcement);
 
-  // The first of `files` that is a different build of a file that the job has loaded, or null.
+  // The first of a later process's `files` that displaces the job's code, or null. A build that the
+  // job has never loaded displaces any of the same name that the job has and this process has not.
   [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files) const;
 
  private:
+  struct Build {
+    std::string name;
+    std::string build_id;
+    std::string path;
+    auto operator<=>(const Build&) const = default;
+  };
+
   bool insert(const board::CodeFile& file);
 
   protocol::Node& node_;
   std::function<void(const board::CodeFile&)> on_added_;
-  std::set<std::pair<std::string, std::string>> builds_;  // The build ID, and the path.
-  std::set<std::string> names_;
+  std::set<Build> installed_;
   std::set<std::string> generated_paths_;  // Any build may be loaded from these.
 };
 

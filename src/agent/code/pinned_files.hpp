@@ -10,7 +10,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
-#include "board/loaded_code.hpp"
+#include "board/code_file.hpp"
 
 namespace tocsin::agent {
 

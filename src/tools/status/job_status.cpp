@@ -1,6 +1,7 @@
 #include "tools/status/job_status.hpp"
 
 #include <algorithm>
+#include <set>
 
 namespace tocsin::tools::status {
 namespace {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <set>
 
 #include "agent/job/wording.hpp"
 #include "tools/status/job_status.hpp"
