@@ -1,0 +1,1 @@
+tocsin_layer(image tocsin_base ${CMAKE_DL_LIBS})

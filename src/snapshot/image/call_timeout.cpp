@@ -1,0 +1,121 @@
+#include "snapshot/image/call_timeout.hpp"
+
+#include <linux/futex.h>
+#include <sys/time.h>
+
+#include <algorithm>
+
+namespace tocsin::image {
+namespace {
+
+using namespace std::chrono;
+using Form = CallTimeout::Form;
+
+struct Place {
+  Form form = Form::none;
+  std::size_t index = 0;
+  std::uint64_t remainder = 0;  // Where a sleep has put the time that it had left, if anywhere.
+};
+
+Place place_of_timeout(const SystemCall& call) {
+  const auto& arguments = call.arguments;
+  switch (call.number) {
+    case SYS_nanosleep:
+      return {Form::duration, 0, arguments[1]};
+    case SYS_clock_nanosleep: {
+      if ((arguments[1] & TIMER_ABSTIME) == 0) return {Form::duration, 2, arguments[3]};
+      const auto clock = static_cast<clockid_t>(arguments[0]);
+      return {clock == CLOCK_MONOTONIC ? Form::monotonic_instant : Form::none, 2};
+    }
+    case SYS_futex:
+      if ((arguments[1] & 0x7f) == FUTEX_WAIT) return {Form::duration, 3};
+      return {(arguments[1] & FUTEX_CLOCK_REALTIME) == 0 ? Form::monotonic_instant : Form::none, 3};
+    case SYS_poll:
+      return {Form::milliseconds, 2};
+    case SYS_epoll_wait:
+    case SYS_epoll_pwait:
+      return {Form::milliseconds, 3};
+    case SYS_rt_sigtimedwait:
+      return {Form::duration, 2};
+    case SYS_semtimedop:
+    case epoll_pwait2_number:
+      return {Form::duration, 3};
+    case SYS_ppoll:
+      return {Form::countdown, 2};
+    case SYS_pselect6:
+      return {Form::countdown, 4};
+    case SYS_select:
+      return {Form::countdown_in_microseconds, 4};
+    default:
+      return {};
+  }
+}
+
+// Programs write "for ever" as the largest number that they can, which would overflow.
+nanoseconds from_parts(time_t whole, nanoseconds fraction) {
+  return seconds(std::min<time_t>(whole, time_t{1} << 32)) + fraction;
+}
+
+nanoseconds from_timespec(std::uint64_t address) {
+  const auto* time = reinterpret_cast<const timespec*>(address);
+  return from_parts(time->tv_sec, nanoseconds(time->tv_nsec));
+}
+
+timespec to_timespec(nanoseconds time) { return {time / 1s, (time % 1s).count()}; }
+
+}  // namespace
+
+CallTimeout::CallTimeout(const SystemCall& call) {
+  const Place place = place_of_timeout(call);
+  const std::uint64_t argument = call.arguments[place.index];
+  const auto count = static_cast<int>(argument);
+  if (place.form == Form::none || (place.form == Form::milliseconds ? count < 0 : argument == 0)) {
+    return;
+  }
+  form_ = place.form;
+  index_ = place.index;
+  deadline_ = process_clock::now();
+  if (form_ == Form::milliseconds) {
+    deadline_ += milliseconds(count);
+  } else if (form_ == Form::countdown_in_microseconds) {
+    const auto* time = reinterpret_cast<const timeval*>(argument);
+    deadline_ += from_parts(time->tv_sec, microseconds(time->tv_usec));
+  } else if (form_ == Form::monotonic_instant) {
+    deadline_ = from_timespec(argument) - host_lead_;
+  } else {
+    deadline_ += from_timespec(place.remainder != 0 ? place.remainder : argument);
+  }
+}
+
+SystemCall CallTimeout::shorten(SystemCall call) {
+  std::uint64_t& argument = call.arguments[index_];
+  const nanoseconds left = std::max(deadline_ - process_clock::now(), 0ns);
+  switch (form_) {
+    case Form::none:
+      break;
+    case Form::milliseconds:
+      argument = ceil<milliseconds>(left).count();
+      break;
+    case Form::duration:
+      shortened_ = to_timespec(left);
+      argument = as_argument(&shortened_);
+      break;
+    case Form::countdown:
+      *reinterpret_cast<timespec*>(argument) = to_timespec(left);
+      break;
+    case Form::countdown_in_microseconds: {
+      const microseconds rounded = ceil<microseconds>(left);
+      *reinterpret_cast<timeval*>(argument) = {rounded / 1s, (rounded % 1s).count()};
+      break;
+    }
+    case Form::monotonic_instant:
+      // On a host that booted later, the instant itself may be days away.
+      shortened_ =
+          to_timespec(std::max(deadline_ + std::min(host_lead_, process_clock::host_lead), 0ns));
+      argument = as_argument(&shortened_);
+      break;
+  }
+  return call;
+}
+
+}  // namespace tocsin::image

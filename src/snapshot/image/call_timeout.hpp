@@ -1,0 +1,43 @@
+// The timeout of an interrupted system call, kept as a deadline, so that it runs on through
+// checkpoints and restores.
+#pragma once
+
+#include <ctime>
+
+#include "snapshot/image/process_clock.hpp"
+#include "snapshot/image/system_call.hpp"
+
+namespace tocsin::image {
+
+inline constexpr long epoll_pwait2_number = 441;  // Older headers lack it.
+
+class CallTimeout {
+ public:
+  enum class Form : std::uint8_t {
+    none,  // Also for a time of day, which needs no adjusting.
+    milliseconds,
+    duration,
+    // The kernel writes back the time that is left.
+    countdown,
+    countdown_in_microseconds,
+    monotonic_instant,
+  };
+
+  CallTimeout() = default;
+  // For a call that has just been interrupted.
+  explicit CallTimeout(const SystemCall& call);
+
+  // The call with the time that it has left. It may point into this object.
+  [[nodiscard]] SystemCall shorten(SystemCall call);
+
+  [[nodiscard]] bool spans_a_restore() const { return host_lead_ != process_clock::host_lead; }
+
+ private:
+  Form form_ = Form::none;
+  std::size_t index_ = 0;  // Of the argument.
+  process_clock::Nanoseconds deadline_{};
+  process_clock::Nanoseconds host_lead_ = process_clock::host_lead;
+  timespec shortened_{};
+};
+
+}  // namespace tocsin::image

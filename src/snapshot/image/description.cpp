@@ -1,0 +1,143 @@
+#include "snapshot/image/description.hpp"
+
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+
+namespace tocsin::image {
+namespace {
+
+constexpr int descriptor_limit = 1 << 20;  // The kernel's default for fs.nr_open.
+
+void require(bool condition, std::string_view part) {
+  if (!condition) throw Error(fmt::format("the process image is malformed ({})", part));
+}
+
+// Walks through the file, and never beyond its end.
+class Cursor {
+ public:
+  Cursor(int file, std::uint64_t offset) : file_(file) {
+    struct stat status {};
+    checked(::fstat(file, &status), "examine the process image");
+    end_ = status.st_size;
+    skip(offset);
+  }
+
+  [[nodiscard]] std::uint64_t offset() const { return offset_; }
+
+  void skip(std::uint64_t size) {
+    require(size <= end_ - offset_, "cut short");
+    offset_ += size;
+  }
+
+  template <typename T>
+  std::vector<T> read(std::uint64_t count) {
+    const std::uint64_t start = offset_;
+    const std::uint64_t size = count * sizeof(T);
+    skip(size);
+    std::vector<T> items(count);
+    const ssize_t result = ::pread(file_, items.data(), size, static_cast<off_t>(start));
+    require(checked(result, "read the process image") == static_cast<ssize_t>(size), "cut short");
+    return items;
+  }
+
+ private:
+  int file_;
+  std::uint64_t offset_ = 0;
+  std::uint64_t end_ = 0;
+};
+
+void check_slice(const Description& image, Slice slice) {
+  require(std::uint64_t{slice.offset} + slice.size <= image.blob.size(), "a slice");
+}
+
+// Advances `lowest`, below which the range may not start, to its end.
+void check_range(Range range, std::uint64_t& lowest, std::uint64_t highest) {
+  require(lowest <= range.start && range.start < range.end && range.end <= highest &&
+              (range.start | range.end) % page_size == 0,
+          "a range of memory");
+  lowest = range.end;
+}
+
+void check_memory(const Description& image) {
+  std::uint64_t lowest = page_size;
+  std::span<const Range> runs = image.runs;
+  bool has_entry = false;
+  for (const Region& region : image.regions) {
+    check_range(region.range, lowest, address_space_end);
+    require(region.kind <= Region::Kind::vdso && region.run_count <= runs.size() &&
+                (region.protection & ~(PROT_READ | PROT_WRITE | PROT_EXEC)) == 0,
+            "a region");
+    // Pages are never written through to a file.
+    require(region.kind != Region::Kind::file ||
+                (region.file < image.mapped_files.size() &&
+                 ((region.flags & Region::shared) == 0 || region.run_count == 0)),
+            "a region's file");
+    std::uint64_t lowest_run = region.range.start;
+    for (const Range& run : runs.first(region.run_count)) check_range(run, lowest_run, lowest);
+    runs = runs.subspan(region.run_count);
+    has_entry |= region.range.contains(image.header.entry) && (region.protection & PROT_EXEC) != 0;
+  }
+  require(runs.empty(), "the runs");
+  require(has_entry, "the entry point");
+  for (const MappedFile& file : image.mapped_files) check_slice(image, file.path);
+}
+
+void check_open_files(const Description& image) {
+  using Kind = OpenFile::Kind;
+  int previous = -1;
+  for (const OpenFile& file : image.open_files) {
+    require(previous < file.number && file.number < descriptor_limit && file.kind <= Kind::epoll,
+            "a descriptor");
+    previous = file.number;
+    check_slice(image, file.path);
+    check_slice(image, file.details);
+  }
+  for (const OpenFile& file : image.open_files) {
+    const OpenFile* other = image.find_open_file(file.other);
+    const bool is_pair = file.kind == Kind::socket_pair || file.kind == Kind::pipe;
+    if (file.kind == Kind::duplicate || (file.kind == Kind::unlinked && file.other != -1)) {
+      require(other != nullptr && other < &file, "a duplicate");
+    } else if (is_pair && file.other != -1) {
+      require(other != nullptr && other != &file && other->kind == file.kind, "a pair");
+    }
+    require(file.kind != Kind::timer || file.details.size == sizeof(itimerspec), "a timer");
+    require(file.kind == Kind::unlinked || file.contents_size == 0, "a file's contents");
+  }
+}
+
+}  // namespace
+
+Description Description::read(int file, std::uint64_t offset) {
+  Cursor cursor(file, offset);
+  Description image{.header = cursor.read<Header>(1)[0]};
+  require(image.header.magic == Header::current_magic, "not an image, or of another version");
+  image.regions = cursor.read<Region>(image.header.region_count);
+  image.runs = cursor.read<Range>(image.header.run_count);
+  image.mapped_files = cursor.read<MappedFile>(image.header.mapped_file_count);
+  image.open_files = cursor.read<OpenFile>(image.header.open_file_count);
+  image.blob = cursor.read<std::byte>(image.header.blob_size);
+  check_slice(image, image.header.working_folder);
+  check_memory(image);
+  check_open_files(image);
+
+  image.contents_offset = cursor.offset();
+  for (const OpenFile& open_file : image.open_files) cursor.skip(open_file.contents_size);
+  const std::uint64_t size = cursor.offset() - offset;
+  cursor.skip(round_up_to_page(size) - size);
+  image.pages_offset = cursor.offset();
+  for (const Range& run : image.runs) cursor.skip(run.size());
+  return image;
+}
+
+const OpenFile* Description::find_open_file(std::int64_t number) const {
+  const auto found = std::ranges::lower_bound(open_files, number, {}, &OpenFile::number);
+  return found != open_files.end() && found->number == number ? &*found : nullptr;
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,44 @@
+// The tables of an image, read back and checked.
+#pragma once
+
+#include <cstring>
+#include <span>
+#include <string>
+#include <vector>
+
+#include "base/wire.hpp"
+#include "snapshot/image/format.hpp"
+
+namespace tocsin::image {
+
+struct Description {
+  // Throws Error unless the file holds a whole, well-formed image at `offset`.
+  [[nodiscard]] static Description read(int file, std::uint64_t offset);
+
+  [[nodiscard]] ByteView bytes(Slice slice) const {
+    return ByteView(blob).subspan(slice.offset, slice.size);
+  }
+  [[nodiscard]] std::string text(Slice slice) const {
+    return {reinterpret_cast<const char*>(bytes(slice).data()), slice.size};
+  }
+  template <typename T>
+  [[nodiscard]] std::vector<T> array(Slice slice) const {
+    std::vector<T> items(slice.size / sizeof(T));
+    if (!items.empty()) std::memcpy(items.data(), bytes(slice).data(), items.size() * sizeof(T));
+    return items;
+  }
+
+  // Null if the process had no such descriptor.
+  [[nodiscard]] const OpenFile* find_open_file(std::int64_t number) const;
+
+  Header header;
+  std::vector<Region> regions;
+  std::vector<Range> runs;
+  std::vector<MappedFile> mapped_files;
+  std::vector<OpenFile> open_files;
+  Bytes blob;
+  std::uint64_t contents_offset = 0;  // Where in the file the first unlinked file's bytes are.
+  std::uint64_t pages_offset = 0;     // Where in the file the first run's bytes are.
+};
+
+}  // namespace tocsin::image

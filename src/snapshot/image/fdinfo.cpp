@@ -1,0 +1,104 @@
+#include "snapshot/image/fdinfo.hpp"
+
+#include <fcntl.h>
+#include <sys/eventfd.h>
+#include <sys/timerfd.h>
+
+#include "snapshot/image/devices.hpp"
+#include "snapshot/image/proc.hpp"
+
+namespace tocsin::image {
+namespace {
+
+ShortText fdinfo_path(const OpenFile& file) {
+  return ShortText("/proc/self/fdinfo/{}", file.number);
+}
+
+// Such as "1: POSIX  ADVISORY  WRITE 359 00:13:11691 0 EOF". Empty for a lease.
+std::optional<struct flock> parse_lock(std::string_view line) {
+  struct flock lock {};
+  take_word(line);
+  const std::string_view kind = take_word(line);
+  if (kind != "POSIX" && kind != "OFDLCK" && kind != "FLOCK") return std::nullopt;
+  lock.l_pid = kind == "POSIX" ? F_SETLK : kind == "OFDLCK" ? F_OFD_SETLK : flock_command;
+  take_word(line);
+  lock.l_type = take_word(line) == "WRITE" ? F_WRLCK : F_RDLCK;
+  take_word(line);
+  take_word(line);
+  lock.l_start = static_cast<off_t>(take_number(line));
+  if (line != "EOF") lock.l_len = static_cast<off_t>(take_number(line)) - lock.l_start + 1;
+  return lock;
+}
+
+// Before Linux 6.5, fdinfo does not say. A read takes 1 from a semaphore, and all from any other.
+bool is_semaphore(int event, std::uint64_t count) {
+  eventfd_t taken = 0;
+  if (count > UINT64_MAX - 4 || ::eventfd_write(event, 2) < 0) return false;
+  ::eventfd_read(event, &taken);
+  if (taken == 1) {
+    ::eventfd_read(event, &taken);
+    return true;
+  }
+  ::eventfd_write(event, count);
+  return false;
+}
+
+MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
+  const std::size_t offset = draft.blob.size();
+  LineReader lines(fdinfo_path(file).c_str());
+  while (auto line = lines.next()) {
+    if (take_word(*line) != "tfd:") continue;
+    OpenFile::Interest interest{.number = static_cast<int>(take_number(*line))};
+    take_word(*line);
+    interest.events = take_number(*line, 16);
+    take_word(*line);
+    interest.data = take_number(*line, 16);
+    draft.add_object(interest);
+  }
+  if (lines.failed()) return cannot("read /proc/self/fdinfo");
+  file.kind = OpenFile::Kind::epoll;
+  file.details = draft.since(offset);
+  return std::nullopt;
+}
+
+}  // namespace
+
+MaybeObstacle describe_locks(Draft& draft, OpenFile& file) {
+  const std::size_t offset = draft.blob.size();
+  LineReader lines(fdinfo_path(file).c_str());
+  while (auto line = lines.next()) {
+    if (take_word(*line) != "lock:") continue;
+    if (const auto lock = parse_lock(*line)) draft.add_object(*lock);
+  }
+  if (lines.failed()) return cannot("read /proc/self/fdinfo");
+  file.details = draft.since(offset);
+  return std::nullopt;
+}
+
+MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file, std::string_view name) {
+  const ShortText path = fdinfo_path(file);
+  std::optional<std::uint64_t> value;
+  if (name.ends_with("[eventpoll]")) return describe_epoll(draft, file);
+  if (name.ends_with("[eventfd]")) {
+    file.kind = OpenFile::Kind::event;
+    value = read_field(path.c_str(), "eventfd-count:", 16);
+    file.other = value && is_semaphore(file.number, *value) ? 1 : 0;
+  } else if (name.ends_with("[signalfd]")) {
+    file.kind = OpenFile::Kind::signals;
+    value = read_field(path.c_str(), "sigmask:", 16);
+  } else if (name.ends_with("[timerfd]")) {
+    file.kind = OpenFile::Kind::timer;
+    itimerspec setting{};
+    ::timerfd_gettime(file.number, &setting);
+    file.details = draft.add_object(setting);
+    file.other = static_cast<std::int64_t>(read_field(path.c_str(), "clockid:").value_or(-1));
+    value = read_field(path.c_str(), "ticks:");
+  } else {
+    return device_obstacle(name);
+  }
+  if (!value) return cannot("read /proc/self/fdinfo");
+  file.position = *value;
+  return std::nullopt;
+}
+
+}  // namespace tocsin::image

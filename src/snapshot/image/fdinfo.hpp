@@ -1,0 +1,18 @@
+// The state of a descriptor that the kernel shows only in /proc/self/fdinfo.
+#pragma once
+
+#include "snapshot/image/draft.hpp"
+#include "snapshot/image/obstacle.hpp"
+
+namespace tocsin::image {
+
+// A lock's `l_pid` holds the command that takes it: F_SETLK, F_OFD_SETLK, or this for flock(2).
+inline constexpr pid_t flock_command = -1;
+
+[[nodiscard]] MaybeObstacle describe_locks(Draft& draft, OpenFile& file);
+
+// An eventfd, timerfd, signalfd or epoll set. `name` is the target of its link in /proc/self/fd.
+[[nodiscard]] MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file,
+                                                   std::string_view name);
+
+}  // namespace tocsin::image

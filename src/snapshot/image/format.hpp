@@ -1,0 +1,116 @@
+// The layout of an image:
+//
+//   Header | regions | runs | mapped files | open files | blob | unlinked files | pages
+//
+// It describes only what must be in place before the saved code can run: the address space, the
+// descriptors and the working folder. The saved process keeps the rest of its state, such as its
+// threads and timers, in its own memory, and puts that back itself.
+//
+// The records are plain structs, so that they can be written without allocating. A number or an
+// enumeration in them may hold any value until description.hpp has checked it.
+#pragma once
+
+#include <array>
+#include <cstdint>
+
+#include "snapshot/image/host.hpp"
+#include "snapshot/image/range.hpp"
+
+namespace tocsin::image {
+
+// The highest address that a process uses unless it asks for five-level page tables.
+inline constexpr std::uint64_t address_space_end = 0x7fff'ffff'f000;
+
+// Bytes of the blob, which holds all that varies in length, such as paths.
+struct Slice {
+  std::uint32_t offset = 0;
+  std::uint32_t size = 0;
+};
+
+struct Header {
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '1'};
+
+  std::array<char, 8> magic = current_magic;
+  Processor processor;
+  std::uint64_t entry = 0;           // The address of arrive() in the saved process.
+  std::uint64_t thread_pointer = 0;  // The main thread's.
+  Slice working_folder;
+  std::uint32_t region_count = 0;
+  std::uint32_t run_count = 0;
+  std::uint32_t mapped_file_count = 0;
+  std::uint32_t open_file_count = 0;
+  std::uint64_t blob_size = 0;
+};
+
+// One mapping. Regions are in order of address, and so are their runs: the ranges of pages whose
+// bytes are in the image. Any other page is zero, or as it is in the mapped file.
+struct Region {
+  enum class Kind : std::uint32_t { anonymous, file, vdso_data, vdso };
+  enum Flag : std::uint32_t {
+    shared = 1 << 0,
+    grows_down = 1 << 1,
+    no_reserve = 1 << 2,
+    huge_pages = 1 << 3,
+    no_huge_pages = 1 << 4,
+    no_fork = 1 << 5,
+    wipe_on_fork = 1 << 6,
+    no_dump = 1 << 7,
+    may_write = 1 << 8,  // For a shared mapping: its file was opened for writing.
+  };
+
+  Range range;
+  Kind kind = Kind::anonymous;
+  std::uint32_t protection = 0;
+  std::uint32_t flags = 0;
+  std::uint32_t run_count = 0;
+  std::uint64_t file = 0;  // An index among the mapped files.
+  std::uint64_t file_offset = 0;
+};
+
+// See file_identity.hpp.
+struct FileIdentity {
+  std::uint64_t size = 0;
+  std::uint64_t modified_ns = 0;
+  std::uint64_t fingerprint = 0;  // Zero if there is none.
+};
+
+struct MappedFile {
+  Slice path;
+  FileIdentity identity;
+};
+
+// One descriptor. They are in order of number.
+struct OpenFile {
+  // The comment on each kind says what `other`, `position` and `details` hold.
+  enum class Kind : std::uint32_t {
+    placeholder,
+    inherited,    // The number under which the process was started with it.
+    duplicate,    // The lower number that shares its open file description.
+    named,        // As `inherited`, or -1; the offset; an array of struct flock.
+    unlinked,     // A lower number that has the same file open, or -1; the offset.
+    pipe,         // The other end, or -1 if that is closed; the capacity; the unread bytes.
+    socket_pair,  // The other end; the socket's type; the unread bytes.
+    event,        // 1 for a semaphore; the count.
+    timer,        // The clock; the expirations not yet read; a struct itimerspec.
+    signals,      // Nothing; the mask.
+    epoll,        // Nothing; nothing; an array of Interest.
+  };
+  // An entry of an epoll set.
+  struct Interest {
+    std::int32_t number = 0;
+    std::uint32_t events = 0;
+    std::uint64_t data = 0;
+  };
+
+  std::int32_t number = 0;
+  Kind kind = Kind::placeholder;
+  std::int32_t status_flags = 0;
+  std::int32_t descriptor_flags = 0;
+  std::int64_t other = -1;
+  std::uint64_t position = 0;
+  std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
+  Slice path;
+  Slice details;
+};
+
+}  // namespace tocsin::image

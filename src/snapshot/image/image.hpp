@@ -1,0 +1,66 @@
+// Saves a process as an image, and turns another process into it. Neither needs privilege.
+//
+// One thread of the process calls park(), save() and resume(), in that order. Parked threads may
+// hold any lock, so that thread must not allocate or use stdio in between. Nothing here does.
+// README.md says how the parts fit together.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+#include <optional>
+#include <span>
+
+#include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/range.hpp"
+
+namespace tocsin::image {
+
+// A sanitizer keeps terabytes of shadow memory, and state of its own about each thread.
+#if defined(__SANITIZE_ADDRESS__) || defined(__SANITIZE_THREAD__)
+inline constexpr bool can_be_saved = false;
+#else
+inline constexpr bool can_be_saved = true;
+#endif
+
+// The parts of the process that belong to the caller, which rebuilds them after a restore.
+struct Exclusions {
+  std::span<const int> descriptors;   // They come back as /dev/null, under the same numbers.
+  std::span<const Range> omitted;     // They come back reserved, with no access.
+  std::span<const Range> as_private;  // Shared mappings, which come back as private copies.
+};
+
+struct Saved {
+  enum class Kind : std::uint8_t { written, restored, refused };
+  Kind kind = Kind::written;
+  std::uint64_t size = 0;       // If written: the image's length. The file may be longer.
+  std::span<const int> passed;  // If restored: the new numbers of what was passed to restore().
+  Obstacle obstacle;            // If refused.
+};
+
+// Notes the descriptors and the cores that the process was started with. A restored process gets
+// those of the new process in their place. Call it as early as possible, and before park().
+void note_start();
+
+// Roughly the size of an image, from the memory that the process has touched.
+[[nodiscard]] std::uint64_t estimate_size();
+
+// Stops every other thread. Call resume() afterwards, even if there is an obstacle.
+[[nodiscard]] std::optional<Obstacle> park();
+
+// Writes the image at the start of `file`. Like setjmp, it returns again in a restored process,
+// whose other threads are then still parked.
+[[nodiscard]] Saved save(int file, const Exclusions& exclusions);
+
+void resume();
+
+// Makes the calling process, whatever it was running, into the one that was saved at `offset` in
+// `file`. Only its main thread may call this. Descriptors other than `passed` are closed.
+// It throws HostMismatch if another host might do, and Error if none would. After some point it
+// can only print an error and exit, with status 126.
+[[noreturn]] void restore(int file, std::uint64_t offset, std::span<const int> passed);
+
+// The process's id as the kernel knows it. After a restore, getpid() still gives the first one.
+[[nodiscard]] pid_t real_pid();
+
+}  // namespace tocsin::image

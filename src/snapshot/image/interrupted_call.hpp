@@ -1,0 +1,60 @@
+// Hides the park signal from the system call that it interrupts.
+//
+// SA_RESTART covers only some calls. A sleep, or any wait with a timeout, fails with EINTR instead,
+// and starting it again would never end if checkpoints came more often than it lasts. So the signal
+// handler finishes the call itself, and returns its result to the program.
+//
+// | The call                        | In the same process       | After a restore |
+// |---------------------------------|---------------------------|----------------------------------|
+// | sleep, select, ppoll, deadlines | ends on time              | gets the time that it had left |
+// | usleep, poll, a relative futex  | ends on time, by the      | gets its whole timeout, less the
+// | |                                 | kernel's restart block    | time since its first checkpoint
+// | | epoll_wait, sigtimedwait        | the same as after a restore: the kernel tells nobody its
+// start |
+#pragma once
+
+#include <ucontext.h>
+
+#include <csignal>
+#include <cstdint>
+
+#include "snapshot/image/call_timeout.hpp"
+#include "snapshot/image/signals.hpp"
+
+namespace tocsin::image {
+
+// What the tracer saw of the thread, which it passes on in the signal's `si_errno`.
+struct Interruption {
+  enum class Kind : std::int16_t {
+    none,       // The thread was in no call.
+    returned,   // The call had ended.
+    restarted,  // The kernel starts the call again when the handler returns.
+    failed,     // With EINTR.
+    resumable,  // With EINTR, but restart_syscall(2) goes on with it until the handler returns.
+  };
+  Kind kind = Kind::none;
+  std::int16_t number = 0;
+};
+
+// Construct it on entering the handler of the park signal, and call finish() last.
+class InterruptedCall {
+ public:
+  InterruptedCall(const siginfo_t& info, ucontext_t& context);
+
+  // Other parks may come and go meanwhile. It does not return if this handler has interrupted an
+  // earlier one's finish(), which then goes on instead, so that handlers never pile up.
+  void finish();
+
+ private:
+  void yield_to_earlier_finish() const;
+  long wait();
+  long write_rest();
+  [[nodiscard]] bool has_own_mask() const;
+
+  Interruption interruption_;
+  ucontext_t& context_;
+  SystemCall call_;
+  CallTimeout timeout_;
+};
+
+}  // namespace tocsin::image

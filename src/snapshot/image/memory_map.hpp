@@ -1,0 +1,21 @@
+// Parses /proc/self/maps and /proc/self/smaps.
+#pragma once
+
+#include <string_view>
+
+#include "snapshot/image/format.hpp"
+
+namespace tocsin::image {
+
+struct MapsLine {
+  Region region;  // Without runs, or an index of its file.
+  std::uint64_t inode = 0;
+  std::string_view name;  // A path, a name in brackets, or nothing. It points into the line.
+};
+
+[[nodiscard]] MapsLine parse_maps_line(std::string_view line);
+
+// The flags of a Region, from what follows "VmFlags:".
+[[nodiscard]] std::uint32_t parse_flags(std::string_view words);
+
+}  // namespace tocsin::image

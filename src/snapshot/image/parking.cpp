@@ -1,0 +1,188 @@
+#include "snapshot/image/parking.hpp"
+
+#include <algorithm>
+#include <span>
+#include <utility>
+
+#include "snapshot/image/devices.hpp"
+#include "snapshot/image/futex.hpp"
+#include "snapshot/image/image.hpp"
+#include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/start.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using namespace std::chrono_literals;
+
+// A thread that is held in the kernel for longer, as by a file server, puts the checkpoint off.
+constexpr auto patience = 5s;
+
+// The head of the list is this while no park is under way. A late signal then parks nothing.
+Thread closed_mark;
+constexpr Thread* closed = &closed_mark;
+std::atomic<Thread*> head = closed;
+
+std::atomic<std::uint32_t> parked_count = 0;
+std::atomic<std::uint32_t> awaited_count = 0;
+SignalAction library_action;  // The C library's own, for the same signal.
+
+// The threads that have been sent the signal in this park. One that has declined clears its entry.
+std::array<std::atomic<pid_t>, thread_count_max> signalled;
+std::size_t signalled_count = 0;
+
+bool join_list(Thread& self) {
+  Thread* first = head;
+  do {
+    if (first == closed) return false;
+    self.next = first;
+  } while (!head.compare_exchange_weak(first, &self));
+  if (++parked_count >= awaited_count) wake(parked_count);
+  return true;
+}
+
+void release(Thread& thread) {
+  thread.is_released = 1;
+  wake(thread.is_released);
+}
+
+// Each record vanishes as soon as its thread is released.
+void release_all(Thread* thread) {
+  while (thread != nullptr) release(*std::exchange(thread, thread->next));
+}
+
+void stay_parked(const ucontext_t& interrupted) {
+  Thread self;
+  self.save();
+  volatile bool has_joined = false;
+  ::getcontext(&self.context);
+  if (!has_joined) {
+    has_joined = true;
+    if (!join_list(self)) return;
+  }
+  while (self.is_released == 0) wait_while_equal(self.is_released, 0);
+  // The kernel gives a signal for the process to its main thread if it can, and programs count on
+  // that. So that thread is released first, takes what has come meanwhile, and releases the rest.
+  if (system_call(SYS_gettid) != real_pid()) return;
+  claim_pending_signal(blocked_in(interrupted));
+  release_all(self.next);
+}
+
+// Under another kernel, a thread could not go on in the middle of this one's vDSO.
+void decline() {
+  const long id = system_call(SYS_gettid);
+  const auto entry = std::find(signalled.begin(), signalled.end(), id);
+  if (entry != signalled.end()) *entry = 0;
+}
+
+void on_park_signal(int signal, siginfo_t* info, void* context) {
+  if (!is_park_request(*info)) {
+    if (library_action.has_handler()) library_action.handler(signal, info, context);
+    return;
+  }
+  auto& interrupted = *static_cast<ucontext_t*>(context);
+  if (start.vdso.contains(interrupted.uc_mcontext.gregs[REG_RIP])) return decline();
+  InterruptedCall call(*info, interrupted);
+  stay_parked(interrupted);
+  call.finish();
+}
+
+bool is_parked(pid_t id) {
+  for (const Thread* thread = head; thread != nullptr; thread = thread->next) {
+    if (thread->saved_id == id) return true;
+  }
+  return false;
+}
+
+MaybeObstacle signal_once(pid_t id) {
+  const std::span entries(signalled.data(), signalled_count);
+  if (std::find(entries.begin(), entries.end(), id) != entries.end()) return std::nullopt;
+  const std::size_t index = std::find(entries.begin(), entries.end(), 0) - entries.begin();
+  if (index == thread_count_max) return lasting("has more than {} threads; use fewer", index);
+  signalled_count = std::max(signalled_count, index + 1);
+  signalled[index] = id;
+  const long result = send_park_signal(id);
+  if (result == 0 || result == -ESRCH) return std::nullopt;
+  return passing("cannot signal its threads (errno {}); raise `ulimit -i`", -result);
+}
+
+Obstacle stuck_thread_obstacle(pid_t id) {
+  LineReader lines(ShortText("/proc/self/task/{}/stat", id).c_str());
+  const std::string_view status = lines.next().value_or("");
+  if (status.find("(iou-") != std::string_view::npos) return device_obstacle("[io_uring]");
+  if (status.find(") Z ") != std::string_view::npos) {
+    return lasting("has ended its main thread; have that thread wait for the others");
+  }
+  return passing("has a thread ({}) that does not stop for a signal; see what it waits for", id);
+}
+
+}  // namespace
+
+MaybeObstacle park_threads() {
+  // The C library installs its handler when it first starts a thread.
+  if (const SignalAction action = action_of(park_signal); action.handler != on_park_signal) {
+    library_action = action;
+    handle_park_signal(on_park_signal);
+  }
+  signalled_count = 0;
+  parked_count = 0;
+  head = nullptr;
+  const long own_id = system_call(SYS_gettid);
+  const auto deadline = process_clock::now() + patience;
+  while (true) {
+    // A thread may start another until it is parked, so only a listing that began later counts.
+    const std::uint32_t parked_before = parked_count;
+    std::uint32_t count = 0;
+    pid_t running = 0;
+    NumberReader ids("/proc/self/task");
+    while (const auto id = ids.next()) {
+      if (*id == own_id) continue;
+      ++count;
+      if (is_parked(*id)) continue;
+      running = *id;
+      if (auto obstacle = signal_once(*id)) return obstacle;
+    }
+    if (ids.failed()) return cannot("list /proc/self/task");
+    // A listing can miss threads when one exits, so the kernel's own count must agree.
+    if (running == 0 && read_field("/proc/self/status", "Threads:") == parked_before + 1) {
+      return std::nullopt;
+    }
+    if (process_clock::now() > deadline) return stuck_thread_obstacle(running);
+    awaited_count = count;
+    // Threads that exit or decline wake nobody.
+    const timespec interval{.tv_nsec = 200'000};
+    const std::uint32_t parked = parked_count;
+    if (parked < count) wait_while_equal(parked_count, parked, &interval);
+  }
+}
+
+Thread* parked_threads() { return head; }
+
+void release_threads() {
+  Thread* first = head.exchange(closed);
+  if (first == closed) return;
+  const pid_t pid = real_pid();
+  for (Thread** link = &first; *link != nullptr; link = &(*link)->next) {
+    Thread& thread = **link;
+    if ((thread.restored_id != 0 ? thread.restored_id : thread.saved_id) != pid) continue;
+    *link = thread.next;
+    thread.next = first;
+    return release(thread);
+  }
+  release_all(first);
+}
+
+void end_other_threads() {
+  handle_park_signal([](int, siginfo_t*, void*) { system_call(SYS_exit, 0); });
+  while (read_field("/proc/self/status", "Threads:") > 1U) {
+    NumberReader ids("/proc/self/task");
+    while (const auto id = ids.next()) {
+      if (*id != real_pid()) send_park_signal(*id);
+    }
+    const timespec interval{.tv_nsec = 200'000};
+    ::nanosleep(&interval, nullptr);
+  }
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,22 @@
+// Stops the process's threads in a signal handler, where the kernel has put all their registers on
+// their own stacks. An image then holds them as it does any memory.
+#pragma once
+
+#include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/thread_state.hpp"
+
+namespace tocsin::image {
+
+inline constexpr std::size_t thread_count_max = 16'384;
+
+[[nodiscard]] MaybeObstacle park_threads();
+
+// The first of a list. Null if the calling thread is the only one.
+[[nodiscard]] Thread* parked_threads();
+
+void release_threads();
+
+// Makes every other thread exit at once, whatever it holds.
+void end_other_threads();
+
+}  // namespace tocsin::image

@@ -1,0 +1,37 @@
+// What the kernel knows of a whole process, beyond its memory and its descriptors.
+#pragma once
+
+#include <linux/prctl.h>
+#include <sys/resource.h>
+#include <sys/time.h>
+
+#include <array>
+
+#include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/thread_state.hpp"
+#include "snapshot/image/timers.hpp"
+
+namespace tocsin::image {
+
+class ProcessState {
+ public:
+  // Also fills in the signals that are pending for each of `threads`.
+  [[nodiscard]] MaybeObstacle save(Thread* threads);
+
+  // The first comes before the threads are started again, and the second after.
+  void restore_settings();
+  void restore_timers_and_signals(const Thread* threads) const;
+
+ private:
+  [[nodiscard]] MaybeObstacle save_layout();
+
+  prctl_mm_map layout_{};  // The bounds of the heap for brk(2), and of the arguments for ps(1).
+  std::array<__u64, 64> auxiliary_vector_{};  // By which a debugger finds the program in a core.
+  std::array<SignalAction, signal_count> actions_{};
+  std::array<rlimit, RLIM_NLIMITS> limits_{};
+  mode_t creation_mask_ = 0;
+  SignalSet pending_signals_ = 0;
+  Timers timers_;
+};
+
+}  // namespace tocsin::image

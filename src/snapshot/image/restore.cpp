@@ -1,0 +1,98 @@
+// restore() of image.hpp: the new process's half. arrival.hpp has the other.
+#include <asm/prctl.h>
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "snapshot/image/arrival.hpp"
+#include "snapshot/image/image.hpp"
+#include "snapshot/image/mapped_files.hpp"
+#include "snapshot/image/old_ids.hpp"
+#include "snapshot/image/parking.hpp"
+#include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_memory.hpp"
+#include "snapshot/image/vdso.hpp"
+
+namespace tocsin::image {
+namespace {
+
+// Maps a range that is free both in this process and in the image.
+Range map_common_gap(const Description& image, std::uint64_t size) {
+  constexpr std::uint64_t stride = std::uint64_t{1} << 36;
+  for (std::uint64_t start = Mailbox::address + stride; start + size < address_space_end;
+       start += stride) {
+    const Range range{start, start + size};
+    const auto overlaps = [&](const Region& region) { return region.range.overlaps(range); };
+    if (std::ranges::any_of(image.regions, overlaps)) continue;
+    void* mapped = ::mmap(range.pointer(), size, PROT_READ | PROT_WRITE,
+                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+    if (mapped == MAP_FAILED) throw_system_error("map memory for restoring a process");
+    if (mapped == range.pointer()) return range;
+    ::munmap(mapped, size);
+  }
+  throw Error("the saved process leaves no room for restoring it");
+}
+
+// Leaves only `area`. The vDSO waits at `shelter` in it, and stays there if it has no other place.
+void add_clearing_steps(Script& script, Range area, Vdso& vdso, std::uint64_t shelter,
+                        std::optional<std::uint64_t> vdso_place) {
+  vdso.add_move_steps(script, shelter);
+  script.begin("unmap the new process's memory");
+  script.call(SYS_munmap, {0, area.start});
+  script.call(SYS_munmap, {area.end, address_space_end - area.end});
+  if (vdso_place) vdso.add_move_steps(script, *vdso_place);
+}
+
+}  // namespace
+
+void restore(int file, std::uint64_t offset, std::span<const int> passed) {
+  TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
+  if (start.pid == 0) note_start();
+  const Description image = Description::read(file, offset);
+  if (const auto reason = mismatch(image.header.processor, start.processor)) {
+    throw HostMismatch(fmt::format(
+        "the processor {}, unlike the one that the process was saved on; use hosts of one kind",
+        *reason));
+  }
+
+  DescriptorTable descriptors(image, file);
+  Arrival arrival{.start = start};
+  for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
+  std::vector<int> sources;  // Each mapped file, and then the image's.
+  for (const Descriptor& mapped : open_mapped_files(image)) {
+    sources.push_back(descriptors.keep(mapped.get()));
+  }
+  sources.push_back(descriptors.keep(file));
+  descriptors.open_all();
+  const std::string folder = image.text(image.header.working_folder);
+  checked(::chdir(folder.c_str()), fmt::format("work in {} again", folder));
+
+  Vdso vdso;
+  const std::optional<std::uint64_t> vdso_place = vdso.place_in(image, file);
+  const std::uint64_t script_size = round_up_to_page(
+      Script::fixed_size + 4 * page_size + sizeof arrival + size_of_memory_steps(image) +
+      descriptors.size_of_lock_steps() + sources.size() * sizeof(Script::Step));
+  const Range area = map_common_gap(image, script_size + vdso.size());
+  arrival.script_area = {area.start, area.start + script_size};
+  arrival.keeps_vdso = vdso_place.has_value();
+
+  Script script(arrival.script_area);
+  add_clearing_steps(script, area, vdso, arrival.script_area.end, vdso_place);
+  add_memory_steps(script, image, {sources.back(), sources, arrival.keeps_vdso});
+  for (const int source : sources) script.call_and_ignore_result(SYS_close, {as_argument(source)});
+  descriptors.add_lock_steps(script);
+  script.begin("set the thread pointer");
+  script.call(SYS_arch_prctl, {ARCH_SET_FS, image.header.thread_pointer});
+  arrival.start.vdso = vdso.code();
+  const std::uint64_t argument = script.keep(std::as_bytes(std::span(&arrival, 1)));
+
+  // Libraries' constructors may have started threads. One may die holding the allocator's lock, so
+  // nothing is allocated from here on.
+  set_blocked(all_signals);
+  end_other_threads();
+  descriptors.install();
+  detach_thread_storage();
+  script.run(image.header.entry, argument);
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,237 @@
+#include "snapshot/image/restore_descriptors.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/ioctl.h>
+#include <sys/resource.h>
+#include <sys/sendfile.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <sys/timerfd.h>
+
+#include <algorithm>
+
+#include "base/error.hpp"
+#include "snapshot/image/fdinfo.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/start.hpp"
+#include "snapshot/image/system_call.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using Kind = OpenFile::Kind;
+
+// Those that F_GETFL reports and that mean the same when the file is opened again.
+constexpr int lasting_flags =
+    O_ACCMODE | O_APPEND | O_NONBLOCK | O_SYNC | O_DSYNC | O_DIRECT | O_NOATIME | O_PATH;
+
+constexpr unsigned long set_timer_ticks = _IOW('T', 0, std::uint64_t);  // TFD_IOC_SET_TICKS.
+
+// The descriptor that this process was started with under `number`, or null.
+const Start::Inherited* find_inherited(std::int64_t number) {
+  const auto found = std::ranges::find(start.descriptors, number, &Start::Inherited::number);
+  return found != start.descriptors.end() ? &*found : nullptr;
+}
+
+}  // namespace
+
+DescriptorTable::DescriptorTable(const Description& image, int image_file)
+    : image_(image),
+      image_file_(image_file),
+      lowest_free_(std::max(image.open_files.empty() ? 0 : image.open_files.back().number + 1, 3)),
+      contents_offset_(image.contents_offset) {
+  // The restored process sets its own limit again.
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = limit.rlim_max;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+}
+
+int DescriptorTable::keep(int descriptor) {
+  return kept_.emplace_back(
+      checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, lowest_free_), "duplicate a descriptor"));
+}
+
+void DescriptorTable::hold(std::int64_t number, int descriptor, std::string_view action) {
+  const Descriptor opened(checked(descriptor, action));
+  held_[number] = checked(::fcntl(opened.get(), F_DUPFD_CLOEXEC, lowest_free_), action);
+}
+
+void DescriptorTable::open_all() {
+  for (const OpenFile& file : image_.open_files) {
+    if (!held_.contains(file.number)) open(file);
+    if (file.kind != Kind::placeholder && file.kind != Kind::inherited) {
+      ::fcntl(held_[file.number], F_SETFL, file.status_flags & lasting_flags);
+    }
+  }
+}
+
+void DescriptorTable::open(const OpenFile& file) {
+  switch (file.kind) {
+    case Kind::placeholder:
+      return hold(file.number, ::open("/dev/null", O_RDWR), "open /dev/null");
+    case Kind::inherited:
+      if (find_inherited(file.other) == nullptr) {
+        throw Error(fmt::format(
+            "the saved process was started with descriptor {}, and this was not", file.other));
+      }
+      return hold(file.number, ::dup(static_cast<int>(file.other)), "duplicate a descriptor");
+    case Kind::duplicate:
+      return hold(file.number, ::dup(held_[file.other]), "duplicate a descriptor");
+    case Kind::named:
+      return open_named(file);
+    case Kind::unlinked:
+      return open_unlinked(file);
+    case Kind::pipe:
+    case Kind::socket_pair:
+      return open_pair(file);
+    case Kind::event:
+      hold(file.number, ::eventfd(0, file.other != 0 ? EFD_SEMAPHORE : 0), "create an eventfd");
+      checked(::eventfd_write(held_[file.number], file.position), "set an eventfd");
+      return;
+    case Kind::timer:
+      return open_timer(file);
+    case Kind::signals:
+      return hold(file.number, static_cast<int>(::syscall(SYS_signalfd4, -1, &file.position, 8, 0)),
+                  "create a signalfd");
+    case Kind::epoll:
+      return hold(file.number, ::epoll_create1(0), "create an epoll set");
+  }
+}
+
+void DescriptorTable::open_named(const OpenFile& file) {
+  const std::string path = image_.text(file.path);
+  // A wrapper that redirected the program's output shares the offset, and may write after it.
+  const Start::Inherited* inherited = find_inherited(file.other);
+  struct stat status {};
+  const bool is_shared =
+      inherited != nullptr && ::stat(path.c_str(), &status) == 0 &&
+      inherited->inode == Inode{status.st_dev, status.st_ino} &&
+      ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
+  const int descriptor = is_shared ? ::dup(inherited->number)
+                                   : ::open(path.c_str(), file.status_flags & lasting_flags);
+  hold(file.number, descriptor, fmt::format("open {} again", path));
+  ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
+}
+
+void DescriptorTable::open_unlinked(const OpenFile& file) {
+  const std::string path = image_.text(file.path);
+  const std::string action = fmt::format("make a file in place of {}", path);
+  Descriptor created;
+  if (file.other < 0) {
+    // A scratch file may be too large for memory, so it goes back to its folder if it can.
+    const std::string folder = path.substr(0, path.rfind('/'));
+    created.reset(::open(folder.c_str(), O_TMPFILE | O_RDWR, 0600));
+    if (!created) created.reset(checked(::memfd_create("unlinked", 0), action));
+    auto offset = static_cast<off_t>(contents_offset_);
+    for (std::uint64_t rest = file.contents_size; rest > 0;) {
+      rest -= checked(::sendfile(created.get(), image_file_, &offset, rest), action);
+    }
+  }
+  contents_offset_ += file.contents_size;
+  const ShortText link("/proc/self/fd/{}", created ? created.get() : held_[file.other]);
+  hold(file.number, ::open(link.c_str(), file.status_flags & lasting_flags & ~O_DIRECT), action);
+  ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
+}
+
+void DescriptorTable::open_pair(const OpenFile& file) {
+  constexpr std::string_view action = "create a pipe or a pair of sockets";
+  if (held_.contains(file.other)) {  // An end that the program opened twice, by way of /proc.
+    const ShortText link("/proc/self/fd/{}", held_[file.other]);
+    return hold(file.number, ::open(link.c_str(), (file.status_flags & O_ACCMODE) | O_NONBLOCK),
+                action);
+  }
+  std::array<int, 2> ends{};
+  if (file.kind == Kind::pipe) {
+    checked(::pipe2(ends.data(), O_NONBLOCK), action);
+    ::fcntl(ends[0], F_SETPIPE_SZ, static_cast<int>(file.position));
+    if ((file.status_flags & O_ACCMODE) != O_RDONLY) std::swap(ends[0], ends[1]);
+  } else {
+    const int type = static_cast<int>(file.position) | SOCK_NONBLOCK;
+    checked(::socketpair(AF_UNIX, type, 0, ends.data()), action);
+  }
+  const auto refill = [&](const OpenFile* reader, int writer) {
+    if (reader == nullptr || reader->details.size == 0) return;
+    const ByteView bytes = image_.bytes(reader->details);
+    if (::write(writer, bytes.data(), bytes.size()) != std::ssize(bytes)) {
+      throw Error("cannot put back the unread bytes of a pipe or a socket");
+    }
+  };
+  refill(&file, ends[1]);
+  refill(image_.find_open_file(file.other), ends[0]);
+  hold(file.number, ends[0], action);
+  if (file.other >= 0) return hold(file.other, ends[1], action);
+  ::close(ends[1]);
+}
+
+void DescriptorTable::open_timer(const OpenFile& file) {
+  hold(file.number, ::timerfd_create(static_cast<int>(file.other), 0), "create a timerfd");
+  const int timer = held_[file.number];
+  checked(::timerfd_settime(timer, 0, image_.array<itimerspec>(file.details).data(), nullptr),
+          "set a timerfd");
+  if (file.position > 0) checked(::ioctl(timer, set_timer_ticks, &file.position), "set a timerfd");
+}
+
+void DescriptorTable::install() {
+  for (const OpenFile& file : image_.open_files) {
+    const int flags = (file.descriptor_flags & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
+    require_success(system_call(SYS_dup3, held_[file.number], file.number, flags),
+                    "renumber a descriptor");
+  }
+  NumberReader numbers("/proc/self/fd");
+  while (const auto number = numbers.next()) {
+    if (*number != numbers.descriptor() && image_.find_open_file(*number) == nullptr &&
+        std::ranges::count(kept_, *number) == 0) {
+      ::close(*number);
+    }
+  }
+  for (const OpenFile& file : image_.open_files) {
+    if (file.kind == Kind::epoll) register_interests(file);
+  }
+}
+
+void DescriptorTable::register_interests(const OpenFile& file) const {
+  OpenFile::Interest interest;
+  for (ByteView rest = image_.bytes(file.details); rest.size() >= sizeof interest;
+       rest = rest.subspan(sizeof interest)) {
+    std::memcpy(&interest, rest.data(), sizeof interest);
+    epoll_event event{.events = interest.events, .data = {.u64 = interest.data}};
+    // This fails for what has become /dev/null, or has been closed under that number.
+    ::epoll_ctl(file.number, EPOLL_CTL_ADD, interest.number, &event);
+  }
+}
+
+void DescriptorTable::add_lock_steps(Script& script) const {
+  for (const OpenFile& file : image_.open_files) {
+    if (file.kind != Kind::named || file.details.size == 0) continue;
+    script.begin(fmt::format("lock {}, which another process has locked", image_.text(file.path)));
+    const auto number = static_cast<std::uint64_t>(file.number);
+    for (struct flock lock : image_.array<struct flock>(file.details)) {
+      const pid_t command = std::exchange(lock.l_pid, 0);
+      if (command == flock_command) {
+        const std::uint64_t mode = lock.l_type == F_WRLCK ? LOCK_EX : LOCK_SH;
+        script.call(SYS_flock, {number, mode | LOCK_NB});
+      } else {
+        const std::uint64_t setter = command == F_OFD_SETLK ? F_OFD_SETLK : F_SETLK;
+        script.call(SYS_fcntl, {number, setter, script.keep(std::as_bytes(std::span(&lock, 1)))});
+      }
+    }
+  }
+}
+
+std::uint64_t DescriptorTable::size_of_lock_steps() const {
+  std::uint64_t size = 0;
+  for (const OpenFile& file : image_.open_files) {
+    if (file.kind != Kind::named || file.details.size == 0) continue;
+    const std::uint64_t lock_count = file.details.size / sizeof(struct flock);
+    size += 128 + file.path.size + lock_count * (sizeof(struct flock) + sizeof(Script::Step));
+  }
+  return size;
+}
+
+}  // namespace tocsin::image

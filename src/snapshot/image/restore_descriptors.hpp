@@ -1,0 +1,49 @@
+// Opens an image's files again, and gives them their old numbers.
+#pragma once
+
+#include <map>
+#include <vector>
+
+#include "snapshot/image/description.hpp"
+#include "snapshot/image/script.hpp"
+
+namespace tocsin::image {
+
+// Until install(), it keeps everything under numbers above the image's, and nothing that the
+// process has open is disturbed.
+class DescriptorTable {
+ public:
+  DescriptorTable(const Description& image, int image_file);
+
+  // A duplicate that survives install(), and whose number the image does not use.
+  [[nodiscard]] int keep(int descriptor);
+
+  // Throws Error if a file cannot be opened.
+  void open_all();
+
+  // Closes all that was not kept, and moves the image's descriptors into place. It does not
+  // allocate.
+  void install();
+
+  // Closing any descriptor of a file releases the process's locks on it, so these steps come last.
+  void add_lock_steps(Script& script) const;
+  [[nodiscard]] std::uint64_t size_of_lock_steps() const;
+
+ private:
+  void hold(std::int64_t number, int descriptor, std::string_view action);
+  void open(const OpenFile& file);
+  void open_named(const OpenFile& file);
+  void open_unlinked(const OpenFile& file);
+  void open_pair(const OpenFile& file);
+  void open_timer(const OpenFile& file);
+  void register_interests(const OpenFile& file) const;
+
+  const Description& image_;
+  int image_file_;
+  int lowest_free_;
+  std::uint64_t contents_offset_;
+  std::map<std::int64_t, int> held_;  // For each of the image's numbers, the present one.
+  std::vector<int> kept_;
+};
+
+}  // namespace tocsin::image

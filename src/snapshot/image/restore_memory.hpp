@@ -1,0 +1,23 @@
+// Writes the steps of a script that put an image's mappings and pages in place.
+#pragma once
+
+#include <span>
+
+#include "snapshot/image/description.hpp"
+#include "snapshot/image/script.hpp"
+
+namespace tocsin::image {
+
+struct MemorySources {
+  int image_file = -1;
+  std::span<const int> mapped_files;  // A descriptor for each of the image's.
+  bool keeps_vdso = false;            // The kernel's own pages go where the saved ones were.
+};
+
+// The address space must be empty by the time that these steps run.
+void add_memory_steps(Script& script, const Description& image, const MemorySources& sources);
+
+// An upper bound on the room that those steps take in the script's area.
+[[nodiscard]] std::uint64_t size_of_memory_steps(const Description& image);
+
+}  // namespace tocsin::image

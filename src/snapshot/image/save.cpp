@@ -1,0 +1,95 @@
+// park(), save() and resume() of image.hpp.
+#include <sys/stat.h>
+
+#include "snapshot/image/arrival.hpp"
+#include "snapshot/image/children.hpp"
+#include "snapshot/image/image.hpp"
+#include "snapshot/image/parking.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/process_clock.hpp"
+#include "snapshot/image/save_descriptors.hpp"
+#include "snapshot/image/save_memory.hpp"
+#include "snapshot/image/write_image.hpp"
+
+namespace tocsin::image {
+namespace {
+
+PassedDescriptors passed;
+
+MaybeObstacle note_working_folder(Draft& draft) {
+  std::array<char, PATH_MAX> buffer;
+  const std::string_view path = read_link("/proc/self/cwd", buffer);
+  struct stat status {};
+  if (::stat(buffer.data(), &status) < 0 && errno == ENOENT) {
+    return passing("works in {}, which has been removed; have the program leave it first", path);
+  }
+  draft.header.working_folder = draft.add_text(path);
+  return std::nullopt;
+}
+
+// Not inlined, so that the frame of save() holds nothing that a restored process must destroy.
+[[gnu::noinline]] MaybeObstacle write_all(int file, const Exclusions& exclusions,
+                                          std::uint64_t& size) {
+  const auto draft = Draft::create();
+  if (!draft) return cannot("map memory for saving itself");
+  draft->header.processor = start.processor;
+  draft->header.entry = as_argument(arrive);
+  for (const Thread* thread = departure.saver; thread != nullptr; thread = thread->next) {
+    if (thread->saved_id == start.pid) draft->header.thread_pointer = thread->thread_pointer;
+  }
+  process_clock::save();
+  if (auto obstacle = departure.state.save(departure.saver)) return obstacle;
+  if (auto obstacle = note_working_folder(*draft)) return obstacle;
+  if (auto obstacle = list_descriptors(*draft, exclusions.descriptors, file)) return obstacle;
+  if (auto obstacle = list_memory(*draft, exclusions)) return obstacle;
+  if (draft->overflowed) {
+    return lasting("has too many mappings, open files or scattered pages to save; use more ranks");
+  }
+  return write_image(*draft, file, size);
+}
+
+Saved return_restored() {
+  await_restored_threads();
+  passed = departure.arrival->passed;
+  const Range area = departure.arrival->script_area;
+  ::munmap(area.pointer(), area.size());
+  departure.arrival = nullptr;
+  return {.kind = Saved::Kind::restored, .passed = {passed.data(), passed.size()}};
+}
+
+}  // namespace
+
+MaybeObstacle park() {
+  if (!can_be_saved) {
+    return lasting("runs under a sanitizer, whose memory cannot be saved; build it without one");
+  }
+  // The first look spares the threads a stop. Only the second is sure.
+  if (auto obstacle = check_for_children()) return obstacle;
+  if (auto obstacle = park_threads()) return obstacle;
+  return check_for_children();
+}
+
+Saved save(int file, const Exclusions& exclusions) {
+  const SignalSet blocked = set_blocked(all_signals);
+  Thread self;
+  self.save();
+  self.next = parked_threads();
+  departure.saver = &self;
+  ::getcontext(&self.context);
+
+  Saved saved;
+  if (departure.arrival != nullptr) {
+    saved = return_restored();
+  } else if (std::uint64_t size = 0; const auto obstacle = write_all(file, exclusions, size)) {
+    saved = {.kind = Saved::Kind::refused, .obstacle = *obstacle};
+  } else {
+    saved.size = size;
+  }
+  departure.saver = nullptr;
+  set_blocked(blocked);
+  return saved;
+}
+
+void resume() { release_threads(); }
+
+}  // namespace tocsin::image

@@ -1,0 +1,131 @@
+#include "snapshot/image/save_descriptors.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+
+#include "snapshot/image/devices.hpp"
+#include "snapshot/image/fdinfo.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/save_streams.hpp"
+#include "snapshot/image/start.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using Kind = OpenFile::Kind;
+
+// Status flags belong to the open file description, so a change shows in every duplicate. kcmp(2)
+// would say the same, but containers often forbid it.
+bool is_duplicate(const OpenFile& file, const OpenFile& earlier) {
+  if (file.status_flags != earlier.status_flags) return false;
+  ::fcntl(earlier.number, F_SETFL, earlier.status_flags ^ O_NONBLOCK);
+  const bool has_changed = ::fcntl(file.number, F_GETFL) != file.status_flags;
+  ::fcntl(earlier.number, F_SETFL, earlier.status_flags);
+  return has_changed;
+}
+
+// /dev/null, /dev/urandom and their like, or /dev/tty.
+bool is_stateless_device(const struct stat& status) {
+  return S_ISCHR(status.st_mode) && (major(status.st_rdev) == 1 || status.st_rdev == makedev(5, 0));
+}
+
+// The link count does not tell, since the file may have other names. NFS renames a file that is
+// unlinked while it is open, and removes it at the last close.
+bool is_unlinked(const struct stat& status, std::string_view path) {
+  struct stat named {};
+  return path.substr(path.rfind('/') + 1).starts_with(".nfs") ||
+         (path.ends_with(deleted_suffix) &&
+          (::stat(path.data(), &named) < 0 || named.st_ino != status.st_ino));
+}
+
+Slice add_path(Draft& draft, std::string_view path) {
+  const ShortText own_folder("/proc/{}/", start.pid);
+  const std::size_t offset = draft.blob.size();
+  if (path.starts_with(own_folder.c_str())) {
+    draft.add_text("/proc/self/");
+    path.remove_prefix(std::strlen(own_folder.c_str()));
+  }
+  draft.add_text(path);
+  return draft.since(offset);
+}
+
+MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& status,
+                            std::string_view path) {
+  file.position = std::max<off_t>(::lseek(file.number, 0, SEEK_CUR), 0);
+  file.path = add_path(draft, path);
+  if (S_ISREG(status.st_mode) && is_unlinked(status, path)) {
+    file.kind = Kind::unlinked;
+    if (file.other < 0) file.contents_size = status.st_size;
+    return std::nullopt;
+  }
+  if (status.st_nlink == 0) {
+    return passing("has {} open, which cannot be opened again; have the program close it", path);
+  }
+  file.kind = Kind::named;
+  file.other = start.inherited_as({status.st_dev, status.st_ino}, file.number);
+  return describe_locks(draft, file);
+}
+
+MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& status) {
+  OpenFile& file = draft.open_files[index];
+  const Inode inode = draft.open_inodes[index];
+  std::array<char, PATH_MAX> buffer;
+  const std::string_view name =
+      read_link(ShortText("/proc/self/fd/{}", file.number).c_str(), buffer);
+  const bool is_file = S_ISREG(status.st_mode) || S_ISDIR(status.st_mode);
+  const bool is_kernel_object = name.starts_with("anon_inode:");
+
+  const int inherited_as = start.inherited_as(inode, file.number);
+  if (inherited_as >= 0 && !is_file && !is_kernel_object && !is_own_stream(draft, index)) {
+    file.kind = Kind::inherited;
+    file.other = inherited_as;
+    return std::nullopt;
+  }
+  for (std::size_t earlier = 0; earlier < index; ++earlier) {
+    const OpenFile& candidate = draft.open_files[earlier];
+    if (draft.open_inodes[earlier] != inode || candidate.kind == Kind::placeholder) continue;
+    if (is_duplicate(file, candidate)) {
+      file.kind = Kind::duplicate;
+      file.other = candidate.number;
+      return std::nullopt;
+    }
+    if (candidate.kind == Kind::unlinked) file.other = candidate.number;
+  }
+  if (is_kernel_object) return describe_kernel_object(draft, file, name);
+  if (is_file || is_stateless_device(status)) return describe_file(draft, file, status, name);
+  if (name.starts_with("pipe:")) return describe_pipe(draft, index);
+  if (S_ISSOCK(status.st_mode)) return describe_socket(draft, index);
+  return device_obstacle(name);
+}
+
+}  // namespace
+
+MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int image_file) {
+  // All are listed before any is described, because describing opens more.
+  {
+    NumberReader numbers("/proc/self/fd");
+    while (const auto number = numbers.next()) {
+      if (*number == numbers.descriptor()) continue;
+      struct stat status {};
+      if (::fstat(*number, &status) < 0) return cannot("examine an open file");
+      const bool is_excluded = *number == image_file || std::ranges::count(excluded, *number) > 0;
+      draft.add(draft.open_inodes, is_excluded ? Inode{} : Inode{status.st_dev, status.st_ino});
+      draft.add(draft.open_files, {.number = *number,
+                                   .status_flags = ::fcntl(*number, F_GETFL),
+                                   .descriptor_flags = ::fcntl(*number, F_GETFD)});
+    }
+    if (numbers.failed()) return cannot("list /proc/self/fd");
+  }
+  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
+    if (draft.open_inodes[index] == Inode{}) continue;
+    struct stat status {};
+    if (::fstat(draft.open_files[index].number, &status) < 0) return cannot("examine an open file");
+    if (auto obstacle = describe(draft, index, status)) return obstacle;
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,13 @@
+// Lists the process's descriptors, with all that is needed to open them again.
+#pragma once
+
+#include "snapshot/image/draft.hpp"
+#include "snapshot/image/obstacle.hpp"
+
+namespace tocsin::image {
+
+// `excluded` and `image_file` become placeholders.
+[[nodiscard]] MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded,
+                                             int image_file);
+
+}  // namespace tocsin::image

@@ -1,0 +1,211 @@
+#include "snapshot/image/save_memory.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "snapshot/image/devices.hpp"
+#include "snapshot/image/file_identity.hpp"
+#include "snapshot/image/memory_map.hpp"
+#include "snapshot/image/proc.hpp"
+
+namespace tocsin::image {
+namespace {
+
+// Bits of an entry in /proc/self/pagemap.
+constexpr std::uint64_t page_present = 1ULL << 63;
+constexpr std::uint64_t page_swapped = 1ULL << 62;
+constexpr std::uint64_t page_of_file = 1ULL << 61;
+
+enum class Pages : std::uint8_t { none, written, all };
+
+// Whether one of `ranges` holds the start of `piece`. Shortens `piece` so that the answer is true
+// of all of it.
+bool starts_in(std::span<const Range> ranges, Range& piece) {
+  bool is_inside = false;
+  for (const Range& range : ranges) {
+    if (!range.overlaps(piece)) continue;
+    is_inside |= range.contains(piece.start);
+    piece.end = std::min(piece.end, range.contains(piece.start) ? range.end : range.start);
+  }
+  return is_inside;
+}
+
+bool is_anonymous_shared(std::string_view name) {
+  return name == "/dev/zero (deleted)" || name.starts_with("[anon_shmem:");
+}
+
+class MemoryLister {
+ public:
+  MemoryLister(Draft& draft, const Exclusions& exclusions)
+      : draft_(draft), exclusions_(exclusions) {}
+
+  MaybeObstacle list() {
+    LineReader lines("/proc/self/smaps");
+    while (const auto line = lines.next()) {
+      std::string_view rest = *line;
+      const std::string_view key = take_word(rest);
+      if (!key.ends_with(':')) {
+        begin_mapping(*line);
+      } else if (key == "Anonymous:" || key == "Swap:") {
+        has_written_pages_ |= take_number(rest) > 0;
+      } else if (key == "VmFlags:") {  // The last line about a mapping.
+        mapping_.region.flags |= parse_flags(rest);
+        if (auto obstacle = add_mapping()) return obstacle;
+      }
+    }
+    if (lines.failed()) return cannot("read /proc/self/smaps");
+    return std::nullopt;
+  }
+
+ private:
+  void begin_mapping(std::string_view line) {
+    mapping_ = parse_maps_line(line);
+    const std::size_t size = mapping_.name.copy(name_.data(), name_.size() - 1);
+    name_[size] = '\0';
+    mapping_.name = {name_.data(), size};
+    has_written_pages_ = false;
+  }
+
+  // The kernel merges neighbours, so a mapping may be excluded only in part.
+  MaybeObstacle add_mapping() {
+    const Range whole = mapping_.region.range;
+    if (mapping_.name == "[vsyscall]" || mapping_.name == "[uprobes]") return std::nullopt;
+    if (whole.end > address_space_end) {
+      return lasting("has memory above 128 TiB, which cannot be saved; let the kernel place it");
+    }
+    const Range draft_range = Range::of(&draft_, sizeof draft_);
+    for (Range piece = whole; piece.start < whole.end; piece = {piece.end, whole.end}) {
+      if (starts_in({&draft_range, 1}, piece)) continue;
+      MaybeObstacle obstacle;
+      if (starts_in(exclusions_.omitted, piece)) {
+        obstacle = add_region({.range = piece, .flags = Region::no_reserve}, Pages::none);
+      } else if (starts_in(exclusions_.as_private, piece)) {
+        obstacle = add_copy(piece);
+      } else {
+        obstacle = add_piece(piece);
+      }
+      if (obstacle) return obstacle;
+    }
+    return std::nullopt;
+  }
+
+  MaybeObstacle add_piece(Range piece) {
+    Region region = mapping_.region;
+    region.file_offset += piece.start - region.range.start;
+    region.range = piece;
+    if (region.kind == Region::Kind::vdso) return add_region(region, Pages::all);
+    if (region.kind == Region::Kind::vdso_data) return add_region(region, Pages::none);
+    if (region.kind == Region::Kind::file) return add_file_piece(region);
+    return add_region(region, Pages::written);
+  }
+
+  MaybeObstacle add_file_piece(Region region) {
+    const std::string_view name = mapping_.name;
+    const bool is_shared = (region.flags & Region::shared) != 0;
+    // The process has no children, so nobody else has this memory.
+    if (is_anonymous_shared(name) || name == "/dev/zero") {
+      region.kind = Region::Kind::anonymous;
+      return add_region(region, is_shared ? Pages::all : Pages::written);
+    }
+    if (!name.starts_with('/') || name.starts_with("/[aio]")) return device_obstacle(name);
+
+    const bool is_known = mapping_.inode == last_inode_ && name == last_path();
+    struct stat status {};
+    if (!is_known && ::stat(name_.data(), &status) == 0 && !S_ISREG(status.st_mode)) {
+      return device_obstacle(name);
+    }
+    if (!is_known) {
+      // A file that has been unlinked or replaced cannot be mapped again.
+      if (status.st_ino != mapping_.inode) {
+        if (!is_shared || (region.flags & Region::may_write) == 0) return add_copy(region.range);
+        return passing(
+            "has a writable shared mapping of {}, which other processes may have too; have the "
+            "program keep the file's name, or use MPI_Win_allocate_shared",
+            name);
+      }
+      draft_.add(draft_.mapped_files, {draft_.add_text(name), identify_mapped_file(status)});
+      last_inode_ = mapping_.inode;
+    }
+    region.file = draft_.mapped_files.size() - 1;
+    return add_region(region, is_shared ? Pages::none : Pages::written);
+  }
+
+  std::string_view last_path() {
+    const Slice path = draft_.mapped_files.back().path;
+    return {reinterpret_cast<const char*>(draft_.at(path)), path.size};
+  }
+
+  FileIdentity identify_mapped_file(const struct stat& status) {
+    // Closing any descriptor of a file would release the program's locks on it.
+    const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
+    if (open != draft_.open_inodes.end()) {
+      return identify(draft_.open_files[open - draft_.open_inodes.begin()].number, status);
+    }
+    return identify(Descriptor(::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), status);
+  }
+
+  MaybeObstacle add_copy(Range piece) {
+    const std::uint32_t protection = mapping_.region.protection;
+    // The gaps that the dynamic linker leaves in a library may lie beyond the file's end.
+    return add_region({.range = piece, .protection = protection},
+                      protection != PROT_NONE ? Pages::all : Pages::written);
+  }
+
+  MaybeObstacle add_region(Region region, Pages pages) {
+    const std::size_t first_run = draft_.runs.size();
+    if (pages == Pages::all) draft_.add(draft_.runs, region.range);
+    if (pages == Pages::written && has_written_pages_ && !add_written_pages(region.range)) {
+      return cannot("read /proc/self/pagemap");
+    }
+    region.run_count = draft_.runs.size() - first_run;
+    draft_.add(draft_.regions, region);
+    return std::nullopt;
+  }
+
+  bool add_written_pages(Range range) {
+    Range run{range.start, range.start};
+    for (std::uint64_t page = range.start; page < range.end;) {
+      const std::size_t count = std::min(entries_.size(), (range.end - page) / page_size);
+      const ssize_t size =
+          ::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
+      if (size <= 0) return false;
+      for (const std::uint64_t entry : std::span(entries_).first(size / 8)) {
+        page += page_size;
+        if ((entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0) {
+          run.end = page;
+          continue;
+        }
+        if (run.size() > 0) draft_.add(draft_.runs, run);
+        run = {page, page};
+      }
+    }
+    if (run.size() > 0) draft_.add(draft_.runs, run);
+    return true;
+  }
+
+  Draft& draft_;
+  const Exclusions& exclusions_;
+  Descriptor pagemap_{::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
+  MapsLine mapping_;
+  bool has_written_pages_ = false;
+  std::uint64_t last_inode_ = 0;  // Of the newest mapped file in the draft.
+  std::array<char, PATH_MAX> name_;
+  std::array<std::uint64_t, 2048> entries_;
+};
+
+}  // namespace
+
+MaybeObstacle list_memory(Draft& draft, const Exclusions& exclusions) {
+  return MemoryLister(draft, exclusions).list();
+}
+
+std::uint64_t estimate_size() {
+  const auto kibibytes = [](std::string_view key) {
+    return read_field("/proc/self/status", key).value_or(0);
+  };
+  return (kibibytes("RssAnon:") + kibibytes("RssShmem:") + kibibytes("VmSwap:")) << 10;
+}
+
+}  // namespace tocsin::image

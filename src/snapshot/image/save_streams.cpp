@@ -1,0 +1,164 @@
+#include "snapshot/image/save_streams.hpp"
+
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <poll.h>
+#include <sys/ioctl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include "base/descriptor.hpp"
+#include "snapshot/image/start.hpp"
+
+namespace tocsin::image {
+namespace {
+
+int unread_size(int stream) {
+  int size = 0;
+  ::ioctl(stream, FIONREAD, &size);
+  return size;
+}
+
+template <typename Value>
+Value socket_option(int socket, int name) {
+  Value value{};
+  socklen_t size = sizeof value;
+  ::getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+bool has_hung_up(int stream) {
+  pollfd entry{.fd = stream, .events = POLLRDHUP};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+// The lowest number under which the process has the pipe's other end, or -1.
+int other_end_of_pipe(const Draft& draft, std::size_t index) {
+  for (std::size_t other = 0; other < draft.open_files.size(); ++other) {
+    const int differences =
+        draft.open_files[other].status_flags ^ draft.open_files[index].status_flags;
+    if (draft.open_inodes[other] == draft.open_inodes[index] && (differences & O_ACCMODE) != 0) {
+      return draft.open_files[other].number;
+    }
+  }
+  return -1;
+}
+
+// Whether this process made the socket with socketpair(), which gives neither end a name.
+bool is_of_own_pair(int socket) {
+  sockaddr_storage address{};
+  socklen_t own_size = sizeof address;
+  socklen_t peer_size = sizeof address;
+  return ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &own_size) == 0 &&
+         ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
+         address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t) &&
+         socket_option<ucred>(socket, SO_PEERCRED).pid == start.pid;
+}
+
+// The kernel names a socket's peer only through a module that may not be loaded. So this sends a
+// byte, sees where it arrives, and takes it back. It borrows the end of the blob.
+int find_other_socket(Draft& draft, int socket) {
+  const std::size_t offset = draft.blob.size();
+  const auto is_candidate = [&](std::size_t index) {
+    return draft.open_inodes[index] != Inode{} && is_of_own_pair(draft.open_files[index].number);
+  };
+  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
+    draft.add_object(is_candidate(index) ? unread_size(draft.open_files[index].number) : -1);
+  }
+  int found = -1;
+  if (!draft.overflowed && ::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) {
+    for (std::size_t index = 0; index < draft.open_files.size() && found < 0; ++index) {
+      int size = 0;
+      std::memcpy(&size, &draft.blob[offset + index * sizeof size], sizeof size);
+      const int candidate = draft.open_files[index].number;
+      if (size < 0 || unread_size(candidate) == size) continue;
+      found = candidate;
+      const Slice bytes = draft.add_room(size + 1);
+      ::recv(found, draft.at(bytes), bytes.size, MSG_DONTWAIT);
+      if (bytes.size > 1) ::send(socket, draft.at(bytes), bytes.size - 1, MSG_DONTWAIT);
+    }
+  }
+  draft.blob.resize(offset);
+  return found;
+}
+
+Obstacle socket_obstacle(int socket) {
+  sockaddr_in address{};
+  socklen_t size = sizeof address;
+  const bool is_connected =
+      ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
+  size = sizeof address;
+  if (!is_connected) ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  constexpr std::string_view cure = "which cannot be saved; have the program close it, or use MPI";
+  // Both families have the port in the same place.
+  if (address.sin_family != AF_INET && address.sin_family != AF_INET6) {
+    return passing("has a socket of its own (descriptor {}), {}", socket, cure);
+  }
+  return passing("has a socket of its own (descriptor {}, {} port {}), {}", socket,
+                 is_connected ? "to" : "on", ntohs(address.sin_port), cure);
+}
+
+}  // namespace
+
+bool is_own_stream(const Draft& draft, std::size_t index) {
+  const int number = draft.open_files[index].number;
+  if (number <= STDERR_FILENO) return false;
+  if (::fcntl(number, F_GETPIPE_SZ) > 0) return other_end_of_pipe(draft, index) >= 0;
+  // A library that was loaded late has seen the program's own sockets at its start.
+  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
+    if (start.inherited_as(draft.open_inodes[index], standard) == standard) return false;
+  }
+  return socket_option<int>(number, SO_TYPE) != 0;
+}
+
+MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
+  OpenFile& file = draft.open_files[index];
+  file.kind = OpenFile::Kind::pipe;
+  file.other = other_end_of_pipe(draft, index);
+  if (file.other < 0 && !has_hung_up(file.number)) {
+    return passing(
+        "has a pipe to another process (descriptor {}), which cannot be saved; have the program "
+        "close it, or use a file",
+        file.number);
+  }
+  const int capacity = ::fcntl(file.number, F_GETPIPE_SZ);
+  file.position = capacity;
+  const int size = unread_size(file.number);
+  if ((file.status_flags & O_ACCMODE) != O_RDONLY || size == 0) return std::nullopt;
+
+  std::array<int, 2> ends{};
+  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return cannot("copy a pipe");
+  const Descriptor reader(ends[0]);
+  const Descriptor writer(ends[1]);
+  ::fcntl(writer.get(), F_SETPIPE_SZ, capacity);
+  file.details = draft.add_room(size);
+  if (::tee(file.number, writer.get(), size, SPLICE_F_NONBLOCK) != size ||
+      ::read(reader.get(), draft.at(file.details), file.details.size) != size) {
+    return cannot("copy a pipe");
+  }
+  return std::nullopt;
+}
+
+MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
+  OpenFile& file = draft.open_files[index];
+  if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
+  const int type = socket_option<int>(file.number, SO_TYPE);
+  int unsent_size = 0;
+  ::ioctl(file.number, TIOCOUTQ, &unsent_size);
+  const int size = unread_size(file.number);
+  // Taking datagrams out and putting them back would lose their boundaries.
+  if (type != SOCK_STREAM && (size > 0 || unsent_size > 0)) return socket_obstacle(file.number);
+
+  file.kind = OpenFile::Kind::socket_pair;
+  file.position = type;
+  file.other = find_other_socket(draft, file.number);
+  if (file.other < 0) return socket_obstacle(file.number);
+  file.details = draft.add_room(size);
+  if (size > 0 && ::recv(file.number, draft.at(file.details), file.details.size,
+                         MSG_PEEK | MSG_DONTWAIT) != size) {
+    return socket_obstacle(file.number);
+  }
+  return std::nullopt;
+}
+
+}  // namespace tocsin::image

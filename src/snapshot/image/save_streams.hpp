@@ -1,0 +1,18 @@
+// Pipes and pairs of sockets. They can be saved if the process holds both ends, as an event loop
+// does to wake itself. Their unread bytes are copied, and stay where they are.
+#pragma once
+
+#include "snapshot/image/draft.hpp"
+#include "snapshot/image/obstacle.hpp"
+
+namespace tocsin::image {
+
+// In each of these, `index` names one of the draft's open files.
+
+// Whether it is a pipe with both ends here, or a socket that this process made.
+[[nodiscard]] bool is_own_stream(const Draft& draft, std::size_t index);
+
+[[nodiscard]] MaybeObstacle describe_pipe(Draft& draft, std::size_t index);
+[[nodiscard]] MaybeObstacle describe_socket(Draft& draft, std::size_t index);
+
+}  // namespace tocsin::image

@@ -1,0 +1,56 @@
+#include "snapshot/image/signals.hpp"
+
+#include <bit>
+
+#include "snapshot/image/image.hpp"
+
+extern "C" void tocsin_return_from_signal();
+
+// Unwinders know a signal's frame by exactly these bytes, if no unwind table covers the one before.
+asm(R"(
+    .pushsection .text
+    .hidden tocsin_return_from_signal
+    nop
+tocsin_return_from_signal:
+    movq $15, %rax      # rt_sigreturn
+    syscall
+    .popsection
+)");
+
+namespace tocsin::image {
+
+void handle_park_signal(void (*handler)(int, siginfo_t*, void*)) {
+  constexpr std::uint64_t has_restorer = 0x0400'0000;  // SA_RESTORER.
+  set_action(park_signal, {.handler = handler,
+                           .flags = SA_SIGINFO | SA_RESTART | has_restorer,
+                           .restorer = tocsin_return_from_signal,
+                           .mask = all_signals});
+}
+
+long send_park_signal(pid_t thread) {
+  siginfo_t info{};
+  info.si_signo = park_signal;
+  info.si_code = SI_QUEUE;
+  info.si_value.sival_int = park_signal_value;
+  return system_call(SYS_rt_tgsigqueueinfo, real_pid(), thread, park_signal, &info);
+}
+
+SignalAction claim_pending_signal(SignalSet blocked) {
+  SignalSet pending = 0;
+  system_call(SYS_rt_sigpending, &pending, sizeof pending);
+  for (pending &= ~blocked & ~set_of(park_signal); pending != 0; pending &= pending - 1) {
+    const int signal = std::countr_zero(pending) + 1;
+    const SignalAction action = action_of(signal);
+    const SignalSet wanted = set_of(signal);
+    const timespec no_wait{};
+    siginfo_t info{};
+    if (action.has_handler() &&
+        system_call(SYS_rt_sigtimedwait, &wanted, &info, &no_wait, sizeof wanted) == signal) {
+      system_call(SYS_rt_tgsigqueueinfo, real_pid(), system_call(SYS_gettid), signal, &info);
+      return action;
+    }
+  }
+  return {};
+}
+
+}  // namespace tocsin::image

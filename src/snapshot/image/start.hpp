@@ -1,0 +1,36 @@
+// What a process was given by whoever started it. None of it is saved: a restored process takes
+// over what the new process was given.
+#pragma once
+
+#include <sched.h>
+
+#include <boost/container/static_vector.hpp>
+
+#include "snapshot/image/draft.hpp"
+#include "snapshot/image/host.hpp"
+
+namespace tocsin::image {
+
+struct Start {
+  struct Inherited {
+    int number = 0;
+    Inode inode;
+  };
+
+  [[nodiscard]] static Start of_this_process();
+
+  // The number under which the process was started with this file, or -1. A terminal is inherited
+  // under several, and then `preferred` wins.
+  [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
+
+  boost::container::static_vector<Inherited, 64> descriptors;
+  cpu_set_t cores{};
+  Processor processor;
+  Range vdso;  // Its code.
+  pid_t pid = 0;
+};
+
+// Its pid is zero until note_start().
+extern Start start;
+
+}  // namespace tocsin::image

@@ -1,0 +1,48 @@
+// What the kernel knows of a thread, beyond its registers and its signal mask.
+#pragma once
+
+#include <linux/futex.h>
+#include <sched.h>
+#include <ucontext.h>
+
+#include <array>
+#include <atomic>
+#include <csignal>
+
+#include "snapshot/image/signals.hpp"
+
+namespace tocsin::image {
+
+// It lives on the stack of the thread that it describes, while that thread is parked or saving.
+struct Thread {
+  // Only the thread itself calls these two.
+  void save();
+  void restore(bool keeps_cores);
+
+  // The id in the C library's record of the thread, and so in the locks that the thread holds.
+  [[nodiscard]] pid_t known_id() const { return id_address != nullptr ? *id_address : saved_id; }
+
+  ucontext_t context;  // Where a restored thread goes on.
+  Thread* next = nullptr;
+  std::atomic<std::uint32_t> is_released = 0;
+
+  pid_t saved_id = 0;
+  pid_t restored_id = 0;
+  std::uint64_t thread_pointer = 0;
+  pid_t* id_address = nullptr;
+  robust_list_head* robust_list = nullptr;
+  bool has_rseq = false;
+  stack_t signal_stack{};
+  SignalSet pending_signals = 0;
+  std::array<char, 16> name{};
+  cpu_set_t cores{};
+  int nice = 0;
+};
+
+// Finds the C library's area for restartable sequences. It takes the dynamic linker's lock.
+void locate_rseq();
+
+// Stops the kernel from writing to the calling thread's storage, which is about to be replaced.
+void detach_thread_storage();
+
+}  // namespace tocsin::image

@@ -1,0 +1,93 @@
+#include "snapshot/image/tracer_hooks.hpp"
+
+#include <sys/ptrace.h>
+#include <sys/uio.h>
+#include <sys/user.h>
+
+#include <bit>
+#include <cerrno>
+#include <optional>
+#include <utility>
+
+#include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/old_ids.hpp"
+#include "snapshot/image/signals.hpp"
+
+namespace tocsin::image {
+namespace {
+
+// The results by which the kernel marks a call for restarting. A process never sees them.
+constexpr long restart_if_asked = -512;      // ERESTARTSYS.
+constexpr long restart_if_unhandled = -514;  // ERESTARTNOHAND.
+constexpr long restart_by_block = -516;      // ERESTART_RESTARTBLOCK.
+
+std::optional<Mailbox> read_mailbox(pid_t thread) {
+  Mailbox mailbox;
+  const iovec local{&mailbox, sizeof mailbox};
+  const iovec remote{reinterpret_cast<void*>(Mailbox::address), sizeof mailbox};
+  if (::process_vm_readv(thread, &local, 1, &remote, 1, 0) != sizeof mailbox ||
+      mailbox.magic != Mailbox::valid) {
+    return std::nullopt;
+  }
+  return mailbox;
+}
+
+// After any other stop, a sleep goes on as restart_syscall(2), which hides what it was. So its
+// number is kept just beyond the stack's red zone, where nothing else writes while the call lasts.
+long original_number(pid_t thread, const user_regs_struct& registers) {
+  const std::uint64_t place = registers.rsp - 136;
+  const std::uint64_t seal = registers.rip << 16;
+  if (registers.orig_rax != SYS_restart_syscall) {
+    ::ptrace(PTRACE_POKEDATA, thread, place, seal | registers.orig_rax);
+    return static_cast<long>(registers.orig_rax);
+  }
+  const std::uint64_t number = ::ptrace(PTRACE_PEEKDATA, thread, place, nullptr) ^ seal;
+  return number < 1 << 16 ? static_cast<long>(number) : SYS_restart_syscall;
+}
+
+Interruption interruption_of(pid_t thread) {
+  using Kind = Interruption::Kind;
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return {};
+  const auto number = static_cast<std::int16_t>(registers.orig_rax);
+  const auto result = static_cast<long>(registers.rax);
+  if (number < 0) return {};
+  if (result == restart_by_block) {
+    return {Kind::resumable, static_cast<std::int16_t>(original_number(thread, registers))};
+  }
+  if (result == restart_if_asked) return {Kind::restarted, number};
+  if (result == restart_if_unhandled || result == -EINTR) return {Kind::failed, number};
+  return {Kind::returned, number};
+}
+
+}  // namespace
+
+void on_signal_stop(pid_t thread, int signal) {
+  const Interruption interruption = interruption_of(thread);
+  siginfo_t info{};
+  if (signal == 0 || ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0) return;
+  if (is_park_request(info)) {
+    info.si_errno = std::bit_cast<int>(interruption);
+  } else if (info.si_code == SI_TKILL || info.si_code == SI_USER) {
+    // The C library ignores a cancellation whose sender is not getpid().
+    const auto mailbox = read_mailbox(thread);
+    if (!mailbox || info.si_pid != mailbox->real_pid) return;
+    info.si_pid = mailbox->first_pid;
+  } else {
+    return;
+  }
+  ::ptrace(PTRACE_SETSIGINFO, thread, nullptr, &info);
+}
+
+bool on_seccomp_stop(pid_t thread, std::uint64_t data) {
+  if ((data & divert_flag) == 0) return false;
+  // A program that the restored process has run inherits the filter, but has no mailbox.
+  const auto mailbox = read_mailbox(thread);
+  user_regs_struct registers{};
+  if (!mailbox || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return false;
+  registers.rax = std::exchange(registers.orig_rax, -1);  // The kernel skips call number -1.
+  registers.rcx = std::exchange(registers.rip, mailbox->translator);
+  return ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers) == 0;
+}
+
+}  // namespace tocsin::image

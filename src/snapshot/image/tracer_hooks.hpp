@@ -1,0 +1,21 @@
+// What the tracer of a process does for its images. Only a tracer can see which system call a
+// signal interrupted, or divert one to the process's own code. These functions keep no state.
+#pragma once
+
+#include <sys/types.h>
+
+#include <cstdint>
+
+namespace tocsin::image {
+
+// Call it when `thread` is about to be given `signal`, and with 0 when it joins a group stop.
+void on_signal_stop(pid_t thread, int signal);
+
+// Set in the data of the seccomp stops that a restored process asks for. See old_ids.hpp.
+inline constexpr std::uint32_t divert_flag = 0x8000;
+
+// Call it at each seccomp stop. True means that the call will not be made now, and that the thread
+// should only be continued. If the call is made later, it stops again, with other filters' data.
+[[nodiscard]] bool on_seccomp_stop(pid_t thread, std::uint64_t data);
+
+}  // namespace tocsin::image

@@ -1,0 +1,164 @@
+#include <dirent.h>
+#include <fcntl.h>
+#include <sys/epoll.h>
+#include <sys/eventfd.h>
+#include <sys/file.h>
+#include <sys/signalfd.h>
+#include <sys/socket.h>
+#include <sys/timerfd.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "base/descriptor.hpp"
+#include "harness.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using Descriptors = ImageTest;
+
+void put(const Descriptor& file, std::string_view text) {
+  ASSERT_EQ(::write(file.get(), text.data(), text.size()), text.size());
+}
+
+std::string get(const Descriptor& file, std::size_t size = 100) {
+  std::string text(size, '\0');
+  text.resize(std::max<ssize_t>(::read(file.get(), text.data(), size), 0));
+  return text;
+}
+
+Descriptor open(const std::filesystem::path& path, int flags) {
+  return Descriptor(::open(path.c_str(), flags, 0600));
+}
+
+struct Pair {
+  explicit Pair(int socket_type = 0) {
+    std::array<int, 2> ends{};
+    EXPECT_EQ(
+        socket_type != 0 ? ::socketpair(AF_UNIX, socket_type, 0, ends.data()) : ::pipe(ends.data()),
+        0);
+    first.reset(ends[0]);
+    second.reset(ends[1]);
+  }
+  Descriptor first;
+  Descriptor second;
+};
+
+TEST_F(Descriptors, FilesKeepTheirOffsetsFlagsAndDuplicates) {
+  const Descriptor writer = open(folder / "a file", O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC);
+  put(writer, "0123456789");
+  const Descriptor reader = open(folder / "a file", O_RDONLY);
+  const Descriptor separate = open(folder / "a file", O_RDONLY);
+  const Descriptor duplicate(::dup(reader.get()));
+  const Descriptor appender = open(folder / "a file", O_WRONLY | O_APPEND);
+  const Descriptor random = open("/dev/urandom", O_RDONLY);
+  const Descriptor status = open("/proc/self/status", O_RDONLY);
+  EXPECT_EQ(get(reader, 2), "01");
+
+  for (int round = 0; round < 2; ++round) crash_and_restore();
+  EXPECT_EQ(get(duplicate, 2), "23");
+  EXPECT_EQ(get(reader, 2), "45");
+  put(writer, "w");
+  put(appender, "a");
+  EXPECT_EQ(get(separate), "0123456789wa");
+  EXPECT_EQ(::fcntl(writer.get(), F_GETFD), FD_CLOEXEC);
+  EXPECT_EQ(::fcntl(reader.get(), F_GETFD), 0);
+  EXPECT_EQ(get(random, 8).size(), 8);
+  EXPECT_EQ(get(status, 5), "Name:");
+}
+
+TEST_F(Descriptors, TheWorkingFolderAndOpenFoldersComeBack) {
+  const auto before = std::filesystem::current_path();
+  std::filesystem::current_path(folder);
+  const Descriptor opened = open(".", O_RDONLY | O_DIRECTORY);
+  crash_and_restore();
+  std::ofstream("new") << "text";
+  EXPECT_EQ(get(Descriptor(::openat(opened.get(), "new", O_RDONLY))), "text");
+  std::filesystem::current_path(before);
+}
+
+TEST_F(Descriptors, AnUnlinkedFileGoesBackToWhatItHeld) {
+  const Descriptor writer = open(folder / "scratch", O_WRONLY | O_CREAT);
+  const Descriptor reader = open(folder / "scratch", O_RDONLY);
+  std::filesystem::remove(folder / "scratch");
+  put(writer, "before ");
+  crash_and_restore([&] { std::ignore = ::pwrite(writer.get(), "spoilt", 6, 0); });
+  put(writer, "after");
+  EXPECT_EQ(get(reader), "before after");
+  EXPECT_TRUE(std::filesystem::is_empty(folder));
+}
+
+TEST_F(Descriptors, LocksAreTakenAgain) {
+  const Descriptor whole = open(folder / "whole", O_RDWR | O_CREAT);
+  const Descriptor part = open(folder / "part", O_RDWR | O_CREAT);
+  ASSERT_EQ(::flock(whole.get(), LOCK_EX), 0);
+  struct flock lock = {.l_type = F_WRLCK, .l_start = 10, .l_len = 5};
+  ASSERT_EQ(::fcntl(part.get(), F_SETLK, &lock), 0);
+
+  crash_and_restore();
+  EXPECT_EQ(::flock(open(folder / "whole", O_RDWR).get(), LOCK_SH | LOCK_NB), -1);
+  lock = {.l_type = F_RDLCK};
+  ASSERT_EQ(::fcntl(part.get(), F_OFD_GETLK, &lock), 0);
+  EXPECT_THAT((std::array<off_t, 3>{lock.l_type, lock.l_start, lock.l_len}),
+              testing::ElementsAre(F_WRLCK, 10, 5));
+}
+
+TEST_F(Descriptors, PipesAndSocketPairsKeepTheirUnreadBytes) {
+  Pair pipe;
+  Pair ended;
+  const Pair one(SOCK_STREAM);
+  const Pair two(SOCK_STREAM | SOCK_NONBLOCK);
+  const Pair datagrams(SOCK_DGRAM);
+  put(pipe.second, "pipe");
+  put(ended.second, "last");
+  ended.second.reset();
+  put(one.first, "there");
+  put(one.second, "back");
+  put(two.second, "two");
+
+  ASSERT_EQ(checkpoint(), "");
+  crash_and_restore();
+  put(pipe.second, "!");
+  EXPECT_EQ(get(pipe.first), "pipe!");
+  EXPECT_EQ(get(ended.first), "last");
+  EXPECT_EQ(get(ended.first), "");
+  EXPECT_EQ(get(one.second), "there");
+  EXPECT_EQ(get(one.first), "back");
+  EXPECT_EQ(get(two.first), "two");
+  EXPECT_EQ(get(two.second), "");
+  put(datagrams.first, "one");
+  EXPECT_EQ(get(datagrams.second), "one");
+}
+
+TEST_F(Descriptors, AnEventLoopGoesOn) {
+  const Descriptor counter(::eventfd(7, 0));
+  const Descriptor semaphore(::eventfd(2, EFD_SEMAPHORE));
+  const Descriptor timer(::timerfd_create(CLOCK_MONOTONIC, 0));
+  const itimerspec setting{.it_interval = {0, 1'000'000}, .it_value = {0, 1'000'000}};
+  ::timerfd_settime(timer.get(), 0, &setting, nullptr);
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGUSR2);
+  ::sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const Descriptor signal_reader(::signalfd(-1, &signals, 0));
+  const Descriptor epoll(::epoll_create1(0));
+  epoll_event event{.events = EPOLLIN, .data = {.u64 = 0xabcdef0123}};
+  ::epoll_ctl(epoll.get(), EPOLL_CTL_ADD, signal_reader.get(), &event);
+  ::raise(SIGUSR2);
+
+  ASSERT_EQ(checkpoint(), "");
+  crash_and_restore();
+  EXPECT_EQ(get(counter, 8)[0], 7);
+  EXPECT_EQ(get(semaphore, 8)[0], 1);
+  EXPECT_EQ(get(semaphore, 8)[0], 1);
+  for (int count = 0; count < 2; ++count) EXPECT_EQ(get(timer, 8).size(), 8);
+  event = {};
+  ASSERT_EQ(::epoll_wait(epoll.get(), &event, 1, 0), 1);
+  EXPECT_EQ(std::uint64_t{event.data.u64}, 0xabcdef0123);
+  EXPECT_EQ(get(signal_reader, sizeof(signalfd_siginfo))[0], SIGUSR2);
+  ::sigprocmask(SIG_UNBLOCK, &signals, nullptr);
+}
+
+}  // namespace
+}  // namespace tocsin::image

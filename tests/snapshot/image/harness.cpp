@@ -1,0 +1,151 @@
+#include "harness.hpp"
+
+#include <sys/mman.h>
+#include <sys/ptrace.h>
+#include <sys/wait.h>
+
+#include <fstream>
+#include <thread>
+
+#include "base/error.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
+
+namespace tocsin::image {
+namespace {
+
+constexpr int image_number = 100;
+constexpr int crash_status = 42;
+constexpr const char* role_variable = "IMAGE_TEST_ROLE";
+
+std::uint64_t newest_size = 0;
+
+// Returns the program's exit status, or 128 plus its fatal signal.
+int run_traced(char** arguments, const char* role) {
+  std::array<int, 2> gate{};
+  checked(::pipe(gate.data()), "make a pipe");
+  const pid_t child = checked(::fork(), "fork");
+  if (child == 0) {
+    ::close(gate[1]);
+    char byte = 0;
+    if (::read(gate[0], &byte, 1) < 0) ::_exit(1);
+    ::close(gate[0]);
+    ::setenv(role_variable, role, 1);
+    ::execv("/proc/self/exe", arguments);
+    ::_exit(1);
+  }
+  checked(::ptrace(PTRACE_SEIZE, child, nullptr,
+                   PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK |
+                       PTRACE_O_TRACESECCOMP | PTRACE_O_EXITKILL),
+          "trace the tests");
+  ::close(gate[0]);
+  ::close(gate[1]);
+  while (true) {
+    int status = 0;
+    const pid_t thread = checked(::waitpid(-1, &status, __WALL), "wait for the tests");
+    if (!WIFSTOPPED(status)) {
+      if (thread == child) return WIFEXITED(status) ? WEXITSTATUS(status) : 128 + WTERMSIG(status);
+      continue;
+    }
+    const int event = status >> 16;
+    const int signal = event == 0 ? WSTOPSIG(status) : 0;
+    if (event == PTRACE_EVENT_SECCOMP) {
+      unsigned long data = 0;
+      ::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data);
+      std::ignore = on_seccomp_stop(thread, data);
+    } else if (event == 0) {
+      on_signal_stop(thread, signal);
+    }
+    ::ptrace(PTRACE_CONT, thread, nullptr, signal);
+  }
+}
+
+int supervise(char** arguments) {
+  const int file = checked(::memfd_create("image", MFD_CLOEXEC), "make a memory file");
+  checked(::dup2(file, image_number), "renumber the memory file");
+  int status = run_traced(arguments, "first");
+  while (status == crash_status) status = run_traced(arguments, "restored");
+  return status;
+}
+
+std::string save_from_thread(const Exclusions& exclusions,
+                             const std::function<void()>& if_written) {
+  std::string text;
+  std::thread([&] {
+    sigset_t all;
+    ::sigfillset(&all);
+    ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+    std::optional<Obstacle> obstacle = park();
+    // On a busy machine, a thread may not get to run for longer than park() waits.
+    while (obstacle && obstacle->text.starts_with("has a thread")) {
+      resume();
+      obstacle = park();
+    }
+    if (!obstacle) {
+      const Saved saved = save(image_number, exclusions);
+      if (saved.kind == Saved::Kind::restored) {
+        ::dup2(saved.passed[0], image_number);
+        ::close(saved.passed[0]);
+      }
+      if (saved.kind == Saved::Kind::refused) obstacle = saved.obstacle;
+      if (saved.kind == Saved::Kind::written) {
+        newest_size = saved.size;
+        if_written();
+      }
+    }
+    resume();
+    if (obstacle) text = obstacle->text;
+  }).join();
+  return text;
+}
+
+}  // namespace
+
+void ImageTest::SetUp() {
+  if (!can_be_saved) GTEST_SKIP() << "a sanitizer's memory cannot be saved";
+  std::string name = std::filesystem::temp_directory_path() / "tocsin-image-XXXXXX";
+  folder = ::mkdtemp(name.data());
+}
+
+void ImageTest::TearDown() {
+  if (!folder.empty()) std::filesystem::remove_all(folder);
+}
+
+int image_file() { return image_number; }
+
+std::uint64_t image_size() { return newest_size; }
+
+std::string checkpoint(const Exclusions& exclusions) {
+  return save_from_thread(exclusions, [] {});
+}
+
+void crash_and_restore(const std::function<void()>& while_parked, const Exclusions& exclusions) {
+  const pid_t pid = real_pid();
+  const std::string obstacle = save_from_thread(exclusions, [&] {
+    if (while_parked) while_parked();
+    ::_exit(crash_status);
+  });
+  EXPECT_EQ(obstacle, "");
+  EXPECT_NE(real_pid(), pid);
+}
+
+void await_sleep(pid_t thread) {
+  for (std::string line; line.find(") S ") == std::string::npos; std::this_thread::yield()) {
+    std::getline(std::ifstream(fmt::format("/proc/self/task/{}/stat", thread)), line);
+  }
+}
+
+}  // namespace tocsin::image
+
+int main(int count, char** arguments) {
+  using namespace tocsin::image;
+  const char* role = std::getenv(role_variable);
+  // LeakSanitizer cannot work under a tracer.
+  if (role == nullptr && can_be_saved) return supervise(arguments);
+  if (role != nullptr && std::string_view(role) == "restored") {
+    std::thread(::pause).detach();  // As a library's constructor might.
+    restore(image_number, 0, std::array{image_number});
+  }
+  note_start();
+  testing::InitGoogleMock(&count, arguments);
+  return RUN_ALL_TESTS();
+}

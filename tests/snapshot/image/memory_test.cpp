@@ -1,0 +1,170 @@
+#include <dlfcn.h>
+#include <fcntl.h>
+#include <sys/mman.h>
+
+#include <cfenv>
+#include <fstream>
+#include <numeric>
+
+#include "base/descriptor.hpp"
+#include "harness.hpp"
+#include "snapshot/image/description.hpp"
+#include "snapshot/image/memory_map.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using Memory = ImageTest;
+constexpr int read_write = PROT_READ | PROT_WRITE;
+
+char* map(std::size_t size, int flags, int file = -1, int protection = read_write) {
+  void* address =
+      ::mmap(nullptr, size, protection, flags | (file < 0 ? MAP_ANONYMOUS : 0), file, 0);
+  TOCSIN_ASSERT(address != MAP_FAILED);
+  return static_cast<char*>(address);
+}
+
+char* map_file(const std::filesystem::path& path, std::size_t size, int flags) {
+  std::ofstream(path) << std::string(size, 'f');
+  return map(size, flags, Descriptor(::open(path.c_str(), O_RDWR)).get());
+}
+
+Region region_at(const void* address) {
+  std::ifstream maps("/proc/self/maps");
+  for (std::string line; std::getline(maps, line);) {
+    const Region region = parse_maps_line(line).region;
+    if (region.range.contains(reinterpret_cast<std::uint64_t>(address))) return region;
+  }
+  return {};
+}
+
+[[gnu::noinline]] int use_stack(int depth) {
+  volatile char frame[4096] = {1};
+  return depth == 0 ? 0 : use_stack(depth - 1) + frame[0];
+}
+
+TEST_F(Memory, TheHeapAndTheStackComeBackAndCanGrow) {
+  std::vector<int> numbers(5'000'000);
+  std::iota(numbers.begin(), numbers.end(), 0);
+  std::fesetround(FE_UPWARD);
+  for (int round = 0; round < 3; ++round) {
+    crash_and_restore();
+    EXPECT_EQ(std::accumulate(numbers.begin(), numbers.end(), 0L), 12'499'997'500'000);
+    EXPECT_EQ(use_stack(200 * (round + 1)), 200 * (round + 1));
+    auto* end = static_cast<char*>(::sbrk(1 << 20));
+    end[(1 << 20) - 1] = 1;
+    EXPECT_EQ(::sbrk(0), end + (1 << 20));
+  }
+  EXPECT_EQ(std::fegetround(), FE_UPWARD);
+  std::fesetround(FE_TONEAREST);
+}
+
+TEST_F(Memory, UntouchedPagesAndUnchangedPagesOfFilesAreLeftOut) {
+  ASSERT_EQ(checkpoint(), "");
+  const std::uint64_t size_before = image_size();
+  char* sparse = map(1 << 30, MAP_PRIVATE | MAP_NORESERVE);
+  ::madvise(sparse, 1 << 30, MADV_NOHUGEPAGE);
+  sparse[500 << 20] = 's';
+  char* file = map_file(folder / "input", 40 << 20, MAP_PRIVATE);
+  EXPECT_EQ(std::count(file, file + (40 << 20), 'f'), 40 << 20);
+  file[5000] = 'w';
+
+  ASSERT_EQ(checkpoint(), "");
+  EXPECT_LT(image_size(), size_before + (20 << 20));
+  crash_and_restore();
+  EXPECT_EQ(sparse[500 << 20], 's');
+  EXPECT_EQ(sparse[0], 0);
+  EXPECT_EQ(std::string_view(file + 4999, 3), "fwf");
+  EXPECT_EQ(file[30 << 20], 'f');
+  ::munmap(file, 40 << 20);
+}
+
+TEST_F(Memory, PagesKeepTheirContentsBehindTheirProtection) {
+  char* pages = map(2 * page_size, MAP_PRIVATE);
+  pages[0] = 'n';
+  pages[page_size] = 'r';
+  ::mprotect(pages, page_size, PROT_NONE);
+  ::mprotect(pages + page_size, page_size, PROT_READ);
+  crash_and_restore();
+  EXPECT_EQ(region_at(pages).protection, PROT_NONE);
+  EXPECT_EQ(region_at(pages + page_size).protection, PROT_READ);
+  ::mprotect(pages, page_size, PROT_READ);
+  EXPECT_EQ(pages[0], 'n');
+  EXPECT_EQ(pages[page_size], 'r');
+}
+
+TEST_F(Memory, AMappingOutlivesItsFile) {
+  char* file = map_file(folder / "gone", 2 * page_size, MAP_PRIVATE);
+  std::filesystem::remove(folder / "gone");
+  crash_and_restore();
+  EXPECT_EQ(file[page_size], 'f');
+}
+
+TEST_F(Memory, ASharedMappingStillWritesToItsFile) {
+  char* file = map_file(folder / "output", page_size, MAP_SHARED);
+  char* anonymous = map(page_size, MAP_SHARED);
+  *anonymous = 'a';
+  crash_and_restore();
+  *file = *anonymous;
+  EXPECT_EQ(std::ifstream(folder / "output").get(), 'a');
+  ::munmap(file, page_size);
+}
+
+TEST_F(Memory, ExcludedRangesComeBackReservedOrPrivate) {
+  char* merged = map(3 * page_size, MAP_PRIVATE);
+  std::fill_n(merged, 3 * page_size, 'm');
+  const Descriptor file(::memfd_create("ring", 0));
+  ASSERT_EQ(::ftruncate(file.get(), page_size), 0);
+  char* ring = map(page_size, MAP_SHARED, file.get());
+  *ring = 'r';
+
+  crash_and_restore({}, {.descriptors = std::array{file.get()},
+                         .omitted = std::array{Range::of(merged + page_size, 1)},
+                         .as_private = std::array{Range::of(ring, 1)}});
+  EXPECT_EQ(merged[0], 'm');
+  EXPECT_EQ(merged[2 * page_size], 'm');
+  EXPECT_EQ(region_at(merged + page_size).protection, PROT_NONE);
+  EXPECT_NE(region_at(merged + page_size).range.size(), 0);
+  EXPECT_EQ(*ring, 'r');
+  EXPECT_EQ(region_at(ring).flags & Region::shared, 0);
+  EXPECT_EQ(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", file.get())),
+            "/dev/null");
+}
+
+TEST_F(Memory, LibrariesAreLoadedBeforeAndAfter) {
+  void* before = ::dlopen("libresolv.so.2", RTLD_NOW);
+  ASSERT_NE(before, nullptr);
+  crash_and_restore();
+  const auto get16 = reinterpret_cast<unsigned (*)(const char*)>(::dlsym(before, "ns_get16"));
+  EXPECT_EQ(get16("\1\2"), 0x102);
+  EXPECT_NE(::dlopen("libanl.so.1", RTLD_NOW), nullptr);
+  EXPECT_THROW(throw Error("unwinding works too"), Error);
+}
+
+// Changes a byte of the saved vDSO that nothing reads, so that it seems to be another kernel's.
+void disguise_vdso() {
+  const Description image = Description::read(image_file(), 0);
+  std::uint64_t offset = image.pages_offset;
+  const Range* run = image.runs.data();
+  for (const Region& region : image.regions) {
+    if (region.kind == Region::Kind::vdso) break;
+    for (std::uint32_t count = 0; count < region.run_count; ++count) offset += run++->size();
+  }
+  TOCSIN_ASSERT(::pwrite(image_file(), "x", 1, static_cast<off_t>(offset) + 15) == 1);
+}
+
+TEST_F(Memory, ClocksWorkUnderAnotherKernel) {
+  using namespace std::chrono;
+  for (const bool is_other_kernel : {true, false, true}) {
+    const auto steady = steady_clock::now();
+    const auto day = system_clock::now();
+    // The only other thread is parked in a join, and holds no lock of the allocator.
+    crash_and_restore(is_other_kernel ? disguise_vdso : std::function<void()>());
+    EXPECT_GT(steady_clock::now(), steady);
+    EXPECT_LT(abs(system_clock::from_time_t(std::time(nullptr)) - day), 1h);
+    EXPECT_GE(::sched_getcpu(), 0);
+  }
+}
+
+}  // namespace
+}  // namespace tocsin::image

@@ -1,0 +1,176 @@
+#include <pthread.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+
+#include <atomic>
+#include <csignal>
+#include <fstream>
+#include <latch>
+#include <mutex>
+#include <shared_mutex>
+#include <thread>
+
+#include "harness.hpp"
+
+namespace tocsin::image {
+namespace {
+
+using Threads = ImageTest;
+
+thread_local int own_number = 0;
+
+TEST_F(Threads, BusyThreadsKeepTheirRegistersAndLocalStorage) {
+  std::atomic<bool> is_done = false;
+  std::recursive_mutex mutex;
+  long total = 0;
+  std::atomic<long> sum_of_counts = 0;
+  std::vector<std::jthread> threads;
+  for (int number = 1; number <= 4; ++number) {
+    threads.emplace_back([&, number] {
+      sigset_t all;
+      ::sigfillset(&all);
+      ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      own_number = number;
+      long count = 0;
+      double halves = 0;
+      for (; !is_done; ++count, halves += 0.5) {
+        const std::scoped_lock outer(mutex);
+        const std::scoped_lock inner(mutex);
+        total += std::ssize(std::string(100, 'x')) / 100;
+      }
+      EXPECT_EQ(own_number, number);
+      EXPECT_EQ(halves * 2, count);
+      sum_of_counts += count;
+    });
+  }
+  for (int round = 0; round < 5; ++round) crash_and_restore();
+  is_done = true;
+  threads.clear();
+  EXPECT_EQ(total, sum_of_counts);
+}
+
+TEST_F(Threads, ThreadsMayComeAndGoAndReadTheClock) {
+  std::atomic<bool> is_done = false;
+  const std::jthread spawner([&] {
+    while (!is_done) std::thread([] { std::thread([] {}).join(); }).join();
+  });
+  const std::jthread reader([&] {
+    for (auto last = std::chrono::steady_clock::now(); !is_done;) {
+      const auto before = std::exchange(last, std::chrono::steady_clock::now());
+      EXPECT_LE(before, last);
+    }
+  });
+  for (int round = 0; round < 5; ++round) {
+    EXPECT_EQ(checkpoint(), "");
+    crash_and_restore();
+  }
+  is_done = true;
+}
+
+TEST_F(Threads, LocksThatHoldAThreadIdCanBeUnlocked) {
+  pthread_mutex_t recursive = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
+  pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
+  std::shared_mutex shared;
+  ::pthread_mutex_lock(&recursive);
+  ::pthread_mutex_lock(&checked);
+  shared.lock();
+  crash_and_restore();
+  EXPECT_EQ(::pthread_mutex_trylock(&recursive), 0);
+  EXPECT_EQ(::pthread_mutex_unlock(&recursive), 0);
+  EXPECT_EQ(::pthread_mutex_unlock(&recursive), 0);
+  EXPECT_EQ(::pthread_mutex_unlock(&checked), 0);
+  shared.unlock();
+  std::thread([&] { EXPECT_TRUE(shared.try_lock()); }).join();
+}
+
+TEST_F(Threads, TheProcessKeepsItsFirstId) {
+  const pid_t pid = ::getpid();
+  for (int round = 0; round < 2; ++round) {
+    crash_and_restore();
+    EXPECT_EQ(::getpid(), pid);
+    EXPECT_EQ(::syscall(SYS_gettid), pid);
+    EXPECT_EQ(::kill(pid, 0), 0);
+    pid_t shown = 0;
+    std::ifstream(fmt::format("/proc/{}/stat", pid)) >> shown;
+    EXPECT_EQ(shown, real_pid());
+  }
+  const pid_t child = ::fork();
+  if (child == 0) ::_exit(::getpid() == real_pid() ? 0 : 1);
+  int status = -1;
+  EXPECT_EQ(::waitpid(child, &status, 0), child);
+  EXPECT_EQ(status, 0);
+  EXPECT_EQ(std::system("kill -0 $$"), 0);
+}
+
+TEST_F(Threads, AThreadCanStillBeSignalledExaminedAndCancelled) {
+  static std::latch signalled(1);
+  std::signal(SIGUSR1, [](int) { signalled.count_down(); });
+  pthread_t thread{};
+  const auto sleep_for_ever = [](void*) -> void* {
+    while (true) ::pause();
+  };
+  ASSERT_EQ(::pthread_create(&thread, nullptr, sleep_for_ever, nullptr), 0);
+  crash_and_restore();
+
+  cpu_set_t cores;
+  EXPECT_EQ(::pthread_getaffinity_np(thread, sizeof cores, &cores), 0);
+  clockid_t clock = 0;
+  timespec time{};
+  EXPECT_EQ(::pthread_getcpuclockid(thread, &clock), 0);
+  EXPECT_EQ(::clock_gettime(clock, &time), 0);
+  EXPECT_EQ(::pthread_kill(thread, SIGUSR1), 0);
+  signalled.wait();
+  ASSERT_EQ(checkpoint(), "");
+  EXPECT_EQ(::pthread_cancel(thread), 0);
+  EXPECT_EQ(::pthread_join(thread, nullptr), 0);
+}
+
+TEST_F(Threads, SettingsOfTheProcessAndItsThreadsComeBack) {
+  const mode_t mask = ::umask(0123);
+  rlimit limit{};
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  limit.rlim_cur = 345;
+  ::setrlimit(RLIMIT_NOFILE, &limit);
+  static std::array<char, 1 << 16> signal_stack;
+  stack_t stack{.ss_sp = signal_stack.data(), .ss_size = signal_stack.size()};
+  ::sigaltstack(&stack, nullptr);
+  ::pthread_setname_np(::pthread_self(), "renamed");
+
+  crash_and_restore();
+  EXPECT_EQ(::umask(mask), 0123);
+  ::getrlimit(RLIMIT_NOFILE, &limit);
+  EXPECT_EQ(limit.rlim_cur, 345);
+  ::sigaltstack(nullptr, &stack);
+  EXPECT_EQ(stack.ss_sp, signal_stack.data());
+  std::array<char, 16> name{};
+  ::pthread_getname_np(::pthread_self(), name.data(), name.size());
+  EXPECT_STREQ(name.data(), "renamed");
+}
+
+TEST_F(Threads, TimersGoOnTicking) {
+  static std::atomic<int> alarms = 0;
+  static std::atomic<int> expirations = 0;
+  std::signal(SIGALRM, [](int) { ++alarms; });
+  const itimerval interval{.it_interval = {0, 5000}, .it_value = {0, 5000}};
+  ::setitimer(ITIMER_REAL, &interval, nullptr);
+  sigevent event{.sigev_notify = SIGEV_THREAD};
+  event.sigev_notify_function = [](sigval) { ++expirations; };
+  timer_t timer{};
+  ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+  ::timer_delete(timer);  // So that the next one's number is not the first.
+  ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+  const itimerspec setting{.it_interval = {0, 20'000'000}, .it_value = {0, 20'000'000}};
+  ::timer_settime(timer, 0, &setting, nullptr);
+
+  for (int round = 0; round < 3; ++round) {
+    crash_and_restore();
+    alarms = expirations = 0;
+    while (alarms < 3 || expirations < 3) ::usleep(1000);
+  }
+  EXPECT_EQ(::timer_delete(timer), 0);
+  ::alarm(0);
+}
+
+}  // namespace
+}  // namespace tocsin::image
