@@ -10,9 +10,8 @@ outlive its links, as it must if a running process is ever to be moved or given 
 `transport::LinkManager` is an interface, and the engine is given one. `tests/messaging/engine` runs three
 engines in one thread, over queues in memory, while the test writes the board in place of an agent.
 
-A quiescent engine can `try_detach` from its agent and links, and `attach` to new ones. It keeps its contexts,
-its posted receives, its unexpected messages, and the sends that await their receive. Only tests call these
-two so far.
+A quiescent engine could also detach from its agent and links, and attach to new ones. That was meant for
+checkpoints, but it refused any busy peer, and `SafePoint` has replaced it.
 
 ## Why `AgentClient` stayed concrete
 Every send and receive reads the board through it, for the lease and the event generation. Those are inlined
@@ -23,10 +22,3 @@ public, and the steps that affect the whole process, such as taking the liveness
 
 The links are polled through virtual calls, once in each round of progress. A send from a process to itself
 went from 1,857 to 1,871 instructions.
-
-## What `Engine::attach` does not yet do
-- It does not tell the new agent which context ids the process holds, so that agent could allocate one again.
-- It reads the new board's failures from the first, so that board must not repeat a known failure. The engine
-  takes a second record of a death to withdraw the dead rank's [completed collectives](completed-collectives.md).
-- `nodes_not_evicted`, which decides where processes may be spawned, reads only the current board. It would
-  count a node that was evicted before the `attach` as usable.

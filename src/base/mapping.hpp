@@ -35,6 +35,12 @@ class Mapping {
     if (!bytes_.empty()) ::munmap(bytes_.data(), bytes_.size());
   }
 
+  // Maps a part of `file` in place of what was at these addresses.
+  [[nodiscard]] bool share(int file, off_t offset) {
+    return ::mmap(bytes_.data(), bytes_.size(), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_FIXED,
+                  file, offset) != MAP_FAILED;
+  }
+
   [[nodiscard]] std::span<std::byte> bytes() const { return bytes_; }
   explicit operator bool() const { return !bytes_.empty(); }
 

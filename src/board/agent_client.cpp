@@ -1,5 +1,6 @@
 #include "board/agent_client.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
 
 #include <cstdlib>
@@ -7,6 +8,7 @@
 #include "base/error.hpp"
 #include "board/channel_broker.hpp"
 #include "board/fatal_signals.hpp"
+#include "board/real_pid.hpp"
 #include "board/singleton_agent.hpp"
 #include "board/wakeups.hpp"
 
@@ -30,6 +32,14 @@ void await(const Channel& channel, short events) {
   poll(&wanted, 1, 10);
 }
 
+ChannelMessage<AgentReply> receive_startup_info(Channel& channel) {
+  std::optional<ChannelMessage<AgentReply>> first;
+  while (!(first = receive_reply(channel))) await(channel, POLLIN);
+  TOCSIN_ASSERT(std::holds_alternative<StartupInfo>(first->message));
+  TOCSIN_ASSERT(first->descriptors.size() == 3);
+  return std::move(*first);
+}
+
 Descriptor find_channel() {
   const char* variable = std::getenv(channel_variable);
   if (variable == nullptr) return start_singleton_agent();
@@ -44,12 +54,9 @@ Descriptor find_channel() {
 AgentClient& AgentClient::attach() {
   static AgentClient* const agent_client = [] {
     Channel channel(find_channel());
-    std::optional<ChannelMessage<AgentReply>> first;
-    while (!(first = receive_reply(channel))) await(channel, POLLIN);
-    TOCSIN_ASSERT(std::holds_alternative<StartupInfo>(first->message));
-    TOCSIN_ASSERT(first->descriptors.size() == 3);
-    auto* client = new AgentClient(std::move(channel), std::move(*first));
-    client->slot_.liveness_lock.hold_until_exit();
+    ChannelMessage<AgentReply> first = receive_startup_info(channel);
+    auto* client = new AgentClient(std::move(channel), std::move(first));
+    client->slot_->liveness_lock.hold_until_exit();
     client->send(Attached{getpid()});
     announce_fatal_signals(client->channel_.descriptor());
     client->report_loaded_code();
@@ -63,11 +70,31 @@ AgentClient::AgentClient(Channel channel, ChannelMessage<AgentReply> first)
       startup_info_(std::get<StartupInfo>(std::move(first.message))),
       board_(std::move(first.descriptors[0]), std::move(first.descriptors[2])),
       doorbell_(std::move(first.descriptors[1])),
-      slot_(slot_of(startup_info_.self)) {}
+      slot_(&slot_of(startup_info_.self)) {}
 
 ProcessSlot& AgentClient::slot_of(ProcessId process) const {
   process.serial = process.serial * startup_info_.slot_stride + startup_info_.slot_offset;
   return board_.slot(Board::slot_of(process));
+}
+
+std::vector<int> AgentClient::descriptors() const {
+  return {channel_.descriptor(), doorbell_.get(), board_.memory_descriptor(),
+          board_.broadcast_descriptor()};
+}
+
+void AgentClient::reattach(Descriptor channel) {
+  // The handler of fatal signals knows the channel by its number.
+  checked(::dup3(channel.get(), channel_.descriptor(), O_CLOEXEC), "attach to the agent again");
+  ChannelMessage<AgentReply> first = receive_startup_info(channel_);
+  auto& startup_info = std::get<StartupInfo>(first.message);
+  // A program may group its ranks by processor name, and some may have asked before the checkpoint.
+  startup_info.node_name = startup_info_.node_name;
+  startup_info_ = std::move(startup_info);
+  board_.replace(std::move(first.descriptors[0]), std::move(first.descriptors[2]));
+  doorbell_ = std::move(first.descriptors[1]);
+  slot_ = &slot_of(startup_info_.self);
+  slot_->liveness_lock.hold_in_this_thread();
+  send(Attached{real_pid()});
 }
 
 void AgentClient::report_loaded_code() {
@@ -91,15 +118,17 @@ void AgentClient::send(const AgentRequest& request, std::span<const int> descrip
     await(channel_, POLLOUT);
     channel_.flush();
   }
-  wakeups::acknowledge(board_, slot_);
+  wakeups::acknowledge(board_, *slot_);
 }
 
 std::optional<ChannelMessage<AgentReply>> AgentClient::receive() {
-  const std::uint64_t reply_count = slot_.reply_count.load(std::memory_order_acquire);
+  const std::uint64_t reply_count = slot_->reply_count.load(std::memory_order_acquire);
   std::optional<ChannelMessage<AgentReply>> channel_message = receive_reply(channel_);
-  if (!channel_message) slot_.replies_read = reply_count;
+  if (!channel_message) slot_->replies_read = reply_count;
   return channel_message;
 }
+
+void AgentClient::await_reply() const { await(channel_, POLLIN); }
 
 void AgentClient::check_agent() const {
   pollfd channel{.fd = channel_.descriptor()};

@@ -22,12 +22,18 @@ class AgentClient {
   // Uses the channel and the board, and changes nothing process-wide. `first` is the StartupInfo.
   AgentClient(Channel channel, ChannelMessage<AgentReply> first);
 
+  // The descriptors that this object holds, which an image must leave out.
+  [[nodiscard]] std::vector<int> descriptors() const;
+  // For a process that was restored from an image: attaches to the agent at the other end of
+  // `channel`, whose board takes the place of the old one. The calling thread must never end.
+  void reattach(Descriptor channel);
+
   [[nodiscard]] const StartupInfo& startup_info() const { return startup_info_; }
   // The processes that this attempt started with, by world rank.
   [[nodiscard]] std::vector<ProcessId> first_processes() const;
 
   [[nodiscard]] Board& board() { return board_; }
-  [[nodiscard]] ProcessSlot& slot() { return slot_; }
+  [[nodiscard]] ProcessSlot& slot() { return *slot_; }
   // The slot of a process on the same node.
   [[nodiscard]] ProcessSlot& slot_of(ProcessId process) const;
   [[nodiscard]] int doorbell_descriptor() const { return doorbell_.get(); }
@@ -39,11 +45,13 @@ class AgentClient {
   void report_loaded_code();
 
   [[nodiscard]] bool has_replies() const {
-    return slot_.reply_count.load(std::memory_order_acquire) !=
-           slot_.replies_read.load(std::memory_order_relaxed);
+    return slot_->reply_count.load(std::memory_order_acquire) !=
+           slot_->replies_read.load(std::memory_order_relaxed);
   }
   // Call it until it returns nothing. Throws if the agent is gone.
   [[nodiscard]] std::optional<ChannelMessage<AgentReply>> receive();
+  // Returns when there is something to `receive`, or sooner.
+  void await_reply() const;
   // Throws if the agent is gone. Reads no reply.
   void check_agent() const;
   // Returns when the agent has closed the channel, unless it kills the process first.
@@ -58,7 +66,7 @@ class AgentClient {
   StartupInfo startup_info_;
   Board board_;
   Descriptor doorbell_;
-  ProcessSlot& slot_;
+  ProcessSlot* slot_;
   LoadedCode loaded_code_;
 };
 

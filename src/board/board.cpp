@@ -8,7 +8,7 @@ namespace tocsin::board {
 namespace {
 
 // Raise it with any change to the board's layout or the channel's messages.
-constexpr std::uint64_t board_version = 8;
+constexpr std::uint64_t board_version = 9;
 
 }  // namespace
 
@@ -39,6 +39,13 @@ Board::Board(Descriptor memory, Descriptor broadcast)
   shared_ = reinterpret_cast<Layout*>(base);
   revoked_epochs_ = {reinterpret_cast<std::atomic<std::uint32_t>*>(base + sizeof(Layout)),
                      (size - sizeof(Layout)) / sizeof(std::uint32_t)};
+}
+
+void Board::replace(Descriptor memory, Descriptor broadcast) {
+  memory_ = std::move(memory);
+  broadcast_ = std::move(broadcast);
+  if (!mapping_.share(memory_.get(), 0)) throw_system_error("map the node's board");
+  madvise(mapping_.bytes().data(), mapping_.bytes().size(), MADV_DONTDUMP);
 }
 
 bool Board::is_revoked(ContextId group) const {

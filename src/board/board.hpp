@@ -41,6 +41,10 @@ class Board {
   [[nodiscard]] static Board create(std::size_t node_count);
   Board(Descriptor memory, Descriptor broadcast);
 
+  // Maps another board of the same size at this one's address, so references into it stay valid.
+  void replace(Descriptor memory, Descriptor broadcast);
+
+  [[nodiscard]] std::span<const std::byte> memory() const { return mapping_.bytes(); }
   [[nodiscard]] int memory_descriptor() const { return memory_.get(); }
   // An eventfd that is signaled for events. A process in epoll waits on it and on its own
   // doorbell's.

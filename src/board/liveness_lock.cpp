@@ -21,10 +21,7 @@ void LivenessLock::reset() {
 }
 
 void LivenessLock::hold_until_exit() {
-  if (thread_id() == getpid()) {
-    TOCSIN_ASSERT(pthread_mutex_lock(&mutex_) == 0);
-    return;
-  }
+  if (thread_id() == getpid()) return hold_in_this_thread();
   // The lock belongs to a thread, and this one may end long before the process does.
   std::promise<void> locked;
   std::future<void> done = locked.get_future();
@@ -32,12 +29,14 @@ void LivenessLock::hold_until_exit() {
     sigset_t all;
     sigfillset(&all);
     pthread_sigmask(SIG_BLOCK, &all, nullptr);
-    TOCSIN_ASSERT(pthread_mutex_lock(&mutex_) == 0);
+    hold_in_this_thread();
     locked.set_value();
     while (true) pause();
   }).detach();
   done.wait();
 }
+
+void LivenessLock::hold_in_this_thread() { TOCSIN_ASSERT(pthread_mutex_lock(&mutex_) == 0); }
 
 void LivenessLock::await_end() {
   pthread_mutex_lock(&mutex_);

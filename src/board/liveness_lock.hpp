@@ -14,6 +14,8 @@ class LivenessLock {
 
   // Takes the lock for the rest of the calling process's life.
   void hold_until_exit();
+  // The same, if the calling thread lives as long as the process.
+  void hold_in_this_thread();
 
   // Blocks until the holder has ended. Call it only once the process has sent Attached.
   void await_end();

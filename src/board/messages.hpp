@@ -136,11 +136,36 @@ struct Abort {
 // Descriptors: one end of a new channel, for the node's checkpoint server.
 struct OpenStore {};
 
+// Descriptors: one end of a new CheckpointChannel.
+struct OpenCheckpointChannel {
+  std::int32_t pid = 0;
+  bool awaits_image = false;  // The process is held at its entry, and has not attached.
+  static auto fields(auto& self) { return std::tie(self.pid, self.awaits_image); }
+};
+
+// Memory that processes of one node share, named by the part of the file that it maps.
+struct RegionId {
+  std::uint64_t inode = 0;
+  std::uint64_t offset = 0;
+  std::uint64_t size = 0;
+
+  friend auto operator<=>(const RegionId&, const RegionId&) = default;
+  static auto fields(auto& self) { return std::tie(self.inode, self.offset, self.size); }
+};
+
+// The process is about to be saved, and maps these. Answered by RegionsPlaced, which therefore
+// follows the replies to all of its earlier requests.
+struct PlaceRegions {
+  std::vector<RegionId> regions;
+  static auto fields(auto& self) { return std::tie(self.regions); }
+};
+
 // A LogEvent is written to the event log.
 using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
                  CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId, Agree,
-                 HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded>;
+                 HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
+                 OpenCheckpointChannel, PlaceRegions>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {
@@ -164,10 +189,11 @@ struct StartupInfo {
   // Logical nodes that share a host share its board. See `AgentClient::slot_of`.
   std::uint32_t slot_stride = 1;
   std::uint32_t slot_offset = 0;
+  bool is_protected = false;
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.command, self.generation,
-                    self.slot_stride, self.slot_offset);
+                    self.slot_stride, self.slot_offset, self.is_protected);
   }
 };
 
@@ -205,7 +231,19 @@ struct Spawned {
 
 struct Finalized {};
 
-using AgentReply =
-    std::variant<StartupInfo, LinkOpened, ContextIdAllocated, AgreementDecided, Spawned, Finalized>;
+// A restore puts all of a node's shared regions into one file.
+struct RegionPlace {
+  std::uint64_t offset = 0;
+  bool is_saved_here = false;  // The contents are in this process's image, and in no other.
+  static auto fields(auto& self) { return std::tie(self.offset, self.is_saved_here); }
+};
+
+struct RegionsPlaced {
+  std::vector<RegionPlace> places;  // In the order of the request.
+  static auto fields(auto& self) { return std::tie(self.places); }
+};
+
+using AgentReply = std::variant<StartupInfo, LinkOpened, ContextIdAllocated, AgreementDecided,
+                                Spawned, Finalized, RegionsPlaced>;
 
 }  // namespace tocsin::board

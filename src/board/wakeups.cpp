@@ -7,6 +7,7 @@
 
 #include "board/futex.hpp"
 #include "board/priority.hpp"
+#include "board/real_pid.hpp"
 
 namespace tocsin::board::wakeups {
 namespace {
@@ -96,7 +97,7 @@ void acknowledge(Board& board, ProcessSlot& own_slot) {
 
 void drop_boost(ProcessSlot& own_slot) {
   std::atomic<bool>& boosted = own_slot.priority_boosted;
-  if (boosted.load(std::memory_order_relaxed) && boosted.exchange(false)) end_boost(getpid());
+  if (boosted.load(std::memory_order_relaxed) && boosted.exchange(false)) end_boost(real_pid());
 }
 
 }  // namespace tocsin::board::wakeups

@@ -42,8 +42,7 @@ class NativeLinkManager final : public LinkManager {
  public:
   explicit NativeLinkManager(board::AgentClient& agent_client)
       : agent_client_(agent_client), area_size_(area_size_for(agent_client.startup_info())) {
-    poller_.add_eventfd(agent_client.doorbell_descriptor());
-    poller_.add_eventfd(agent_client.board().broadcast_descriptor());
+    watch_doorbells();
     const board::StartupInfo& startup_info = agent_client.startup_info();
     if (!startup_info.fabric_host || startup_info.node_count == 1) return;
     fabric_.emplace(std::make_unique<FabricEndpoint>(*startup_info.fabric_host,
@@ -124,7 +123,38 @@ class NativeLinkManager final : public LinkManager {
     agent_client_.slot().doorbell.ring(agent_client_.doorbell_descriptor());
   }
 
+  std::vector<int> descriptors() const override {
+    std::vector<int> descriptors{poller_.descriptor()};
+    for (const SharedMemoryLink& link : memory_links_) link.list_descriptors(descriptors);
+    for (const TcpLink& link : tcp_links_) link.list_descriptors(descriptors);
+    return descriptors;
+  }
+
+  void renew_identity() override {
+    CmaOwner::renew_this_process();
+    for (SharedMemoryLink& link : memory_links_) link.renew_identity();
+  }
+
+  void reconnect() override {
+    poller_ = Poller();
+    watch_doorbells();
+    next_tick_ = {};
+    for (SharedMemoryLink& link : memory_links_) link.reconnect();
+    for (TcpLink& link : tcp_links_) link.reconnect();
+  }
+
+  bool resend() override {
+    bool more = false;
+    for (TcpLink& link : tcp_links_) more |= link.resend();
+    return more;
+  }
+
  private:
+  void watch_doorbells() {
+    poller_.add_eventfd(agent_client_.doorbell_descriptor());
+    poller_.add_eventfd(agent_client_.board().broadcast_descriptor());
+  }
+
   std::unique_ptr<Link> make_tcp_link(ProcessId peer, Inbox& inbox,
                                       const Duration* time_lost_on_fabric = nullptr) {
     auto link = std::make_unique<TcpLink>(

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <memory>
+#include <vector>
 
 #include "base/time.hpp"
 #include "board/agent_client.hpp"
@@ -31,6 +32,16 @@ class LinkManager {
   virtual void finish_sleep() = 0;
   // Ends another thread's sleep.
   virtual void interrupt_sleep() = 0;
+
+  // The descriptors that an image of the process must leave out.
+  [[nodiscard]] virtual std::vector<int> descriptors() const = 0;
+  // A restored process takes these steps in turn. The first does not allocate, and comes before any
+  // peer runs. The second follows `AgentClient::reattach`.
+  virtual void renew_identity() = 0;
+  virtual void reconnect() = 0;
+  // Writes again what the sockets had taken before the checkpoint, and returns whether more
+  // remains. It delivers nothing, so it runs none of the program's code.
+  virtual bool resend() = 0;
 };
 
 // Uses shared memory within the node, and TCP or libfabric between nodes. The agent opens the

@@ -137,6 +137,8 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         describe(id, process.rank(), event);
         context_.log.record(std::move(event));
       },
+      [](const board::OpenCheckpointChannel&) {},
+      [](const board::PlaceRegions&) {},
       // The class Process handles these lifecycle messages.
       [](const board::Attached&) {},
       [](const board::Dying&) {},

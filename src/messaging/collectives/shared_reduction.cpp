@@ -57,9 +57,8 @@ bool SharedReduction::holds(ConstBuffer value) {
 void SharedReduction::open_at_once(const Descriptor& file) {
   // There are always at least two ranks.
   static_assert(sizeof(Header) + 2 * value_max <= 2 * board::AgreementDecided::memory_per_member);
-  Mapping memory = Mapping::shared(file.get(), segment_size());
-  if (!memory) throw_system_error("map a group's memory");
-  segment_ = std::make_unique<SharedSegment>(Descriptor(), std::move(memory));
+  segment_ = SharedSegment::map(file.get(), segment_size());
+  if (!segment_) throw_system_error("map a group's memory");
   open_ = true;
 }
 

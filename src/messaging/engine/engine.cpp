@@ -15,26 +15,6 @@ Engine::Engine(board::AgentClient& agent_client, std::unique_ptr<transport::Link
   if (agent_client.startup_info().parent) matcher_.begin_creation(0);
 }
 
-bool Engine::try_detach() {
-  if (in_callback_ || thread_gate_.has_sleeper()) return false;
-  if (progress() || !busy_peers_.empty()) return false;
-  for (auto& [process, peer] : peers_) peer.detach();
-  matcher_.forget_exposed();
-  links_.reset();
-  agent_client_ = nullptr;
-  return true;
-}
-
-void Engine::attach(board::AgentClient& agent_client,
-                    std::unique_ptr<transport::LinkManager> links) {
-  TOCSIN_ASSERT(agent_client_ == nullptr && agent_client.startup_info().self == self_);
-  agent_client_ = &agent_client;
-  links_ = std::move(links);
-  generation_seen_ = 0;
-  failures_seen_ = 0;
-  for (auto& [process, peer] : peers_) peer.attach(links_->make_link(process, peer));
-}
-
 Peer* Engine::add_peer(ProcessId process) {
   if (is_dead(process)) return nullptr;
   Peer& added = peers_.try_emplace(process, process, matcher_, busy_peers_).first->second;
@@ -108,6 +88,7 @@ void Engine::end_creation(std::uint64_t request_id, std::optional<ContextId> gro
 
 void Engine::finalize() {
   agent_client_->report_loaded_code();
+  is_finalizing_ = true;
   agent_client_->send(board::Finalizing{});
   wait_until([this] { return finalized_; });
 }

@@ -52,24 +52,12 @@ class Engine {
   Engine(const Engine&) = delete;
   Engine& operator=(const Engine&) = delete;
 
-  // Makes one round of progress, and then drops the agent client and closes every link. Contexts,
-  // posted receives, unexpected messages and sends that await their receive are kept. Returns
-  // false, and stays attached, unless the engine is quiescent: the round moved nothing, no link is
-  // using a buffer or holding up a frame, and no thread is asleep in the engine.
-  //
-  // The caller must ensure what one process cannot see: that no frame to or from it is in flight,
-  // and that no reply from the agent is due. It then keeps the lock, and leaves the engine, its
-  // contexts and its requests alone, until `attach`.
-  [[nodiscard]] bool try_detach();
-  // Resumes as the same process. Every peer must have detached too, since a link has two ends. The
-  // new board's failures are read from the first, and add to those already known. The new agent is
-  // not told which context ids this process holds.
-  void attach(board::AgentClient& agent_client, std::unique_ptr<transport::LinkManager> links);
-
   [[nodiscard]] ProcessId self() const { return self_; }
   // For the start-up info, the process's slot, and requests. Replies go to the observers.
   [[nodiscard]] board::AgentClient& agent_client() const { return *agent_client_; }
   [[nodiscard]] HomeNodes& homes() { return homes_; }
+  // How often the process has been restored from an image.
+  [[nodiscard]] std::uint64_t restore_count() const { return restore_count_; }
 
   void add(Observer& observer) { observers_.push_back(observer); }
 
@@ -126,14 +114,18 @@ class Engine {
   void finalize();
 
   // One recursive lock guards the whole library, and is released while waiting. Locking does
-  // nothing until `allow_threads` is called, which must be done without the lock.
-  void allow_threads() { thread_gate_.enable(); }
-  [[nodiscard]] bool allows_threads() const { return thread_gate_.enabled(); }
+  // nothing until `allow_threads` is called or a SafePoint is made, both without the lock.
+  void allow_threads() {
+    allows_threads_ = true;
+    thread_gate_.enable();
+  }
+  [[nodiscard]] bool allows_threads() const { return allows_threads_; }
   void lock() { thread_gate_.lock(); }
   void unlock() { thread_gate_.unlock(); }
 
  private:
   friend class Context;
+  friend class SafePoint;
   friend class Send;
   friend class Receive;
   friend std::unique_ptr<UnexpectedMessage> claim(Context& context, const MatchKey& from);
@@ -186,7 +178,6 @@ class Engine {
   // long_wait.cpp
   void note_wait(Instant now, Duration so_far);
 
-  // Both are null while the engine is detached.
   board::AgentClient* agent_client_;
   std::unique_ptr<transport::LinkManager> links_;
 
@@ -204,8 +195,11 @@ class Engine {
   std::uint64_t generation_seen_ = 0;
   std::size_t failures_seen_ = 0;
   std::uint64_t last_request_id_ = 0;
+  std::uint64_t restore_count_ = 0;
+  bool is_finalizing_ = false;
   bool finalized_ = false;
 
+  bool allows_threads_ = false;
   ThreadGate thread_gate_;
   WaitPolicy wait_policy_;
 };

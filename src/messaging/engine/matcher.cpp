@@ -137,11 +137,6 @@ bool Matcher::cancel_rts(ProcessId sender, const Frame& rts) {
   return true;
 }
 
-void Matcher::forget_exposed() {
-  for (UnexpectedMessage& message : exposed_) message.envelope.exposed = 0;
-  exposed_.clear();
-}
-
 void Matcher::on_revoked(Context& context) {
   for (Context::Queues& queues : context.queues_) {
     queues.closed = true;

@@ -45,8 +45,6 @@ class Matcher {
   [[nodiscard]] bool convert_to_eager(ProcessId sender, std::uint32_t transfer, ByteView payload);
   // Drops a queued RTS. Returns false if a receive has already matched it.
   bool cancel_rts(ProcessId sender, const Frame& rts);
-  // For when the links close: every RTS that is kept must then be answered with a CTS, not a get.
-  void forget_exposed();
 
   // Whether senders should be throttled. After that, `has_recovered` is true once, when they may be
   // unthrottled.

@@ -5,11 +5,6 @@ namespace tocsin::messaging {
 Peer::Peer(ProcessId process, Matcher& matcher, IntrusiveList<Peer>& busy)
     : process_(process), matcher_(matcher), busy_(busy) {}
 
-void Peer::detach() {
-  for (Send& send : awaiting_cts_) invalidate(send);
-  link_.reset();
-}
-
 bool Peer::flush() {
   bool moved = flush_control_frames();
   moved |= get_exposed();

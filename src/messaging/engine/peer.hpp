@@ -27,8 +27,6 @@ class Peer final : public ListHook<Peer>, public transport::Inbox {
 
   [[nodiscard]] ProcessId process() const { return process_; }
   void attach(std::unique_ptr<transport::Link> link) { link_ = std::move(link); }
-  // Closes the link of a peer that is not busy. Sends that await a CTS continue on the next link.
-  void detach();
   [[nodiscard]] transport::Link& link() const { return *link_; }
 
   [[nodiscard]] bool is_receiving() const { return !(getting_.empty() && awaiting_data_.empty()); }

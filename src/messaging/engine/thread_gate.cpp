@@ -9,7 +9,9 @@ thread_local int depth = 0;
 }  // namespace
 
 void ThreadGate::enter() {
-  if (depth++ == 0) mutex_.lock();
+  if (depth++ > 0) return;
+  mutex_.lock();
+  give_way();
 }
 
 void ThreadGate::leave() {
@@ -17,6 +19,22 @@ void ThreadGate::leave() {
   if (depth == 0 || --depth > 0) return;
   wake_sleeper();
   mutex_.unlock();
+}
+
+void ThreadGate::seize() {
+  is_wanted_ = true;
+  ++depth;
+  mutex_.lock();
+  while (has_sleeper_) {
+    wake_sleeper_();
+    wait_as_follower();
+  }
+  is_wanted_ = false;
+  seized_.notify_all();
+}
+
+void ThreadGate::await_seizure() {
+  seized_.wait(mutex_, [this] { return !is_wanted_; });
 }
 
 void ThreadGate::run_unlocked(const std::function<void()>& pause) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
@@ -7,7 +8,8 @@
 
 namespace tocsin::messaging {
 
-// The library's global lock under MPI_THREAD_MULTIPLE, with leader/followers waiting.
+// The library's global lock, with leader/followers waiting. It is used under MPI_THREAD_MULTIPLE,
+// and in a protected process, whose checkpoint thread takes it.
 //
 // Only one thread, the leader, can sleep on the process's doorbell. Other waiting threads are
 // followers: they block on a condition variable, and check again whenever the leader wakes. A
@@ -19,7 +21,6 @@ class ThreadGate {
 
   // Until this is called there is one thread, and the lock costs nothing.
   void enable() { enabled_ = true; }
-  [[nodiscard]] bool enabled() const { return enabled_; }
 
   void lock() {
     if (enabled_) enter();
@@ -38,14 +39,29 @@ class ThreadGate {
   void sleep_as_leader(const std::function<void()>& sleep);
   void wait_as_follower();
 
+  // Takes the lock ahead of all other threads, and returns once none of them is asleep on the
+  // doorbell either. Each is then outside the library, or waits for the lock.
+  void seize();
+  // A thread that holds the lock for long calls this wherever it could as well have slept. Returns
+  // whether another thread has seized the lock meanwhile.
+  bool give_way() {
+    if (!is_wanted_.load(std::memory_order_relaxed)) [[likely]]
+      return false;
+    await_seizure();
+    return true;
+  }
+
  private:
+  void await_seizure();
   void enter();
   void leave();
 
   std::function<void()> wake_sleeper_;
   bool enabled_ = false;
   bool has_sleeper_ = false;
+  std::atomic<bool> is_wanted_ = false;
   std::mutex mutex_;
+  std::condition_variable_any seized_;
   std::condition_variable_any sleeper_woke_;
 };
 

@@ -33,7 +33,7 @@ void Engine::poll() {
   if (progress() || in_callback_) return;
   board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
   board::wakeups::drop_boost(agent_client_->slot());
-  if (thread_gate_.enabled() || agent_client_->board().oversubscribed())
+  if (allows_threads_ || agent_client_->board().oversubscribed())
     thread_gate_.run_unlocked(sched_yield);
 }
 
@@ -52,10 +52,11 @@ void Engine::yield_if_single_core() {
 void Engine::block(const std::function<bool()>& condition) {
   TOCSIN_ASSERT(!in_callback_);
   thread_gate_.wake_sleeper();  // This thread may have satisfied the sleeper's condition.
-  const bool oversubscribed = thread_gate_.enabled() || agent_client_->board().oversubscribed();
+  const bool oversubscribed = allows_threads_ || agent_client_->board().oversubscribed();
   std::optional<Instant> idle_since;
   bool noted = false;
   for (bool moved = progress(); !condition();) {
+    moved |= thread_gate_.give_way();
     if (moved) {
       thread_gate_.wake_sleeper();
       idle_since.reset();
@@ -63,7 +64,7 @@ void Engine::block(const std::function<bool()>& condition) {
       continue;
     }
     const Instant now = Clock::now();
-    if (!idle_since) {
+    if (!idle_since || now < *idle_since) {  // A restore may have changed the host, and the clock.
       idle_since = now;
       board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
       if (!wait_policy_.follows_failure(now)) board::wakeups::restore_slice();

@@ -19,6 +19,14 @@ using messaging::Status;
 
 constinit HandleTable<std::unique_ptr<Window>> windows(MPI_WIN_NULL, MPI_ERR_WIN, "a window");
 
+// A handle names its creator by pid, so it is stale if a rollback comes before its use.
+struct Invitation {
+  transport::SharedSegment::SegmentHandle handle;
+  std::uint64_t restore_count = 0;
+};
+
+enum class Outcome : std::uint8_t { mapped, failed, stale };
+
 // Leaves the segment null, at every member, if any could not map it.
 Status share_memory(Window& window, const Window::Region& own) {
   Communicator& comm = *window.comm;
@@ -27,16 +35,21 @@ Status share_memory(Window& window, const Window::Region& own) {
   std::size_t size = WindowLocks::memory_size(comm.size());
   for (const Window::Region& region : window.regions) size += region.size;
 
-  transport::SharedSegment::SegmentHandle segment_handle;
-  if (comm.rank() == 0) window.segment = transport::SharedSegment::make(size);
-  if (window.segment) segment_handle = window.segment->segment_handle();
-  status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&segment_handle, 1)));
-  if (!status.ok()) return status;
-  if (comm.rank() != 0) window.segment = transport::SharedSegment::join(segment_handle, size);
+  std::vector<Outcome> outcomes;
+  do {
+    Invitation invitation{.restore_count = comm.engine().restore_count()};
+    window.segment = comm.rank() == 0 ? transport::SharedSegment::make(size) : nullptr;
+    if (window.segment) invitation.handle = window.segment->segment_handle();
+    status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&invitation, 1)));
+    if (!status.ok()) return status;
+    const bool is_stale = invitation.restore_count != comm.engine().restore_count();
+    if (comm.rank() != 0 && !is_stale)
+      window.segment = transport::SharedSegment::join(invitation.handle, size);
 
-  std::vector<int> mapped;
-  status = allgather_values(comm, window.segment ? 1 : 0, mapped);
-  if (std::ranges::count(mapped, 0) > 0) window.segment = nullptr;
+    const Outcome failure = is_stale ? Outcome::stale : Outcome::failed;
+    status = allgather_values(comm, window.segment ? Outcome::mapped : failure, outcomes);
+  } while (status.ok() && std::ranges::count(outcomes, Outcome::stale) > 0);
+  if (std::ranges::count(outcomes, Outcome::failed) > 0) window.segment = nullptr;
   return status;
 }
 

@@ -2,22 +2,31 @@
 
 #include <sched.h>
 #include <sys/prctl.h>
+#include <sys/random.h>
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include <random>
+#include "base/error.hpp"
+#include "board/real_pid.hpp"
 
 namespace tocsin::transport {
+namespace {
+
+constinit CmaOwner self{};
+
+}  // namespace
 
 const CmaOwner& CmaOwner::this_process() {
-  static CmaOwner self = [] {
-    prctl(PR_SET_PTRACER, getppid(), 0, 0, 0);
-    std::random_device random;
-    // The top bit of each byte is set, so that even a partly copied token never equals a handle.
-    const std::uint64_t word = std::uint64_t{random()} << 32 | random() | 0x8080808080808080;
-    return CmaOwner{getpid(), word, &self.token};
-  }();
+  if (self.pid == 0) renew_this_process();
   return self;
+}
+
+void CmaOwner::renew_this_process() {
+  prctl(PR_SET_PTRACER, getppid(), 0, 0, 0);
+  std::uint64_t word = 0;
+  checked(getrandom(&word, sizeof word, 0), "draw a token for single-copy transfers");
+  // The top bit of each byte is set, so that even a partly copied token never equals a handle.
+  self = {board::real_pid(), word | 0x8080808080808080, &self.token};
 }
 
 bool CmaTable::expose(std::uint32_t number, const std::byte* bytes, const CmaOwner& owner) {

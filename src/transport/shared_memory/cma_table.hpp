@@ -30,6 +30,9 @@ struct CmaOwner {
   // Also permits the parent's other children to read this process's memory, where Yama forbids that
   // by default.
   [[nodiscard]] static const CmaOwner& this_process();
+  // A process that was restored from an image has a new pid. It also takes a new token, so that
+  // its former self, if that is still dying, cannot pass for it.
+  static void renew_this_process();
 };
 
 // Lives in zero-initialized shared memory. The owner numbers its buffers, and sends the reader each
@@ -39,6 +42,8 @@ class CmaTable {
   // Returns false if the entry for that number is in use, or if any read has ever failed.
   [[nodiscard]] bool expose(std::uint32_t number, const std::byte* bytes,
                             const CmaOwner& owner = CmaOwner::this_process());
+  // The exposed buffers stay valid. The reader must not be running.
+  void change_owner(const CmaOwner& owner) { owner_ = owner; }
   // Once this returns, the bytes are not read again.
   void invalidate(std::uint32_t number, const std::function<bool()>& reader_is_dead);
 

@@ -27,7 +27,6 @@ SharedMemoryLink::SharedMemoryLink(Inbox& inbox, board::AgentClient& agent_clien
     : inbox_(inbox),
       agent_client_(agent_client),
       board_(agent_client.board()),
-      own_slot_(agent_client.slot()),
       end_(end),
       area_size_(area_size),
       dial_(std::move(dial)) {
@@ -38,23 +37,26 @@ SharedMemoryLink::SharedMemoryLink(Inbox& inbox, board::AgentClient& agent_clien
 
 void SharedMemoryLink::open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) {
   // If both ends dialled, the same agent answered both, so both get the same memory first.
-  if (was_opened()) return;
   TOCSIN_ASSERT(descriptors.size() == 2);
-  map(descriptors[0].get());
+  if (!was_opened()) map(descriptors[0].get());
   peer_ = opened.peer;
   doorbell_ = &agent_client_.slot_of(peer_).doorbell;
   doorbell_descriptor_ = std::move(descriptors[1]);
 }
 
+void SharedMemoryLink::dial() {
+  if (!std::exchange(has_dialled_, true)) dial_();
+}
+
 void SharedMemoryLink::map(int descriptor) {
   const std::size_t size = sizeof(Shared) + 2 * area_size_;
   checked(ftruncate(descriptor, static_cast<off_t>(size)), "size the memory shared with a peer");
-  memory_ = Mapping::shared(descriptor, size);
-  if (!memory_) throw_system_error("map the memory shared with a peer");
+  if (memory_.emplace(descriptor, size).bytes().empty())
+    throw_system_error("map the memory shared with a peer");
 
-  auto& [rings, cma_tables] = *reinterpret_cast<Shared*>(memory_.bytes().data());
+  auto& [rings, cma_tables] = *reinterpret_cast<Shared*>(memory_->bytes().data());
   const auto area = [&](std::size_t index) {
-    return memory_.bytes().subspan(sizeof(Shared) + index * area_size_, area_size_);
+    return memory_->bytes().subspan(sizeof(Shared) + index * area_size_, area_size_);
   };
   const std::size_t out = end_ == End::second ? 1 : 0;
   const std::size_t in = end_ == End::first ? 1 : 0;
@@ -76,7 +78,7 @@ std::size_t SharedMemoryLink::send_zero_copy(const FrameHeader& header, ByteView
 void SharedMemoryLink::invalidate(std::uint32_t number) {
   own_cma_table_->invalidate(number, [this] {
     // A yield follows, and the reader may need this core.
-    board::wakeups::drop_boost(own_slot_);
+    board::wakeups::drop_boost(agent_client_.slot());
     return std::ranges::any_of(board_.failures(), [this](const board::FailureRecord& failure) {
       return failure.death.process == peer_;
     });
@@ -85,7 +87,7 @@ void SharedMemoryLink::invalidate(std::uint32_t number) {
 
 bool SharedMemoryLink::write(const FrameHeader& header, ByteView payload, TransferMode mode) {
   if (!was_opened()) [[unlikely]] {
-    if (dial_) std::exchange(dial_, nullptr)();
+    dial();
     return false;
   }
   if (!writer_.write(header, payload, mode)) return false;
@@ -104,7 +106,27 @@ bool SharedMemoryLink::drain() {
 }
 
 void SharedMemoryLink::wake_peer() {
-  if (doorbell_ != nullptr) doorbell_->ring(doorbell_descriptor_.get());
+  if (doorbell_descriptor_) [[likely]] {
+    doorbell_->ring(doorbell_descriptor_.get());
+  } else if (doorbell_ != nullptr) {
+    // A restore has closed the peer's eventfd. The node's serves until the agent has sent another.
+    doorbell_->ring(board_.broadcast_descriptor());
+    dial();
+  }
+}
+
+void SharedMemoryLink::list_descriptors(std::vector<int>& descriptors) const {
+  if (doorbell_descriptor_) descriptors.push_back(doorbell_descriptor_.get());
+}
+
+void SharedMemoryLink::renew_identity() {
+  if (was_opened()) own_cma_table_->change_owner(CmaOwner::this_process());
+}
+
+void SharedMemoryLink::reconnect() {
+  doorbell_descriptor_.reset();
+  if (doorbell_ != nullptr) doorbell_ = &agent_client_.slot_of(peer_).doorbell;
+  if (std::exchange(has_dialled_, false) && !was_opened()) dial();
 }
 
 }  // namespace tocsin::transport

@@ -2,15 +2,16 @@
 
 #include <cstddef>
 #include <functional>
+#include <optional>
 #include <span>
 #include <vector>
 
 #include "base/intrusive_list.hpp"
-#include "base/mapping.hpp"
 #include "board/agent_client.hpp"
 #include "transport/link.hpp"
 #include "transport/shared_memory/cma_table.hpp"
 #include "transport/shared_memory/ring.hpp"
+#include "transport/shared_memory/shared_region.hpp"
 
 namespace tocsin::transport {
 
@@ -28,7 +29,7 @@ class SharedMemoryLink final : public Link, public ListHook<SharedMemoryLink> {
                    std::function<void()> dial);
 
   void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
-  [[nodiscard]] bool was_opened() const override { return static_cast<bool>(memory_); }
+  [[nodiscard]] bool was_opened() const override { return memory_.has_value(); }
   bool send(const FrameHeader& header, ByteView payload) override;
   std::size_t send_zero_copy(const FrameHeader& header, ByteView payload) override;
   [[nodiscard]] SendPosition send_position() const override { return 0; }
@@ -48,26 +49,32 @@ class SharedMemoryLink final : public Link, public ListHook<SharedMemoryLink> {
   void wake_peer() override;
   bool receive() override { return was_opened() && reader_.has_frame() && drain(); }
 
+  // These are for checkpoints, as in LinkManager. The rings are restored as they were.
+  void list_descriptors(std::vector<int>& descriptors) const;
+  void renew_identity();
+  void reconnect();
+
  private:
+  void dial();
   void map(int descriptor);
   bool write(const FrameHeader& header, ByteView payload, TransferMode mode);
   bool drain();
 
-  Mapping memory_;
+  std::optional<SharedRegion> memory_;
   RingReader reader_;
   RingWriter writer_;
   CmaTable* own_cma_table_ = nullptr;
   CmaTable* peer_cma_table_ = nullptr;
   ProcessId peer_;
   Inbox& inbox_;
-  const board::AgentClient& agent_client_;
+  board::AgentClient& agent_client_;
   board::Board& board_;
-  board::ProcessSlot& own_slot_;
   board::Doorbell* doorbell_ = nullptr;
   Descriptor doorbell_descriptor_;
   End end_;
   std::size_t area_size_;
-  std::function<void()> dial_;  // Empty after its first call: shared memory never needs a redial.
+  std::function<void()> dial_;
+  bool has_dialled_ = false;
 };
 
 }  // namespace tocsin::transport

@@ -28,6 +28,8 @@ class Poller {
 
   Poller();
 
+  [[nodiscard]] int descriptor() const { return epoll_.get(); }
+
   void add(int socket, Handler& handler);
   void remove(int socket);
   // Makes `wait` return when the eventfd is signalled.

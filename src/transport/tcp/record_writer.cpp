@@ -44,6 +44,13 @@ void RecordWriter::copy_those_with(const FrameHeader& frame) {
   }
 }
 
+bool RecordWriter::holds_frames() {
+  for (std::uint64_t number = queue_.acknowledged(); number < queue_.pushed(); ++number) {
+    if (queue_[number].header.kind != RecordKind::ack) return true;
+  }
+  return false;
+}
+
 bool RecordWriter::write_to(int socket) {
   while (!queue_.all_sent()) {
     std::array<iovec, 64> parts;

@@ -34,6 +34,9 @@ class RecordWriter {
   // Drops the records before number `received`, which wraps. Returns whether there were any.
   bool on_ack(std::uint32_t received);
 
+  // Whether any record but an acknowledgement is itself unacknowledged.
+  [[nodiscard]] bool holds_frames();
+
   // A record counts as sent once its last byte has been written.
   [[nodiscard]] const RetransmitQueue<Record>& queue() const { return queue_; }
 

@@ -46,7 +46,7 @@ void TcpLink::open(const board::LinkOpened& opened, std::vector<Descriptor> desc
       {std::move(descriptors[0]), opened.dial_number});
   if (opened.dial_number < highest_opened_) return;
 
-  const bool replaces_another = highest_opened_ != 0;
+  const bool replaces_another = highest_opened_ != 0 || received_ != 0;
   highest_opened_ = opened.dial_number;
   socket_ = socket;
   writer_.rewind();
@@ -124,6 +124,29 @@ void TcpLink::on_tick(Instant now) {
     dial();
   }
   if (delayed_ack_.on_tick()) push(RecordKind::ack);
+}
+
+void TcpLink::list_descriptors(std::vector<int>& descriptors) const {
+  for (const Connection& connection : connections_) descriptors.push_back(connection.socket.get());
+}
+
+void TcpLink::reconnect() {
+  const bool was_dialling = highest_dialled_ > highest_opened_;
+  connections_.clear();
+  socket_ = -1;
+  highest_opened_ = highest_dialled_ = 0;
+  stall_ = {};
+  trickle_ = {};
+  is_resending_ = writer_.holds_frames();
+  if (is_resending_ || was_dialling) dial();
+}
+
+bool TcpLink::resend() {
+  if (!is_resending_) return false;
+  write();
+  if (socket_ < 0) dial();
+  is_resending_ = socket_ < 0 || !writer_.queue().all_sent();
+  return is_resending_;
 }
 
 bool TcpLink::is_between_records() const {

@@ -58,6 +58,11 @@ class TcpLink final : public Link,
   // Call a few times a second: replaces a broken or silent connection, and sends overdue acks.
   void on_tick(Instant now);
 
+  // These are for checkpoints, as in LinkManager. A restore is like the loss of every connection.
+  void list_descriptors(std::vector<int>& descriptors) const;
+  void reconnect();
+  bool resend();
+
  private:
   struct Connection {
     Descriptor socket;
@@ -93,6 +98,7 @@ class TcpLink final : public Link,
 
   RecordWriter writer_;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.
+  bool is_resending_ = false;  // From a restore until the frames in the image have been written.
   StallClock stall_;
   TrickleDetector trickle_;
 

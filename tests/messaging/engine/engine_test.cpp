@@ -45,15 +45,6 @@ class Engines : public testing::Test {
     }
   }
 
-  // Destroys the board, the channels and the links, and attaches every engine to new ones.
-  void replace_node() {
-    for (Engine& engine : engines) ASSERT_TRUE(engine.try_detach());
-    node = std::make_unique<FakeNode>(rank_count);
-    for (int rank = 0; rank < rank_count; ++rank) {
-      engines[rank].attach(node->client(rank), node->make_link_manager(rank));
-    }
-  }
-
   void kill(int rank) { node->board().post_failure({.death = {FakeNode::process(rank)}}); }
 
   std::unique_ptr<FakeNode> node = std::make_unique<FakeNode>(rank_count);
@@ -147,63 +138,6 @@ TEST_F(Engines, WakingUsesALinkOnlyWhileThePeerHasOne) {
   settle({0});
   engines[0].wake(FakeNode::process(1));
   EXPECT_EQ(node->wire(0, 1).wakeups, 1);
-}
-
-TEST_F(Engines, APostedReceiveAndAnUnexpectedMessageSurviveANewAttachment) {
-  large_receive.start(world[1], {.rank = 0, .tag = 1}, large_buffer);
-  small_send.start(world[0], {.rank = 1, .tag = 2}, small);
-  settle();
-  ASSERT_FALSE(large_receive.done());
-  ASSERT_TRUE(probe(world[1], {.rank = 0, .tag = 2}));
-
-  ASSERT_NO_FATAL_FAILURE(replace_node());
-
-  small_receive.start(world[1], {.rank = 0, .tag = 2}, small_buffer);
-  EXPECT_TRUE(succeeded(small_receive));
-  EXPECT_EQ(small_buffer, small);
-  large_send.start(world[0], {.rank = 1, .tag = 1}, large);
-  settle();
-  EXPECT_TRUE(succeeded(large_receive));
-  EXPECT_EQ(large_buffer, large);
-}
-
-TEST_F(Engines, AnUnmatchedRendezvousCompletesOverTheNewLink) {
-  node->wire(0, 1).allows_single_copy = true;
-  large_send.start(world[0], {.rank = 1}, large);
-  settle();
-  ASSERT_THAT(node->wire(0, 1).exposed, testing::SizeIs(1));
-
-  ASSERT_NO_FATAL_FAILURE(replace_node());
-
-  large_receive.start(world[1], {.rank = 0}, large_buffer);
-  settle();
-  EXPECT_TRUE(succeeded(large_send));
-  EXPECT_TRUE(succeeded(large_receive));
-  EXPECT_EQ(large_buffer, large);
-  EXPECT_EQ(node->wire(0, 1).gets, 0) << "the buffer was exposed on the old link only";
-}
-
-TEST_F(Engines, FailuresOnTheNewBoardAddToThoseOfTheOld) {
-  kill(2);
-  small_receive.start(world[0], {.rank = 1}, small_buffer);
-  settle();
-  ASSERT_NO_FATAL_FAILURE(replace_node());
-
-  kill(1);
-  settle({0});
-  EXPECT_TRUE(failed_with(small_receive, FailureKind::process_failed));
-  EXPECT_THAT(world[0].failed(), testing::ElementsAre(FakeNode::process(2), FakeNode::process(1)));
-}
-
-TEST_F(Engines, AnEngineStaysAttachedWhileASendWaitsForRoomInItsLink) {
-  node->wire(0, 1).full = true;
-  small_send.start(world[0], {.rank = 1}, small);
-  EXPECT_FALSE(engines[0].try_detach());
-
-  node->wire(0, 1).full = false;
-  settle();
-  EXPECT_TRUE(succeeded(small_send));
-  replace_node();
 }
 
 }  // namespace

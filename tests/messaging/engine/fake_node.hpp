@@ -115,6 +115,11 @@ class FakeLinkManager final : public transport::LinkManager {
   void finish_sleep() override {}
   void interrupt_sleep() override {}
 
+  std::vector<int> descriptors() const override { return {}; }
+  void renew_identity() override {}
+  void reconnect() override {}
+  bool resend() override { return false; }
+
  private:
   FakeWires& wires_;
   ProcessId self_;

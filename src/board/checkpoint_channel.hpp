@@ -1,0 +1,74 @@
+// The socket between a protected process's checkpoint thread and its agent. It is separate from the
+// process's channel, which the program's own threads read, and its messages have a fixed size,
+// because the thread must not allocate while the others are parked.
+//
+// The agent answers each report with one order. It answers `resume` to abandon a checkpoint.
+//
+//   a checkpoint                                   a restore
+//   agent   park, with a file for the image        agent   restore, with the image
+//   process parked                                 process restored
+//   agent   save, once the whole node is parked    agent   resume, once the whole job is restored
+//   process saved
+//   agent   resume, once the whole job is saved
+#pragma once
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string_view>
+
+#include "base/descriptor.hpp"
+
+namespace tocsin::board {
+
+// The agent sets the first in the environment of every protected process. It sets the second if the
+// process is to become a saved one, to the paths of the job's executables, one on each line.
+inline constexpr const char* protect_variable = "TOCSIN_PROTECT";
+inline constexpr const char* restore_variable = "TOCSIN_RESTORE";
+
+struct CheckpointMessage {
+  enum class Kind : std::uint8_t {
+    // Orders.
+    park,
+    save,
+    restore,  // `number` is the image's offset. A second descriptor is for the shared regions.
+    resume,
+    // Reports. Those after `restored` have a text, which follows the words "rank N ".
+    parked,
+    saved,  // `number` is the image's size.
+    restored,
+    postponed,  // The process cannot be saved now, but may be later.
+    refused,    // The process can never be saved, or its image cannot be restored anywhere.
+    unfit,      // Its image cannot be restored on this host.
+  };
+
+  Kind kind = Kind::resume;
+  std::uint64_t number = 0;
+  std::array<char, 1024> characters{};
+
+  [[nodiscard]] static CheckpointMessage with_text(Kind kind, std::string_view text);
+  [[nodiscard]] std::string_view text() const;
+};
+
+class CheckpointChannel {
+ public:
+  struct Received {
+    CheckpointMessage message;
+    std::array<Descriptor, 2> descriptors;
+  };
+
+  explicit CheckpointChannel(Descriptor socket) : socket_(std::move(socket)) {}
+
+  // It never blocks, since at most two messages are unread. A closed socket is not an error.
+  void send(const CheckpointMessage& message, std::span<const int> descriptors = {}) const;
+  // Blocks until there is a message. Empty if the other end has closed.
+  [[nodiscard]] std::optional<Received> receive() const;
+
+  [[nodiscard]] int descriptor() const { return socket_.get(); }
+
+ private:
+  Descriptor socket_;
+};
+
+}  // namespace tocsin::board

@@ -1,0 +1,64 @@
+#include "messaging/engine/safe_point.hpp"
+
+#include <mutex>
+#include <utility>
+
+#include "transport/shared_memory/shared_region.hpp"
+
+namespace tocsin::messaging {
+
+using transport::SharedRegion;
+
+SafePoint::SafePoint(Engine& engine) : engine_(engine) {
+  engine.thread_gate_.seize();
+  engine.add(*this);
+}
+
+SafePoint::~SafePoint() {
+  unlink();
+  engine_.unlock();
+}
+
+std::vector<board::RegionPlace> SafePoint::place_regions() {
+  board::AgentClient& agent_client = engine_.agent_client();
+  // A reply that was on its way may open a link, and so add a region.
+  do {
+    board::PlaceRegions request;
+    for (const SharedRegion& region : SharedRegion::all()) request.regions.push_back(region.id());
+    agent_client.send(request);
+    for (placed_.reset(); !placed_; engine_.read_replies()) agent_client.await_reply();
+  } while (placed_->places.size() != SharedRegion::all().size());
+  return std::move(placed_->places);
+}
+
+void SafePoint::on_reply(board::ChannelMessage<board::AgentReply>& reply) {
+  if (auto* placed = std::get_if<board::RegionsPlaced>(&reply.message))
+    placed_ = std::move(*placed);
+}
+
+std::vector<int> SafePoint::descriptors() const {
+  std::vector<int> descriptors = engine_.links_->descriptors();
+  for (const int number : engine_.agent_client().descriptors()) descriptors.push_back(number);
+  for (const SharedRegion& region : SharedRegion::all()) {
+    if (region.descriptor() >= 0) descriptors.push_back(region.descriptor());
+  }
+  return descriptors;
+}
+
+void SafePoint::reattach(Descriptor channel) {
+  engine_.agent_client().reattach(std::move(channel));
+  engine_.generation_seen_ = 0;
+  engine_.failures_seen_ = 0;
+  engine_.wait_policy_ = {};
+  engine_.links_->reconnect();
+  ++engine_.restore_count_;
+  if (engine_.is_finalizing_) engine_.agent_client().send(board::Finalizing{});
+}
+
+bool SafePoint::resend(Engine& engine) {
+  const std::lock_guard lock(engine);
+  if (engine.agent_client().has_replies()) engine.read_replies();
+  return engine.links_->resend();
+}
+
+}  // namespace tocsin::messaging

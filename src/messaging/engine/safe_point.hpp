@@ -1,0 +1,46 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "board/messages.hpp"
+#include "messaging/engine/engine.hpp"
+
+namespace tocsin::messaging {
+
+// Holds an engine still, so that an image of its process can be taken and later restored.
+//
+// Nothing is drained. Requests, half-done schedules and unexpected messages are just memory, and a
+// link keeps each frame until it is acknowledged. So the images of all processes are consistent if
+// there is a moment at which all are at a safe point, and a restore looks like broken connections.
+class SafePoint final : private Observer {
+ public:
+  // Call it once, before the first safe point, and without the library's lock.
+  static void allow(Engine& engine) { engine.thread_gate_.enable(); }
+
+  // Takes the library's lock as soon as every other thread is outside the library or waiting in it.
+  explicit SafePoint(Engine& engine);
+  ~SafePoint() override;
+
+  // Asks the agent where a restore is to put each of `SharedRegion::all()`, in that order. Every
+  // other reply that is due has been read when this returns.
+  [[nodiscard]] std::vector<board::RegionPlace> place_regions();
+  // The library's descriptors, which the image must leave out.
+  [[nodiscard]] std::vector<int> descriptors() const;
+
+  // In a restored process, before any thread of the job resumes. It does not allocate.
+  void renew_identity() { engine_.links_->renew_identity(); }
+  // In a restored process, once it may allocate. `channel` leads to the new agent.
+  void reattach(Descriptor channel);
+  // A send completes once a socket has taken it, and the program may then compute for minutes. So
+  // another thread calls this after a restore, until it returns false. It takes the lock itself.
+  [[nodiscard]] static bool resend(Engine& engine);
+
+ private:
+  void on_reply(board::ChannelMessage<board::AgentReply>& reply) override;
+
+  Engine& engine_;
+  std::optional<board::RegionsPlaced> placed_;
+};
+
+}  // namespace tocsin::messaging

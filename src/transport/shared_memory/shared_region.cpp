@@ -1,0 +1,45 @@
+#include "transport/shared_memory/shared_region.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+
+namespace tocsin::transport {
+namespace {
+
+std::uint64_t inode_of(int file) {
+  struct stat status {};
+  return ::fstat(file, &status) == 0 ? status.st_ino : 0;
+}
+
+bool write_at(int file, std::span<const std::byte> bytes, off_t offset) {
+  while (!bytes.empty()) {
+    const ssize_t written = ::pwrite(file, bytes.data(), bytes.size(), offset);
+    if (written <= 0) return false;
+    bytes = bytes.subspan(written);
+    offset += written;
+  }
+  return true;
+}
+
+}  // namespace
+
+IntrusiveList<SharedRegion>& SharedRegion::all() {
+  static auto* const regions = new IntrusiveList<SharedRegion>;  // Exit handlers may call MPI.
+  return *regions;
+}
+
+SharedRegion::SharedRegion(int file, std::size_t size)
+    : id_{.inode = inode_of(file), .size = size} {
+  mapping_ = Mapping::shared(file, size);
+  if (mapping_) all().push_back(*this);
+}
+
+bool SharedRegion::share_again(int file, board::RegionPlace place) {
+  const auto offset = static_cast<off_t>(place.offset);
+  if (place.is_saved_here && !write_at(file, bytes(), offset)) return false;
+  id_.inode = inode_of(file);
+  id_.offset = place.offset;
+  return mapping_.share(file, offset);
+}
+
+}  // namespace tocsin::transport
