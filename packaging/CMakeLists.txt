@@ -1,6 +1,5 @@
 # Manual pages, completion and a module file, in the build's share/; and `ninja package`, a .deb.
 set(share ${PROJECT_BINARY_DIR}/share)
-find_package(Python3 REQUIRED COMPONENTS Interpreter)
 
 add_custom_command(
   OUTPUT ${share}/man/man1/tocsin.1
@@ -31,6 +30,6 @@ set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS "environment-modules, g++, gfortran, libfabric1, openssh-client")
 include(CPack)
 
-if(NOT TOCSIN_SANITIZE)
+if(TOCSIN_EXAMPLES AND NOT TOCSIN_SANITIZE)
   add_subdirectory(portable EXCLUDE_FROM_ALL)
 endif()

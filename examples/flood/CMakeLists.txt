@@ -1,8 +1,3 @@
-find_library(PNG_ARCHIVE NAMES libpng.a png REQUIRED)
-find_library(ZLIB_ARCHIVE NAMES libz.a z REQUIRED)
-find_package(netCDF REQUIRED)
-find_package(CLI11 REQUIRED GLOBAL)
-
 file(GLOB physics_sources CONFIGURE_DEPENDS physics/*.cpp)
 add_library(flood_physics STATIC ${physics_sources})
 target_include_directories(flood_physics PUBLIC .)
@@ -14,4 +9,4 @@ add_executable(flood ${sources})
 target_compile_definitions(flood PRIVATE
                            FLOOD_NETCDF_SONAME="$<TARGET_SONAME_FILE_NAME:netCDF::netcdf>")
 target_link_libraries(flood PRIVATE flood_physics mpi CLI11::CLI11 fmt::fmt-header-only
-                                    ${PNG_ARCHIVE} ${ZLIB_ARCHIVE} ${CMAKE_DL_LIBS})
+                                    ${PNG_LIBRARY} ${ZLIB_LIBRARY} ${CMAKE_DL_LIBS})

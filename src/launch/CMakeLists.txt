@@ -1,5 +1,4 @@
 tocsin_layer(launch tocsin_agent ${CMAKE_DL_LIBS})
-target_include_directories(tocsin_launch SYSTEM PRIVATE ${HWLOC_HEADERS})
 target_compile_definitions(tocsin_launch PRIVATE TOCSIN_VERSION="${PROJECT_VERSION}")
 
 function(tocsin_compiler_wrapper language variable compiler libraries)

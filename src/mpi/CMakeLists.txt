@@ -1,5 +1,3 @@
-find_package(Python3 3.10 REQUIRED COMPONENTS Interpreter)
-
 # The generator runs at configure time, so that an editor or a linter finds the generated headers
 # before anything is built. Changing its inputs makes CMake reconfigure.
 file(GLOB table CONFIGURE_DEPENDS api/* generator/*.py ${PROJECT_SOURCE_DIR}/include/*.in)

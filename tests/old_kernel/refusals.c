@@ -66,6 +66,10 @@ static const struct Rule {
     {SYS_unshare, EINVAL, {ANY_BIT(0, 0x80)}},                           // CLONE_NEWTIME.
     {SYS_userfaultfd, EINVAL, {ANY_BIT(0, 1)}},                          // UFFD_USER_MODE_ONLY.
     {SYS_waitid, EINVAL, {IS(0, 3)}},                                    // P_PIDFD.
+    // The tests mount their stalled file systems with these. The runtime mounts nothing.
+    {SYS_fsopen},
+    {SYS_fsconfig},
+    {SYS_fsmount},
 };
 
 static void emit(struct sock_fprog* filter, unsigned short code, unsigned value, unsigned skip) {
@@ -95,11 +99,11 @@ __attribute__((constructor)) static void refuse_what_is_newer(void) {
 
   struct sock_filter instructions[BPF_MAXINSNS];
   struct sock_fprog filter = {.filter = instructions};
-  emit_test(&filter, offsetof(struct seccomp_data, nr), BPF_JGT, last_call, 1);
-  emit(&filter, BPF_RET, SECCOMP_RET_ERRNO | ENOSYS, 0);
   for (size_t index = 0; index < sizeof rules / sizeof *rules; ++index) {
     emit_rule(&filter, &rules[index]);
   }
+  emit_test(&filter, offsetof(struct seccomp_data, nr), BPF_JGT, last_call, 1);
+  emit(&filter, BPF_RET, SECCOMP_RET_ERRNO | ENOSYS, 0);
   emit(&filter, BPF_RET, SECCOMP_RET_ALLOW, 0);
 
   if (geteuid() != 0) prctl(PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
