@@ -32,14 +32,14 @@ bool TrickleDetector::check(int socket, Instant now) {
   // After a reconnection the difference wraps round, and so is large.
   const bool is_slow =
       progress->bytes_acknowledged - acknowledged_ < std::min(queued_, trickle_bytes_max);
-  // Where the kernel hides the window, it was open if the sender has not had to wait for it.
-  const bool is_window_open = progress->window ? *progress->window >= progress->segment_size
-                                               : progress->window_limited_us == window_limited_us_;
+  const bool is_window_closed = progress->window && *progress->window < progress->segment_size;
+  // Where the kernel hides the window, it still tells whether the sender has had to wait for it.
+  const bool has_waited = !progress->window && progress->window_limited_us != window_limited_us_;
   sampled_at_ = now;
   acknowledged_ = progress->bytes_acknowledged;
   window_limited_us_ = progress->window_limited_us;
-  queued_ = is_window_open ? send_queue_size(socket) : 0;
-  if (!is_slow || !is_window_open) return false;
+  queued_ = is_window_closed ? 0 : send_queue_size(socket);
+  if (!is_slow || is_window_closed || has_waited) return false;
   restart_bbr(socket);
   return true;
 }
