@@ -1,6 +1,7 @@
 #include "snapshot/image/fdinfo.hpp"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/eventfd.h>
 #include <sys/timerfd.h>
 
@@ -41,6 +42,20 @@ bool is_semaphore(int event, std::uint64_t count) {
   }
   ::eventfd_write(event, count);
   return false;
+}
+
+bool is_set(timespec time) { return time.tv_sec != 0 || time.tv_nsec != 0; }
+
+// A timer that is due reads as disarmed until its interrupt has come, so give that some time.
+itimerspec setting_of_timer(int timer) {
+  while (true) {
+    itimerspec setting{};
+    ::timerfd_gettime(timer, &setting);
+    if (is_set(setting.it_value)) return setting;
+    const bool is_periodic = is_set(setting.it_interval);
+    pollfd entry{.fd = timer, .events = POLLIN};
+    if (::poll(&entry, 1, is_periodic ? 200 : 5) <= 0 || !is_periodic) return setting;
+  }
 }
 
 MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
@@ -88,11 +103,11 @@ MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file, std::string_v
     value = read_field(path.c_str(), "sigmask:", 16);
   } else if (name.ends_with("[timerfd]")) {
     file.kind = OpenFile::Kind::timer;
-    itimerspec setting{};
-    ::timerfd_gettime(file.number, &setting);
+    const itimerspec setting = setting_of_timer(file.number);
     file.details = draft.add_object(setting);
     file.other = static_cast<std::int64_t>(read_field(path.c_str(), "clockid:").value_or(-1));
-    value = read_field(path.c_str(), "ticks:");
+    const bool is_yet_to_fire = is_set(setting.it_value) && !is_set(setting.it_interval);
+    value = is_yet_to_fire ? 0 : read_field(path.c_str(), "ticks:");
   } else {
     return device_obstacle(name);
   }

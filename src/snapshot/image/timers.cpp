@@ -53,7 +53,8 @@ void Timers::restore(const Thread* threads) const {
   for (std::size_t which = 0; which < interval_timers_.size(); ++which) {
     itimerval setting = interval_timers_[which];
     // A periodic alarm stands still while its signal is pending.
-    if (!timerisset(&setting.it_value)) setting.it_value = setting.it_interval;
+    if (which == ITIMER_REAL && !timerisset(&setting.it_value))
+      setting.it_value = setting.it_interval;
     system_call(SYS_setitimer, which, &setting, 0);
   }
   for (PosixTimer timer : std::span(posix_timers_).first(posix_timer_count_)) {
