@@ -27,6 +27,8 @@ const char* name_of(EvictionCause cause) {
       return "port blocked";
     case EvictionCause::port_lossy:
       return "port lossy";
+    case EvictionCause::port_corrupting:
+      return "port corrupting";
   }
   return "unknown";
 }

@@ -176,12 +176,12 @@ void Machine::act_on(const Event& event) {
                    });
                  },
                  [&](const TcpTestWanted& wanted) {
-                   cluster_.network().exchange(id(), wanted.node, timing::tcp_test_timeout,
-                                               [this, wanted] {
-                                                 submit([wanted](Node& node, Instant now) {
-                                                   node.on_tcp_test_passed(now, wanted.node);
-                                                 });
-                                               });
+                   cluster_.network().exchange(
+                       id(), wanted.node, timing::tcp_test_timeout, [this, wanted](bool is_intact) {
+                         submit([wanted, is_intact](Node& node, Instant now) {
+                           node.on_tcp_test_ended(now, wanted.node, is_intact);
+                         });
+                       });
                  },
                  [&](const DrainWanted&) {
                    for (Rank& rank : cluster_.ranks_on(id())) rank.drain_channel();

@@ -100,13 +100,13 @@ void SimulatedNetwork::probe(NodeId from, NodeId to, std::function<void(ProbeRes
 }
 
 void SimulatedNetwork::exchange(NodeId from, NodeId to, Duration timeout,
-                                std::function<void()> on_success) {
-  continue_exchange({from, to, scheduler_.now() + timeout, std::move(on_success), next_port()});
+                                std::function<void(bool)> on_end) {
+  continue_exchange({from, to, scheduler_.now() + timeout, std::move(on_end), next_port()});
 }
 
 void SimulatedNetwork::continue_exchange(Exchange exchange) {
   if (scheduler_.now() > exchange.deadline) return;
-  if (exchange.packets_delivered == packets_in_exchange) return exchange.on_success();
+  if (exchange.packets_delivered == packets_in_exchange) return exchange.on_end(exchange.is_intact);
 
   const bool is_outbound = exchange.packets_delivered % 2 == 0;
   const NodeId sender = is_outbound ? exchange.from : exchange.to;
@@ -118,6 +118,7 @@ void SimulatedNetwork::continue_exchange(Exchange exchange) {
   if (delay) {
     ++exchange.packets_delivered;
     exchange.retries = 0;
+    if (draw_corruption(sender, receiver, packet)) exchange.is_intact = false;
   } else if (exchange.packets_delivered < packets_in_handshake) {
     // An agent does not wait for a lost SYN to be retransmitted, but retries from another port.
     delay = retransmit_timeout_min;
@@ -128,6 +129,19 @@ void SimulatedNetwork::continue_exchange(Exchange exchange) {
     delay = (retransmit_timeout_min + round_trip) * (1 << exchange.retries++);
   }
   scheduler_.after(*delay, [this, next = std::move(exchange)] { continue_exchange(next); });
+}
+
+bool SimulatedNetwork::draw_corruption(NodeId from, NodeId to, PacketInfo packet) {
+  return std::ranges::any_of(cuts_, [&](const auto& entry) {
+    const Cut& cut = entry.second;
+    return cut.corruption > 0 && applies(cut, from, to, packet) && random_.chance(cut.corruption);
+  });
+}
+
+SimulatedNetwork::CutId SimulatedNetwork::corrupt(const Nodes& side, double share) {
+  const CutId cut = cut_off(side, 0, {PacketFilter::Kind::large});
+  cuts_.at(cut).corruption = share;
+  return cut;
 }
 
 void SimulatedNetwork::inject(NodeId to, Bytes bytes) {

@@ -72,8 +72,9 @@ class SimulatedNetwork {
   // A TCP handshake. It ends as `silent` if no answer comes back in time.
   void probe(NodeId from, NodeId to, std::function<void(protocol::ProbeResult)> done);
   // A new TCP connection between two agents that carries full-sized segments both ways. Lost
-  // packets are sent again. `on_success` is not called if it takes over `timeout`.
-  void exchange(NodeId from, NodeId to, Duration timeout, std::function<void()> on_success);
+  // packets are sent again. `on_end` is not called if it takes over `timeout`.
+  void exchange(NodeId from, NodeId to, Duration timeout,
+                std::function<void(bool is_intact)> on_end);
   // Delivers arbitrary bytes at once, bypassing all cuts, as an attacker on the node's link could.
   void inject(NodeId to, Bytes bytes);
 
@@ -85,6 +86,8 @@ class SimulatedNetwork {
   CutId cut_one_way(const Nodes& from, const Nodes& to, double loss = 1, PacketFilter filter = {});
   // Loses that share of what passes between `side` and all other nodes, both ways.
   CutId cut_off(const Nodes& side, double loss = 1, PacketFilter filter = {});
+  // Corrupts that share of the large TCP packets between `side` and all other nodes.
+  CutId corrupt(const Nodes& side, double share);
   // Delays every packet between `side` and the other nodes.
   CutId slow_down(const Nodes& side, Duration delay);
   void heal(CutId cut) { cuts_.erase(cut); }
@@ -99,6 +102,7 @@ class SimulatedNetwork {
     double loss = 1;
     Duration delay{};
     PacketFilter filter;
+    double corruption = 0;
   };
   struct PacketInfo {
     bool is_tcp = false;
@@ -109,15 +113,17 @@ class SimulatedNetwork {
     NodeId from{};
     NodeId to{};
     Instant deadline;
-    std::function<void()> on_success;
+    std::function<void(bool)> on_end;
     std::uint64_t port = 0;
     int packets_delivered = 0;
     int retries = 0;  // Of the next packet.
+    bool is_intact = true;
   };
 
   // How long one packet takes, or nothing if it is lost.
   [[nodiscard]] std::optional<Duration> transit(NodeId from, NodeId to, PacketInfo packet);
   [[nodiscard]] static bool applies(const Cut& cut, NodeId from, NodeId to, PacketInfo packet);
+  [[nodiscard]] bool draw_corruption(NodeId from, NodeId to, PacketInfo packet);
   void continue_exchange(Exchange exchange);
   [[nodiscard]] std::uint64_t next_port() { return ++ports_used_; }
   void carry(NodeId from, Instant departure, protocol::Datagram datagram);

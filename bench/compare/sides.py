@@ -46,7 +46,10 @@ class Tocsin(Side):
         return self.bin / name
 
     def launcher(self, ranks, nodes, faults):
-        return [self.bin / "mpiexec", "-n", ranks, "--local-nodes", nodes]
+        # The peers check nothing, and nor does a build that lacks the flag. bench/checksums.py measures the cost.
+        usage = subprocess.run([self.bin / "mpiexec", "--help"], capture_output=True, text=True).stdout
+        unchecked = ["--checksums", "off"] if "--checksums" in usage else []
+        return [self.bin / "mpiexec", "-n", ranks, "--local-nodes", nodes, *unchecked]
 
 
 class OpenMpi(Side):

@@ -30,8 +30,8 @@ void RingWorkload::step(NodeId node) {
   const NodeId peer = successor_of(node);
   if (peer != link.peer || peer == node) link = {peer, cluster_.now()};
   if (peer == node || !machine.is_running()) return;
-  cluster_.network().exchange(node, peer, redial_after, [this, &link, peer] {
-    if (link.peer == peer) link.last_delivery = cluster_.now();
+  cluster_.network().exchange(node, peer, redial_after, [this, &link, peer](bool is_intact) {
+    if (is_intact && link.peer == peer) link.last_delivery = cluster_.now();
   });
   if (stall_of(node) < report_after) return;
   machine.submit([peer, stall = stall_of(node)](protocol::Node& self, Instant now) {

@@ -38,6 +38,7 @@ struct AgentSettings {
   std::optional<Duration> stall_timeout = 30s;      // Empty means never.
   std::optional<Duration> progress_warning = 5min;  // Empty means never.
   Duration outage_timeout = 5min;
+  bool checksums = true;  // Whether data between nodes is checked from end to end.
   std::optional<std::size_t> overlay_degree;  // An upper limit. Empty: chosen by job size.
   std::vector<std::string> command;           // The program (found in PATH) and its arguments.
 

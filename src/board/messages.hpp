@@ -59,6 +59,13 @@ struct LinkStalled {
   static auto fields(auto& self) { return std::tie(self.node, self.milliseconds); }
 };
 
+// A record from `node` failed its checksum. The link has it sent again.
+struct RecordCorrupted {
+  NodeId node{};
+  bool by_fabric = false;
+  static auto fields(auto& self) { return std::tie(self.node, self.by_fabric); }
+};
+
 // Until CreationEnded, the process may come to use a context id that it does not know yet.
 struct CreationBegan {
   std::uint64_t request_id = 0;  // From 1: a spawned process starts inside creation 0.
@@ -163,8 +170,8 @@ struct PlaceRegions {
 // A LogEvent is written to the event log.
 using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
-                 CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId, Agree,
-                 HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
+                 RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
+                 Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
                  OpenCheckpointChannel, PlaceRegions>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
@@ -184,6 +191,7 @@ struct StartupInfo {
   std::optional<ProcessId> parent;       // Set for a spawned process, which is not in `world`.
   std::string node_name;
   std::optional<std::string> fabric_host;  // If libfabric is wanted: the node's numeric address.
+  bool checksums = true;                   // Whether links between nodes check their records.
   std::vector<std::string> command;        // What the agent ran, which may be a wrapper.
   Generation generation = 0;               // Not in `self` if that is a logical id.
   // Logical nodes that share a host share its board. See `AgentClient::slot_of`.
@@ -192,7 +200,7 @@ struct StartupInfo {
   bool is_protected = false;
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
-                    self.node_name, self.fabric_host, self.command, self.generation,
+                    self.node_name, self.fabric_host, self.checksums, self.command, self.generation,
                     self.slot_stride, self.slot_offset, self.is_protected);
   }
 };

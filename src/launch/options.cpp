@@ -84,6 +84,11 @@ bool means_libfabric(std::string_view transport) {
   throw Error(fmt::format("the transport is tcp or libfabric, not `{}`", transport));
 }
 
+bool means_on(std::string_view setting) {
+  if (setting == "on" || setting == "off") return setting == "on";
+  throw Error(fmt::format("checksums are on or off, not `{}`", setting));
+}
+
 std::vector<Flag> flags_for(Given& given) {
   RunOptions& options = given.options;
   agent::AgentSettings& job = options.job;
@@ -109,6 +114,8 @@ std::vector<Flag> flags_for(Given& given) {
      text_into(options.interface)},
     {{"--transport"}, {"NAME"}, "Between nodes: tcp or libfabric, with FI_PROVIDER ($TOCSIN_TRANSPORT, or tcp)",
      [&](Words values) { options.libfabric = means_libfabric(values[0]); }},
+    {{"--checksums"}, {"on|off"}, "Check messages between nodes from end to end (on)",
+     [&](Words values) { job.checksums = means_on(values[0]); }},
     {{"--node-index"}, {"INDEX"}, "Which of the hosts this machine is, from 0",
      number_into(options.host_index, 0, node_count_max)},
     {{"--key-file"}, {"FILE"}, "A private file of 32 bytes or more, the same on every machine",

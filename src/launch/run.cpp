@@ -75,6 +75,7 @@ std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) 
           {"--protect", job.protect ? "given" : "unset"},
           {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
           {"--transport", job.fabric_host ? "libfabric" : "tcp"},
+          {"--checksums", job.checksums ? "on" : "off"},
           {"--pause-tolerance", seconds(job.pause_tolerance)},
           {"--stall-timeout", job.stall_timeout ? seconds(*job.stall_timeout) : "never"},
           {"--outage-timeout", seconds(job.outage_timeout)}};

@@ -52,6 +52,7 @@ enum class EvictionCause : std::uint8_t {
   unreachable,   // A data link to it could not be restored.
   port_blocked,  // It answers datagrams, but TCP or full-sized packets do not pass its port.
   port_lossy,    // Its port loses a large share of all packets.
+  port_corrupting,  // Its port keeps changing bytes, in packets whose TCP checksums still fit.
 };
 
 struct Eviction {
@@ -88,8 +89,8 @@ struct ProbeWanted {
 
 enum class ProbeResult : std::uint8_t { accepted, refused, silent };
 
-// Connect to that node's agent, and exchange full-sized TCP segments with it. If that works within
-// `timing::tcp_test_timeout`, call `Node::on_tcp_test_passed`.
+// Connect to that node's agent, and exchange full-sized TCP segments with it. If they arrive within
+// `timing::tcp_test_timeout`, call `Node::on_tcp_test_ended`.
 struct TcpTestWanted {
   NodeId node{};
 };

@@ -64,8 +64,12 @@ class Node final : private Flood::NoticeSender,
   void on_datagram(Instant now, ByteView bytes);
   void on_port_unreachable(Instant now, NodeId node) { membership_.request_probe(now, node); }
   void on_probe_result(Instant now, NodeId node, ProbeResult result);
-  void on_tcp_test_passed(Instant now, NodeId node) {
-    membership_.paths().on_tcp_test_passed(now, node);
+  void on_tcp_test_ended(Instant now, NodeId node, bool is_intact) {
+    membership_.paths().on_tcp_test_ended(now, node, is_intact);
+  }
+  // Data from `node` failed its checksum, so the path to it is to be tested.
+  void on_corrupt_record(Instant now, NodeId node) {
+    membership_.paths().on_corrupt_record(now, node);
   }
 
   // These are flooded to the whole job. Repeating a call sends nothing more.

@@ -4,8 +4,8 @@
 #include <array>
 #include <bit>
 
+#include "base/checksum.hpp"
 #include "base/stream_input.hpp"
-#include "store/checksum.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::store {
@@ -49,7 +49,7 @@ std::vector<BlockRange> block_ranges_of(const DecodedShard& shard) {
 
 }  // namespace
 
-bool SavedBlock::intact() const { return store::checksum(bytes) == checksum; }
+bool SavedBlock::intact() const { return tocsin::checksum(bytes) == checksum; }
 
 Descriptor encode_shard(const ShardKey& key, NodeId home, const BlockMap& blocks) {
   ShardIndex index{.key = key, .home = home};

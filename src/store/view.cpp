@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <array>
 
-#include "store/checksum.hpp"
+#include "base/checksum.hpp"
 
 namespace tocsin::store {
 namespace {

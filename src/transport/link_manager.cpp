@@ -46,7 +46,8 @@ class NativeLinkManager final : public LinkManager {
     const board::StartupInfo& startup_info = agent_client.startup_info();
     if (!startup_info.fabric_host || startup_info.node_count == 1) return;
     fabric_.emplace(std::make_unique<FabricEndpoint>(*startup_info.fabric_host,
-                                                     agent_client.first_processes().size()));
+                                                     agent_client.first_processes().size()),
+                    startup_info.checksums);
     if (const int eventfd = fabric_->datagrams().descriptor(); eventfd >= 0)
       poller_.add_eventfd(eventfd);
   }
@@ -60,7 +61,14 @@ class NativeLinkManager final : public LinkManager {
           [&](Inbox& packets, const Duration& time_lost) {
             return make_tcp_link(peer, packets, &time_lost);
           },
-          [this, peer](bool works) { agent_client_.send(route_event(peer, works)); });
+          FabricLink::Handlers{
+              .report_route = [this,
+                               peer](bool works) { agent_client_.send(route_event(peer, works)); },
+              .report_corruption =
+                  [this, peer] {
+                    agent_client_.send(
+                        board::RecordCorrupted{.node = peer.node, .by_fabric = true});
+                  }});
     }
     const auto dial = [this, peer] { agent_client_.send(board::Dial{peer}); };
     using End = SharedMemoryLink::End;
@@ -157,16 +165,22 @@ class NativeLinkManager final : public LinkManager {
 
   std::unique_ptr<Link> make_tcp_link(ProcessId peer, Inbox& inbox,
                                       const Duration* time_lost_on_fabric = nullptr) {
-    auto link = std::make_unique<TcpLink>(
-        inbox, poller_, agent_client_.startup_info().self < peer,
-        [this, peer](std::uint32_t number) {
-          agent_client_.send(board::Dial{peer, number});
-        },
-        [this, peer, time_lost_on_fabric](Duration stall) {
-          if (time_lost_on_fabric != nullptr) stall += *time_lost_on_fabric;
-          agent_client_.send(
-              board::LinkStalled{peer.node, static_cast<std::uint64_t>(stall / 1ms)});
-        });
+    const auto dial = [this, peer](std::uint32_t number) {
+      agent_client_.send(board::Dial{peer, number});
+    };
+    const auto report_stall = [this, peer, time_lost_on_fabric](Duration stall) {
+      if (time_lost_on_fabric != nullptr) stall += *time_lost_on_fabric;
+      agent_client_.send(board::LinkStalled{peer.node, static_cast<std::uint64_t>(stall / 1ms)});
+    };
+    const auto report_corruption = [this, peer] {
+      agent_client_.send(board::RecordCorrupted{.node = peer.node});
+    };
+    const board::StartupInfo& startup_info = agent_client_.startup_info();
+    auto link =
+        std::make_unique<TcpLink>(inbox, poller_,
+                                  TcpLink::Settings{.dials_odd = startup_info.self < peer,
+                                                    .has_checksums = startup_info.checksums},
+                                  TcpLink::Handlers{dial, report_stall, report_corruption});
     tcp_links_.push_back(*link);
     return link;
   }

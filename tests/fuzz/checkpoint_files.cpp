@@ -1,6 +1,6 @@
 // The files of a checkpoint, and the names of its folders.
+#include "base/checksum.hpp"
 #include "input.hpp"
-#include "store/checksum.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
 

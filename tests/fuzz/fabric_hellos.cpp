@@ -39,10 +39,10 @@ LinkToken forge(LinkToken token, fuzz::Input& input) {
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   fuzz::Input input(data, size);
   RejectingInbox inbox;
-  Fabric fabric(std::make_unique<FakeDatagrams>());
+  Fabric fabric(std::make_unique<FakeDatagrams>(), input.draw<bool>());
   auto& datagrams = static_cast<FakeDatagrams&>(fabric.datagrams());
   FakeSocket* socket = nullptr;
-  FabricLink link(inbox, fabric, FakeSocket::maker(socket), [](bool) {});
+  FabricLink link(inbox, fabric, FakeSocket::maker(socket), {[](bool) {}, [] {}});
   TOCSIN_ASSERT(link.send({}, {}));
   const LinkToken token = FabricPacket::from(socket->outgoing.front()).value().head.token;
 
@@ -51,13 +51,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     const std::size_t choice = input.below(4);
     if (choice == 0) {
       (void)real_endpoint().resolve(bytes);
-      const FabricPacketHeader head{forge(token, input), PacketKind::hello};
+      const FabricPacketHeader head{.token = forge(token, input), .kind = PacketKind::hello};
       TOCSIN_ASSERT(socket->inbox.on_frame({}, FabricPacket{head, bytes}.bytes()));
     } else if (choice == 1) {
       datagrams.incoming.push_back(bytes);
     } else {
-      const FabricPacketHeader head{forge(token, input), input.draw<PacketKind>(),
-                                    input.draw<std::uint64_t>(), input.draw<std::uint64_t>()};
+      const FabricPacketHeader head{input.draw<std::uint64_t>(), forge(token, input),
+                                    input.draw<PacketKind>(), input.draw<std::uint64_t>(),
+                                    input.draw<std::uint64_t>()};
       datagrams.incoming.push_back(FabricPacket{head, bytes}.bytes());
     }
     fabric.poll(now);

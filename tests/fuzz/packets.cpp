@@ -11,20 +11,24 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const Bytes payload(packet_payload_max + 1);
   fuzz::Input input(data, size);
   fuzz::ExactInbox inbox;
-  Fabric fabric(std::make_unique<FakeDatagrams>());
+  Fabric fabric(std::make_unique<FakeDatagrams>(), input.draw<bool>());
   auto& datagrams = static_cast<FakeDatagrams&>(fabric.datagrams());
   FakeSocket* socket = nullptr;
-  FabricLink link(inbox, fabric, FakeSocket::maker(socket), [](bool) {});
+  FabricLink link(inbox, fabric, FakeSocket::maker(socket), {[](bool) {}, [] {}});
   TOCSIN_ASSERT(link.send({}, {}));
   const std::optional<FabricPacket> hello = FabricPacket::from(socket->outgoing.front());
   TOCSIN_ASSERT(hello);
 
   for (Instant now; !input.empty(); now += 100ms) {
-    const FabricPacketHeader head{hello->head.token, input.draw<PacketKind>(),
-                                  input.draw<std::uint64_t>(), input.draw<std::uint64_t>(),
+    const FabricPacketHeader head{0,
+                                  hello->head.token,
+                                  input.draw<PacketKind>(),
+                                  input.draw<std::uint64_t>(),
+                                  input.draw<std::uint64_t>(),
                                   FrameHeader{input.draw<std::byte>()}};
     const std::size_t length = std::min<std::size_t>(input.draw<std::uint16_t>(), payload.size());
-    const Bytes packet = FabricPacket{head, ByteView(payload).first(length)}.bytes();
+    Bytes packet = FabricPacket{head, ByteView(payload).first(length)}.bytes();
+    if (input.draw<bool>()) copy_bytes(bytes_of(compute_checksum(packet)), packet.data());
     const std::size_t choice = input.below(8);
     if (choice < 3) {
       datagrams.incoming.push_back(packet);

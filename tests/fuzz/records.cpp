@@ -12,8 +12,8 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   static const Bytes payload(3000);
   fuzz::Input input(data, size);
   fuzz::ExactInbox inbox;
-  TcpLink link(
-      inbox, poller, true, [](std::uint32_t) {}, [](Duration) {});
+  TcpLink link(inbox, poller, {.has_checksums = input.draw<bool>()},
+               {[](std::uint32_t) {}, [](Duration) {}, [] {}});
   std::array<fuzz::RemoteEnd, 2> far_ends;
   const auto connect = [&](fuzz::RemoteEnd& far_end, std::uint32_t number) {
     std::vector<Descriptor> sockets;
@@ -26,9 +26,10 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     fuzz::RemoteEnd& far_end = far_ends[input.below(2)];
     const std::size_t choice = input.below(8);
     if (choice < 3) {
-      const RecordHeader record_header{input.draw<RecordKind>(), input.draw<std::uint32_t>(),
-                                       input.draw<std::uint32_t>(), input.draw<std::uint32_t>(),
-                                       FrameHeader{input.draw<std::byte>()}};
+      RecordHeader record_header{input.draw<RecordKind>(), input.draw<std::uint32_t>(),
+                                 input.draw<std::uint32_t>(), input.draw<std::uint32_t>(),
+                                 FrameHeader{input.draw<std::byte>()}};
+      record_header.header_checksum = record_header.compute_header_checksum();
       far_end.write(std::as_bytes(std::span(&record_header, 1)));
     } else if (choice == 3) {
       far_end.write(input.draw<Bytes>());

@@ -168,6 +168,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .parent = parent,
       .node_name = context_.name_of(settings.self),
       .fabric_host = settings.fabric_host,
+      .checksums = settings.checksums,
       .command = command,
       .generation = attempt_,
       .slot_stride = serials.stride,

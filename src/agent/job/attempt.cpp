@@ -106,6 +106,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         if (host == id.node) return;
         node.report_stalled_link(now, host, now - std::chrono::milliseconds(link.milliseconds));
       },
+      [&](const board::RecordCorrupted& record) { on_corrupt_record(process, record); },
       [&](const board::CreationBegan& began) {
         node.on_creation_began(id, began.request_id);
         // While this request was queued, the process may have begun to wait in its new group.
@@ -145,6 +146,23 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       [](const board::Finalizing&) {},
   };
   std::visit(handle, request);
+}
+
+void Attempt::on_corrupt_record(const Process& process, const board::RecordCorrupted& record) {
+  const NodeId host = placement_.host_of(record.node);
+  context_.node.on_corrupt_record(Clock::now(), host);
+  LogEvent event{"corruption",
+                 "a record failed its checksum, and is sent again",
+                 {{"peer_node", static_cast<std::int64_t>(host)},
+                  {"transport", record.by_fabric ? "libfabric" : "tcp"}}};
+  describe(process.id(), process.rank(), event);
+  context_.log.record(std::move(event));
+  if (std::exchange(has_warned_of_corruption_, true)) return;
+  context_.print(fmt::format(
+      "data from {} arrived corrupt at {}, and is sent again\n"
+      "The program has seen no wrong byte. Check the network cards and cables between them; "
+      "--events logs every case.",
+      context_.describe(host), context_.describe(context_.settings.self)));
 }
 
 void Attempt::on_start_failure(const std::string& error) {

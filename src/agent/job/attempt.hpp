@@ -67,6 +67,7 @@ class Attempt final : Process::Observer {
   void stop_if_crash_looping(const ExitRecord& exit_record);
   void on_start_failure(const std::string& error);
   void on_code_loaded(ProcessId process, std::span<const board::CodeFile> files);
+  void on_corrupt_record(const Process& process, const board::RecordCorrupted& record);
   void dial(const ProcessLink& link);
   void link_within_node(const ProcessLink& link);
 
@@ -84,6 +85,7 @@ class Attempt final : Process::Observer {
   FailureAttribution attribution_;
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};
+  bool has_warned_of_corruption_ = false;
   bool has_events_ = false;
   bool has_events_for_others_ = false;  // Revokes of contexts not in use here, which woke nobody.
 };

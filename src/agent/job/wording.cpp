@@ -38,6 +38,8 @@ std::string_view in_words(protocol::EvictionCause cause) {
       return "TCP or full-sized packets did not pass its network port";
     case port_lossy:
       return "its network port lost a large share of all packets";
+    case port_corrupting:
+      return "its network port corrupted a large share of all data";
   }
   return "of an unknown cause";
 }
@@ -62,8 +64,8 @@ std::string in_words(const protocol::MustExit& exit) {
            "Either they have failed, or the network is cut and they may be going on without it.";
   }
   using enum protocol::EvictionCause;
-  const bool is_network =
-      exit.cause == unreachable || exit.cause == port_blocked || exit.cause == port_lossy;
+  const bool is_network = exit.cause == unreachable || exit.cause == port_blocked ||
+                          exit.cause == port_lossy || exit.cause == port_corrupting;
   return fmt::format(
       "was evicted because {}, and is fenced off from the job\nIts ranks have been killed. {}",
       in_words(exit.cause),

@@ -3,6 +3,7 @@
 #include <sys/epoll.h>
 #include <sys/socket.h>
 
+#include <algorithm>
 #include <array>
 #include <cerrno>
 
@@ -14,6 +15,15 @@ namespace {
 
 // More than a jumbo frame holds.
 constexpr std::size_t block_size = 10'000;
+
+// Noise, so that a stuck bit or a misplaced word changes it.
+constexpr auto known_block = [] {
+  std::array<std::byte, block_size> block{};
+  for (std::uint64_t index = 0; index < block_size; ++index) {
+    block[index] = static_cast<std::byte>(index * index * 0x9e3779b97f4a7c15 >> 56);
+  }
+  return block;
+}();
 
 }  // namespace
 
@@ -42,16 +52,20 @@ void TcpTester::advance(Exchange& exchange) {
   const int socket = exchange.socket.get();
   const bool is_sending = must_send();
   std::array<std::byte, block_size> block{};
-  const ssize_t count = is_sending
-                            ? ::send(socket, block.data(), block_size - exchange.sent, MSG_NOSIGNAL)
-                            : ::recv(socket, block.data(), block.size(), 0);
+  const ByteView unsent = ByteView(exchange.is_intact ? known_block : block).subspan(exchange.sent);
+  const ByteView expected = ByteView(known_block).subspan(exchange.received % block_size);
+  const ssize_t count = is_sending ? ::send(socket, unsent.data(), unsent.size(), MSG_NOSIGNAL)
+                                   : ::recv(socket, block.data(), expected.size(), 0);
   if (count < 0 && errno == EAGAIN) return;
   // This is also the normal end on the accepting side: the caller resets once it has its block.
   if (count <= 0) return finish(exchange);
   (is_sending ? exchange.sent : exchange.received) += static_cast<std::size_t>(count);
+  if (!is_sending && !std::equal(block.begin(), block.begin() + count, expected.begin())) {
+    exchange.is_intact = false;
+  }
 
   if (exchange.is_caller && exchange.received >= block_size) {
-    context_.node.on_tcp_test_passed(Clock::now(), exchange.node);
+    context_.node.on_tcp_test_ended(Clock::now(), exchange.node, exchange.is_intact);
     return finish(exchange);
   }
   exchange.socket.set_events(must_send() ? EPOLLOUT : EPOLLIN);

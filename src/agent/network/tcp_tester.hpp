@@ -9,8 +9,9 @@
 
 namespace tocsin::agent {
 
-// Tests whether full-sized TCP segments pass between this node and another. After the handshake the
-// caller sends a block, and the callee sends one back when it has it all.
+// Tests whether full-sized TCP segments pass intact between this node and another. After the
+// handshake the caller sends a known block. When the callee has it all, it sends the same back, or
+// zeros if what it got was corrupt.
 class TcpTester {
  public:
   TcpTester(const AgentContext& context, ConnectionManager& connections)
@@ -28,6 +29,7 @@ class TcpTester {
     bool is_caller;
     std::size_t sent = 0;
     std::size_t received = 0;
+    bool is_intact = true;  // All that was received so far.
     IoWatcher socket;
     Timer timeout;
   };

@@ -23,6 +23,7 @@ struct Edge {
   PathState state = PathState::unknown;
   LossRate loss;  // After `subtract_baseline`, only the excess over the baseline.
   bool has_stalled_link = false;
+  bool corrupts = false;
 
   [[nodiscard]] bool touches(NodeId node) const { return low == node || high == node; }
   [[nodiscard]] bool is_good() const {
@@ -52,6 +53,7 @@ Edges merge_reports(const HealthReports& reports, const std::vector<NodeId>& mem
       edge.state = std::max(edge.state, path.state);
       edge.loss = edge.loss.worse_of(path.loss);
       edge.has_stalled_link |= path.has_stalled_link;
+      edge.corrupts |= path.corrupts;
     }
   }
   Edges edges;
@@ -101,8 +103,14 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
     int doubtful = 0;
     int bad = 0;
     int lossy = 0;
+    int corrupting = 0;
     // If not, bad ports at its peers may explain all its bad paths.
     bool fails_a_good_port = false;
+
+    [[nodiscard]] EvictionCause cause() const {
+      if (2 * corrupting >= bad) return EvictionCause::port_corrupting;
+      return 2 * lossy >= bad ? EvictionCause::port_lossy : EvictionCause::port_blocked;
+    }
   };
   std::map<NodeId, PathCounts> counts_by_node;
   for (const Edge& edge : edges) {
@@ -114,6 +122,7 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
       ++counts.doubtful;
       counts.bad += is_bad ? 1 : 0;
       counts.lossy += edge.loss.sustained >= PathReport::lossy_percent ? 1 : 0;
+      counts.corrupting += edge.corrupts ? 1 : 0;
       counts.fails_a_good_port |= is_bad && with_good_path.contains(peer);
     }
   }
@@ -121,8 +130,7 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
   std::vector<Eviction> found;
   for (const auto& [node, counts] : counts_by_node) {
     if (counts.bad < 2 || 2 * counts.bad <= counts.doubtful || !counts.fails_a_good_port) continue;
-    found.push_back({node, 2 * counts.lossy >= counts.bad ? EvictionCause::port_lossy
-                                                          : EvictionCause::port_blocked});
+    found.push_back({node, counts.cause()});
   }
   // Where a large share of all paths is bad, some nodes have only bad ones by chance.
   std::erase_if(edges, [&](const Edge& edge) {

@@ -72,12 +72,13 @@ struct PathReport {
   PathState state = PathState::unknown;
   LossRate loss;                  // In the worse direction.
   bool has_stalled_link = false;  // Ranks use this path: their link stalled within the last window.
+  bool corrupts = false;          // The path is broken because most TCP tests come back corrupt.
 
   [[nodiscard]] bool is_bad() const {
     return state == PathState::broken || loss.sustained >= lossy_percent;
   }
   static auto fields(auto& self) {
-    return std::tie(self.peer, self.state, self.loss, self.has_stalled_link);
+    return std::tie(self.peer, self.state, self.loss, self.has_stalled_link, self.corrupts);
   }
 };
 

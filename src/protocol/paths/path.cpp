@@ -8,6 +8,8 @@
 namespace tocsin::protocol {
 namespace {
 
+using Corruption = CorruptionMeter::Level;
+
 // In rounds. An older echo sat in a queue while one of the two nodes was paused.
 constexpr std::uint64_t echo_age_max = 8;
 constexpr Duration answer_gap_max = 3 * timing::path_round + 50ms;
@@ -36,7 +38,7 @@ bool is_clearly_lossy(LossMeter::Count count) {
 }  // namespace
 
 Path::Path(Instant now, std::uint64_t round, Duration window)
-    : window_(window), began_(now), first_round_(round), inbound_(window) {}
+    : window_(window), began_(now), first_round_(round), inbound_(window), corruption_(window) {}
 
 void Path::on_probe(Instant now, std::uint64_t round, const LossProbe& probe) {
   // Probes bypass the link's replay protection, so accept only those that echo a round of this
@@ -61,7 +63,9 @@ void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
   last_answer_ = now;
 }
 
-void Path::on_tcp_test_passed(Instant now) {
+void Path::on_tcp_test_ended(Instant now, bool is_intact) {
+  corruption_.on_test(now, is_intact);
+  if (!is_intact) return;
   if (tcp_failing_for(now) >= window_ / 2) last_recovery_ = now;
   if (last_tcp_pass_ < now - window_ / 2) tcp_working_since_ = now;
   last_tcp_pass_ = now;
@@ -85,7 +89,10 @@ std::uint8_t Path::train_length(Instant now) const {
 }
 
 bool Path::take_tcp_test(Instant now) {
-  if (now < last_tcp_test_ + timing::tcp_test_interval - timing::path_round / 2) return false;
+  // It takes many tests to tell occasional corruption from lasting.
+  const Duration interval =
+      corruption_.level(now) == Corruption::none ? timing::tcp_test_interval : timing::path_round;
+  if (now < last_tcp_test_ + interval - timing::path_round / 2) return false;
   if (!is_answering(now)) return false;
   if (!is_testing_tcp(now)) testing_tcp_since_ = now;
   last_tcp_test_ = now;
@@ -98,7 +105,8 @@ bool Path::looks_good(Instant now) const {
   const bool has_samples =
       inbound_.total(now).sent >= early_samples_min || now - began_ >= early_judgment_after;
   return has_samples && loss(now).mean <= good_percent_max &&
-         last_tcp_pass_ >= now - early_judgment_after;
+         last_tcp_pass_ >= now - early_judgment_after &&
+         corruption_.level(now) < Corruption::frequent;
 }
 
 bool Path::looks_bad(Instant now) const {
@@ -107,7 +115,8 @@ bool Path::looks_bad(Instant now) const {
   const LossMeter::Count inbound = inbound_.total(now);
   const Duration tcp_grace = loss(now).mean == 0 ? early_judgment_after : window_;
   return is_clearly_lossy(inbound) || tcp_failing_for(now) >= tcp_grace ||
-         link_stalled_for(now) >= early_judgment_after;
+         link_stalled_for(now) >= early_judgment_after ||
+         corruption_.level(now) >= Corruption::frequent;
 }
 
 PathReport Path::report(Instant now, NodeId peer) const {
@@ -123,9 +132,12 @@ PathReport Path::report(Instant now, NodeId peer) const {
       report.loss.mean == 0 && link_stalled_for(now) >= std::max(window_, stuck_link_min) &&
       last_tcp_pass_ >= now - window_ / 2 && now - clean_since >= std::max(window_, stuck_link_min);
   const Duration failing_for = tcp_failing_for(now);
-  if (failing_for >= window_ || is_stuck) {
+  const Corruption corruption = corruption_.level(now);
+  report.corrupts = corruption == Corruption::lasting;
+  if (failing_for >= window_ || is_stuck || report.corrupts) {
     report.state = PathState::broken;
-  } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_) {
+  } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||
+             corruption == Corruption::frequent) {
     // A network heals unevenly, and the last path to heal must not look like the only bad one.
     report.state = PathState::failing;
   } else if (last_tcp_pass_ >= now - window_ / 2) {

@@ -3,6 +3,7 @@
 #include <cstdint>
 
 #include "base/time.hpp"
+#include "protocol/paths/corruption_meter.hpp"
 #include "protocol/paths/loss_meter.hpp"
 #include "protocol/paths/messages.hpp"
 
@@ -19,7 +20,7 @@ class Path {
 
   void on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp);
   void on_probe(Instant now, std::uint64_t round, const LossProbe& probe);
-  void on_tcp_test_passed(Instant now);
+  void on_tcp_test_ended(Instant now, bool is_intact);
   // A data link on this path has delivered nothing since then.
   void on_link_stalled(Instant now, Instant since);
 
@@ -61,6 +62,7 @@ class Path {
   Instant last_tcp_pass_ = Instant::min();
   Instant tcp_working_since_;
   Instant last_recovery_ = Instant::min();
+  CorruptionMeter corruption_;
 
   Instant stalled_since_;
   Instant last_stall_report_ = Instant::min();

@@ -43,9 +43,10 @@ void PathMonitor::on_link_stalled(Instant now, NodeId peer, Instant since) {
   if (peer != settings_.self && overlay_.contains(peer)) stalled_links_.report(now, peer, since);
 }
 
-void PathMonitor::on_tcp_test_passed(Instant now, NodeId peer) {
+void PathMonitor::on_tcp_test_ended(Instant now, NodeId peer, bool is_intact) {
+  if (!is_intact) suspect(now, peer);
   if (background_test_ && background_test_->peer == peer) background_test_.reset();
-  if (tests_.contains(peer)) tests_.at(peer).path.on_tcp_test_passed(now);
+  if (tests_.contains(peer)) tests_.at(peer).path.on_tcp_test_ended(now, is_intact);
 }
 
 void PathMonitor::on_ping(Instant now, NodeId from, const PathPing& ping) {
@@ -154,7 +155,7 @@ void PathMonitor::track_degradation(Instant now) {
 }
 
 void PathMonitor::suspect(Instant now, NodeId peer) {
-  if (!overlay_.contains(peer)) return;
+  if (peer == settings_.self || !overlay_.contains(peer)) return;
   if (backoffs_.contains(peer) && now < backoffs_.at(peer).until) return;
   const auto is_suspect = [](const auto& entry) {
     return entry.second.suspected_since.has_value();

@@ -42,7 +42,8 @@ class PathMonitor {
 
   void on_heartbeat_lost(Instant now, NodeId peer);
   void on_link_stalled(Instant now, NodeId peer, Instant since);
-  void on_tcp_test_passed(Instant now, NodeId peer);
+  void on_corrupt_record(Instant now, NodeId peer) { suspect(now, peer); }
+  void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
   void on_ping(Instant now, NodeId from, const PathPing& ping);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
   void on_evicted(NodeId node);

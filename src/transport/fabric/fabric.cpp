@@ -3,7 +3,9 @@
 #include <sys/random.h>
 
 #include <algorithm>
+#include <cstring>
 
+#include "base/copy_bytes.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::transport {
@@ -46,16 +48,29 @@ LinkToken Fabric::register_link(FabricLink& link) {
   return token;
 }
 
+bool Fabric::send(Datagrams::Address peer, LinkToken token, std::span<std::byte> packet,
+                  Datagrams::SendId send_id) {
+  copy_bytes(bytes_of(token), &packet[offsetof(FabricPacketHeader, token)]);
+  if (has_checksums_) copy_bytes(bytes_of(compute_checksum(packet)), packet.data());
+  return datagrams_->send(peer, packet, send_id);
+}
+
 void Fabric::mark_active(FabricLink& link) {
   if (!link.is_linked()) active_links_.push_back(link);
 }
 
+// The token is read before the checksum is, since its secret proves it whole. A packet whose token
+// is corrupt looks like an outsider's, and is sent again when its ack is missed.
 void Fabric::on_datagram(ByteView datagram) {
-  const std::optional<FabricPacket> packet = FabricPacket::from(datagram);
-  if (!packet) return;
-  const auto found = links_.find(packet->head.token.link);
-  if (found == links_.end() || found->second.secret != packet->head.token.secret) return;
-  found->second.link->on_fabric_packet(*packet);
+  FabricPacketHeader head;
+  if (datagram.size() < sizeof head) return;
+  std::memcpy(&head, datagram.data(), sizeof head);
+  const auto found = links_.find(head.token.link);
+  if (found == links_.end() || found->second.secret != head.token.secret) return;
+  FabricLink& link = *found->second.link;
+  if (has_checksums_ && compute_checksum(datagram) != head.checksum)
+    return link.on_corrupt_packet();
+  if (const auto packet = FabricPacket::from(datagram)) link.on_fabric_packet(*packet);
 }
 
 void Fabric::on_sent(Datagrams::SendId send_id, bool succeeded) {

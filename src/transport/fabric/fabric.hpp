@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <span>
 #include <unordered_map>
 
 #include "base/intrusive_list.hpp"
@@ -11,10 +12,12 @@
 
 namespace tocsin::transport {
 
-// Shares one endpoint among the links of a process, and drops packets without a valid link token.
+// Shares one endpoint among the links of a process, and drops packets without a valid link token or
+// checksum.
 class Fabric final : private Datagrams::Handler {
  public:
-  explicit Fabric(std::unique_ptr<Datagrams> datagrams) : datagrams_(std::move(datagrams)) {}
+  Fabric(std::unique_ptr<Datagrams> datagrams, bool has_checksums)
+      : datagrams_(std::move(datagrams)), has_checksums_(has_checksums) {}
 
   [[nodiscard]] Datagrams& datagrams() { return *datagrams_; }
 
@@ -28,6 +31,9 @@ class Fabric final : private Datagrams::Handler {
   // For links.
   [[nodiscard]] LinkToken register_link(FabricLink& link);
   void unregister_link(LinkToken token) { links_.erase(token.link); }
+  // Writes the receiver's token and the checksum into the packet, and sends it as `Datagrams` does.
+  [[nodiscard]] bool send(Datagrams::Address peer, LinkToken token, std::span<std::byte> packet,
+                          Datagrams::SendId send_id);
   // Each `poll` calls the link's `send_pending`, until the link unlinks itself.
   void mark_active(FabricLink& link);
   // Delivers all that has arrived, on every link.
@@ -43,6 +49,7 @@ class Fabric final : private Datagrams::Handler {
   void on_sent(Datagrams::SendId send_id, bool succeeded) override;
 
   std::unique_ptr<Datagrams> datagrams_;
+  bool has_checksums_;
   std::unordered_map<std::uint64_t, Registration> links_;
   std::uint64_t links_made_ = 0;
   IntrusiveList<FabricLink> active_links_;

@@ -1,7 +1,6 @@
 #include "transport/fabric/fabric_link.hpp"
 
 #include <algorithm>
-#include <cstring>
 #include <limits>
 #include <utility>
 
@@ -24,9 +23,9 @@ constexpr std::uint64_t unnumbered = std::numeric_limits<std::uint64_t>::max();
 }  // namespace
 
 FabricLink::FabricLink(Inbox& inbox, Fabric& fabric, const MakeSocket& make_socket,
-                       std::function<void(bool)> report)
+                       Handlers handlers)
     : fabric_(fabric),
-      report_(std::move(report)),
+      handlers_(std::move(handlers)),
       socket_(make_socket(*this, time_lost_)),
       token_(fabric.register_link(*this)),
       reassembly_(inbox) {}
@@ -57,7 +56,8 @@ std::size_t FabricLink::send_zero_copy(const FrameHeader& header, ByteView paylo
 bool FabricLink::send_hello() {
   if (hello_sent_) return true;
   const Bytes name = fabric_.datagrams().name();
-  hello_sent_ = socket_->send({}, FabricPacket{{token_, PacketKind::hello}, name}.bytes());
+  hello_sent_ =
+      socket_->send({}, FabricPacket{{.token = token_, .kind = PacketKind::hello}, name}.bytes());
   return hello_sent_;
 }
 
@@ -99,9 +99,8 @@ bool FabricLink::post() {
 
 bool FabricLink::send_by_fabric(std::span<std::byte> packet, std::uint64_t number) {
   if (!remote_end_ || in_provider_ == in_provider_max) return false;
-  std::memcpy(packet.data() + offsetof(FabricPacketHeader, token), &remote_end_->token,
-              sizeof(LinkToken));
-  if (!fabric_.datagrams().send(remote_end_->address, packet, {token_.link, number})) return false;
+  if (!fabric_.send(remote_end_->address, remote_end_->token, packet, {token_.link, number}))
+    return false;
   ++in_provider_;
   return true;
 }
@@ -128,10 +127,15 @@ void FabricLink::send_ack() {
   }
 }
 
-void FabricLink::fall_back_to_socket() {
+void FabricLink::send_nak() {
+  const FabricPacketHeader head{.kind = PacketKind::nak, .received = reassembly_.received()};
+  if (socket_->send({}, bytes_of(head))) is_nak_due_ = false;
+}
+
+void FabricLink::fall_back_to_socket(Duration probe_interval) {
   if (!std::exchange(on_fabric_, false)) return;
   ++fallback_count_;
-  probe_interval_ = 0s;
+  probe_interval_ = probe_interval;
   queue_.rewind();
   fabric_.mark_active(*this);
 }
@@ -140,6 +144,7 @@ bool FabricLink::send_pending(Instant now) {
   if (!send_hello()) return false;
   const bool moved = post();
   if (delayed_ack_.is_due()) send_ack();
+  if (is_nak_due_) send_nak();
   if (const auto echo = std::exchange(echo_wanted_, {})) signal_by_fabric(PacketKind::echo, *echo);
   if (!on_fabric_ && now >= next_probe_) {
     signal_by_fabric(PacketKind::probe, fallback_count_);
@@ -147,7 +152,7 @@ bool FabricLink::send_pending(Instant now) {
     next_probe_ = now + probe_interval_;
   }
   const bool is_idle = queue_.all_sent() && transmitted_ == queue_.pushed();
-  if (on_fabric_ && is_idle && !delayed_ack_.is_due()) unlink();
+  if (on_fabric_ && is_idle && !delayed_ack_.is_due() && !is_nak_due_) unlink();
   return moved;
 }
 
@@ -163,9 +168,9 @@ void FabricLink::on_tick() {
 
   const bool heard = std::exchange(heard_, false);
   if (on_fabric_) {
-    if (std::exchange(ticks_on_socket_, 0) >= ticks_on_socket_max) report_(true);
+    if (std::exchange(ticks_on_socket_, 0) >= ticks_on_socket_max) handlers_.report_route(true);
   } else if (heard && ++ticks_on_socket_ == ticks_on_socket_max) {
-    report_(false);
+    handlers_.report_route(false);
   }
 }
 
@@ -189,7 +194,11 @@ bool FabricLink::on_frame(const FrameHeader& /*header*/, ByteView payload) {
     return true;
   }
   if (packet->head.kind > PacketKind::ack) peer_on_fabric_ = false;
-  return take(*packet);
+  if (!take(*packet)) return false;
+  // A probe is short, and may pass where data does not. Its interval therefore goes on growing, so
+  // that a fabric which keeps corrupting is tried only once a second.
+  if (packet->head.kind == PacketKind::nak) fall_back_to_socket(probe_interval_);
+  return true;
 }
 
 void FabricLink::on_fabric_packet(const FabricPacket& packet) {
@@ -197,6 +206,12 @@ void FabricLink::on_fabric_packet(const FabricPacket& packet) {
   if (packet.head.kind == PacketKind::echo) on_fabric_ |= packet.head.number == fallback_count_;
   if (packet.head.kind > PacketKind::ack) peer_on_fabric_ = true;
   take(packet);  // A malformed packet is not acknowledged, so it is resent on the socket.
+}
+
+void FabricLink::on_corrupt_packet() {
+  is_nak_due_ = true;
+  fabric_.mark_active(*this);
+  handlers_.report_corruption();
 }
 
 bool FabricLink::take(const FabricPacket& packet) {

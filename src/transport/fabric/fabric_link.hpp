@@ -21,11 +21,11 @@ class Fabric;
 // It delivers each frame exactly once and in order, whatever the provider does.
 //
 // The two ends exchange addresses and tokens over the socket. The socket also carries their packets
-// whenever the fabric is not known to work: until a probe is first echoed, and again after an error
-// or a second without an acknowledgement. Packets are numbered and kept until they are
-// acknowledged, so a change of route loses and duplicates nothing. The provider therefore never has
-// to report a fault or recover from one, and the socket decides whether a path is dead, as it does
-// without a fabric.
+// whenever the fabric is not known to work: until a probe is first echoed, and again after an
+// error, a corrupt packet or a second without an acknowledgement. Packets are numbered and kept
+// until they are acknowledged, so a change of route loses and duplicates nothing. The provider
+// therefore never has to report a fault or recover from one, and the socket decides whether a path
+// is dead, as it does without a fabric.
 //
 // `send_zero_copy` copies too, so there is never a buffer to reclaim.
 class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox {
@@ -35,10 +35,15 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   // socket.
   using MakeSocket = std::function<std::unique_ptr<Link>(Inbox&, const Duration& time_lost)>;
 
-  // `report` is called with false when the socket works but the fabric has failed for several
-  // seconds, and with true when the fabric works again.
-  FabricLink(Inbox& inbox, Fabric& fabric, const MakeSocket& make_socket,
-             std::function<void(bool works)> report);
+  struct Handlers {
+    // Called with false when the socket works but the fabric has failed for several seconds, and
+    // with true when the fabric works again.
+    std::function<void(bool works)> report_route;
+    // Called for each packet from the fabric whose checksum does not fit.
+    std::function<void()> report_corruption;
+  };
+
+  FabricLink(Inbox& inbox, Fabric& fabric, const MakeSocket& make_socket, Handlers handlers);
   ~FabricLink() override;
 
   void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
@@ -57,6 +62,7 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
 
   // For the Fabric.
   void on_fabric_packet(const FabricPacket& packet);
+  void on_corrupt_packet();
   void on_sent(std::uint64_t number, bool succeeded);
   // Sends what is due. Returns whether it made progress.
   bool send_pending(Instant now);
@@ -96,10 +102,11 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   bool send_by_fabric(std::span<std::byte> packet, std::uint64_t number);
   bool signal_by_fabric(PacketKind kind, std::uint64_t number);
   void send_ack();
-  void fall_back_to_socket();
+  void send_nak();
+  void fall_back_to_socket(Duration probe_interval = 0s);
 
   Fabric& fabric_;
-  std::function<void(bool)> report_;
+  Handlers handlers_;
   Duration time_lost_{};
   std::unique_ptr<Link> socket_;
   LinkToken token_;
@@ -122,6 +129,7 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
 
   Reassembly reassembly_;
   DelayedAck delayed_ack_{packet_window / 4};
+  bool is_nak_due_ = false;
   bool peer_on_fabric_ = false;
 };
 

@@ -6,6 +6,7 @@
 #include <cstring>
 #include <optional>
 
+#include "base/checksum.hpp"
 #include "base/copy_bytes.hpp"
 #include "transport/fabric/datagrams.hpp"
 #include "transport/link.hpp"
@@ -24,6 +25,8 @@ enum class PacketKind : std::uint64_t {
   hello,  // Only on the socket. It carries the sender's token and its endpoint's name.
   probe,  // Only on the fabric, like its echo. `number` pairs them.
   echo,
+  nak,  // Only on the socket. A packet arrived corrupt by the fabric, so its sender is to fall
+        // back.
   ack,  // Carries only `received`.
   // The rest are numbered.
   fragment,  // A leading part of a copied frame that is too long for one packet.
@@ -32,6 +35,9 @@ enum class PacketKind : std::uint64_t {
 };
 
 struct FabricPacketHeader {
+  // Of all that follows it in the packet. It is unused under `--checksums off`, and on the socket,
+  // which has its own.
+  std::uint64_t checksum = 0;
   LinkToken token;
   PacketKind kind = PacketKind::ack;
   std::uint64_t number = 0;
@@ -40,6 +46,11 @@ struct FabricPacketHeader {
 };
 
 inline constexpr std::size_t packet_payload_max = datagram_max - sizeof(FabricPacketHeader);
+
+// `packet` must hold at least a header.
+[[nodiscard]] inline std::uint64_t compute_checksum(ByteView packet) {
+  return checksum(packet.subspan(sizeof FabricPacketHeader::checksum));
+}
 
 struct FabricPacket {
   FabricPacketHeader head;

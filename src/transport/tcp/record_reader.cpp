@@ -44,7 +44,7 @@ RecordReader::ReadResult RecordReader::read(int socket, std::span<std::byte> scr
 
   const auto size = static_cast<std::size_t>(result);
   const std::size_t placed = std::min(size, direct.size());
-  if (placed > 0 && !count_payload(placed, sink)) return ReadResult::ended;
+  if (placed > 0 && !on_payload_piece(direct.first(placed), sink)) return ReadResult::ended;
   if (!consume(scratch.first(size - placed), sink)) return ReadResult::ended;
   return size < direct.size() + scratch.size() ? ReadResult::drained : ReadResult::more;
 }
@@ -55,16 +55,27 @@ bool RecordReader::consume(ByteView bytes, Sink& sink) {
       const ByteView part = take_front(bytes, header_.value.size - payload_read_);
       const std::span<std::byte> place = rest_of_payload(sink);
       if (!place.empty()) copy_bytes(part, place.data());
-      if (!count_payload(part.size(), sink)) return false;
-      continue;
+      if (!on_payload_piece(part, sink)) return false;
+    } else if (header_.fill_from(bytes) && !on_header(bytes, sink)) {
+      return false;
     }
-    if (!header_.fill_from(bytes)) break;
-    if (!is_well_formed(header_.value)) return false;
-    const std::size_t size = header_.value.size;
-    const bool is_all_here = size == 0 || (!is_zero_copy() && size <= bytes.size());
-    if (is_all_here && !finish(take_front(bytes, size), sink)) return false;
   }
   return true;
+}
+
+// Also takes the payload from `following`, if it can be delivered from there without a copy.
+bool RecordReader::on_header(ByteView& following, Sink& sink) {
+  const RecordHeader& header = header_.value;
+  if (has_checksums_ && header.compute_header_checksum() != header.header_checksum) {
+    sink.on_corrupt_record(nullptr);
+    return false;
+  }
+  if (!is_well_formed(header)) return false;
+  const bool is_all_here = header.size == 0 || (!is_zero_copy() && header.size <= following.size());
+  if (!is_all_here) return true;
+  const ByteView payload = take_front(following, header.size);
+  if (has_checksums_ && !check_payload(checksum(payload), sink)) return false;
+  return finish(payload, sink);
 }
 
 std::span<std::byte> RecordReader::rest_of_payload(Sink& sink) {
@@ -74,9 +85,17 @@ std::span<std::byte> RecordReader::rest_of_payload(Sink& sink) {
   return {start + payload_read_, header_.value.size - payload_read_};
 }
 
-bool RecordReader::count_payload(std::size_t size, Sink& sink) {
-  payload_read_ += size;
-  return payload_read_ < header_.value.size || finish(std::exchange(gathered_, {}), sink);
+// Each piece is summed as it arrives, while it is in the cache and the next is on its way.
+bool RecordReader::on_payload_piece(ByteView piece, Sink& sink) {
+  if (has_checksums_) payload_checksum_.add(piece);
+  payload_read_ += piece.size();
+  if (payload_read_ < header_.value.size) return true;
+  if (has_checksums_ && !check_payload(payload_checksum_.finish(), sink)) return false;
+  return finish(std::exchange(gathered_, {}), sink);
+}
+
+bool RecordReader::check_payload(std::uint64_t computed, Sink& sink) const {
+  return computed == header_.value.payload_checksum || sink.on_corrupt_record(&header_.value);
 }
 
 bool RecordReader::finish(ByteView payload, Sink& sink) {

@@ -32,10 +32,17 @@ void RecordWriter::Record::copy_payload() {
   payload = copy;
 }
 
+void RecordWriter::Record::compute_checksums() {
+  header.payload_checksum = checksum(payload);
+  header.header_checksum = header.compute_header_checksum();
+}
+
 void RecordWriter::push(RecordHeader header, ByteView payload) {
   header.number = static_cast<std::uint32_t>(queue_.pushed());
   header.size = static_cast<std::uint32_t>(payload.size());
-  queue_.push({header, payload});
+  Record record{header, payload};
+  if (has_checksums_) record.compute_checksums();
+  queue_.push(std::move(record));
 }
 
 void RecordWriter::copy_those_with(const FrameHeader& frame) {
@@ -90,6 +97,12 @@ void RecordWriter::rewind() {
   queue_.rewind();
   written_of_next_ = 0;
   drop_acknowledged();
+  if (!has_checksums_) return;
+  // MPI forbids changing a buffer that is being sent, yet programs do. With its first checksum,
+  // such a record would be rejected for ever.
+  for (std::uint64_t number = queue_.sent(); number < queue_.pushed(); ++number) {
+    queue_[number].compute_checksums();
+  }
 }
 
 bool RecordWriter::on_ack(std::uint32_t received) {

@@ -19,7 +19,10 @@ class RecordWriter {
 
     [[nodiscard]] std::size_t payload_size() const { return payload.size(); }
     void copy_payload();
+    void compute_checksums();
   };
+
+  explicit RecordWriter(bool has_checksums) : has_checksums_(has_checksums) {}
 
   // Numbers the record. Its payload is not copied.
   void push(RecordHeader header, ByteView payload);
@@ -44,6 +47,7 @@ class RecordWriter {
   void count_written(std::size_t bytes);
   bool drop_acknowledged();
 
+  bool has_checksums_;
   RetransmitQueue<Record> queue_;
   std::uint64_t received_ = 0;       // By the peer, according to its newest acknowledgement.
   std::size_t written_of_next_ = 0;  // Bytes of the first unsent record, including its header.

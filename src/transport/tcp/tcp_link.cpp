@@ -18,18 +18,18 @@ constexpr std::size_t copied_window = std::size_t{1} << 20;
 // never. Closing one loses nothing, since each new one resends all unacknowledged records.
 constexpr std::size_t connections_max = 4;
 
-constexpr int refusals_max = 2;
+// After this many bad records in a row the link counts as stalled, and waits for a tick before each
+// new connection.
+constexpr int refusals_max = 16;
 
 }  // namespace
 
-TcpLink::TcpLink(Inbox& inbox, Poller& poller, bool dials_odd,
-                 std::function<void(std::uint32_t)> dial,
-                 std::function<void(Duration)> report_stall)
+TcpLink::TcpLink(Inbox& inbox, Poller& poller, Settings settings, Handlers handlers)
     : inbox_(inbox),
       poller_(poller),
-      dials_odd_(dials_odd),
-      dial_(std::move(dial)),
-      report_stall_(std::move(report_stall)),
+      settings_(settings),
+      handlers_(std::move(handlers)),
+      writer_(settings.has_checksums),
       delayed_ack_(copied_window / 2) {}
 
 TcpLink::~TcpLink() {
@@ -43,7 +43,7 @@ void TcpLink::open(const board::LinkOpened& opened, std::vector<Descriptor> desc
   poller_.add(socket, *this);
   connections_.insert(
       std::ranges::upper_bound(connections_, opened.dial_number, {}, &Connection::number),
-      {std::move(descriptors[0]), opened.dial_number});
+      {std::move(descriptors[0]), opened.dial_number, RecordReader(settings_.has_checksums)});
   if (opened.dial_number < highest_opened_) return;
 
   const bool replaces_another = highest_opened_ != 0 || received_ != 0;
@@ -90,13 +90,11 @@ void TcpLink::write() {
 void TcpLink::dial() {
   if (highest_dialled_ > highest_opened_) return;
   highest_dialled_ = highest_opened_ + 1;
-  if ((highest_dialled_ % 2 == 1) != dials_odd_) ++highest_dialled_;
-  dial_(highest_dialled_);
+  if ((highest_dialled_ % 2 == 1) != settings_.dials_odd) ++highest_dialled_;
+  handlers_.dial(highest_dialled_);
 }
 
 void TcpLink::check_progress(Instant now) {
-  // A new connection repairs a frame that was corrupted in transit. One that is malformed every
-  // time is reported as a stall.
   if (refusals_ > refusals_max) {
     stall_.on_silence(now);
   } else if (socket_ >= 0 && !settled_) {
@@ -105,14 +103,14 @@ void TcpLink::check_progress(Instant now) {
     if (!settled_ && is_silent(socket_)) stall_.on_silence(now);
     // A slow link is still making progress, so this has its path tested but never grows into a
     // stall.
-    if (!settled_ && trickle_.check(socket_, now)) report_stall_(0s);
+    if (!settled_ && trickle_.check(socket_, now)) handlers_.report_stall(0s);
   }
-  if (const std::optional<Duration> length = stall_.take_report(now)) report_stall_(*length);
+  if (const std::optional<Duration> length = stall_.take_report(now))
+    handlers_.report_stall(*length);
 }
 
 void TcpLink::on_tick(Instant now) {
   check_progress(now);
-  if (refusals_ > refusals_max) return;
   if (socket_ < 0) {
     // Redialling here, not at the break, gives a notice of the peer's death time to arrive first.
     if (highest_opened_ != 0) dial();
@@ -163,6 +161,8 @@ bool TcpLink::read_connections(bool to_the_end) {
   using ReadResult = RecordReader::ReadResult;
   bool any = false;
   for (Connection& connection : connections_) {
+    // An older connection could write over a part of the payload that a newer one has checked.
+    if (connection.number < highest_heard()) continue;
     ReadResult result = ReadResult::more;
     while (result == ReadResult::more || (result == ReadResult::drained && to_the_end)) {
       result = connection.reader.read(connection.socket.get(), poller_.scratch(), *this);
@@ -172,18 +172,24 @@ bool TcpLink::read_connections(bool to_the_end) {
     connection.ended = result == ReadResult::ended;
   }
   close_finished_connections();
+  if (socket_ < 0 && refusals_ > 0 && refusals_ <= refusals_max) dial();
   if (delayed_ack_.is_due()) push(RecordKind::ack);
   return any;
 }
 
-void TcpLink::close_finished_connections() {
-  std::uint32_t highest_heard = 0;
+std::uint32_t TcpLink::highest_heard() const {
+  std::uint32_t highest = 0;
   for (const Connection& connection : connections_) {
-    if (connection.heard) highest_heard = connection.number;
+    if (connection.heard) highest = connection.number;
   }
+  return highest;
+}
+
+void TcpLink::close_finished_connections() {
+  const std::uint32_t oldest_needed = highest_heard();
   for (auto connection = connections_.begin(); connection != connections_.end();) {
     const bool is_surplus = connections_.size() > connections_max;
-    if (!connection->ended && connection->number >= highest_heard && !is_surplus) {
+    if (!connection->ended && connection->number >= oldest_needed && !is_surplus) {
       ++connection;
       continue;
     }
@@ -212,6 +218,15 @@ bool TcpLink::on_record(const RecordHeader& record, ByteView payload) {
 
   delayed_ack_.on_received(record.size, record.kind == RecordKind::last_zero_copy);
   return true;
+}
+
+// A new connection may begin with a whole window of duplicates. If a corrupt one ended it too, rare
+// corruption could keep the link from ever reaching the next record.
+bool TcpLink::on_corrupt_record(const RecordHeader* record) {
+  handlers_.report_corruption();
+  if (record != nullptr && static_cast<std::int32_t>(record->number - received_) < 0) return true;
+  ++refusals_;
+  return false;
 }
 
 bool TcpLink::deliver(const RecordHeader& record, ByteView payload) {

@@ -24,15 +24,26 @@ namespace tocsin::transport {
 // Dials are numbered too, odd at one end and even at the other. Each end writes to its
 // highest-numbered connection, and keeps reading an older one until data arrives on a newer one. So
 // simultaneous and repeated dials converge on one connection, in whatever order they complete.
+//
+// A corrupt record ends its connection, and so is sent again like any that a reset has lost.
 class TcpLink final : public Link,
                       public ListHook<TcpLink>,
                       private Poller::Handler,
                       private RecordReader::Sink {
  public:
-  // The two ends must differ in `dials_odd`. `report_stall` is called about once a second while the
-  // link is stalled, with the length of the stall.
-  TcpLink(Inbox& inbox, Poller& poller, bool dials_odd, std::function<void(std::uint32_t)> dial,
-          std::function<void(Duration)> report_stall);
+  struct Settings {
+    bool dials_odd = false;     // The two ends must differ in this.
+    bool has_checksums = true;  // They must agree in this.
+  };
+  struct Handlers {
+    std::function<void(std::uint32_t number)> dial;
+    // Called about once a second while the link is stalled.
+    std::function<void(Duration length)> report_stall;
+    // Called for each record whose checksum does not fit.
+    std::function<void()> report_corruption;
+  };
+
+  TcpLink(Inbox& inbox, Poller& poller, Settings settings, Handlers handlers);
   ~TcpLink() override;
 
   void open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) override;
@@ -75,6 +86,7 @@ class TcpLink final : public Link,
   void on_ready(bool hung_up) override;
   std::byte* payload_destination(const RecordHeader& record) override;
   bool on_record(const RecordHeader& record, ByteView payload) override;
+  bool on_corrupt_record(const RecordHeader* record) override;
 
   bool deliver(const RecordHeader& record, ByteView payload);
   bool has_room(std::size_t window);
@@ -83,13 +95,13 @@ class TcpLink final : public Link,
   void dial();
   void check_progress(Instant now);
   bool read_connections(bool to_the_end);
+  [[nodiscard]] std::uint32_t highest_heard() const;
   void close_finished_connections();
 
   Inbox& inbox_;
   Poller& poller_;
-  bool dials_odd_;
-  std::function<void(std::uint32_t)> dial_;
-  std::function<void(Duration)> report_stall_;
+  Settings settings_;
+  Handlers handlers_;
 
   std::vector<Connection> connections_;  // Sorted by dial number. Nearly always one.
   int socket_ = -1;                      // The connection to write to, or -1 if it broke.
@@ -103,7 +115,7 @@ class TcpLink final : public Link,
   TrickleDetector trickle_;
 
   std::uint32_t received_ = 0;
-  int refusals_ = 0;  // How often the next expected record has arrived malformed.
+  int refusals_ = 0;  // Records that have arrived corrupt or malformed since the last good one.
   DelayedAck delayed_ack_;
 };
 

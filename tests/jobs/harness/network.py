@@ -165,13 +165,19 @@ class Network:
     def lose(self, percent, node=None):
         self.drop_matching(f"numgen random mod 100 < {percent}", node)
 
+    def corrupt(self, match="", node=None, offset=500):
+        """Overwrites two bytes of the payload of the TCP packets that match, so that TCP does not notice."""
+        ends = [""] if node is None else [f"ip {e} {self.addresses[node]}" for e in ("saddr", "daddr")]
+        self._nft(*(f"add rule ip faults losses {end} ip protocol tcp {match} @ih,{8 * offset},16 set 0xdead "
+                    "counter name harmed" for end in ends))
+
     def duplicate(self, percent):
         """Sends this share of all packets twice."""
         self._nft(*(f"add rule ip faults losses ip daddr {address} numgen random mod 100 < {percent} "
                     f"counter name harmed dup to {address}" for address in self.addresses))
 
     def end_losses(self):
-        """Ends `lose`, `duplicate`, `reject` and `black_hole_tcp`, and nothing else."""
+        """Ends `lose`, `corrupt`, `duplicate`, `reject` and `black_hole_tcp`, and nothing else."""
         self._nft("flush chain ip faults losses")
 
     def delay(self, milliseconds, jitter=0):

@@ -56,6 +56,42 @@ TEST_P(BadPort, IsFoundThoughNoDataLinkUsesIt) {
   expect_final_losses({first});
 }
 
+TEST_P(BadPort, IsOneThatCorruptsTwoPacketsInFive) {
+  cluster.network().corrupt({first}, 0.4);
+  cluster.machine(second).submit(
+      [this](Node& node, Instant now) { node.on_corrupt_record(now, first); });
+  EXPECT_TRUE(survivors_evict({first}, 30s));
+  EXPECT_THAT(causes(), ElementsAre(EvictionCause::port_corrupting));
+  expect_final_losses({first});
+}
+
+TEST_P(BadPort, IsNotOneThatCorruptsOccasionallyOrBriefly) {
+  cluster.network().corrupt({first}, 0.02);
+  for (int burst = 0; burst < 5; ++burst) {
+    const auto fault = cluster.network().corrupt({last}, 1);
+    for (const NodeId node : others({last})) {
+      cluster.machine(node).submit([this](Node& self, Instant now) {
+        self.on_corrupt_record(now, first);
+        self.on_corrupt_record(now, last);
+      });
+    }
+    cluster.run_for(3s);
+    cluster.network().heal(fault);
+    cluster.run_for(10s);
+  }
+  expect_final_losses({});
+}
+
+TEST_P(BadPort, ANetworkThatCorruptsEverywhereEvictsNobody) {
+  for (const double share : {0.05, 0.15, 1.0}) {
+    for (const NodeId node : cluster.all_nodes()) cluster.network().corrupt({node}, share);
+    cluster.run_for(20s);
+    cluster.network().heal_all();
+    cluster.run_for(10s);
+  }
+  expect_final_losses({});
+}
+
 TEST_P(BadPort, StaysWhileItHasTheLastCopyOfACheckpoint) {
   hold(first, {{0, 0}});
   hold(last, {{0, 1}});

@@ -12,9 +12,11 @@ namespace {
 
 struct End {
   End() : End(std::make_unique<FakeDatagrams>()) {}
-  explicit End(std::unique_ptr<FakeDatagrams> fake) : datagrams(*fake), fabric(std::move(fake)) {
+  explicit End(std::unique_ptr<FakeDatagrams> fake)
+      : datagrams(*fake), fabric(std::move(fake), true) {
     link.emplace(inbox, fabric, FakeSocket::maker(socket),
-                 [this](bool works) { reports.push_back(works); });
+                 FabricLink::Handlers{[this](bool works) { reports.push_back(works); },
+                                      [this] { ++corruptions; }});
     link->open({}, {});
   }
 
@@ -37,6 +39,7 @@ struct End {
   std::optional<FabricLink> link;
   std::uint64_t sent = 0;
   std::vector<bool> reports;
+  int corruptions = 0;
 };
 
 class FabricLinks : public testing::Test {
@@ -49,6 +52,9 @@ class FabricLinks : public testing::Test {
       End& near = ends[from];
       End& far = ends[1 - from];
       for (Bytes& datagram : std::exchange(near.datagrams.outgoing, {})) {
+        if (corrupts_one_in > 0 && random() % corrupts_one_in == 0) {
+          datagram[random() % datagram.size()] ^= std::byte{1} << random() % 8;
+        }
         far.datagrams.incoming.insert(far.datagrams.incoming.end(), copies_of(from), datagram);
       }
       for (const Bytes& packet : std::exchange(near.socket->outgoing, {})) {
@@ -81,6 +87,7 @@ class FabricLinks : public testing::Test {
   }
 
   std::mt19937 random{1};
+  unsigned corrupts_one_in = 0;  // Of the datagrams. 0 means none.
   Instant now;
   std::array<End, 2> ends;
 };
@@ -110,6 +117,25 @@ TEST_F(FabricLinks, NothingIsLostOrRepeatedWhateverTheProviderDoes) {
   for (End& end : ends) end.socket->full = false;
   expect_all_to_arrive();
   EXPECT_GT(ends[0].sent, 5000);
+}
+
+TEST_F(FabricLinks, AThousandFlippedBitsDeliverNoWrongByte) {
+  corrupts_one_in = 10;
+  for (int second = 0; second < 2000 && ends[0].corruptions + ends[1].corruptions < 1000; ++second)
+    talk(100);
+  expect_all_to_arrive();
+  EXPECT_GE(ends[0].corruptions + ends[1].corruptions, 1000);
+}
+
+TEST_F(FabricLinks, ACorruptPacketIsResentWithoutATimeout) {
+  talk(10);
+  expect_all_to_arrive();
+  ends[0].send_next();
+  ends[0].datagrams.outgoing.back().back() ^= std::byte{1};
+  for (int count = 0; count < 4; ++count) step();
+
+  EXPECT_EQ(ends[1].corruptions, 1);
+  EXPECT_EQ(ends[1].inbox.count(), ends[0].sent);
 }
 
 TEST_F(FabricLinks, AFabricThatFailsOneWayIsLeftAndReportedAndThenTakenAgain) {
@@ -152,7 +178,8 @@ TEST_F(FabricLinks, APacketIsAcceptedOnlyWithTheTokenOfALiveLink) {
 
   End& victim = ends[1];
   for (std::size_t index = 0; index < sizeof(LinkToken); ++index) {
-    victim.datagrams.incoming.emplace_back(genuine)[index] ^= std::byte{1};
+    victim.datagrams.incoming.emplace_back(genuine)[offsetof(FabricPacketHeader, token) + index] ^=
+        std::byte{1};
     victim.datagrams.incoming.emplace_back(genuine.begin(), genuine.begin() + 4 * index);
   }
   victim.fabric.poll(now);

@@ -3,6 +3,7 @@
 #include <sys/socket.h>
 
 #include <list>
+#include <optional>
 #include <random>
 
 #include "../numbered_frames.hpp"
@@ -21,11 +22,12 @@ class FakeConnection {
     return Descriptor(pair[1]);
   }
 
-  // Returns false once a link has closed its socket.
-  bool carry(int from, std::size_t most) {
+  // Returns false once a link has closed its socket. Given `flip`, it changes one of the bits.
+  bool carry(int from, std::size_t most, std::optional<std::size_t> flip) {
     Bytes bytes(most);
     const ssize_t size = recv(sockets_[from].get(), bytes.data(), most, MSG_PEEK);
     if (size <= 0) return size < 0 && errno == EAGAIN;
+    if (flip) bytes[*flip / 8 % size] ^= std::byte{1} << *flip % 8;
     const ssize_t taken = send(sockets_[1 - from].get(), bytes.data(), size, MSG_NOSIGNAL);
     if (taken > 0) recv(sockets_[from].get(), bytes.data(), taken, 0);
     return true;
@@ -40,9 +42,10 @@ class Pair {
  public:
   struct End {
     End(Pair& pair, bool odd)
-        : link(
-              inbox, poller, odd, [&pair](std::uint32_t number) { pair.connect(number); },
-              [this](Duration) { ++errors; }) {}
+        : link(inbox, poller, {.dials_odd = odd},
+               {.dial = [&pair](std::uint32_t number) { pair.connect(number); },
+                .report_stall = [this](Duration) { ++errors; },
+                .report_corruption = [this] { ++corruptions; }}) {}
 
     bool send_next() {
       const ByteView payload = payload_of(sent);
@@ -58,6 +61,7 @@ class Pair {
     TcpLink link;
     std::uint64_t sent = 0;
     int errors = 0;
+    int corruptions = 0;
     std::vector<std::pair<std::uint32_t, Descriptor>> mail;
   };
 
@@ -74,8 +78,10 @@ class Pair {
 
   void carry(int from) {
     const std::size_t most = 1 + random_() % (random_() % 4 == 0 ? 100 : 100'000);
+    std::optional<std::size_t> flip;
+    if (corrupts_one_in > 0 && random_() % corrupts_one_in == 0) flip = random_();
     connections.remove_if(
-        [&](FakeConnection& connection) { return !connection.carry(from, most); });
+        [&](FakeConnection& connection) { return !connection.carry(from, most, flip); });
   }
 
   // Takes one random step, at one end.
@@ -96,6 +102,7 @@ class Pair {
   }
 
   std::list<FakeConnection> connections;
+  unsigned corrupts_one_in = 0;  // Of the pieces that are carried. 0 means none.
   int dials = 0;
   End first{*this, true};
   End second{*this, false};
@@ -127,6 +134,37 @@ TEST(TcpLink, CutsAtAnyByteLoseAndRepeatNothing) {
     EXPECT_TRUE(finished());
     EXPECT_GT(pair.dials, 4);
   }
+}
+
+TEST(TcpLink, AThousandFlippedBitsDeliverNoWrongByte) {
+  constexpr std::uint64_t frames = 600;
+  int caught = 0;
+  for (unsigned seed = 0; caught < 1000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    Pair pair(seed);
+    pair.corrupts_one_in = 3 + seed % 10;
+    const auto finished = [&] {
+      return pair.first.inbox.count() == frames && pair.second.inbox.count() == frames;
+    };
+    for (int step = 1; step < 1'000'000 && !finished() && !HasFailure(); ++step) pair.step(frames);
+    EXPECT_TRUE(finished());
+    EXPECT_GT(pair.first.corruptions, 0);
+    caught += pair.first.corruptions + pair.second.corruptions;
+  }
+}
+
+TEST(TcpLink, ABufferThatChangesWhileItIsSentStillArrives) {
+  Pair pair;
+  Bytes buffer(payload_of(0).size());
+  EXPECT_EQ(pair.first.link.send_zero_copy(header_of(0), buffer), 0U);
+  pair.deliver_dials(pair.first);
+  ASSERT_EQ(pair.first.link.send_zero_copy(header_of(0), buffer), buffer.size());
+
+  std::ranges::copy(payload_of(0), buffer.begin());
+  pair.cut_a_connection();
+  for (int step = 0; step < 2000; ++step) pair.step(0);
+
+  EXPECT_EQ(pair.second.inbox.count(), 1U);
 }
 
 TEST(TcpLink, CrossedDialsSettleOnOneConnection) {

@@ -1,0 +1,42 @@
+#include "base/checksum.hpp"
+
+#include <utility>
+
+#include "base/xxh3/variant.hpp"
+
+namespace tocsin {
+namespace {
+
+constexpr xxh3::Variant sse2{XXH3_64bits, XXH3_64bits_update};
+
+const xxh3::Variant& fastest_variant() {
+  // AVX-512 lowers the clock of the processors that came before VBMI2, and so would slow the
+  // program's own work.
+  if (__builtin_cpu_supports("avx512vbmi2")) return xxh3::avx512;
+  return __builtin_cpu_supports("avx2") ? xxh3::avx2 : sse2;
+}
+
+}  // namespace
+
+std::uint64_t checksum(ByteView bytes) {
+  return fastest_variant().hash(bytes.data(), bytes.size());
+}
+
+struct RunningChecksum::State : XXH3_state_t {};
+
+void RunningChecksum::DeleteState::operator()(State* state) const { delete state; }
+
+void RunningChecksum::add(ByteView piece) {
+  if (!state_) {
+    state_.reset(new State{});
+    XXH3_64bits_reset(state_.get());
+  }
+  fastest_variant().update(state_.get(), piece.data(), piece.size());
+}
+
+std::uint64_t RunningChecksum::finish() {
+  const auto state = std::exchange(state_, {});
+  return state ? XXH3_64bits_digest(state.get()) : checksum({});
+}
+
+}  // namespace tocsin

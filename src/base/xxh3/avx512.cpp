@@ -1,0 +1,3 @@
+#include "base/xxh3/variant.hpp"
+
+const tocsin::xxh3::Variant tocsin::xxh3::avx512{XXH3_64bits, XXH3_64bits_update};
