@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <thread>
 
 #include "base/error.hpp"
 #include "base/socket_option.hpp"
@@ -16,6 +17,7 @@ using agent::NodeAddress;
 using agent::SocketAddress;
 
 constexpr int free_port_attempts = 100;
+constexpr Duration retry_interval = 20ms;
 constexpr std::size_t spare_ports = 63;
 
 SocketAddress on_every_interface(SocketAddress address) {
@@ -62,21 +64,24 @@ int bind_near(SocketAddress& address, agent::Resources& sockets) {
 
 }  // namespace
 
-agent::Resources bind_node(std::vector<NodeAddress>& nodes, NodeId node) {
+agent::Resources bind_node(std::vector<NodeAddress>& nodes, NodeId node, Duration patience) {
   NodeAddress& listed = nodes[index_of(node)];
   const std::uint16_t port = listed.address.port();
   // Many machines resolve their own name to a loopback address, which the others cannot reach.
   const bool misleading = is_loopback(listed) && !all_on_loopback(nodes);
 
-  agent::Resources sockets;
-  int error = EADDRINUSE;
-  for (int left = port == 0 ? free_port_attempts : 1; left > 0 && error == EADDRINUSE; --left) {
+  for (int attempts = 1;; ++attempts) {
+    agent::Resources sockets;
     SocketAddress address = misleading ? on_every_interface(listed.address) : listed.address;
-    error = bind_near(address, sockets);
-    if (error == 0) listed.address.set_port(address.port());
+    const int error = bind_near(address, sockets);
+    if (error == 0) {
+      listed.address.set_port(address.port());
+      return sockets;
+    }
+    const bool may_retry = attempts < (port == 0 ? free_port_attempts : patience / retry_interval);
+    if (error != EADDRINUSE || !may_retry) throw_port_error(error, port, listed.name);
+    if (port != 0) std::this_thread::sleep_for(retry_interval);
   }
-  if (error != 0) throw_port_error(error, port, listed.name);
-  return sockets;
 }
 
 PortRange ports_for(std::optional<std::uint16_t> chosen, std::size_t node_count) {

@@ -9,8 +9,10 @@
 
 namespace tocsin::launch {
 
-// Returns the sockets of one of `nodes`. If its port is 0, finds a free one and fills it in.
-[[nodiscard]] agent::Resources bind_node(std::vector<agent::NodeAddress>& nodes, NodeId node);
+// Returns the sockets of one of `nodes`. If its port is 0, finds a free one and fills it in. If its
+// port is in use, waits up to `patience` for it.
+[[nodiscard]] agent::Resources bind_node(std::vector<agent::NodeAddress>& nodes, NodeId node,
+                                         Duration patience = 0s);
 
 struct PortRange {
   std::uint16_t first = 0;

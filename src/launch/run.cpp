@@ -190,9 +190,12 @@ int run_job(RunOptions options) {
 
   const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
   const std::size_t count = options.host_index ? options.local_nodes : job.nodes.size();
+  // A node may be started again the moment that it was killed. Its old agent holds the port until
+  // the kernel has freed that agent's memory, checkpoints included.
+  const Duration port_patience = options.host_index ? 10s : 0s;
   std::vector<agent::Resources> nodes;
   for (std::size_t index = first; index < first + count; ++index) {
-    nodes.push_back(bind_node(job.nodes, node_at(index)));
+    nodes.push_back(bind_node(job.nodes, node_at(index), port_patience));
     // The first agent may connect to the last before the last has been forked.
     if (!options.host_index) {
       checked(::listen(nodes.back().stream_socket.get(), SOMAXCONN), "listen for connections");

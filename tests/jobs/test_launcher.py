@@ -5,6 +5,7 @@ import resource
 import signal
 import socket
 import subprocess
+import time
 from collections import Counter
 
 import pytest
@@ -154,6 +155,16 @@ def test_a_port_in_use_is_named(job):
         port = server.getsockname()[1]
         assert job.start("true", flags=["--port", port]).wait() == 1
     assert f"port {port} is in use" in job.stderr
+
+
+@pytest.mark.parametrize("kind", [socket.SOCK_STREAM, socket.SOCK_DGRAM], ids=["tcp", "udp"])
+def test_a_node_waits_for_a_port_that_its_last_agent_still_holds(job, new_network, kind):
+    network = new_network(1)
+    with network.socket(0, socket.AF_INET, kind) as old_agent:
+        old_agent.bind((network.addresses[0], 7470))
+        job.start_nodes("true", ranks=1, nodes=1, network=network)
+        time.sleep(0.5)  # How long the fault lasts.
+    assert job.wait() == 0
 
 
 @pytest.mark.parametrize("ranks, nodes", [(100, 1), (100, 100), (200, 2)])
