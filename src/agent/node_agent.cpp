@@ -39,7 +39,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                  {.on_datagram = std::bind_front(&NodeAgent::on_datagram, this),
                   .on_port_unreachable = std::bind_front(&NodeAgent::on_port_unreachable, this)}),
       connections_(context_, std::move(resources_.stream_socket),
-                   {.admit = [this](ProcessId local) { return attempt_->admit(local); },
+                   {.admit = [this](ProcessId local) { return job_.attempt().admit(local); },
                     .on_connected = std::bind_front(&NodeAgent::on_connected, this),
                     .on_unknown_frame =
                         std::bind_front(&status::StatusServer::on_unknown_frame, &status_server_)}),
@@ -47,12 +47,16 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       tcp_tester_(context_, connections_),
       sentinels_(context_, connections_, prober_),
       checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this)),
-      exclusions_(context_, checkpoint_server_),
+      host_health_(context_, checkpoint_server_),
       status_history_(context_),
-      status_server_(
-          context_,
-          [this] { return status_history_.snapshot(*attempt_, checkpoint_server_, exclusions_); }),
+      status_server_(context_,
+                     [this] {
+                       return status_history_.snapshot(job_.attempt(), checkpoint_server_,
+                                                       host_health_.exclusions());
+                     }),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
+      job_(context_, {resources_, program_, connections_, checkpoint_server_, host_health_},
+           rollback_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
       wait_reporter_(context_),
@@ -71,9 +75,8 @@ NodeExit NodeAgent::run() {
                 {"name", context_.name_of(settings.self)},
                 {"node_count", std::ssize(settings.nodes)},
                 {"rank_count", settings.rank_count}}});
-  attempt_ = make_attempt(0);
   sentinels_.follow_overlay();
-  attempt_->local_processes().start_ranks();
+  job_.start();
   flush();  // Saves the acceptor state before any rank runs.
   protocol_deadline_.start(Duration::zero());
 
@@ -104,18 +107,18 @@ void NodeAgent::run_once() {
   loop_.run_once();
   flush();
   if (!is_over()) {
-    attempt_->termination().advance();
-    if (const auto notice = attempt_->termination().take_notice()) print_message(*notice);
-    if (const auto& result = attempt_->termination().job_result()) conclude(*result);
+    job_.advance();
+    if (const auto notice = job_.attempt().termination().take_notice()) print_message(*notice);
+    if (const auto& result = job_.attempt().termination().job_result()) conclude(*result);
   }
-  if (is_over()) attempt_->local_processes().remove_exited();
+  if (is_over()) job_.attempt().local_processes().remove_exited();
   if (shutdown_) {
     shutdown_->advance();
     flush();  // This iteration may be the last.
   }
   protocol_deadline_.start(node_.next_deadline());
   status_server_.catch_up();
-  attempt_->local_processes().await_woken_ranks();
+  job_.attempt().local_processes().await_woken_ranks();
 }
 
 void NodeAgent::flush() {
@@ -132,10 +135,10 @@ void NodeAgent::flush() {
   // Once the job is over, nodes that exit would be logged as failures.
   const bool worth_logging = !context_.settings.events_path.empty() && !shutdown_;
   for (const protocol::Event& event : effects_.events) act_on(event);
-  attempt_->wake();
+  job_.attempt().wake();
   for (const protocol::Event& event : effects_.events) {
     status_history_.note(event, time_ns);
-    if (worth_logging) log_event(context_, attempt_->placement(), event, time_ns);
+    if (worth_logging) log_event(context_, job_.attempt().placement(), event, time_ns);
   }
 }
 
@@ -151,21 +154,21 @@ void NodeAgent::refresh() {
 void NodeAgent::act_on(const protocol::Event& event) {
   std::visit(
       Overloaded{
-          [&](const protocol::Revoked& revoked) { attempt_->on_revoked(revoked.group); },
+          [&](const protocol::Revoked& revoked) { job_.attempt().on_revoked(revoked.group); },
           [&](const protocol::Died& died) {
-            attempt_->on_died(died.death);
-            exclusions_.on_death_notice(died.death.process);
+            job_.attempt().on_died(died.death);
+            host_health_.on_death_notice(died.death.process);
           },
-          [&](const protocol::Decided& decided) { attempt_->on_decided(decided); },
+          [&](const protocol::Decided& decided) { job_.on_decided(decided); },
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
           [&](const protocol::ViewChanged& change) { on_view(change); },
-          [&](const protocol::LeaseExtended& lease) { attempt_->on_lease(lease_ = lease.until); },
+          [&](const protocol::LeaseExtended& lease) { job_.on_lease(lease.until); },
           [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
           [&](const protocol::TcpTestWanted& wanted) { tcp_tester_.test(wanted.node); },
           [&](const protocol::OutageTimedOut& outage) { on_outage(outage.peer); },
           [&](const protocol::DrainWanted&) {
-            attempt_->local_processes().drain();
+            job_.attempt().local_processes().drain();
             node_.on_channels_drained();
           },
           [&](const protocol::MustExit& exit) { on_must_exit(exit); },
@@ -188,7 +191,9 @@ void NodeAgent::on_port_unreachable(NodeId node) {
 void NodeAgent::on_connected(bool dialled_here, const ConnectRequest& request, Descriptor socket) {
   const NodeId peer = dialled_here ? request.to : request.from;
   const auto hand_over = Overloaded{
-      [&](const ProcessLink& link) { attempt_->on_link(link, std::move(socket), dialled_here); },
+      [&](const ProcessLink& link) {
+        job_.attempt().on_link(link, std::move(socket), dialled_here);
+      },
       [&](CheckpointServerLink) {
         checkpoint_server_.server().adopt_connection(peer, std::move(socket), dialled_here);
       },
@@ -202,40 +207,40 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
   if (topic_of(announcement) == Topic::wait_line) {
     wait_reporter_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::exclusion) {
-    exclusions_.on_announced(announcement);
+    host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
   } else {
-    attempt_->attribution().on_announced(announcement);
+    job_.attempt().attribution().on_announced(announcement);
   }
 }
 
 void NodeAgent::on_message(NodeId from, ByteView payload) {
   const std::optional<AgentMessage> message = wire::decode<AgentMessage>(payload);
   if (!message) return;
-  std::visit(
-      Overloaded{
-          [&](const SpawnRequest& wanted) { attempt_->spawner().on_spawn_request(wanted); },
-          [&](const SpawnReply& done) { attempt_->spawner().on_done(done); },
-          [&](const IdleReport& report) { attempt_->progress_monitor().on_report(from, report); },
-          [&](const JobResult& result) {
-            conclude(result);
-            if (shutdown_) shutdown_->mark_informed(from);
-          },
-      },
-      *message);
+  std::visit(Overloaded{
+                 [&](const SpawnRequest& wanted) { job_.on_spawn_request(wanted); },
+                 [&](const SpawnReply& done) { job_.attempt().spawner().on_done(done); },
+                 [&](const IdleReport& report) {
+                   job_.attempt().progress_monitor().on_report(from, report);
+                 },
+                 [&](const JobResult& result) {
+                   conclude(result);
+                   if (shutdown_) shutdown_->mark_informed(from);
+                 },
+             },
+             *message);
 }
 
 void NodeAgent::on_view(const protocol::ViewChanged& change) {
   for (const protocol::Eviction& eviction : change.evictions) {
-    evicted_.insert(eviction.node);
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
-    attempt_->on_eviction(eviction);
+    job_.on_eviction(eviction);
+    host_health_.on_eviction(eviction.node);
     connections_.on_eviction(eviction.node);
     checkpoint_server_.on_eviction(eviction.node);
   }
   sentinels_.follow_overlay();
-  if (change.attempt > attempt_->number() && !is_over()) restart(change.attempt);
 }
 
 void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
@@ -245,40 +250,15 @@ void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
   if (shutdown_ && result == refused) shutdown_->mark_informed(node);
 }
 
-std::unique_ptr<Attempt> NodeAgent::make_attempt(std::uint16_t number) {
-  auto attempt = std::make_unique<Attempt>(
-      context_,
-      Attempt::Services{resources_, program_, connections_, checkpoint_server_, exclusions_},
-      number, evicted_);
-  attempt->on_lease(lease_);
-  return attempt;
-}
-
-void NodeAgent::restart(std::uint16_t number) {
-  const std::unique_ptr<Attempt> earlier = std::exchange(attempt_, make_attempt(number));
-  earlier->local_processes().terminate();
-  attempt_->attribution().inherit_stop(earlier->attribution());
-  if (attempt_->attribution().status_flags().cut_short()) return;
-
-  const AgentSettings& settings = context_.settings;
-  const std::string crash = earlier->attribution().crash();
-  log_.record({"restart", crash, {{"attempt", number}}});
-  if (attempt_->placement().blocks().front().host == settings.self) {
-    print_message(fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.", crash,
-                              number, settings.max_restarts));
-  }
-  attempt_->local_processes().start_ranks();
-}
-
 void NodeAgent::conclude(const JobResult& result) {
   if (is_over()) return;
   shutdown_.emplace(context_, result);
   // Without a launcher, the shell has seen the program's status already.
-  const bool is_unseen = !resources_.singleton || attempt_->local_processes().is_terminated();
+  const bool is_unseen = !resources_.singleton || job_.attempt().local_processes().is_terminated();
   // If the chosen reporter voted and then died, the next live node prints instead.
   const bool is_reporter = context_.first_live_node(result.reporter) == context_.settings.self;
   if (!result.explanation.empty() && is_unseen && is_reporter) print_message(result.explanation);
-  attempt_->local_processes().terminate();
+  job_.close();
 }
 
 void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
@@ -292,7 +272,7 @@ void NodeAgent::on_outage(NodeId peer) {
       "Both are alive. Either the fault affects the whole network, or evicting a node for it "
       "would have lost a checkpoint.",
       in_words(context_.settings.outage_timeout), describe_self(), context_.describe(peer));
-  attempt_->attribution().stop({fenced_status, text});
+  job_.attempt().attribution().stop({fenced_status, text});
 }
 
 void NodeAgent::give_up(const Error& error) {
@@ -302,7 +282,7 @@ void NodeAgent::give_up(const Error& error) {
 
 void NodeAgent::leave(JobResult departure) {
   if (is_over()) return;
-  attempt_->local_processes().terminate();
+  job_.close();
   print_message(departure.explanation);
   departure_ = std::move(departure);
   if (protocols_stopped_) return;
@@ -316,7 +296,7 @@ void NodeAgent::on_signal(int signal) {
   was_signalled_ |= signal != SIGCHLD;
   if (signal == SIGCHLD) {
     while (const auto change = next_child_change())
-      attempt_->local_processes().on_child_change(*change);
+      job_.attempt().local_processes().on_child_change(*change);
   } else if (is_over()) {
     // A SIGTERM to all of the node's processes arrives twice, because the supervisor forwards its
     // own.
@@ -327,7 +307,7 @@ void NodeAgent::on_signal(int signal) {
     leave({status,
            fmt::format("{} got {}, and has left the job", describe_self(), signal_name(signal))});
   } else {
-    attempt_->attribution().stop({status, "the job was stopped by " + signal_name(signal)});
+    job_.attempt().attribution().stop({status, "the job was stopped by " + signal_name(signal)});
   }
 }
 
@@ -346,7 +326,7 @@ bool NodeAgent::may_exit() {
   if (out_of_time_) return true;
   const bool others_know =
       protocols_stopped_ || (shutdown_ ? shutdown_->is_done() : !leave_timeout_.running());
-  return others_know && attempt_->local_processes().is_gone();
+  return others_know && job_.attempt().local_processes().is_gone();
 }
 
 void NodeAgent::print_message(const std::string& text) const {

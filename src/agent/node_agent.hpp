@@ -2,9 +2,8 @@
 
 #include <memory>
 #include <optional>
-#include <set>
 
-#include "agent/job/attempt.hpp"
+#include "agent/job/job.hpp"
 #include "agent/job/shutdown_handshake.hpp"
 #include "agent/network/datagram_socket.hpp"
 #include "agent/network/prober.hpp"
@@ -18,7 +17,7 @@
 
 namespace tocsin::agent {
 
-// Connects the protocols to the sockets and to the current attempt. Each iteration of its loop
+// Connects the protocols to the sockets and to the job. Each iteration of its loop
 // reads all input, and then acts in order of urgency: other nodes, local ranks, the log.
 class NodeAgent {
  public:
@@ -44,8 +43,6 @@ class NodeAgent {
   void on_signal(int signal);
   void on_supervisor_gone();
 
-  [[nodiscard]] std::unique_ptr<Attempt> make_attempt(std::uint16_t number);
-  void restart(std::uint16_t number);
   void conclude(const JobResult& job_result);
   void give_up(const Error& error);
   void leave(JobResult departure);
@@ -72,16 +69,14 @@ class NodeAgent {
   TcpTester tcp_tester_;
   SentinelConnections sentinels_;
   CheckpointServerHost checkpoint_server_;
-  Exclusions exclusions_;
+  HostHealth host_health_;
   status::StatusHistory status_history_;
   status::StatusServer status_server_;
   IoWatcher signals_;
   IoWatcher supervisor_;
 
-  // From the last view that was acted on. The protocols may already be in a later one.
-  std::set<NodeId> evicted_;
-  Instant lease_;
-  std::unique_ptr<Attempt> attempt_;
+  std::unique_ptr<Rollback> rollback_;  // Null unless the job is protected.
+  Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;
   std::optional<JobResult> departure_;  // Set if this node exits while the job may go on.

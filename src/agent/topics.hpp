@@ -14,12 +14,13 @@ enum class Topic : std::uint8_t {
   // Reports on how an attempt ended (job/failure_attribution.hpp).
   stop,
   abort,
+  interruption,
   handles_errors,
   first_death,
   bad_exit,
   blamed_death,
 
-  exclusion,    // job/exclusions.hpp
+  exclusion,    // job/host_health.hpp
   wait_line,    // waits/wait_arbiter.hpp
   loaded_code,  // code/code_registry.hpp
 };

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/wire.hpp"
 
 namespace tocsin {
 
@@ -29,9 +30,11 @@ struct Vote {
   std::uint64_t flags = ~std::uint64_t{0};
   std::vector<ProcessId> acknowledged;  // Failures that the program has acknowledged. Sorted.
   bool wants_group = false;             // A shrink: the decision must include a new context id.
+  std::vector<ProcessId> newcomers;     // Also to be members of that new group. Sorted.
+  std::vector<Bytes> notes;             // Opaque to the agreement. Sorted.
 
   static auto fields(auto& self) {
-    return std::tie(self.flags, self.acknowledged, self.wants_group);
+    return std::tie(self.flags, self.acknowledged, self.wants_group, self.newcomers, self.notes);
   }
 };
 
@@ -41,10 +44,11 @@ struct Decision {
   std::vector<ProcessId> dead;
   bool all_acknowledged = true;  // Every voter had acknowledged all of `dead`.
   std::optional<ContextId> new_group;
+  std::vector<Bytes> notes;  // Those of all the votes, each once. Sorted.
 
   friend bool operator==(const Decision&, const Decision&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.flags, self.dead, self.all_acknowledged, self.new_group);
+    return std::tie(self.flags, self.dead, self.all_acknowledged, self.new_group, self.notes);
   }
 };
 

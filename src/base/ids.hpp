@@ -57,8 +57,8 @@ inline constexpr std::uint32_t first_dynamic_context_id = 8;
 
 // MPI_COMM_WORLD: the ranks that an attempt starts with.
 [[nodiscard]] constexpr ContextId world_group(std::uint16_t attempt) { return {0, attempt + 1U}; }
-// The agents themselves, which agree on how an attempt ended.
-[[nodiscard]] constexpr ContextId agents_group(std::uint16_t attempt) { return {1, attempt + 1U}; }
+// The agents themselves, which agree on each recovery and on the job's end.
+inline constexpr ContextId agents_group{1, 1};
 // MPI_COMM_SELF. The id is never used outside its process, so all processes can have the same.
 inline constexpr ContextId self_group{2, 1};
 // A spawned process and its parent, until they share a real group.

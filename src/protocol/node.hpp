@@ -120,6 +120,7 @@ class Node final : private Flood::NoticeSender,
   [[nodiscard]] bool is_evicted(NodeId node) const { return !overlay_.contains(node); }
   [[nodiscard]] bool is_dead(ProcessId process) const override;
   [[nodiscard]] bool is_revoked(ContextId group) const { return flood_.facts().is_revoked(group); }
+  [[nodiscard]] std::vector<Fact> facts() const { return flood_.facts().all(); }
   // Whether a local process may be using the group, going by the creations and releases reported.
   [[nodiscard]] bool may_be_in_use(ContextId group) const {
     return group.id < first_dynamic_context_id || tracker_.may_be_in_use(group);

@@ -22,6 +22,11 @@ ExitRecord::Kind ExitRecord::kind() const {
   return stage == Stage::started && code == 0 ? Kind::never_initialized : Kind::died;
 }
 
+bool ExitRecord::is_own_exit() const {
+  // A wrapper's status of 0 may hide a kill.
+  return status && signal() == 0 && !stalled && !(wrapped && status->code == 0);
+}
+
 std::uint8_t ExitRecord::job_status() const {
   return status && status->as_number() != 0 ? static_cast<std::uint8_t>(status->as_number()) : 1;
 }

@@ -32,6 +32,8 @@ struct ExitRecord {
   std::optional<ExitStatus> status;  // Empty if the agent could not learn it.
 
   [[nodiscard]] Kind kind() const;
+  // Whether the program is known to have exited by its own choice.
+  [[nodiscard]] bool is_own_exit() const;
   // What the job exits with, if this is why it failed.
   [[nodiscard]] std::uint8_t job_status() const;
   // Such as "was killed by SIGSEGV".

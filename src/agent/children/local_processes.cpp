@@ -69,6 +69,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       sweeper_(context.loop, [this] { sweep(); }) {}
 
 void LocalProcesses::start_ranks() {
+  if (terminated_) return;
   const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
     add(placement_.first_process(0, attempt_), std::move(resources_.singleton->channel), 0, {},

@@ -17,22 +17,28 @@ constexpr std::uint8_t cannot_run_status = 127;  // The shell's convention.
 
 }  // namespace
 
-Attempt::Attempt(const AgentContext& context, Services services, std::uint16_t number,
-                 const std::set<NodeId>& evicted)
+Attempt::Attempt(const AgentContext& context, Services services, const protocol::Recovery& recovery,
+                 const Attempt* earlier)
     : context_(context),
       services_(services),
-      number_(number),
-      placement_(shape_of(context.settings), services.exclusions.unavailable(evicted)),
-      local_processes_(context, services.resources, services.program, placement_, number, *this,
+      number_(recovery.plan().generation),
+      placement_(recovery.plan().placement),
+      // Under protection each crash begins a new attempt, so the count must outlast them.
+      crash_loops_(earlier != nullptr && context.settings.protect
+                       ? earlier->crash_loops_
+                       : CrashLoopDetector(context.settings.protect.has_value())),
+      local_processes_(context, services.resources, services.program, placement_, number_, *this,
                        std::bind_front(&Attempt::on_start_failure, this)),
       agreement_proxy_(context.node, local_processes_),
-      spawner_(context, local_processes_, services.exclusions, number),
-      attribution_(context, placement_, number),
-      termination_(context, number, evicted, local_processes_, spawner_, attribution_,
-                   services.exclusions) {
-  for (const NodeId node : evicted) {
-    local_processes_.board().post_failure({.whole_node = true, .death = {{node, number, 0}}});
-  }
+      spawner_(context, local_processes_, services.host_health, number_),
+      attribution_(context, placement_, number_),
+      termination_(context, recovery, local_processes_, attribution_) {}
+
+// A protected program never sees a fault.
+void Attempt::post_failure(const board::FailureRecord& failure) {
+  if (context_.settings.protect) return;
+  local_processes_.board().post_failure(failure);
+  has_events_ = true;
 }
 
 void Attempt::on_revoked(ContextId group) {
@@ -42,25 +48,21 @@ void Attempt::on_revoked(ContextId group) {
 
 void Attempt::on_died(const Death& death) {
   if (death.process.attempt != number_) return;
-  local_processes_.board().post_failure({.death = death});
-  has_events_ = true;
+  post_failure({.death = death});
   if (const auto rank = placement_.rank_of(death.process)) dead_ranks_.insert(*rank);
   termination_.on_loss(death.process);
 }
 
 void Attempt::on_eviction(const protocol::Eviction& eviction) {
   const ProcessId first{eviction.node, number_, 0};
-  local_processes_.board().post_failure({.whole_node = true, .death = {first}});
-  has_events_ = true;
+  post_failure({.whole_node = true, .death = {first}});
   spawner_.on_eviction(eviction.node);
   attribution_.on_eviction(eviction);
   if (placement_.rank_of(first)) termination_.on_loss(first);
 }
 
 void Attempt::on_decided(const protocol::Decided& decided) {
-  if (decided.process == termination_.voter(context_.settings.self)) {
-    termination_.on_decided(decided.decision);
-  } else if (Process* voter = local_processes_.find(decided.process)) {
+  if (Process* voter = local_processes_.find(decided.process)) {
     has_events_ |= agreement_proxy_.deliver(*voter, decided);
     if (voter->rank() && !decided.decision.dead.empty()) crash_loops_.on_survived(*voter->rank());
   }
@@ -71,6 +73,24 @@ void Attempt::wake() {
   if (!std::exchange(has_events_, false)) return;
   has_events_for_others_ = false;
   board::wakeups::wake_all(local_processes_.board());
+}
+
+void Attempt::on_unfit(const std::string& reason) {
+  const NodeId self = context_.settings.self;
+  const std::string text =
+      fmt::format("{} cannot run its ranks: {}", context_.describe(self), reason);
+  if (services_.host_health.exclude_for(reason, placement_.ranks_on(self))) {
+    attribution_.interrupt({cannot_run_status, text});
+  } else {
+    attribution_.stop({cannot_run_status, text});
+  }
+}
+
+void Attempt::kill() {
+  for (const auto& [slot, process] : local_processes_.processes()) {
+    if (!process.has_ended() && process.rank()) crash_loops_.on_survived(*process.rank());
+  }
+  local_processes_.terminate();
 }
 
 ConnectReply Attempt::admit(ProcessId local) {
@@ -123,7 +143,9 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       },
       [&](const board::ReleaseContextId& release) { node.release_context_id(id, release.group); },
       [&](const board::Agree& agree) { agreement_proxy_.cast(id, agree); },
-      [&](const board::HandlesErrors&) { attribution_.on_handles_errors(); },
+      [&](const board::HandlesErrors&) {
+        if (!context_.settings.protect) attribution_.on_handles_errors();
+      },
       [&](board::Spawn& spawn) { spawner_.request(id, std::move(spawn)); },
       [&](const board::Abort& abort) {
         attribution_.abort(abort);
@@ -220,7 +242,11 @@ void Attempt::on_ended(Process& process) {
     context_.node.on_process_gone(process.id());
   } else {
     context_.node.report_death({process.id(), process.slot().completed_collectives()});
-    services_.exclusions.on_death_here(process.rank());
+    services_.host_health.on_death_here(process.rank());
+    // The exit record may be long in coming. Before MPI_Init, only it can tell a crash from the end
+    // of a program that does not use MPI.
+    if (context_.settings.protect && process.stage() != ExitRecord::Stage::started)
+      attribution_.interrupt();
   }
 }
 
@@ -235,17 +261,31 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   context_.log.record(std::move(event), record.time_ns);
   if (!died) return;
   if (record.rank) deaths_here_[*record.rank] = record;
-  services_.exclusions.on_exit_record(record);
-  stop_if_crash_looping(record);
+  services_.host_health.on_exit_record(record);
+  if (context_.settings.protect && record.is_own_exit()) {
+    attribution_.abort(
+        {.reason = "that exit is the program's own failure, which a rollback would only repeat.",
+         .victim = record.process});
+  } else {
+    stop_if_crash_looping(record);
+  }
 }
 
 void Attempt::stop_if_crash_looping(const ExitRecord& record) {
   // A program that writes its own checkpoints may be making progress that the agent cannot see.
-  if (!services_.checkpoint_server.is_relied_on()) return;
+  if (!context_.settings.protect && !services_.checkpoint_server.is_relied_on()) return;
   const std::int64_t checkpoint = services_.checkpoint_server.newest_label();
   const std::optional<std::string> history = crash_loops_.count(Clock::now(), record, checkpoint);
   if (!history) return;
-  const bool was_moved = services_.exclusions.count_involving(*record.rank) > 0;
+  HostHealth& host_health = services_.host_health;
+  const bool was_moved = host_health.count_involving(*record.rank) > 0;
+  // Deaths on other hosts can keep this one's score low, so the rank may not have been moved yet.
+  if (crash_loops_.pardon(*record.rank) &&
+      host_health.exclude_for(
+          fmt::format("rank {} keeps dying there; it {}", *record.rank, record.cause()),
+          {*record.rank})) {
+    return;
+  }
   attribution_.abort(
       {.reason = fmt::format("that rank has {}{}", *history,
                              was_moved ? " Moving it to another node did not help." : ""),

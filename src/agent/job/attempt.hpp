@@ -4,8 +4,8 @@
 #include "agent/children/local_processes.hpp"
 #include "agent/job/agreement_proxy.hpp"
 #include "agent/job/crash_loop_detector.hpp"
-#include "agent/job/exclusions.hpp"
 #include "agent/job/failure_attribution.hpp"
+#include "agent/job/host_health.hpp"
 #include "agent/job/spawner.hpp"
 #include "agent/job/termination.hpp"
 #include "agent/network/connection_manager.hpp"
@@ -15,7 +15,7 @@
 namespace tocsin::agent {
 
 // One run of the program, as this node sees it. It serves the local processes' requests, and passes
-// the protocols' events to them. A restart replaces the whole object, board included, so no state
+// the protocols' events to them. A recovery replaces the whole object, board included, so no state
 // leaks into the next attempt.
 class Attempt final : Process::Observer {
  public:
@@ -24,12 +24,12 @@ class Attempt final : Process::Observer {
     Program& program;
     ConnectionManager& connections;
     CheckpointServerHost& checkpoint_server;
-    Exclusions& exclusions;
+    HostHealth& host_health;
   };
 
-  // `evicted` holds the nodes that were already evicted in the view that began this attempt.
-  Attempt(const AgentContext& context, Services services, std::uint16_t number,
-          const std::set<NodeId>& evicted);
+  // For the generation that `recovery` has planned. `earlier` is the attempt before, if any.
+  Attempt(const AgentContext& context, Services services, const protocol::Recovery& recovery,
+          const Attempt* earlier);
 
   // Events from the protocols. They are posted on the board, and one call of `wake` then wakes the
   // ranks for all of them.
@@ -39,6 +39,10 @@ class Attempt final : Process::Observer {
   void on_lease(Instant until) { local_processes_.board().set_lease(until); }
   void on_decided(const protocol::Decided& decided);
   void wake();
+
+  // This host cannot run its ranks. Ends the attempt, or the job if no other host would do better.
+  void on_unfit(const std::string& reason);
+  void kill();
 
   [[nodiscard]] ConnectReply admit(ProcessId local);
   void on_link(const ProcessLink& link, Descriptor socket, bool dialled_here);
@@ -64,6 +68,7 @@ class Attempt final : Process::Observer {
   void on_exit_record(const ExitRecord& exit_record) override;
 
   [[nodiscard]] const ProcessNames& names() const { return local_processes_.names(); }
+  void post_failure(const board::FailureRecord& failure);
   void stop_if_crash_looping(const ExitRecord& exit_record);
   void on_start_failure(const std::string& error);
   void on_code_loaded(ProcessId process, std::span<const board::CodeFile> files);

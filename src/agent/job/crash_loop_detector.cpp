@@ -16,15 +16,17 @@ std::optional<std::string> CrashLoopDetector::count(Instant now, const ExitRecor
 
   if (exit_record.job_status() != 128 + SIGKILL && exit_record.job_status() != 128 + SIGTERM) {
     // A replacement that dies before MPI_Init fails its repair, so the program sees that itself.
-    if (!reached_init || ++record.crashes < crashes_max) return std::nullopt;
+    if (!reached_init && !is_protected_) return std::nullopt;
+    if (++record.crashes < (is_protected_ ? protected_crashes_max : crashes_max))
+      return std::nullopt;
     return fmt::format(
         "crashed {} times with no new checkpoint in between.\n"
-        "Each repair takes it back to the same bug.",
-        record.crashes);
+        "Each {} takes it back to the same bug.",
+        record.crashes, is_protected_ ? "rollback" : "repair");
   }
 
   ++record.kills;
-  if (reached_init) ++record.kills_in_a_row;
+  if (reached_init || is_protected_) ++record.kills_in_a_row;
   const bool is_endless =
       record.kills >= kills_max && now - record.first_death >= kills_tolerated_for;
   if (record.kills_in_a_row < kills_in_a_row_max && !is_endless) return std::nullopt;
@@ -37,6 +39,13 @@ std::optional<std::string> CrashLoopDetector::count(Instant now, const ExitRecor
 void CrashLoopDetector::on_survived(std::uint32_t rank) {
   const auto record = records_.find(rank);
   if (record != records_.end()) record->second.kills_in_a_row = 0;
+}
+
+bool CrashLoopDetector::pardon(std::uint32_t rank) {
+  Record& record = records_.at(rank);
+  if (record.was_pardoned) return false;
+  record = {.first_death = record.first_death, .was_pardoned = true};
+  return true;
 }
 
 }  // namespace tocsin::agent

@@ -51,6 +51,13 @@ void FailureAttribution::abort(const board::Abort& request) {
   report_blamed_death();
 }
 
+void FailureAttribution::interrupt() { publish(key_of(Topic::interruption), {}); }
+
+void FailureAttribution::interrupt(const Explanation& why) {
+  publish(key_of(Topic::first_death), make_report(wall_clock_ns(), why.status, why.text));
+  interrupt();
+}
+
 void FailureAttribution::stop(const Explanation& why) {
   publish(key_of(Topic::stop), make_report(wall_clock_ns(), why.status, why.text));
 }
@@ -71,11 +78,6 @@ void FailureAttribution::on_eviction(const protocol::Eviction& eviction) {
   evictions_.emplace(eviction.node, make_report(wall_clock_ns(), 1, text));
 }
 
-void FailureAttribution::inherit_stop(const FailureAttribution& earlier) {
-  if (const FailureReport* stop = earlier.known(Topic::stop))
-    announced_[key_of(Topic::stop)] = *stop;
-}
-
 StatusFlags FailureAttribution::status_flags() const {
   const FailureReport* abort = known(Topic::abort);
   StatusFlags flags = seen_here_;
@@ -84,6 +86,9 @@ StatusFlags FailureAttribution::status_flags() const {
   flags.set(StatusFlag::handles_errors, known(Topic::handles_errors) != nullptr);
   flags.set(StatusFlag::exited_nonzero, known(Topic::bad_exit) != nullptr);
   flags.set(StatusFlag::died, first_death() != nullptr || (abort != nullptr && abort->victim));
+  flags.set(StatusFlag::interrupted,
+            known(Topic::interruption) != nullptr ||
+                (context_.settings.protect && flags.has(StatusFlag::died)));
   return flags;
 }
 

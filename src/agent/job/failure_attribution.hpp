@@ -6,12 +6,15 @@
 
 #include "agent/children/exit_record.hpp"
 #include "agent/context.hpp"
-#include "agent/job/status_flags.hpp"
 #include "agent/topics.hpp"
 #include "board/messages.hpp"
 #include "protocol/recovery/placement.hpp"
+#include "protocol/recovery/status_flags.hpp"
 
 namespace tocsin::agent {
+
+using protocol::StatusFlag;
+using protocol::StatusFlags;
 
 // Collects reports of what went wrong in an attempt, so that the job prints one explanation.
 //
@@ -33,14 +36,15 @@ class FailureAttribution {
   void on_exit_record(const ExitRecord& exit_record);
   void on_handles_errors();
   void abort(const board::Abort& request);
-  // Ends the job, even if restarts remain.
+  // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
+  void interrupt();
+  void interrupt(const Explanation& why);
+  // Ends the job, even if restarts remain. A stop outlasts the attempt in which it was announced.
   void stop(const Explanation& why);
 
   // Events from any node.
   void on_announced(const protocol::Announcement& announcement);
   void on_eviction(const protocol::Eviction& eviction);
-  // A stop outlasts the attempt in which it was announced.
-  void inherit_stop(const FailureAttribution& earlier);
 
   [[nodiscard]] StatusFlags status_flags() const;
   // True if MPI_Abort ends the attempt, and no fatal error or stop takes precedence.

@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "agent/children/local_processes.hpp"
-#include "agent/job/exclusions.hpp"
+#include "agent/job/host_health.hpp"
 #include "agent/messages.hpp"
 
 namespace tocsin::agent {
@@ -14,11 +14,11 @@ namespace tocsin::agent {
 // processes that any node requests here.
 class Spawner {
  public:
-  Spawner(const AgentContext& context, LocalProcesses& local_processes, Exclusions& exclusions,
+  Spawner(const AgentContext& context, LocalProcesses& local_processes, HostHealth& host_health,
           std::uint16_t attempt)
       : context_(context),
         local_processes_(local_processes),
-        exclusions_(exclusions),
+        host_health_(host_health),
         attempt_(attempt) {}
 
   void request(ProcessId parent, board::Spawn request);
@@ -40,7 +40,7 @@ class Spawner {
 
   const AgentContext& context_;
   LocalProcesses& local_processes_;
-  Exclusions& exclusions_;
+  HostHealth& host_health_;
   std::uint16_t attempt_;
   std::map<std::pair<ProcessId, std::uint64_t>, NodeId> pending_;  // By parent and request id.
   bool spawn_requested_ = false;

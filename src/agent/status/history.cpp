@@ -18,7 +18,7 @@ void StatusHistory::note(const protocol::Event& event, std::int64_t time_ns) {
 
 NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
                                      const CheckpointServerHost& checkpoint_server,
-                                     const Exclusions& exclusions) const {
+                                     const protocol::Exclusions& exclusions) const {
   const Instant now = Clock::now();
   const protocol::Counters& counters = context_.node.counters();
   const store::Confirmed checkpoints = checkpoint_server.confirmed();
@@ -46,9 +46,9 @@ NodeSnapshot StatusHistory::snapshot(Attempt& attempt,
   for (const auto& [rank, exit_record] : attempt.deaths_here()) {
     snapshot.deaths.push_back({rank, exit_record.time_ns, exit_record.cause()});
   }
-  for (const auto& [node, exclusion] : exclusions.in_force()) {
-    snapshot.exclusions.push_back(
-        {static_cast<std::uint32_t>(index_of(node)), exclusion.time_ns, exclusion.cause});
+  for (const protocol::Exclusion* exclusion : exclusions.in_force()) {
+    snapshot.exclusions.push_back({static_cast<std::uint32_t>(index_of(exclusion->host)),
+                                   exclusion->time_ns, exclusion->cause});
   }
   for (const WaitRegistry::Entry& wait : context_.waits.reported()) {
     snapshot.waits.push_back({std::string(name_of(wait.kind)), wait.what,

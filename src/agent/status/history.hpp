@@ -13,7 +13,7 @@ class StatusHistory {
   void note(const protocol::Event& event, std::int64_t time_ns);
   [[nodiscard]] NodeSnapshot snapshot(Attempt& attempt,
                                       const CheckpointServerHost& checkpoint_server,
-                                      const Exclusions& exclusions) const;
+                                      const protocol::Exclusions& exclusions) const;
 
  private:
   const AgentContext& context_;

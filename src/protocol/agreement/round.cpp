@@ -19,6 +19,9 @@ void merge(std::optional<CombinedVote>& into, const CombinedVote& other) {
                       .settled_below = std::min(into->settled_below, other.settled_below)};
   std::ranges::set_intersection(into->vote.acknowledged, other.vote.acknowledged,
                                 std::back_inserter(merged.vote.acknowledged));
+  std::ranges::set_union(into->vote.newcomers, other.vote.newcomers,
+                         std::back_inserter(merged.vote.newcomers));
+  std::ranges::set_union(into->vote.notes, other.vote.notes, std::back_inserter(merged.vote.notes));
   std::ranges::set_union(into->dead, other.dead, std::back_inserter(merged.dead));
   into = std::move(merged);
 }
@@ -121,11 +124,12 @@ AgreementOutcome AgreementRound::outcome_of_votes() {
   Decision decision{
       .flags = combined_->vote.flags,
       .dead = combined_->dead,
-      .all_acknowledged = std::ranges::includes(combined_->vote.acknowledged, combined_->dead)};
+      .all_acknowledged = std::ranges::includes(combined_->vote.acknowledged, combined_->dead),
+      .notes = combined_->vote.notes};
   if (combined_->vote.wants_group) {
-    std::vector<ProcessId> survivors;
-    std::ranges::set_difference(tree_->members(), decision.dead, std::back_inserter(survivors));
-    decision.new_group = host_.allocate_context_id(survivors);
+    std::vector<ProcessId> members = combined_->vote.newcomers;
+    std::ranges::set_difference(tree_->members(), decision.dead, std::back_inserter(members));
+    decision.new_group = host_.allocate_context_id(members);
   }
   return {std::move(decision), combined_->settled_below};
 }

@@ -1,12 +1,9 @@
 #include <gtest/gtest.h>
 
 #include <csignal>
-#include <set>
 
 #include "agent/job/crash_loop_detector.hpp"
 #include "agent/job/crash_score.hpp"
-#include "agent/job/nominations.hpp"
-#include "agent/job/status_flags.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -31,24 +28,6 @@ TEST(CrashScore, AfterAStormAFaultyNodeIsStillFoundBeforeItsCrashesEndTheJob) {
   CrashScore score;
   score.add_round(1, 1'000'000, 7);
   EXPECT_LT(rounds_to_threshold(score, 1, 0), CrashLoopDetector::crashes_max);
-}
-
-TEST(Nominations, RepeatedVotesChooseOneOfSeveralNodesAndLeaveTheStatusFlagsAlone) {
-  std::set<NodeId> nominees{node_at(0), node_at(5), node_at(6), node_at(511)};
-  for (int wave = 0; !nominees.empty(); ++wave) {
-    ASSERT_LT(wave, 20);
-    for (std::set<NodeId> standing = nominees;;) {
-      std::uint64_t flags = Nominations().as_flags();
-      for (const NodeId node : standing) flags &= Nominations(node).as_flags();
-      ASSERT_FALSE(StatusFlags::from_flags(flags).has(StatusFlag::handles_errors));
-      const auto all = Nominations::from_flags(flags);
-      if (const auto chosen = all.sole_nominee()) {
-        ASSERT_EQ(nominees.erase(*chosen), 1);
-        break;
-      }
-      ASSERT_GT(std::erase_if(standing, [&](NodeId node) { return all.must_withdraw(node); }), 0);
-    }
-  }
 }
 
 TEST(CrashLoopDetector, KillsThatStrikeManyRanksEndTheJobOnlyAfterAMinuteWithoutProgress) {

@@ -2,16 +2,20 @@
 
 #include <cstdint>
 
-namespace tocsin::agent {
+namespace tocsin::protocol {
 
-// What the agents vote on when they agree on the state of an attempt. Each flag is set for the job
-// if it is set on any node.
+// What the agents vote on when they agree on the state of a generation. Each flag is set for the
+// job if it is set on any host.
 enum class StatusFlag : std::uint8_t {
-  spawned,         // Since the last round, so some node may have voted too early.
-  running,         // Some process has yet to exit.
+  // These describe one vote.
+  spawned,   // Since the last round, so some host may have voted too early.
+  running,   // Some process has yet to exit.
+  unfrozen,  // Some host has not reached Phase::freeze, so its vote says nothing of a next plan.
+  // These stay true for the rest of the generation.
   aborted,         // By the program, or by a fatal error handler.
-  stopped,         // From outside, or for a reason that no restart would cure.
-  died,            // Some process, or some node with ranks.
+  stopped,         // From outside, or for a reason that no recovery would cure.
+  interrupted,     // The generation cannot go on, but another could.
+  died,            // Some process, or some host with ranks.
   exited_nonzero,  // Some process finalized, and then exited with a status other than 0.
   succeeded,       // Some process finalized, and then exited with 0.
   handles_errors,  // Some process has set an error handler that is not fatal.
@@ -23,19 +27,24 @@ class StatusFlags {
 
   void set(StatusFlag flag, bool holds = true) { bits_ |= holds ? bit(flag) : 0; }
   [[nodiscard]] bool has(StatusFlag flag) const { return (bits_ & bit(flag)) != 0; }
+  // Adds those of the other's flags that stay true.
+  void remember(StatusFlags other) { bits_ |= other.bits_ & ~(bit(StatusFlag::aborted) - 1); }
 
   // An agreement gives the AND of its votes, which is the OR of their complements.
   [[nodiscard]] std::uint64_t as_flags() const { return ~bits_; }
   [[nodiscard]] static StatusFlags from_flags(std::uint64_t flags) { return StatusFlags(~flags); }
 
   [[nodiscard]] bool cut_short() const {
-    return has(StatusFlag::aborted) || has(StatusFlag::stopped);
+    return has(StatusFlag::aborted) || has(StatusFlag::stopped) || has(StatusFlag::interrupted);
   }
-  // True if a process died, and the program did not handle that and finish.
+  // True if a fault struck, and the program did not handle that and finish.
   [[nodiscard]] bool crashed() const {
     const bool survived = has(StatusFlag::handles_errors) && has(StatusFlag::succeeded);
-    return has(StatusFlag::died) && (has(StatusFlag::aborted) || !survived);
+    return has(StatusFlag::interrupted) ||
+           (has(StatusFlag::died) && (has(StatusFlag::aborted) || !survived));
   }
+
+  friend bool operator==(StatusFlags, StatusFlags) = default;
 
  private:
   explicit StatusFlags(std::uint64_t bits) : bits_(bits) {}
@@ -44,4 +53,4 @@ class StatusFlags {
   std::uint64_t bits_ = 0;
 };
 
-}  // namespace tocsin::agent
+}  // namespace tocsin::protocol

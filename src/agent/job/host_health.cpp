@@ -1,0 +1,131 @@
+#include "agent/job/host_health.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "agent/topics.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+using protocol::Exclusion;
+
+// Two hosts may both be faulty, but a rank that also fails on a third has a bug of its own.
+constexpr std::size_t exclusions_per_rank_max = 2;
+// Deaths this far apart are unrelated, provided that a checkpoint was taken in between.
+constexpr Duration memory = 1h;
+
+// The least payload wins, so the sequence number is complemented to make a host's latest the least.
+struct Payload {
+  BigEndian sequence_complement{};
+  Exclusion exclusion;
+
+  static auto fields(auto& self) { return std::tie(self.sequence_complement, self.exclusion); }
+};
+
+}  // namespace
+
+void HostHealth::on_death_here(std::optional<std::uint32_t> rank) {
+  if (rank && count_involving(*rank) >= exclusions_per_rank_max) return;
+  deaths_here_.push_back(rank);
+}
+
+void HostHealth::on_death_notice(ProcessId process) {
+  if (process.node == context_.settings.self || is_excluded(process.node)) return;
+  const auto [latest, is_first] = latest_notices_.emplace(process.node, process);
+  if (is_first || std::exchange(latest->second, process) != process) ++deaths_elsewhere_;
+}
+
+void HostHealth::on_announced(const protocol::Announcement& announcement) {
+  std::optional<Payload> payload = wire::decode<Payload>(announcement.payload);
+  if (!payload || index_of(payload->exclusion.host) >= context_.settings.nodes.size()) return;
+  if (!context_.node.is_evicted(payload->exclusion.host))
+    exclusions_.add(std::move(payload->exclusion));
+}
+
+bool HostHealth::exclude_for(const std::string& cause, const std::vector<std::uint32_t>& ranks) {
+  if (is_excluded(context_.settings.self)) return true;
+  if (exclusions_.count_max() == 0) return false;
+  // When no more hosts may be excluded, one move must do: readmitting the last host would not help.
+  const bool is_full = exclusions_.in_force().size() == exclusions_.count_max();
+  const auto has_moved_enough = [&](std::uint32_t rank) {
+    return count_involving(rank) >= (is_full ? 1 : exclusions_per_rank_max);
+  };
+  if (!ranks.empty() && std::ranges::all_of(ranks, has_moved_enough)) return false;
+  exclude_self(cause, ranks);
+  return true;
+}
+
+bool HostHealth::refuses_spawn() {
+  weigh_deaths();
+  return is_excluded(context_.settings.self);
+}
+
+std::optional<Exclusion> HostHealth::statement() {
+  weigh_deaths();
+  const Exclusion* own = exclusions_.stated_by(context_.settings.self);
+  return own != nullptr ? std::optional(*own) : std::nullopt;
+}
+
+std::size_t HostHealth::count_involving(std::uint32_t rank) const {
+  return std::ranges::count_if(exclusions_.in_force(), [&](const Exclusion* exclusion) {
+    // The host was at fault if several ranks died there, and the job made progress after they
+    // moved.
+    const bool was_the_host = exclusion->ranks.size() > 1 && exclusion->checkpoint != checkpoint();
+    return !was_the_host && std::ranges::binary_search(exclusion->ranks, rank);
+  });
+}
+
+void HostHealth::weigh_deaths() {
+  if (is_excluded(context_.settings.self)) return deaths_here_.clear();
+  if (!deaths_here_.empty()) end_round();
+  if (!score_.is_over_threshold()) return;
+  std::ignore =
+      exclude_for(fmt::format("{} processes have died there, far more than on other nodes{}",
+                              death_count_, last_cause_.empty() ? "" : "; one " + last_cause_),
+                  {dead_ranks_.begin(), dead_ranks_.end()});
+}
+
+void HostHealth::end_round() {
+  const Instant now = Clock::now();
+  const std::int64_t newest = checkpoint();
+  const bool has_progressed = std::exchange(checkpoint_at_last_round_, newest) != newest;
+  if (now - std::exchange(last_round_, now) > memory && has_progressed) score_ = {};
+  if (!score_.is_above_average()) {
+    death_count_ = 0;
+    dead_ranks_.clear();
+  }
+  const std::size_t other_hosts = exclusions_.live_hosts() - 1 - exclusions_.in_force().size();
+  score_.add_round(deaths_here_.size(), std::exchange(deaths_elsewhere_, 0), other_hosts);
+  for (const std::optional<std::uint32_t> rank : std::exchange(deaths_here_, {})) {
+    ++death_count_;
+    if (rank) dead_ranks_.insert(*rank);
+  }
+}
+
+void HostHealth::exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks) {
+  const NodeId self = context_.settings.self;
+  Exclusion exclusion{self,        exclusions_.next_sequence(), wall_clock_ns(), cause, ranks,
+                      checkpoint()};
+  LogEvent event{
+      "exclusion", "", {{"ranks", std::vector<std::int64_t>(ranks.begin(), ranks.end())}}};
+  if (const auto in_force = exclusions_.in_force(); in_force.size() == exclusions_.count_max()) {
+    const std::size_t readmitted = index_of(in_force.back()->host);
+    exclusion.cause += fmt::format("; node {} is readmitted in its place", readmitted);
+    event.details.push_back({"readmits", static_cast<std::int64_t>(readmitted)});
+  }
+  event.cause = exclusion.cause;
+  exclusions_.add(exclusion);
+  score_ = {};
+  context_.node.announce({{static_cast<std::uint8_t>(Topic::exclusion), index_of(self)},
+                          wire::encode(Payload{big_endian(~exclusion.sequence), exclusion})});
+  context_.log.record(std::move(event));
+  if (std::exchange(has_printed_, true)) return;
+  context_.print(fmt::format(
+      "{} is given no more ranks: {}\n"
+      "They go to a spare or to other nodes. Look at its memory, its mounts and its kernel's log.",
+      context_.describe(self), exclusion.cause));
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <cstdint>
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+#include <vector>
+
+#include "agent/checkpoint_server_host.hpp"
+#include "agent/children/exit_record.hpp"
+#include "agent/context.hpp"
+#include "agent/job/crash_score.hpp"
+#include "protocol/recovery/exclusions.hpp"
+
+namespace tocsin::agent {
+
+// Decides whether this host should be given no more ranks, and says so if it should. It lasts
+// across generations.
+//
+// Whatever the reason, the result is one protocol::Exclusion. It goes into this host's vote on the
+// next Plan, and makes the host refuse to start replacements. A fault that follows a rank from host
+// to host is the program's own, and excludes no further host.
+class HostHealth {
+ public:
+  HostHealth(const AgentContext& context, const CheckpointServerHost& checkpoint_server)
+      : context_(context),
+        checkpoint_server_(checkpoint_server),
+        exclusions_(context.settings.nodes.size()) {}
+
+  // The first is called as soon as a local process has died, the second once the cause is known.
+  void on_death_here(std::optional<std::uint32_t> rank);
+  void on_exit_record(const ExitRecord& exit_record) { last_cause_ = exit_record.cause(); }
+  // Called for a death on any node.
+  void on_death_notice(ProcessId process);
+  void on_announced(const protocol::Announcement& announcement);
+  void on_eviction(NodeId host) { exclusions_.on_eviction(host); }
+
+  // This host cannot run `ranks`, which are sorted. True if it is now excluded, so that they will
+  // move. False if moving them has been tried enough, or no other host is left to try.
+  [[nodiscard]] bool exclude_for(const std::string& cause, const std::vector<std::uint32_t>& ranks);
+
+  // Call these when a process is about to be placed. They weigh the deaths since the last such
+  // call.
+  [[nodiscard]] bool refuses_spawn();
+  [[nodiscard]] std::optional<protocol::Exclusion> statement();
+
+  [[nodiscard]] const protocol::Exclusions& exclusions() const { return exclusions_; }
+  // How many hosts are excluded for what may have been this rank's own fault.
+  [[nodiscard]] std::size_t count_involving(std::uint32_t rank) const;
+
+ private:
+  [[nodiscard]] bool is_excluded(NodeId host) const {
+    return exclusions_.in_force_for(host) != nullptr;
+  }
+  [[nodiscard]] std::int64_t checkpoint() const { return checkpoint_server_.newest_label(); }
+  void weigh_deaths();
+  void end_round();
+  void exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks);
+
+  const AgentContext& context_;
+  const CheckpointServerHost& checkpoint_server_;
+  protocol::Exclusions exclusions_;
+  bool has_printed_ = false;
+
+  // The deaths not yet added to `score_`, which takes them in batches ("rounds").
+  std::vector<std::optional<std::uint32_t>> deaths_here_;
+  std::size_t deaths_elsewhere_ = 0;
+  std::map<NodeId, ProcessId> latest_notices_;  // A death may be reported twice.
+
+  CrashScore score_;
+  Instant last_round_ = context_.started;
+  std::int64_t checkpoint_at_last_round_ = 0;
+  // The deaths on this host since `score_` was last zero or less, to explain an exclusion.
+  std::size_t death_count_ = 0;
+  std::set<std::uint32_t> dead_ranks_;
+  std::string last_cause_;
+};
+
+}  // namespace tocsin::agent

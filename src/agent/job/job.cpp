@@ -1,0 +1,155 @@
+#include "agent/job/job.hpp"
+
+#include <fmt/format.h>
+
+#include <utility>
+
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+
+using protocol::Phase;
+
+Job::Job(const AgentContext& context, Attempt::Services services, Rollback* rollback)
+    : context_(context),
+      services_(services),
+      rollback_(rollback),
+      recovery_(*this, context.settings.self,
+                {.shape = shape_of(context.settings),
+                 .max_restarts = context.settings.max_restarts,
+                 .protect = rollback != nullptr}),
+      attempt_(std::make_unique<Attempt>(context, services, recovery_, nullptr)) {}
+
+void Job::advance() {
+  recovery_.advance();
+  attempt_->termination().advance();
+}
+
+void Job::close() {
+  is_closed_ = true;
+  attempt_->local_processes().terminate();
+}
+
+void Job::on_decided(const protocol::Decided& decided) {
+  if (decided.key.group != agents_group) return attempt_->on_decided(decided);
+  if (!is_closed_) recovery_.on_decided(decided.decision);
+}
+
+void Job::on_eviction(const protocol::Eviction& eviction) {
+  evictions_.push_back(eviction);
+  attempt_->on_eviction(eviction);
+}
+
+void Job::on_spawn_request(const SpawnRequest& request) {
+  if (request.parent.attempt > attempt_->number()) return early_spawns_.push_back(request);
+  attempt_->spawner().on_spawn_request(request);
+}
+
+void Job::serve_early_spawns() {
+  for (const SpawnRequest& request : std::exchange(early_spawns_, {})) on_spawn_request(request);
+}
+
+protocol::Recovery::HostState Job::state() {
+  LocalProcesses& processes = attempt_->local_processes();
+  processes.remove_exited();
+  return {.flags = attempt_->attribution().status_flags(),
+          .has_grace = attempt_->attribution().has_abort_with_grace() && !processes.is_terminated(),
+          .is_spawning = attempt_->spawner().is_waiting(),
+          .is_finalizing = processes.all_finalizing_or_ended(),
+          .is_gone = processes.is_gone()};
+}
+
+bool Job::take_spawn_requested() { return attempt_->spawner().take_spawn_requested(); }
+
+void Job::agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
+                const Vote& vote) {
+  context_.node.agree(voter, key, voters, vote);
+}
+
+void Job::enter(Phase phase) {
+  if (phase == Phase::prepare) replace_attempt();
+  LocalProcesses& processes = attempt_->local_processes();
+  // Nothing is begun in a generation that is already known to be cut short.
+  if (phase <= Phase::run && attempt_->attribution().status_flags().cut_short()) return;
+  switch (phase) {
+    case Phase::prepare:
+    case Phase::undo:
+    case Phase::restore:
+      return rollback_ != nullptr ? begin_rollback_phase(phase) : processes.start_ranks();
+    case Phase::run:
+      if (rollback_ != nullptr) rollback_->resume(recovery_.plan(), *attempt_);
+      return serve_early_spawns();
+    case Phase::finalize:
+      if (!processes.is_terminated()) processes.release();
+      return;
+    case Phase::kill:
+      attempt_->kill();
+      return serve_early_spawns();
+    case Phase::freeze:
+      return freeze();
+    case Phase::end:
+      return attempt_->termination().on_end(recovery_.agreed_flags(), recovery_.first_host());
+  }
+}
+
+// Another host may have had the Plan long before this one, so the protocols may already have
+// reported revokes, deaths and announcements of the new generation.
+void Job::replace_attempt() {
+  const protocol::Plan& plan = recovery_.plan();
+  const bool is_first = plan.generation == attempt_->number();
+  if (is_first && plan.placement == attempt_->placement()) return;
+
+  const std::string crash = attempt_->attribution().crash();
+  attempt_ = std::make_unique<Attempt>(context_, services_, recovery_, attempt_.get());
+  attempt_->on_lease(lease_);
+  for (const protocol::Eviction& eviction : evictions_) attempt_->on_eviction(eviction);
+  const auto replay = Overloaded{
+      [&](ContextId group) { attempt_->on_revoked(group); },
+      [&](const Death& death) { attempt_->on_died(death); },
+      [&](const protocol::Announcement& known) { attempt_->attribution().on_announced(known); },
+  };
+  for (const protocol::Fact& fact : context_.node.facts()) std::visit(replay, fact);
+  const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);
+  if (!is_first && !is_stopped) report_recovery(crash);
+}
+
+void Job::report_recovery(const std::string& crash) const {
+  const protocol::Plan& plan = recovery_.plan();
+  const AgentSettings& settings = context_.settings;
+  LogEvent event{
+      rollback_ != nullptr ? "rollback" : "restart", crash, {{"attempt", plan.generation}}};
+  if (rollback_ != nullptr)
+    event.details.push_back({"version", static_cast<std::int64_t>(plan.version)});
+  context_.log.record(std::move(event));
+
+  if (recovery_.first_host() != settings.self) return;
+  context_.print(rollback_ != nullptr
+                     ? fmt::format("{}\n  Rolling all ranks back to {}.", crash,
+                                   plan.version != 0 ? "the last checkpoint" : "the start")
+                     : fmt::format("{}\n  Starting all ranks again: restart {} of at most {}.",
+                                   crash, plan.generation, settings.max_restarts));
+}
+
+void Job::begin_rollback_phase(Phase phase) {
+  const Generation generation = attempt_->number();
+  rollback_->begin(phase, recovery_.plan(), *attempt_, [=, this](const PhaseResult& result) {
+    if (generation != attempt_->number() || phase != recovery_.phase()) return;
+    switch (result.kind) {
+      case PhaseResult::Kind::ok:
+        return recovery_.on_phase_done(generation, phase);
+      case PhaseResult::Kind::unfit:
+        return attempt_->on_unfit(result.reason);
+      case PhaseResult::Kind::fatal:
+        return attempt_->attribution().stop({1, result.reason});
+    }
+  });
+}
+
+void Job::freeze() {
+  const auto done = [this, generation = attempt_->number()](std::uint64_t newest_version) {
+    recovery_.on_frozen(generation, {newest_version, services_.host_health.statement()});
+  };
+  rollback_ != nullptr ? rollback_->freeze(done) : done(0);
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <memory>
+#include <vector>
+
+#include "agent/job/attempt.hpp"
+#include "agent/job/rollback.hpp"
+#include "protocol/recovery/recovery.hpp"
+
+namespace tocsin::agent {
+
+// The job as this host runs it: one Attempt after another. It tells the recovery protocol what the
+// local processes are doing, and carries out the phases that the protocol calls for.
+class Job final : protocol::Recovery::Host {
+ public:
+  // `rollback` is null unless the job is protected.
+  Job(const AgentContext& context, Attempt::Services services, Rollback* rollback);
+
+  void start() { recovery_.start(); }
+  // Takes whatever step has become possible. Call it after each batch of events.
+  void advance();
+  // This host's part in the job is over: kills its processes, and starts no more.
+  void close();
+
+  // Events from the protocols.
+  void on_decided(const protocol::Decided& decided);
+  void on_eviction(const protocol::Eviction& eviction);
+  void on_lease(Instant until) { attempt_->on_lease(lease_ = until); }
+  void on_spawn_request(const SpawnRequest& request);
+
+  [[nodiscard]] Attempt& attempt() { return *attempt_; }
+
+ private:
+  [[nodiscard]] protocol::Recovery::HostState state() override;
+  [[nodiscard]] bool take_spawn_requested() override;
+  void agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
+             const Vote& vote) override;
+  void enter(protocol::Phase phase) override;
+
+  void serve_early_spawns();
+  void replace_attempt();
+  void report_recovery(const std::string& crash) const;
+  void begin_rollback_phase(protocol::Phase phase);
+  void freeze();
+
+  const AgentContext& context_;
+  Attempt::Services services_;
+  Rollback* rollback_;
+  protocol::Recovery recovery_;
+  std::unique_ptr<Attempt> attempt_;
+  bool is_closed_ = false;
+
+  // What a new Attempt must be told, besides the facts that the protocols keep.
+  std::vector<protocol::Eviction> evictions_;
+  Instant lease_;
+  std::vector<SpawnRequest> early_spawns_;  // From hosts that have had the next Plan already.
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,42 @@
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+
+#include "protocol/recovery/plan.hpp"
+
+namespace tocsin::agent {
+
+class Attempt;
+
+struct PhaseResult {
+  enum class Kind : std::uint8_t {
+    ok,
+    unfit,  // This host cannot run its ranks, but another might.
+    fatal,  // The job cannot go on.
+  };
+  Kind kind = Kind::ok;
+  std::string reason;  // For the user.
+};
+
+// The work of a protected job's rollback on this host, phase by phase (protocol::Recovery). Every
+// live host gets every phase, spares too, and no host gets one before all have finished the last.
+//
+// Each `done` must be called on the agent's thread, at once or later. It is ignored if its phase
+// has been cut short.
+class Rollback {
+ public:
+  virtual ~Rollback() = default;
+
+  // The local processes are gone. Abandon the checkpoint or the phase that is under way, and let go
+  // of the Attempt. Call `done` when this host has stopped changing files and will commit or drop
+  // no further version. The job goes back to the newest version that any host names.
+  virtual void freeze(std::function<void(std::uint64_t newest_version)> done) = 0;
+  // `phase` is prepare, undo or restore. In prepare, start the attempt's ranks and hold them.
+  virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
+                     std::function<void(PhaseResult)> done) = 0;
+  virtual void resume(const protocol::Plan& plan, Attempt& attempt) = 0;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "protocol/recovery/placement.hpp"
+
+namespace tocsin::protocol {
+
+// What one recovery decides. Every host gets the same.
+struct Plan {
+  Generation generation = 0;
+  Placement placement;
+  std::uint64_t version = 0;  // The checkpoint to go back to. 0 means the start of the program.
+  // The logical nodes whose hosts were evicted since ranks last ran. Those hosts may wake and
+  // write.
+  std::vector<NodeId> lost;
+
+  friend bool operator==(const Plan&, const Plan&) = default;
+};
+
+// The life of a generation on one host, in order. Any phase may be cut short by `kill`.
+enum class Phase : std::uint8_t {
+  prepare,   // Start the processes. A protected job holds them at their entry.
+  undo,      // Take the files back to the version.
+  restore,   // Load the images, and hold the ranks still.
+  run,       // Let the ranks go.
+  finalize,  // All are in MPI_Finalize: let it return.
+  kill,      // Kill the processes.
+  freeze,    // They are gone, and another generation may follow: commit no further checkpoint.
+  end,       // The job is over.
+};
+
+}  // namespace tocsin::protocol
