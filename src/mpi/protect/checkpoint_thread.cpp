@@ -1,0 +1,162 @@
+#include "mpi/protect/checkpoint_thread.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <poll.h>
+
+#include <array>
+#include <csignal>
+#include <cstdlib>
+#include <thread>
+#include <vector>
+
+#include "base/error.hpp"
+#include "board/checkpoint_channel.hpp"
+#include "board/real_pid.hpp"
+#include "messaging/engine/safe_point.hpp"
+#include "mpi/environment/job_clock.hpp"
+#include "mpi/protect/restore.hpp"
+#include "snapshot/image/image.hpp"
+#include "transport/shared_memory/shared_region.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using board::CheckpointMessage;
+using messaging::SafePoint;
+using transport::SharedRegion;
+using Kind = CheckpointMessage::Kind;
+
+constexpr int resend_interval_ms = 5;
+
+CheckpointMessage report_of(const image::Obstacle& obstacle) {
+  return CheckpointMessage::with_text(obstacle.may_pass ? Kind::postponed : Kind::refused,
+                                      obstacle.text);
+}
+
+image::Range range_of(std::span<const std::byte> bytes) {
+  return image::Range::of(bytes.data(), bytes.size());
+}
+
+// One checkpoint of this process. All that needs memory is prepared before the threads are parked.
+class Checkpoint {
+ public:
+  Checkpoint(messaging::Engine& engine, const board::CheckpointChannel& orders, Descriptor file)
+      : orders_(orders),
+        file_(std::move(file)),
+        safe_point_(engine),
+        places_(safe_point_.place_regions()),
+        descriptors_(safe_point_.descriptors()),
+        omitted_{range_of(engine.agent_client().board().memory())} {
+    descriptors_.insert(descriptors_.end(), {orders.descriptor(), file_.get()});
+    auto place = places_.begin();
+    for (const SharedRegion& region : SharedRegion::all()) {
+      ((place++)->is_saved_here ? as_private_ : omitted_).push_back(range_of(region.bytes()));
+    }
+  }
+
+  // Returns false once the process is saved or the agent has given up, and true in a restored one.
+  bool take() {
+    Descriptor new_channel = park_and_save();
+    image::resume();
+    if (!new_channel) return false;
+    safe_point_.reattach(std::move(new_channel));
+    return true;
+  }
+
+ private:
+  // In a restored process, returns the channel to the new agent.
+  Descriptor park_and_save() {
+    const std::optional<image::Obstacle> obstacle = image::park();
+    if (ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked}) != Kind::save)
+      return {};
+
+    const JobClock::Reading clock = job_clock.read();
+    const image::Saved saved = image::save(file_.get(), {descriptors_, omitted_, as_private_});
+    switch (saved.kind) {
+      case image::Saved::Kind::written:
+        ask({Kind::saved, saved.size});
+        return {};
+      case image::Saved::Kind::refused:
+        ask(report_of(saved.obstacle));
+        return {};
+      case image::Saved::Kind::restored:
+        break;
+    }
+    job_clock.resume_from(clock);
+    ask(finish_restore(saved.passed));
+    return Descriptor(saved.passed[passed_channel]);
+  }
+
+  CheckpointMessage finish_restore(std::span<const int> passed) {
+    board::restored_pid = image::real_pid();
+    const Descriptor orders(passed[passed_checkpoint_channel]);
+    ::dup3(orders.get(), orders_.descriptor(), O_CLOEXEC);
+
+    const Descriptor regions(passed[passed_regions]);
+    auto place = places_.begin();
+    for (SharedRegion& region : SharedRegion::all()) {
+      if (!region.share_again(regions.get(), *place++))
+        return CheckpointMessage::with_text(Kind::unfit, "there is no room for its shared memory");
+    }
+    safe_point_.renew_identity();
+    return {Kind::restored};
+  }
+
+  // A process whose agent has gone must not run on: the job may have rolled back without it.
+  Kind ask(const CheckpointMessage& report) {
+    orders_.send(report);
+    const auto order = orders_.receive();
+    if (!order) ::_exit(EXIT_FAILURE);
+    return order->message.kind;
+  }
+
+  const board::CheckpointChannel& orders_;
+  Descriptor file_;
+  SafePoint safe_point_;
+  std::vector<board::RegionPlace> places_;
+  std::vector<int> descriptors_;
+  std::vector<image::Range> omitted_;
+  std::vector<image::Range> as_private_;
+};
+
+void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
+  bool is_resending = false;
+  while (true) {
+    pollfd order_waits{.fd = orders.descriptor(), .events = POLLIN};
+    for (int pause_ms = 0; is_resending && ::poll(&order_waits, 1, pause_ms) == 0;
+         pause_ms = std::min(pause_ms + 1, resend_interval_ms)) {
+      is_resending = SafePoint::resend(engine);
+    }
+    auto order = orders.receive();
+    if (!order) return;
+    is_resending |= Checkpoint(engine, orders, std::move(order->descriptors[0])).take();
+  }
+}
+
+}  // namespace
+
+void start_checkpoint_thread(messaging::Engine& engine) {
+  auto [own_end, agent_end] = board::Channel::make_pair();
+  engine.agent_client().send(board::OpenCheckpointChannel{::getpid()}, std::array{agent_end.get()});
+  agent_end.reset();
+  SafePoint::allow(engine);
+
+  // The thread starts with every signal blocked, so that none meant for the program goes to it.
+  sigset_t all;
+  sigset_t before;
+  sigfillset(&all);
+  pthread_sigmask(SIG_BLOCK, &all, &before);
+  std::thread([&engine, orders = board::CheckpointChannel(std::move(own_end))] {
+    pthread_setname_np(pthread_self(), "tocsin");
+    try {
+      serve(engine, orders);
+    } catch (const Error& error) {
+      fmt::print(stderr, "tocsin: {}\n", error.what());
+      ::_exit(EXIT_FAILURE);
+    }
+  }).detach();
+  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+}
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,76 @@
+#include "mpi/protect/restore.hpp"
+
+#include <unistd.h>
+
+#include <array>
+#include <cstdlib>
+#include <filesystem>
+#include <sstream>
+
+#include "base/error.hpp"
+#include "board/channel.hpp"
+#include "board/channel_broker.hpp"
+#include "board/checkpoint_channel.hpp"
+#include "board/messages.hpp"
+#include "snapshot/image/host.hpp"
+#include "snapshot/image/image.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+using board::CheckpointMessage;
+using Kind = CheckpointMessage::Kind;
+
+// A wrapper script may first run other programs that are linked with this library.
+bool is_one_of(const char* executables) {
+  std::istringstream lines(executables);
+  std::error_code ignored;
+  for (std::string path; std::getline(lines, path);) {
+    if (std::filesystem::equivalent(path, "/proc/self/exe", ignored)) return true;
+  }
+  return false;
+}
+
+[[noreturn]] void become_image(const char* locator) {
+  // The agent's first reply stays in the channel, for the restored process to read.
+  board::Channel channel(board::claim_channel(locator));
+  auto [own_end, agent_end] = board::Channel::make_pair();
+  const board::CheckpointChannel orders(std::move(own_end));
+  const board::AgentRequest request = board::OpenCheckpointChannel{::getpid(), true};
+  channel.send(wire::encode(request), std::array{agent_end.get()});
+  agent_end.reset();
+  while (channel.has_backlog()) channel.flush();
+
+  if (const auto order = orders.receive()) {
+    std::array<int, passed_count> passed{};
+    passed[passed_channel] = channel.descriptor();
+    passed[passed_checkpoint_channel] = orders.descriptor();
+    passed[passed_regions] = order->descriptors[1].get();
+    try {
+      image::restore(order->descriptors[0].get(), order->message.number, passed);
+    } catch (const image::HostMismatch& error) {
+      orders.send(CheckpointMessage::with_text(Kind::unfit, error.what()));
+    } catch (const Error& error) {
+      orders.send(CheckpointMessage::with_text(Kind::refused, error.what()));
+    }
+    // An exit now would count as one more fault. The agent kills the process instead.
+    std::ignore = orders.receive();
+  }
+  ::_exit(EXIT_FAILURE);
+}
+
+[[gnu::constructor]] void on_library_loaded() {
+  if (std::getenv(board::protect_variable) == nullptr) return;
+  image::note_start();
+  const char* executables = std::getenv(board::restore_variable);
+  if (executables != nullptr && is_one_of(executables)) restore_if_asked();
+}
+
+}  // namespace
+
+void restore_if_asked() {
+  const char* locator = std::getenv(board::channel_variable);
+  if (locator != nullptr && std::getenv(board::restore_variable) != nullptr) become_image(locator);
+}
+
+}  // namespace tocsin::mpi
