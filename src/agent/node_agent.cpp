@@ -55,8 +55,11 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                                                        host_health_.exclusions());
                      }),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
+      protection_(settings.protect
+                      ? std::make_unique<Protection>(context_, checkpoint_server_, program_)
+                      : nullptr),
       job_(context_, {resources_, program_, connections_, checkpoint_server_, host_health_},
-           rollback_.get()),
+           protection_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
       wait_reporter_(context_),
@@ -159,7 +162,10 @@ void NodeAgent::act_on(const protocol::Event& event) {
             job_.attempt().on_died(died.death);
             host_health_.on_death_notice(died.death.process);
           },
-          [&](const protocol::Decided& decided) { job_.on_decided(decided); },
+          [&](const protocol::Decided& decided) {
+            const bool is_on_checkpoint = protection_ && is_checkpoint_group(decided.key.group);
+            is_on_checkpoint ? protection_->on_decided(decided) : job_.on_decided(decided);
+          },
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
           [&](const protocol::ViewChanged& change) { on_view(change); },

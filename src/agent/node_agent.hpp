@@ -9,6 +9,7 @@
 #include "agent/network/prober.hpp"
 #include "agent/network/sentinel_connections.hpp"
 #include "agent/network/tcp_tester.hpp"
+#include "agent/protect/protection.hpp"
 #include "agent/status/history.hpp"
 #include "agent/status/server.hpp"
 #include "agent/waits/network_wait_tracker.hpp"
@@ -75,7 +76,7 @@ class NodeAgent {
   IoWatcher signals_;
   IoWatcher supervisor_;
 
-  std::unique_ptr<Rollback> rollback_;  // Null unless the job is protected.
+  std::unique_ptr<Protection> protection_;  // Null unless the job is protected.
   Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;

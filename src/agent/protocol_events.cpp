@@ -49,7 +49,7 @@ void log_event(const AgentContext& context, const protocol::Placement& placement
                 {{"subject", number(index_of(change.node))}}});
       },
       [&](const protocol::Decided& decided) {
-        if (decided.key.group == agents_group) return;
+        if (decided.key.group == agents_group || is_checkpoint_group(decided.key.group)) return;
         LogEvent line = agreement_event(decided);
         describe(decided.process, placement.rank_of(decided.process), line);
         record(std::move(line));

@@ -65,6 +65,13 @@ inline constexpr ContextId self_group{2, 1};
 inline constexpr ContextId parent_group{3, 1};
 // The MPI_COMM_WORLD of a replacement process, which is its only member.
 inline constexpr ContextId replacement_world_group{4, 1};
+// The agents of a protected job, which agree on when a checkpoint begins and ends.
+[[nodiscard]] constexpr ContextId checkpoint_group(Generation generation) {
+  return {7, generation + 1U};
+}
+[[nodiscard]] constexpr bool is_checkpoint_group(ContextId group) {
+  return group.id == checkpoint_group(0).id;
+}
 
 // These ids mean a different group in each process, so agents and the board must not track them.
 [[nodiscard]] constexpr bool is_private(ContextId group) {

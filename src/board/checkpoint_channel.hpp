@@ -4,12 +4,12 @@
 //
 // The agent answers each report with one order. It answers `resume` to abandon a checkpoint.
 //
-//   a checkpoint                                   a restore
-//   agent   park, with a file for the image        agent   restore, with the image
-//   process parked                                 process restored
-//   agent   save, once the whole node is parked    agent   resume, once the whole job is restored
-//   process saved
-//   agent   resume, once the whole job is saved
+//   A checkpoint                                 A restore
+//   order   park, with a file for the image      order   restore, with the image
+//   report  parked                               report  shared: its shared regions are mapped
+//   order   save, once the whole host is parked  order   renew, once the whole host has shared
+//   report  saved                                report  restored
+//   order   resume, once the whole job is saved  order   resume, once the whole job is restored
 #pragma once
 
 #include <array>
@@ -32,11 +32,13 @@ struct CheckpointMessage {
     // Orders.
     park,
     save,
-    restore,  // `number` is the image's offset. A second descriptor is for the shared regions.
+    restore,  // A second descriptor is the node's new file for shared regions.
+    renew,
     resume,
     // Reports. Those after `restored` have a text, which follows the words "rank N ".
     parked,
     saved,  // `number` is the image's size.
+    shared,
     restored,
     postponed,  // The process cannot be saved now, but may be later.
     refused,    // The process can never be saved, or its image cannot be restored anywhere.

@@ -68,7 +68,8 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
-void LocalProcesses::start_ranks() {
+void LocalProcesses::start_ranks(std::vector<std::string> variables) {
+  variables_ = std::move(variables);
   if (terminated_) return;
   const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
@@ -187,7 +188,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Process& process, in
   const protocol::Placement::Block* block = rank ? placement_.block_of_rank(*rank) : nullptr;
   const std::uint32_t local_rank =
       block != nullptr ? *rank - block->first_rank : process.id().serial;
-  return {
+  std::vector<std::string> variables{
       fmt::format("{}={}", board::channel_variable, channel_broker_.locator_for(channel)),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
@@ -195,6 +196,8 @@ std::vector<std::string> LocalProcesses::variables_of(const Process& process, in
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
+  variables.insert(variables.end(), variables_.begin(), variables_.end());
+  return variables;
 }
 
 void LocalProcesses::execute(Start& start) {

@@ -28,8 +28,8 @@ class LocalProcesses {
                  std::function<void(const std::string& error)> on_start_failure);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
-  // responsive.
-  void start_ranks();
+  // responsive. `variables` are NAME=VALUE, and add to the ranks' environment.
+  void start_ranks(std::vector<std::string> variables = {});
   // Either throws Error, or calls `on_done` later.
   void spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done);
 
@@ -51,6 +51,7 @@ class LocalProcesses {
   void release();
   void terminate();
 
+  [[nodiscard]] bool is_released() const { return released_; }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool all_finalizing_or_ended() const;
   // Nothing that was started for this attempt still exists, not even a grandchild.
@@ -106,6 +107,7 @@ class LocalProcesses {
   board::ChannelBroker channel_broker_;
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::uint32_t next_serial_ = 0;
+  std::vector<std::string> variables_;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;
   bool is_checking_ = false;

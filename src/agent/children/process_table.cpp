@@ -27,6 +27,7 @@ struct ProcStatus {
   pid_t parent = 0;
   bool has_memory = false;
   std::uint64_t context_switches = 0;
+  std::uint64_t private_kib = 0;
 };
 
 ProcStatus read_status(pid_t pid) {
@@ -36,6 +37,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "State:") status.state = value[0];
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
     if (name == "VmSize:") status.has_memory = true;
+    if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
   }
   return status;
@@ -137,5 +139,7 @@ std::optional<std::uint64_t> stop_signature(pid_t pid) {
 }
 
 bool has_memory(pid_t pid) { return read_status(pid).has_memory; }
+
+std::uint64_t private_memory(pid_t pid) { return read_status(pid).private_kib << 10; }
 
 }  // namespace tocsin::agent

@@ -55,5 +55,7 @@ std::vector<pid_t> end_children();
 
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);
+// The bytes that it has written to its private mappings.
+[[nodiscard]] std::uint64_t private_memory(pid_t pid);
 
 }  // namespace tocsin::agent

@@ -31,6 +31,8 @@ class CodeRegistry {
   // job has never loaded displaces any of the same name that the job has and this process has not.
   [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files) const;
 
+  [[nodiscard]] const std::set<std::string>& executables() const { return executables_; }
+
  private:
   struct Build {
     std::string name;
@@ -44,6 +46,7 @@ class CodeRegistry {
   protocol::Node& node_;
   std::function<void(const board::CodeFile&)> on_added_;
   std::set<Build> installed_;
+  std::set<std::string> executables_;
   std::set<std::string> generated_paths_;  // Any build may be loaded from these.
 };
 

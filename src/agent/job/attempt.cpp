@@ -109,6 +109,7 @@ void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_h
 
 void Attempt::on_request(Process& process, board::AgentRequest request,
                          std::vector<Descriptor> descriptors) {
+  if (filter_ && filter_(process, request, descriptors)) return;
   protocol::Node& node = context_.node;
   const ProcessId id = process.id();
   const auto handle = Overloaded{
@@ -160,6 +161,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         describe(id, process.rank(), event);
         context_.log.record(std::move(event));
       },
+      // Only a protected process sends these, and the filter serves them.
       [](const board::OpenCheckpointChannel&) {},
       [](const board::PlaceRegions&) {},
       // The class Process handles these lifecycle messages.
@@ -214,7 +216,13 @@ void Attempt::dial(const ProcessLink& link) {
   }
 }
 
+void Attempt::release_new_links() {
+  const auto links = std::exchange(held_links_, {}).value_or(std::vector<ProcessLink>());
+  for (const ProcessLink& link : links) link_within_node(link);
+}
+
 void Attempt::link_within_node(const ProcessLink& link) {
+  if (held_links_) return held_links_->push_back(link);
   Process* caller = local_processes_.find(link.from);
   Process* callee = local_processes_.find(link.to);
   if (caller == nullptr || callee == nullptr) return;

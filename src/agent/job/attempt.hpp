@@ -44,6 +44,13 @@ class Attempt final : Process::Observer {
   void on_unfit(const std::string& reason);
   void kill();
 
+  // The filter sees each request of a local process first, and returns true if it has served it.
+  using RequestFilter = std::function<bool(Process&, board::AgentRequest&, std::span<Descriptor>)>;
+  void filter_requests(RequestFilter filter) { filter_ = std::move(filter); }
+  // In between, requests for links within a node wait.
+  void hold_new_links() { held_links_.emplace(); }
+  void release_new_links();
+
   [[nodiscard]] ConnectReply admit(ProcessId local);
   void on_link(const ProcessLink& link, Descriptor socket, bool dialled_here);
 
@@ -91,6 +98,8 @@ class Attempt final : Process::Observer {
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};
   bool has_warned_of_corruption_ = false;
+  RequestFilter filter_;
+  std::optional<std::vector<ProcessLink>> held_links_;
   bool has_events_ = false;
   bool has_events_for_others_ = false;  // Revokes of contexts not in use here, which woke nobody.
 };

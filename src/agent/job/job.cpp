@@ -149,7 +149,7 @@ void Job::freeze() {
   const auto done = [this, generation = attempt_->number()](std::uint64_t newest_version) {
     recovery_.on_frozen(generation, {newest_version, services_.host_health.statement()});
   };
-  rollback_ != nullptr ? rollback_->freeze(done) : done(0);
+  rollback_ != nullptr ? rollback_->freeze(attempt_->number(), done) : done(0);
 }
 
 }  // namespace tocsin::agent

@@ -32,7 +32,7 @@ class Rollback {
   // The local processes are gone. Abandon the checkpoint or the phase that is under way, and let go
   // of the Attempt. Call `done` when this host has stopped changing files and will commit or drop
   // no further version. The job goes back to the newest version that any host names.
-  virtual void freeze(std::function<void(std::uint64_t newest_version)> done) = 0;
+  virtual void freeze(Generation ended, std::function<void(std::uint64_t newest_version)> done) = 0;
   // `phase` is prepare, undo or restore. In prepare, start the attempt's ranks and hold them.
   virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
                      std::function<void(PhaseResult)> done) = 0;

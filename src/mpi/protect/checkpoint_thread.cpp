@@ -27,11 +27,23 @@ using messaging::SafePoint;
 using transport::SharedRegion;
 using Kind = CheckpointMessage::Kind;
 
+constexpr Duration obstacle_patience = 100ms;
 constexpr int resend_interval_ms = 5;
 
 CheckpointMessage report_of(const image::Obstacle& obstacle) {
   return CheckpointMessage::with_text(obstacle.may_pass ? Kind::postponed : Kind::refused,
                                       obstacle.text);
+}
+
+// The program stops at its next MPI call, so a child process that comes and goes is soon gone.
+std::optional<image::Obstacle> park() {
+  const Instant deadline = Clock::now() + obstacle_patience;
+  while (true) {
+    std::optional<image::Obstacle> obstacle = image::park();
+    if (!obstacle || !obstacle->may_pass || Clock::now() > deadline) return obstacle;
+    image::resume();
+    std::this_thread::sleep_for(obstacle_patience / 20);
+  }
 }
 
 image::Range range_of(std::span<const std::byte> bytes) {
@@ -67,7 +79,7 @@ class Checkpoint {
  private:
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save() {
-    const std::optional<image::Obstacle> obstacle = image::park();
+    const std::optional<image::Obstacle> obstacle = park();
     if (ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked}) != Kind::save)
       return {};
 
@@ -75,6 +87,7 @@ class Checkpoint {
     const image::Saved saved = image::save(file_.get(), {descriptors_, omitted_, as_private_});
     switch (saved.kind) {
       case image::Saved::Kind::written:
+        file_.reset();
         ask({Kind::saved, saved.size});
         return {};
       case image::Saved::Kind::refused:
@@ -84,11 +97,13 @@ class Checkpoint {
         break;
     }
     job_clock.resume_from(clock);
-    ask(finish_restore(saved.passed));
+    ask(share_regions(saved.passed));
+    safe_point_.renew_identity();
+    ask({Kind::restored});
     return Descriptor(saved.passed[passed_channel]);
   }
 
-  CheckpointMessage finish_restore(std::span<const int> passed) {
+  CheckpointMessage share_regions(std::span<const int> passed) {
     board::restored_pid = image::real_pid();
     const Descriptor orders(passed[passed_checkpoint_channel]);
     ::dup3(orders.get(), orders_.descriptor(), O_CLOEXEC);
@@ -99,8 +114,7 @@ class Checkpoint {
       if (!region.share_again(regions.get(), *place++))
         return CheckpointMessage::with_text(Kind::unfit, "there is no room for its shared memory");
     }
-    safe_point_.renew_identity();
-    return {Kind::restored};
+    return {Kind::shared};
   }
 
   // A process whose agent has gone must not run on: the job may have rolled back without it.

@@ -47,7 +47,7 @@ bool is_one_of(const char* executables) {
     passed[passed_checkpoint_channel] = orders.descriptor();
     passed[passed_regions] = order->descriptors[1].get();
     try {
-      image::restore(order->descriptors[0].get(), order->message.number, passed);
+      image::restore(order->descriptors[0].get(), 0, passed);
     } catch (const image::HostMismatch& error) {
       orders.send(CheckpointMessage::with_text(Kind::unfit, error.what()));
     } catch (const Error& error) {

@@ -1,0 +1,76 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "agent/protect/checkpoint_interval.hpp"
+#include "agent/protect/host_snapshot.hpp"
+
+namespace tocsin::agent {
+
+// Takes one generation's checkpoints, together with every other host. It is a blocking coordinated
+// checkpoint, as in MPICH-Pcl, but no channel is drained (messaging/engine/safe_point.hpp).
+//
+//   wait     until the interval has passed and every process here is between MPI_Init and its end
+//   reserve  buffers for the images
+//   agree    so that all hosts park at once, and none while another still reserves
+//   save     park the processes, write their images, cut the files
+//   agree    on whether every host has saved. No process runs until then, so the cut is consistent
+//   resume   and publish the images. The store confirms the version while the program runs
+//
+// There is no coordinator: the host with the longest interval votes last, and so sets the pace.
+// A fault destroys this object, whatever it is doing.
+class Checkpointer {
+ public:
+  struct Services {
+    Attempt& attempt;
+    ImageStore& store;
+    const CheckpointChannels& channels;
+    CheckpointInterval& interval;
+  };
+  // Gets the version, and the time at which its processes were parked.
+  using ConfirmationHandler = std::function<void(const store::Version&, Instant taken)>;
+
+  // `label` is that of the checkpoint which this generation began from.
+  Checkpointer(const AgentContext& context, Services services, std::uint32_t label,
+               ConfirmationHandler on_confirmed);
+
+  void on_decided(const protocol::Decided& decided);
+  void on_report(ProcessId process, const board::CheckpointMessage& report);
+  void on_place_regions(Process& process, const board::PlaceRegions& request);
+
+ private:
+  using Obstacle = HostSnapshot::Obstacle;
+  static constexpr std::uint32_t voter_serial = 0xfffffffe;
+
+  void begin();
+  [[nodiscard]] bool is_ready() const;
+  [[nodiscard]] bool is_past_finalize() const;
+  void on_reserved(const std::optional<Obstacle>& obstacle);
+  void on_saved(const std::optional<Obstacle>& obstacle);
+  void on_all_saved();
+  void on_confirmed(const store::Version& version, const std::string& error);
+  void postpone();
+  void note(const Obstacle& obstacle);
+  void vote(bool yes);
+
+  const AgentContext& context_;
+  Services services_;
+  ConfirmationHandler on_confirmed_;
+  std::vector<ProcessId> voters_;
+  std::uint64_t round_ = 0;  // Even for the agreement that begins a checkpoint, odd for its end.
+  std::uint32_t label_;
+  std::optional<HostSnapshot> snapshot_;
+  Timer timer_;
+
+  Instant parked_at_;
+  Duration pause_{};
+  Duration processor_time_before_{};
+  Duration retry_delay_{};
+  std::optional<Instant> obstructed_since_;  // By a process of this host.
+  bool has_warned_ = false;
+  Lifetime lifetime_;
+};
+
+}  // namespace tocsin::agent

@@ -1,0 +1,164 @@
+#include "agent/protect/protection.hpp"
+
+#include <fmt/format.h>
+
+#include "agent/job/wording.hpp"
+#include "agent/protect/stamps.hpp"
+#include "base/overloaded.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+using protocol::Phase;
+
+// Nothing is revoked under protection, so an id need never be reclaimed. Made from what the image
+// holds, it stays unique across rollbacks, and the agents keep no state that belongs in a version.
+std::optional<ContextId> context_id_for(std::uint32_t rank, std::uint64_t request_id) {
+  if (request_id >= std::numeric_limits<std::uint32_t>::max()) return std::nullopt;
+  return ContextId{first_dynamic_context_id + rank, static_cast<std::uint32_t>(request_id + 1)};
+}
+
+std::string protect_setting() { return fmt::format("{}=1", board::protect_variable); }
+
+std::string restore_setting(const CodeRegistry& code) {
+  return fmt::format("{}={}", board::restore_variable, fmt::join(code.executables(), "\n"));
+}
+
+}  // namespace
+
+Protection::Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
+                       Program& program)
+    : context_(context),
+      program_(program),
+      store_(context.loop, checkpoint_server),
+      interval_(context.settings.protect->interval) {}
+
+void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
+  if (!std::exchange(has_begun_, true)) return done(0);
+  current_.reset();
+  if (!frozen_at_) frozen_at_ = Clock::now();
+  // If that version is lost, fetching it says so.
+  store_.settle(stamp_of(ended + 1, 0), lifetime_,
+                [done = std::move(done)](const store::Version& version, const std::string&) {
+                  done(version.stamp);
+                });
+}
+
+void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
+                       std::function<void(PhaseResult)> done) {
+  if (phase == Phase::prepare) return prepare(plan, attempt, std::move(done));
+  if (phase == Phase::restore && current_->restore)
+    return current_->restore->restore(std::move(done));
+  done({});  // UNDO
+}
+
+void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
+                         std::function<void(PhaseResult)> done) {
+  current_.reset(
+      new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
+  attempt.filter_requests(std::bind_front(&Protection::on_request, this));
+  if (plan.version == 0) return done({});
+
+  attempt.local_processes().start_ranks({protect_setting(), restore_setting(program_.code())});
+  const store::Version version{plan.version, label_of(plan.version), context_.settings.rank_count};
+  current_->restore.emplace(attempt, store_, current_->channels, version).prepare(std::move(done));
+}
+
+void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
+  if (current_->restore) {
+    current_->restore->resume();
+  } else {
+    attempt.local_processes().start_ranks({protect_setting()});
+  }
+  current_->restore.reset();
+  current_->checkpointer.emplace(
+      context_, Checkpointer::Services{attempt, store_, current_->channels, interval_},
+      label_of(plan.version),
+      [this](const store::Version&, Instant taken) { on_confirmed(taken); });
+  if (frozen_at_) log_resumption(plan);
+  frozen_at_.reset();
+  covered_until_ = Clock::now();
+}
+
+void Protection::log_resumption(const protocol::Plan& plan) const {
+  if (context_.first_live_node() != context_.settings.self) return;
+  const Instant now = Clock::now();
+  context_.log.record({"checkpoint",
+                       "the job rolled back",
+                       {{"version", label_of(plan.version)},
+                        {"ranks", context_.settings.rank_count},
+                        {"state", "restored"},
+                        {"microseconds", (now - *frozen_at_) / 1us},
+                        {"lost_ms", (now - covered_until_) / 1ms}}});
+}
+
+void Protection::on_confirmed(Instant taken) {
+  covered_until_ = taken;
+  const Duration interval = interval_.get();
+  const bool is_news = !announced_interval_ || interval > 2 * *announced_interval_ ||
+                       2 * interval < *announced_interval_;
+  if (!interval_.is_automatic() || !is_news) return;
+  announced_interval_ = interval;
+  if (context_.first_live_node() != context_.settings.self) return;
+  context_.print(fmt::format("a checkpoint costs {} ms, so one is taken every {}",
+                             interval_.cost() / 1ms, in_words(interval)));
+}
+
+void Protection::on_decided(const protocol::Decided& decided) {
+  if (current_ && current_->checkpointer) current_->checkpointer->on_decided(decided);
+}
+
+bool Protection::on_request(Process& process, board::AgentRequest& request,
+                            std::span<Descriptor> descriptors) {
+  if (!current_) return false;
+  bool is_handled = true;
+  const auto handle = Overloaded{
+      [&](const board::OpenCheckpointChannel& opened) {
+        if (!descriptors.empty()) on_channel_opened(process, opened, std::move(descriptors[0]));
+      },
+      [&](const board::PlaceRegions& regions) {
+        if (current_->checkpointer) current_->checkpointer->on_place_regions(process, regions);
+      },
+      [&](const board::AllocateContextId& wanted) {
+        process.send(board::ContextIdAllocated{wanted.request_id,
+                                               context_id_for(*process.rank(), wanted.request_id)});
+      },
+      [](const board::CreationBegan&) {},
+      [](const board::CreationEnded&) {},
+      [](const board::ReleaseContextId&) {},
+      [&](const board::Revoke&) { refuse(process, "MPIX_Comm_revoke"); },
+      [&](const board::Agree&) { refuse(process, "MPIX_Comm_agree or MPIX_Comm_shrink"); },
+      [&](const board::OpenStore&) { refuse(process, "the functions of tocsin/recovery.h"); },
+      [&](const board::Spawn&) { refuse(process, "MPI_Comm_spawn"); },
+      [&](const auto&) { is_handled = false; },
+  };
+  std::visit(handle, std::as_const(request));
+  return is_handled;
+}
+
+void Protection::on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
+                                   Descriptor socket) {
+  current_->channels.add(process.id(), std::move(socket));
+  if (!opened.awaits_image || !current_->restore) return;
+  // The `start` event of a wrapped program has named only the wrapper.
+  if (opened.pid != process.pid()) {
+    LogEvent event{"start", "restored", {{"pid", opened.pid}}};
+    describe(process.id(), process.rank(), event);
+    context_.log.record(std::move(event));
+  }
+  current_->restore->on_held();
+}
+
+void Protection::on_report(ProcessId process, const board::CheckpointMessage& report) {
+  if (current_->restore) current_->restore->on_report(process, report);
+  if (current_->checkpointer) current_->checkpointer->on_report(process, report);
+}
+
+void Protection::refuse(const Process& process, std::string_view what) {
+  current_->attempt.attribution().stop(
+      {1, fmt::format("rank {} has called {}, which --protect does not allow\n"
+                      "A program that recovers by itself should run without --protect.",
+                      *process.rank(), what)});
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,61 @@
+#pragma once
+
+#include <memory>
+#include <optional>
+
+#include "agent/job/rollback.hpp"
+#include "agent/protect/checkpointer.hpp"
+#include "agent/protect/host_restore.hpp"
+
+namespace tocsin::agent {
+
+// `mpiexec --protect` on one host. In each generation it restores the processes from a checkpoint,
+// or starts them afresh, and then takes checkpoints until the next fault.
+class Protection final : public Rollback {
+ public:
+  Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
+             Program& program);
+
+  void freeze(Generation ended, std::function<void(std::uint64_t)> done) override;
+  void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
+             std::function<void(PhaseResult)> done) override;
+  void resume(const protocol::Plan& plan, Attempt& attempt) override;
+
+  // For an agreement in `checkpoint_group`.
+  void on_decided(const protocol::Decided& decided);
+
+ private:
+  // What lasts for one generation.
+  struct Current {
+    Attempt& attempt;
+    CheckpointChannels channels;
+    std::optional<HostRestore> restore;
+    std::optional<Checkpointer> checkpointer;
+    Lifetime lifetime;
+  };
+
+  void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
+  bool on_request(Process& process, board::AgentRequest& request,
+                  std::span<Descriptor> descriptors);
+  void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
+                         Descriptor socket);
+  void on_report(ProcessId process, const board::CheckpointMessage& report);
+  void on_confirmed(Instant taken);
+  void refuse(const Process& process, std::string_view what);
+  void log_resumption(const protocol::Plan& plan) const;
+
+  const AgentContext& context_;
+  Program& program_;
+  ImageStore store_;
+  CheckpointInterval interval_;
+  std::optional<Duration> announced_interval_;
+  bool has_begun_ = false;
+  std::unique_ptr<Current> current_;
+
+  // When the program last was in the state of the newest confirmed checkpoint.
+  Instant covered_until_ = Clock::now();
+  std::optional<Instant> frozen_at_;  // The first freeze since the ranks last ran.
+  Lifetime lifetime_;
+};
+
+}  // namespace tocsin::agent
