@@ -38,7 +38,7 @@ class Cursor {
   template <typename T>
   std::vector<T> read(std::uint64_t count) {
     const std::uint64_t start = offset_;
-    const std::uint64_t size = count * sizeof(T);
+    const std::uint64_t size = count * sizeof(T);  // Only a count of bytes can exceed 32 bits.
     skip(size);
     std::vector<T> items(count);
     const ssize_t result = ::pread(file_, items.data(), size, static_cast<off_t>(start));

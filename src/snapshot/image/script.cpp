@@ -64,12 +64,16 @@ void Script::begin(std::string_view action) {
 }
 
 void Script::call(long number, const Arguments& arguments, std::uint64_t result) {
-  steps_.push_back(
-      {static_cast<std::uint64_t>(number), arguments, result, complaint_, complaint_size_});
+  add({static_cast<std::uint64_t>(number), arguments, result, complaint_, complaint_size_});
 }
 
 void Script::call_and_ignore_result(long number, const Arguments& arguments) {
-  steps_.push_back({static_cast<std::uint64_t>(number), arguments});
+  add({static_cast<std::uint64_t>(number), arguments});
+}
+
+void Script::add(const Step& step) {
+  steps_.push_back(step);
+  TOCSIN_ASSERT(free_ + steps_.size() * sizeof(Step) <= area_.end);
 }
 
 std::uint64_t Script::keep(ByteView bytes) {

@@ -42,6 +42,8 @@ class Script {
   static constexpr std::uint64_t fixed_size = 256 << 10;
 
  private:
+  void add(const Step& step);
+
   Range area_;
   std::uint64_t free_;  // The next unused address.
   std::vector<Step> steps_;
