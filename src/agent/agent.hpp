@@ -7,10 +7,12 @@
 
 #include <cstdint>
 #include <functional>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
 
+#include "agent/children/input_spool.hpp"
 #include "agent/network/address.hpp"
 #include "agent/protect_settings.hpp"
 #include "base/descriptor.hpp"
@@ -63,6 +65,7 @@ struct Resources {
   Descriptor datagram_socket;  // Bound.
   Descriptor stream_socket;    // Bound. The agent makes it listen.
   Descriptor input;  // Rank 0's standard input, if that runs here; else /dev/null is used.
+  std::shared_ptr<const InputSpool> input_spool;  // Takes its place under --protect.
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
   // If not set, children share the agent's streams.

@@ -1,4 +1,4 @@
-tocsin_layer(launch tocsin_agent ${CMAKE_DL_LIBS})
+tocsin_layer(launch tocsin_agent tocsin_image ${CMAKE_DL_LIBS})
 target_compile_definitions(tocsin_launch PRIVATE TOCSIN_VERSION="${PROJECT_VERSION}")
 
 function(tocsin_compiler_wrapper language variable compiler libraries)

@@ -16,6 +16,7 @@
 #include "agent/limits.hpp"
 #include "base/error.hpp"
 #include "launch/addresses.hpp"
+#include "launch/checks/protection.hpp"
 #include "launch/cores/allowance.hpp"
 #include "launch/cores/shares.hpp"
 #include "launch/files.hpp"
@@ -156,6 +157,7 @@ void prepare_to_run(RunOptions& options) {
   job.command.front() = find_program(job.command.front());
   put_our_library_first(job.environment);
   job.audit_library = audit_library();
+  if (job.protect) check_protection();
   make_code_resident();
 }
 
@@ -170,6 +172,10 @@ CoreShares plan_cores(RunOptions& options, std::size_t first) {
 
 agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, std::size_t first,
                           std::vector<agent::Resources> nodes) {
+  if (options.job.protect) {
+    const auto spool = std::make_shared<const agent::InputSpool>();
+    for (agent::Resources& node : nodes) node.input_spool = spool;
+  }
   return supervise_nodes(options.job, first, std::move(nodes),
                          std::bind_front(run_node, std::cref(options), std::cref(shares)));
 }

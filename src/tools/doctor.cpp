@@ -32,6 +32,8 @@ Examples:
       This machine. Inside sbatch or salloc, all the nodes of the allocation.
   tocsin doctor -n 4096 --hosts 'h[0-511]' ./model
       Each of these hosts, through ssh.
+  tocsin doctor --protect -n 4096 --hosts 'h[0-511]'
+      Also whether each host can save and restore ranks, its own and those of the others.
   tocsin doctor -n 4096 --hosts 'h[0-511]' --node-index 7 --key-file job.key
       This machine alone, as node 7.
 )";
@@ -71,6 +73,9 @@ std::optional<int> check_hosts(launch::RunOptions options, launch::Words words,
   const std::vector<std::string> problems =
       launch::run_preflight(proxies, options, launch::PreflightMode::doctor);
   add_results_of(proxies, results);
+  if (const auto warning = launch::compare_processors(proxies, options)) {
+    results.push_back({Severity::warning, *warning});
+  }
   for (const std::string& problem : problems) results.push_back({Severity::fatal, problem});
   if (problems.empty()) {
     results.push_back({Severity::ok, "every host answers, and reaches the others by UDP and TCP"});

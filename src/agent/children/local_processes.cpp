@@ -200,15 +200,25 @@ std::vector<std::string> LocalProcesses::variables_of(const Process& process, in
   return variables;
 }
 
+Descriptor LocalProcesses::open_input(const Process& process) {
+  const InputSpool* spool = resources_.input_spool.get();
+  if (placement_.rank_of(process.id()) != 0 || !resources_.input) {
+    return Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
+  }
+  if (spool != nullptr && spool->kind() != InputSpool::Kind::stream) return spool->reopen();
+  if (spool != nullptr) input_feed_ = std::make_unique<InputFeed>(context_.loop, *spool);
+  const int input = input_feed_ ? input_feed_->reading_end() : resources_.input.get();
+  return Descriptor(checked(::fcntl(input, F_DUPFD_CLOEXEC, 0), "pass on standard input"));
+}
+
 void LocalProcesses::execute(Start& start) {
   Process& process = *start.process;
+  const Descriptor input = open_input(process);
   AsyncExec::Request request = program_.make_request(*start.plan, std::move(start.command),
                                                      variables_of(process, start.channel.get()));
-  const bool reads_input = placement_.rank_of(process.id()) == 0 && resources_.input;
-  const Descriptor nothing(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   Pipe output = resources_.forward_output ? make_pipe() : Pipe();
   Pipe errors = resources_.forward_output ? make_pipe() : Pipe();
-  request.streams = {.input = reads_input ? resources_.input.get() : nothing.get(),
+  request.streams = {.input = input.get(),
                      .output = output.writing.get(),
                      .errors = errors.writing.get(),
                      .channel = start.channel.get()};

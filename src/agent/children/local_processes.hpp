@@ -6,6 +6,7 @@
 #include <memory>
 #include <unordered_map>
 
+#include "agent/children/input_feed.hpp"
 #include "agent/children/process.hpp"
 #include "agent/children/program.hpp"
 #include "agent/job/process_names.hpp"
@@ -44,6 +45,8 @@ class LocalProcesses {
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }
   [[nodiscard]] const ProcessNames& names() const { return names_; }
   [[nodiscard]] board::Board& board() { return *board_; }
+  // Null unless rank 0 runs here, is protected, and reads from a pipe or a socket.
+  [[nodiscard]] InputFeed* input_feed() { return input_feed_.get(); }
 
   // See `board::wakeups::await_woken`.
   void await_woken_ranks();
@@ -78,6 +81,7 @@ class LocalProcesses {
   void check_files();
   void on_plan(std::uint32_t serial_limit, const StartPlan& plan);
   void start_next();
+  [[nodiscard]] Descriptor open_input(const Process& process);
   void execute(Start& start);
   void on_executed(pid_t child, int error);
   void renew_start_timeout();
@@ -106,6 +110,7 @@ class LocalProcesses {
   std::unordered_map<pid_t, Process*> children_;
   board::ChannelBroker channel_broker_;
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
+  std::unique_ptr<InputFeed> input_feed_;
   std::uint32_t next_serial_ = 0;
   std::vector<std::string> variables_;
   std::deque<Start> unstarted_;

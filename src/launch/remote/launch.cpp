@@ -56,14 +56,15 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
 
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
 // `silence_max`.
-void wait_for_job(ProxySet& proxies, Duration silence_max) {
+void wait_for_job(ProxySet& proxies, Duration silence_max, bool is_protected) {
   PipeReader input(proxies.loop(), input_as_a_pipe(),
-                   [&](std::string_view text) { proxies.send(StdinData{std::string(text)}); });
+                   [&](std::string_view text) { proxies.send_input(text, is_protected); });
   bool input_ended = false;
   std::optional<Instant> stopped;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
-    if (input.has_ended() && !std::exchange(input_ended, true)) proxies.send(StdinData{});
+    if (input.has_ended() && !std::exchange(input_ended, true))
+      proxies.send_input("", is_protected);
     input.pause(!proxies.awaits_input());
 
     // The terminal has closed. The launcher exits, and the job keeps running.
@@ -96,10 +97,12 @@ int launch_job(const RunOptions& options, Words words) {
     return problems.empty() ? 128 + proxies.signal().value() : EXIT_FAILURE;
   }
 
+  if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
+
   const agent::status::DiscoveryServer discovery(proxies.loop(),
                                                  contact_nodes_of(proxies, job_spec));
   proxies.send(Go{});
-  wait_for_job(proxies, options.job.pause_tolerance + 2s);
+  wait_for_job(proxies, options.job.pause_tolerance + 2s, options.job.protect.has_value());
   const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   if (!outcome.job_is_over) {
     proxies.print_message(

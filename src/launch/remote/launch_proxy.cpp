@@ -57,7 +57,7 @@ class LaunchProxy {
 
   // False if the launcher cancels the job.
   bool make_ready(bool is_check_only) {
-    Ready ready{open_ports()};
+    Ready ready{.nodes = open_ports(), .processor = image::this_processor()};
     if (is_check_only) {
       ready.check_results = run_host_checks(options_);
     } else {
@@ -78,7 +78,7 @@ class LaunchProxy {
 
   int run() {
     const agent::NodeExit outcome = relay_stdio(
-        loop_, control_, host_name(),
+        loop_, control_, host_name(), control_.host() == 0 || options_.job.protect.has_value(),
         [this] { return run_nodes(options_, shares_, first_, std::move(sockets_)); },
         [this] { sockets_.clear(); });  // A port has to close when its agent dies.
     control_.send_final({outcome});

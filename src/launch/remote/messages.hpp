@@ -15,6 +15,7 @@
 
 #include "agent/agent.hpp"
 #include "launch/checks/check_result.hpp"
+#include "snapshot/image/host.hpp"
 
 namespace tocsin::launch {
 
@@ -56,7 +57,7 @@ struct LauncherHeartbeat {};  // Lets a proxy tell a slow launcher from a dead o
 struct Stop {};
 
 // Input for rank 0. Each is sent only after the previous one's StdinAck, so that a Stop never
-// queues behind input.
+// queues behind input. Under --protect every host gets it, and keeps it until rank 0 moves there.
 struct StdinData {
   std::string text;  // Empty at the end.
 
@@ -77,8 +78,11 @@ using LauncherMessage =
 struct Ready {
   std::vector<ListenAddress> nodes;
   std::vector<CheckResult> check_results;
+  image::Processor processor;
 
-  static auto fields(auto& self) { return std::tie(self.nodes, self.check_results); }
+  static auto fields(auto& self) {
+    return std::tie(self.nodes, self.check_results, self.processor);
+  }
 };
 
 struct Refusal {

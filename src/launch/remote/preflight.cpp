@@ -7,6 +7,7 @@
 #include <span>
 
 #include "agent/job/wording.hpp"
+#include "launch/checks/protection.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -139,6 +140,14 @@ std::vector<std::string> run_preflight(ProxySet& proxies, const RunOptions& opti
   std::ranges::move(explain_blocked_ports(proxies, options.local_nodes),
                     std::back_inserter(problems));
   return problems;
+}
+
+std::optional<std::string> compare_processors(const ProxySet& proxies, const RunOptions& options) {
+  std::vector<HostProcessor> hosts;
+  for (const Host& host : proxies.hosts()) {
+    if (host.ready) hosts.push_back({host.name, host.ready->processor});
+  }
+  return options.job.protect ? compare_processors(hosts) : std::nullopt;
 }
 
 std::string list_briefly(const std::vector<std::string>& names) {

@@ -18,6 +18,10 @@ enum class PreflightMode {
 [[nodiscard]] std::vector<std::string> run_preflight(ProxySet& proxies, const RunOptions& options,
                                                      PreflightMode mode);
 
+// Under --protect, a warning if some host that is ready could not restore the ranks of another.
+[[nodiscard]] std::optional<std::string> compare_processors(const ProxySet& proxies,
+                                                            const RunOptions& options);
+
 // "a, b, c and 5 more"
 [[nodiscard]] std::string list_briefly(const std::vector<std::string>& names);
 

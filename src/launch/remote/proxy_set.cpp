@@ -82,14 +82,17 @@ void ProxySet::start_logins() {
 void ProxySet::send(const LauncherMessage& message) {
   const std::string lines = framed(message);
   started_ |= std::holds_alternative<Go>(message);
-  if (std::holds_alternative<StdinData>(message)) {
-    awaits_input_ = false;
-    return processes_.front().to_proxy().write(lines);
-  }
   const bool is_heartbeat = std::holds_alternative<LauncherHeartbeat>(message);
   for (ProxyProcess& process : processes_) {
     if (!is_heartbeat || process.to_proxy().is_drained()) process.to_proxy().write(lines);
   }
+}
+
+void ProxySet::send_input(std::string_view text, bool to_all_hosts) {
+  const StdinData message{std::string(text)};
+  awaits_input_ = false;
+  if (to_all_hosts) return send(message);
+  processes_.front().to_proxy().write(framed(message));
 }
 
 void ProxySet::print_message(const std::string& text) { forwarder_.print(as_message(text)); }

@@ -30,8 +30,8 @@ class ProxySet {
   ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec);
 
   void run_once();
-  // Sends to all hosts, except that StdinData goes only to the host of rank 0.
   void send(const LauncherMessage& message);
+  void send_input(std::string_view text, bool to_all_hosts);
   void print_message(const std::string& text);
   // Closes the proxies' input, and waits briefly for them to exit, which they do if the job has not
   // started.

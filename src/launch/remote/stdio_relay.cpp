@@ -43,10 +43,11 @@ pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& bod
 
 class StdioRelay {
  public:
-  StdioRelay(EventLoop& loop, ControlChannel& control, const std::string& host_name, pid_t child,
-             StdioPipes pipes)
+  StdioRelay(EventLoop& loop, ControlChannel& control, const std::string& host_name,
+             bool takes_input, pid_t child, StdioPipes pipes)
       : control_(control),
         host_name_(host_name),
+        takes_input_(takes_input),
         child_(child),
         input_(loop, std::move(pipes.input.writing)),
         output_(loop, std::move(pipes.output.reading),
@@ -80,7 +81,7 @@ class StdioRelay {
   void handle(const LauncherMessage& message) {
     if (std::holds_alternative<Stop>(message)) ::kill(child_, SIGINT);
     const auto* input = std::get_if<StdinData>(&message);
-    if (input == nullptr || control_.host() != 0) return;
+    if (input == nullptr || !takes_input_) return;
     input_.write(input->text);
     (input->text.empty() ? input_has_ended_ : must_ack_input_) = true;
   }
@@ -88,7 +89,7 @@ class StdioRelay {
   void forward_input() {
     if (!input_.is_drained() || input_.is_closed()) return;
     if (std::exchange(must_ack_input_, false)) control_.send(StdinAck{});
-    if (input_has_ended_ || control_.has_ended() || control_.host() != 0) input_.close();
+    if (input_has_ended_ || control_.has_ended() || !takes_input_) input_.close();
   }
 
   void pass_on(bool is_error, std::string_view text) {
@@ -114,6 +115,7 @@ class StdioRelay {
 
   ControlChannel& control_;
   const std::string& host_name_;
+  bool takes_input_;
   pid_t child_;
   PipeWriter input_;
   PipeReader output_;
@@ -131,14 +133,14 @@ class StdioRelay {
 }  // namespace
 
 agent::NodeExit relay_stdio(EventLoop& loop, ControlChannel& control, const std::string& host_name,
-                            const std::function<agent::NodeExit()>& body,
+                            bool takes_input, const std::function<agent::NodeExit()>& body,
                             const std::function<void()>& after_fork) {
   agent::adopt_orphans();
   agent::block_signals();
   StdioPipes pipes;
   const pid_t child = start_child(pipes, body);
   after_fork();
-  return StdioRelay(loop, control, host_name, child, std::move(pipes)).run();
+  return StdioRelay(loop, control, host_name, takes_input, child, std::move(pipes)).run();
 }
 
 }  // namespace tocsin::launch

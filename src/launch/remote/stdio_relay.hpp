@@ -12,7 +12,7 @@ namespace tocsin::launch {
 // connection. `after_fork` is called in the parent. Returns when the child and all its descendants
 // have exited.
 [[nodiscard]] agent::NodeExit relay_stdio(EventLoop& loop, ControlChannel& control,
-                                          const std::string& host_name,
+                                          const std::string& host_name, bool takes_input,
                                           const std::function<agent::NodeExit()>& body,
                                           const std::function<void()>& after_fork);
 

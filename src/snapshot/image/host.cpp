@@ -7,7 +7,10 @@
 
 #include <array>
 #include <string_view>
+#include <utility>
 #include <vector>
+
+#include "snapshot/image/proc.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -144,11 +147,19 @@ std::optional<std::string> mismatch(const Processor& origin, const Processor& ho
 std::optional<std::string> check_kernel() {
   unsigned size = 0;
   if (::prctl(PR_SET_MM, PR_SET_MM_MAP_SIZE, &size, 0, 0) < 0) {
-    return "the kernel was built without CONFIG_CHECKPOINT_RESTORE; use a distribution's kernel";
+    return "the kernel lacks CONFIG_CHECKPOINT_RESTORE\n  Use a distribution's kernel.";
   }
   for (const char* path : {"/proc/self/smaps", "/proc/self/pagemap", "/proc/self/timers"}) {
-    if (::access(path, R_OK) < 0)
-      return fmt::format("{} cannot be read; mount /proc in full", path);
+    if (::access(path, R_OK) == 0) continue;
+    return fmt::format("{} cannot be read\n  Mount all of /proc in the container.", path);
+  }
+  LineReader lines("/proc/self/smaps");
+  for (bool is_vdso = false; const auto line = lines.next();) {
+    is_vdso |= line->ends_with("[vdso]");
+    if (!line->starts_with("VmFlags:")) continue;
+    if (std::exchange(is_vdso, false) && line->find(" sl") != std::string_view::npos) {
+      return "the vDSO is sealed\n  Use a kernel without CONFIG_MSEAL_SYSTEM_MAPPINGS.";
+    }
   }
   return std::nullopt;
 }

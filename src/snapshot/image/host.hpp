@@ -26,7 +26,7 @@ struct Processor {
 // Why `host` cannot run what was saved on `origin`. The text follows the words "the processor ".
 [[nodiscard]] std::optional<std::string> mismatch(const Processor& origin, const Processor& host);
 
-// What this kernel lacks for saving and restoring processes, and the cure.
+// What this kernel lacks for saving and restoring processes, and on a second line the cure.
 [[nodiscard]] std::optional<std::string> check_kernel();
 
 // An image does not fit this host's processor or files, but may fit another's.

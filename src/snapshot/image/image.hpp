@@ -40,7 +40,9 @@ struct Saved {
 
 // Notes the descriptors and the cores that the process was started with. A restored process gets
 // those of the new process in their place. Call it as early as possible, and before park().
-void note_start();
+// `replayed_input` is the inode of a pipe that the caller can feed again from where a restored
+// process had got to. Input from any other pipe delays saving until its writer has finished.
+void note_start(ino_t replayed_input = 0);
 
 // Roughly the size of an image, from the memory that the process has touched.
 [[nodiscard]] std::uint64_t estimate_size();

@@ -100,15 +100,19 @@ Obstacle socket_obstacle(int socket) {
 
 }  // namespace
 
-bool is_own_stream(const Draft& draft, std::size_t index) {
-  const int number = draft.open_files[index].number;
-  if (number <= STDERR_FILENO) return false;
-  if (::fcntl(number, F_GETPIPE_SZ) > 0) return other_end_of_pipe(draft, index) >= 0;
+bool can_be_inherited_again(const Draft& draft, std::size_t index) {
+  const OpenFile& file = draft.open_files[index];
+  const int number = file.number;
+  if (::fcntl(number, F_GETPIPE_SZ) > 0) {
+    if ((file.status_flags & O_ACCMODE) != O_RDONLY) return other_end_of_pipe(draft, index) < 0;
+    // A new process's pipe holds the input from its beginning, unless the caller sees to that.
+    return draft.open_inodes[index].number == start.replayed_input && !has_hung_up(number);
+  }
   // A library that was loaded late has seen the program's own sockets at its start.
   for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
-    if (start.inherited_as(draft.open_inodes[index], standard) == standard) return false;
+    if (start.inherited_as(draft.open_inodes[index], standard) == standard) return true;
   }
-  return socket_option<int>(number, SO_TYPE) != 0;
+  return socket_option<int>(number, SO_TYPE) == 0;
 }
 
 MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
@@ -117,8 +121,8 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   file.other = other_end_of_pipe(draft, index);
   if (file.other < 0 && !has_hung_up(file.number)) {
     return passing(
-        "has a pipe to another process (descriptor {}), which cannot be saved; have the program "
-        "close it, or use a file",
+        "has a pipe to or from another process (descriptor {}), which cannot be saved; use a file "
+        "instead",
         file.number);
   }
   const int capacity = ::fcntl(file.number, F_GETPIPE_SZ);

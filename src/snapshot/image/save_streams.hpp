@@ -9,8 +9,9 @@ namespace tocsin::image {
 
 // In each of these, `index` names one of the draft's open files.
 
-// Whether it is a pipe with both ends here, or a socket that this process made.
-[[nodiscard]] bool is_own_stream(const Draft& draft, std::size_t index);
+// For a pipe, socket or device that the process was started with: whether the one that a new
+// process is started with can take its place.
+[[nodiscard]] bool can_be_inherited_again(const Draft& draft, std::size_t index);
 
 [[nodiscard]] MaybeObstacle describe_pipe(Draft& draft, std::size_t index);
 [[nodiscard]] MaybeObstacle describe_socket(Draft& draft, std::size_t index);

@@ -37,8 +37,9 @@ int Start::inherited_as(Inode inode, int preferred) const {
   return found;
 }
 
-void note_start() {
+void note_start(ino_t replayed_input) {
   start = Start::of_this_process();
+  start.replayed_input = replayed_input;
   locate_rseq();
 }
 

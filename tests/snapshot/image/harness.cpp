@@ -1,5 +1,6 @@
 #include "harness.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/wait.h>
@@ -7,6 +8,7 @@
 #include <fstream>
 #include <thread>
 
+#include "base/close_descriptors.hpp"
 #include "base/error.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
@@ -29,6 +31,7 @@ int run_traced(char** arguments, const char* role) {
     char byte = 0;
     if (::read(gate[0], &byte, 1) < 0) ::_exit(1);
     ::close(gate[0]);
+    ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
     ::setenv(role_variable, role, 1);
     ::execv("/proc/self/exe", arguments);
     ::_exit(1);
@@ -60,6 +63,7 @@ int run_traced(char** arguments, const char* role) {
 }
 
 int supervise(char** arguments) {
+  close_descriptors(STDERR_FILENO + 1, INT_MAX);  // A test runner's pipes could not be saved.
   const int file = checked(::memfd_create("image", MFD_CLOEXEC), "make a memory file");
   checked(::dup2(file, image_number), "renumber the memory file");
   int status = run_traced(arguments, "first");
