@@ -8,11 +8,11 @@ namespace tocsin {
 
 // Returns minus the error number on failure.
 TOCSIN_FREESTANDING inline long raw_system_call(long number, long first = 0, long second = 0,
-                                                long third = 0, long fourth = 0) {
-  asm volatile("mov %4, %%r10; syscall"
+                                                long third = 0, long fourth = 0, long fifth = 0) {
+  asm volatile("mov %4, %%r10; mov %5, %%r8; syscall"
                : "+a"(number)
-               : "D"(first), "S"(second), "d"(third), "r"(fourth)
-               : "rcx", "r10", "r11", "memory");
+               : "D"(first), "S"(second), "d"(third), "r"(fourth), "r"(fifth)
+               : "rcx", "r8", "r10", "r11", "memory");
   return number;
 }
 

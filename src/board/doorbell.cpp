@@ -3,6 +3,7 @@
 #include <sys/eventfd.h>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 #include "board/futex.hpp"
 
 namespace tocsin::board {
@@ -37,7 +38,7 @@ bool Doorbell::deliver_wake_on_descriptor() {
 
 void Doorbell::wake(int eventfd) {
   if (mode_.load() == Sleep::on_descriptor) {
-    eventfd_write(eventfd, 1);
+    signal_eventfd(eventfd);
   } else {
     wake_futex(word_);
   }

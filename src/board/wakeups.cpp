@@ -1,10 +1,9 @@
 #include "board/wakeups.hpp"
 
-#include <sys/eventfd.h>
-
 #include <utility>
 #include <vector>
 
+#include "base/unwatched.hpp"
 #include "board/futex.hpp"
 #include "board/priority.hpp"
 #include "board/real_pid.hpp"
@@ -43,7 +42,7 @@ void wake_all(Board& board) {
     any_on_descriptor |= slot.doorbell.deliver_wake_on_descriptor();
   }
   board.wakeup_state().next_to_wake = 0;
-  if (any_on_descriptor) eventfd_write(board.broadcast_descriptor(), 1);
+  if (any_on_descriptor) signal_eventfd(board.broadcast_descriptor());
   help_to_wake(board);
   // A helper may have been stopped or killed after it claimed a slot.
   for (ProcessSlot& slot : slots) slot.doorbell.deliver_wake_on_futex();

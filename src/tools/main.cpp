@@ -9,6 +9,7 @@
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/run.hpp"
+#include "snapshot/files/tracer_process.hpp"
 #include "tools/doctor.hpp"
 #include "tools/report/command.hpp"
 #include "tools/status/command.hpp"
@@ -67,6 +68,8 @@ int dispatch(launch::Words words) {
   if (command == "adopt" && words.size() == 2) {
     return launch::adopt_singleton(static_cast<pid_t>(launch::parse_number(words[1], 1, INT_MAX)));
   }
+  // Internal: run by an agent, under --protect.
+  if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
   constexpr auto commands =
       std::to_array<std::string_view>({"run", "status", "report", "doctor", "--help", "--version"});
   throw Error(

@@ -40,6 +40,7 @@ struct ExecPlan {
   AsyncExec::Streams streams;
   const int* kept;  // Descriptors to leave open, in rising order, and then INT_MAX.
   const cpu_set_t* cores;
+  const snapshot::files::Enlistment* enlistment;
   pid_t parent;
   int niceness;
   int outcome_pipe;
@@ -76,6 +77,9 @@ TOCSIN_FREESTANDING long prepare_and_execute(const ExecPlan& plan) {
   if (result >= 0) result = raw_system_call(SYS_fcntl, streams.channel, F_SETFD);
   if (result < 0) return result;
   close_all_but(plan.kept);
+  if (plan.enlistment != nullptr && !enlist(*plan.enlistment)) {
+    return -snapshot::files::Enlistment::error;
+  }
 
   // In the kernel's layout, all zeros are both SIG_DFL and the empty signal set.
   static constexpr long zeroes[4] = {};
@@ -130,6 +134,7 @@ AsyncExec::AsyncExec(EventLoop& loop, Request request, std::function<void(pid_t,
   Request& owned = child_->request;
   std::vector<int>& kept = owned.inherited;
   kept.insert(kept.end(), {owned.streams.channel, pipe.writing.get(), INT_MAX});
+  if (owned.enlistment) kept.push_back(owned.enlistment->pipe);
   std::ranges::sort(kept);
   child_->shell_arguments.front() = owned.executable.data();
   child_->shell_arguments.insert(child_->shell_arguments.begin(), const_cast<char*>("/bin/sh"));
@@ -140,6 +145,7 @@ AsyncExec::AsyncExec(EventLoop& loop, Request request, std::function<void(pid_t,
                   .streams = owned.streams,
                   .kept = kept.data(),
                   .cores = owned.cores ? &*owned.cores : nullptr,
+                  .enlistment = owned.enlistment ? &*owned.enlistment : nullptr,
                   .parent = ::getpid(),
                   .niceness = ::getpriority(PRIO_PROCESS, 0),
                   .outcome_pipe = pipe.writing.get()};

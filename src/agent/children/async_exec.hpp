@@ -10,6 +10,7 @@
 #include <vector>
 
 #include "base/event_loop.hpp"
+#include "snapshot/files/tracing/enlistment.hpp"
 
 namespace tocsin::agent {
 
@@ -34,8 +35,9 @@ class AsyncExec {
     std::vector<std::string> arguments;
     std::vector<std::string> environment;
     Streams streams;
-    std::vector<int> inherited;      // Further descriptors to leave open.
-    std::optional<cpu_set_t> cores;  // To bind it to.
+    std::vector<int> inherited;                             // Further descriptors to leave open.
+    std::optional<cpu_set_t> cores;                         // To bind it to.
+    std::optional<snapshot::files::Enlistment> enlistment;  // To have its files watched.
   };
 
   // `on_done` gets the errno of a failure, or zero if execve succeeded or the child was killed

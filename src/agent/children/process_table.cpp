@@ -21,6 +21,8 @@ namespace tocsin::agent {
 namespace {
 
 constexpr Duration stuck_limit = 3s;
+// Leaves out the children of other threads, such as the tracer, which outlasts every attempt.
+constexpr int own_children = __WNOTHREAD;
 
 struct ProcStatus {
   char state = '?';
@@ -45,7 +47,7 @@ ProcStatus read_status(pid_t pid) {
 
 bool could_wait_for(idtype_t kind, pid_t pid) {
   siginfo_t unused{};
-  return ::waitid(kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT) == 0;
+  return ::waitid(kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT | own_children) == 0;
 }
 
 // The entries of a folder in /proc that are named by a process or thread id.
@@ -71,7 +73,7 @@ void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphan
 
 std::optional<ChildChange> next_child_change() {
   int status = 0;
-  const pid_t pid = ::waitpid(-1, &status, WNOHANG | WUNTRACED);
+  const pid_t pid = ::waitpid(-1, &status, WNOHANG | WUNTRACED | own_children);
   if (pid <= 0) return std::nullopt;
   if (WIFSTOPPED(status)) return ChildChange{pid, std::nullopt};
   if (WIFSIGNALED(status)) return ChildChange{pid, ExitStatus{.signal = WTERMSIG(status)}};

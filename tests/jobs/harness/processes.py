@@ -30,8 +30,11 @@ def is_gone(pid):
 
 
 def children(pid):
-    """Oldest first."""
-    return [int(child) for child in read(pid, f"task/{pid}/children").split()]
+    """Oldest first, and those of the main thread before those of others."""
+    threads = [str(pid)]
+    with contextlib.suppress(OSError):
+        threads = os.listdir(f"/proc/{pid}/task")
+    return [int(child) for thread in threads for child in read(pid, f"task/{thread}/children").split()]
 
 
 def family(pid):

@@ -1,0 +1,1 @@
+tocsin_layer(files tocsin_board tocsin_image)

@@ -1,0 +1,139 @@
+#include "snapshot/files/file_system.hpp"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/magic.h>
+#include <sys/sysmacros.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <climits>
+#include <memory>
+
+#include "base/error.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+std::optional<Status> query(int folder, const char* path, int flags) {
+  struct statx found {};
+  if (::statx(folder, path, flags, STATX_BASIC_STATS, &found) != 0) return std::nullopt;
+  // Unsigned, since a time that a program has set may overflow.
+  const std::uint64_t modified_ns =
+      static_cast<std::uint64_t>(found.stx_mtime.tv_sec) * 1'000'000'000 + found.stx_mtime.tv_nsec;
+  return Status{.id = {makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino},
+                .stamp = {static_cast<std::int64_t>(modified_ns), found.stx_size},
+                .attributes = {found.stx_mode, found.stx_uid, found.stx_gid},
+                .links = found.stx_nlink};
+}
+
+}  // namespace
+
+std::optional<Status> status_of(const std::string& path) {
+  // NFS trusts what it knows of a folder's entries until it learns that the folder has changed.
+  std::ignore = query(AT_FDCWD, parent_of(path).c_str(), AT_STATX_FORCE_SYNC);
+  return query(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW);
+}
+
+std::optional<Status> status_of(int file) {
+  return query(file, "", AT_STATX_FORCE_SYNC | AT_EMPTY_PATH);
+}
+
+std::optional<Status> cached_status_of(const std::string& path) {
+  return query(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC);
+}
+
+std::optional<Status> cached_status_of(int file) {
+  return query(file, "", AT_STATX_DONT_SYNC | AT_EMPTY_PATH);
+}
+
+bool is_networked(const std::string& path) {
+  constexpr long xfs = 0x58465342;
+  constexpr long zfs = 0x2fc12fc1;
+  constexpr auto local =
+      std::to_array<long>({EXT4_SUPER_MAGIC, xfs, zfs, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                           TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC});
+  struct statfs found {};
+  return ::statfs(path.c_str(), &found) != 0 || std::ranges::count(local, found.f_type) == 0;
+}
+
+std::string parent_of(std::string_view path) {
+  return std::string(path.substr(0, std::max<std::size_t>(path.rfind('/'), 1)));
+}
+
+std::string join(std::string_view folder, std::string_view name) {
+  return fmt::format("{}{}{}", folder, folder.ends_with('/') ? "" : "/", name);
+}
+
+bool is_at_or_under(std::string_view path, std::string_view folder) {
+  return path.starts_with(folder) &&
+         (path.size() == folder.size() || folder.ends_with('/') || path[folder.size()] == '/');
+}
+
+std::string path_through(int file) { return fmt::format("/proc/self/fd/{}", file); }
+
+std::optional<std::string> read_link(const std::string& path) {
+  std::array<char, PATH_MAX> target;
+  const ssize_t size = ::readlink(path.c_str(), target.data(), target.size());
+  if (size < 0) return std::nullopt;
+  return std::string(target.data(), size);
+}
+
+std::vector<std::string> list_folder(const std::string& folder) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(folder.c_str()), ::closedir);
+  if (!stream && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) return {};
+  if (!stream) throw_system_error("list " + folder);
+  std::vector<std::string> names;
+  while (const dirent* entry = (errno = 0, ::readdir(stream.get()))) {
+    const std::string_view name = entry->d_name;
+    if (name != "." && name != "..") names.emplace_back(name);
+  }
+  if (errno != 0 && errno != ENOENT && errno != ESTALE) throw_system_error("list " + folder);
+  return names;
+}
+
+Descriptor open_file(const std::string& path, int flags) {
+  Descriptor file(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (!file) throw_system_error("open " + path);
+  return file;
+}
+
+Bytes read_at(int file, std::uint64_t offset, std::size_t size, std::string_view path) {
+  Bytes bytes(size);
+  std::size_t done = 0;
+  while (done < size) {
+    const ssize_t count = ::pread(file, &bytes[done], size - done, offset + done);
+    if (count < 0) throw_system_error(fmt::format("read {}", path));
+    if (count == 0) break;
+    done += count;
+  }
+  bytes.resize(done);
+  return bytes;
+}
+
+void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path) {
+  while (!bytes.empty()) {
+    const ssize_t count = ::pwrite(file, bytes.data(), bytes.size(), offset);
+    if (count < 0) throw_system_error(fmt::format("write {}", path));
+    offset += count;
+    bytes = bytes.subspan(count);
+  }
+}
+
+void sync_file(int file, std::string_view path) {
+  // EINVAL: this file system has nothing to sync for such a file. ESTALE: another node removed it.
+  if (::fsync(file) != 0 && errno != EINVAL && errno != ESTALE) {
+    throw_system_error(fmt::format("sync {}", path));
+  }
+}
+
+void sync_path(const std::string& path) {
+  const std::optional<Status> status = cached_status_of(path);
+  if (!status || !(status->is_regular() || status->is_folder())) return;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (file) sync_file(file.get(), path);
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,83 @@
+// Operations on files that see past this node's cache where the file system is shared. Those that
+// return no optional throw Error.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <string_view>
+#include <tuple>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/wire.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Tells one state of a file's contents from another.
+struct Stamp {
+  std::int64_t modified_ns = 0;
+  std::uint64_t size = 0;
+
+  friend auto operator<=>(const Stamp&, const Stamp&) = default;
+  static auto fields(auto& self) { return std::tie(self.modified_ns, self.size); }
+};
+
+struct Attributes {
+  std::uint32_t mode = 0;  // With the file's type.
+  std::uint32_t owner = 0;
+  std::uint32_t group = 0;
+
+  static auto fields(auto& self) { return std::tie(self.mode, self.owner, self.group); }
+};
+
+// Means something on one host only, since each numbers its devices for itself.
+struct FileId {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+
+  friend auto operator<=>(const FileId&, const FileId&) = default;
+};
+
+struct Status {
+  FileId id;
+  Stamp stamp;
+  Attributes attributes;
+  std::uint32_t links = 0;
+
+  [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode); }
+  [[nodiscard]] bool is_folder() const { return S_ISDIR(attributes.mode); }
+  [[nodiscard]] bool is_symbolic_link() const { return S_ISLNK(attributes.mode); }
+};
+
+// Of the entry itself, as its file server has it now. Empty, with errno set, if there is none.
+[[nodiscard]] std::optional<Status> status_of(const std::string& path);
+[[nodiscard]] std::optional<Status> status_of(int file);
+// Follows a symbolic link, and asks no server: on NFS that would flush the file's writes.
+[[nodiscard]] std::optional<Status> cached_status_of(const std::string& path);
+[[nodiscard]] std::optional<Status> cached_status_of(int file);
+
+// Whether other hosts may have the file system of `path` too, each with a cache of its own.
+[[nodiscard]] bool is_networked(const std::string& path);
+
+[[nodiscard]] std::string parent_of(std::string_view path);
+[[nodiscard]] std::string join(std::string_view folder, std::string_view name);
+[[nodiscard]] bool is_at_or_under(std::string_view path, std::string_view folder);
+// A path that leads to what this process has open under that number, even if it has no name.
+[[nodiscard]] std::string path_through(int file);
+[[nodiscard]] std::optional<std::string> read_link(const std::string& path);
+// Empty if there is no such folder.
+[[nodiscard]] std::vector<std::string> list_folder(const std::string& folder);
+
+[[nodiscard]] Descriptor open_file(const std::string& path, int flags);
+// Fewer bytes than `size` if the file ends first. `path` is for the error.
+[[nodiscard]] Bytes read_at(int file, std::uint64_t offset, std::size_t size,
+                            std::string_view path);
+void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path);
+void sync_file(int file, std::string_view path);
+// Syncs the regular file or the folder at `path`, if there is one that can be read.
+void sync_path(const std::string& path);
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,85 @@
+#pragma once
+
+#include "base/error.hpp"
+#include "base/ids.hpp"
+#include "snapshot/files/journal/log.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Name a job, and one of its hosts, in the names of a journal's files. The first starts the second.
+[[nodiscard]] std::string job_name(JobId job);
+[[nodiscard]] std::string writer_name(JobId job, NodeId host);
+
+// This node has been evicted, or the job is over. It must change no more files.
+class Fenced : public Error {
+ public:
+  Fenced() : Error("this node is no longer part of the job") {}
+};
+
+// A hidden folder with the undo records of one file system. It is on that file system, so a record
+// outlives a node, or a loss of power, exactly when its file does, and every node that can change
+// the file can read the record. Its members throw Error.
+//
+//   clock                    Its length is the time, by which all nodes' records are ordered.
+//   writer.WRITER            Empty until that node is fenced.
+//   VERSION/log.WRITER.N     What that node changed after that version.
+//   VERSION/kept.INODE       A hard link to a file that was removed.
+//   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
+//   claim.JOB.ROUND          Whoever creates it does that round's undo.
+//   progress.WRITER.ROUND    How far an undo has come.
+//
+// No node ever waits for another, since that one may be frozen.
+class Journal {
+ public:
+  // Makes the folder, unless another node has.
+  Journal(std::string folder, std::string writer, bool durable);
+
+  [[nodiscard]] const std::string& folder() const { return folder_; }
+  [[nodiscard]] const std::string& writer() const { return writer_; }
+  [[nodiscard]] bool is_networked() const { return networked_; }
+  // Whether a write has to be synced in order to outlive this node.
+  [[nodiscard]] bool is_synchronous() const { return networked_ || durable_; }
+
+  // Commits and closes the log. Later records come after `version`.
+  void start_log(std::uint64_t version);
+  // Read the old state first: that makes the record's time a true one.
+  void append(Entry entry, std::uint64_t call = 0);
+  // After this the recorded changes may go ahead. Throws Fenced.
+  void commit();
+  void commit(LogWriter& log) const;
+  // Gives the file behind `handle` a name in the journal, if the file system can.
+  [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
+
+  void check_fence() const;
+  // From now on no commit of that writer succeeds. All its earlier ones can be read.
+  void fence(const std::string& writer) const;
+
+  [[nodiscard]] std::vector<std::string> writers() const;
+  [[nodiscard]] std::string make_version_folder(std::uint64_t version) const;
+  // The folders of the versions from `first` up to, but without, `limit`.
+  [[nodiscard]] std::vector<std::string> versions(std::uint64_t first,
+                                                  std::uint64_t limit = UINT64_MAX) const;
+  // The paths of the files in `folder` whose names start with `prefix`.
+  [[nodiscard]] static std::vector<std::string> files_in(const std::string& folder,
+                                                         std::string_view prefix);
+  // The writer of the log at `path`.
+  [[nodiscard]] static std::string writer_of(std::string_view path);
+  [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
+
+ private:
+  [[nodiscard]] std::uint64_t tick() const;
+
+  std::string folder_;
+  std::string writer_;
+  bool durable_;
+  bool networked_ = false;
+  std::uint64_t version_ = 0;
+  std::uint64_t log_count_ = 0;
+  std::uint64_t time_ = 0;  // Of the last record.
+  std::optional<LogWriter> log_;
+};
+
+// Removes a folder with all that is in it, as far as it can. Other nodes may be doing the same.
+void remove_folder(const std::string& folder);
+
+}  // namespace tocsin::snapshot::files

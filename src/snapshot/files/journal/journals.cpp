@@ -1,0 +1,134 @@
+#include "snapshot/files/journal/journals.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <ranges>
+
+#include "base/checksum.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::string_view listing_prefix = "other.";
+
+bool is_kernel_interface(const std::string& path) {
+  return is_at_or_under(path, "/proc") || is_at_or_under(path, "/sys") ||
+         (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
+}
+
+}  // namespace
+
+std::string journal_name(JobId job) { return ".tocsin-undo-" + job_name(job); }
+
+Journals::Journals(const Settings& settings)
+    : writer_(writer_name(settings.job, settings.host)),
+      hidden_name_(journal_name(settings.job)),
+      durable_(settings.durable),
+      home_(&open_home(settings)) {
+  for (const std::string& path : settings.ignored) {
+    std::error_code unresolved;
+    const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, unresolved);
+    ignored_.push_back(unresolved ? path : resolved.string());
+    if (ignored_.back().size() > 1 && ignored_.back().ends_with('/')) ignored_.back().pop_back();
+  }
+  if (const auto status = cached_status_of(home_->folder())) by_device_[status->id.device] = home_;
+}
+
+// It is made now and never again, so a node that wakes after the job's end finds itself fenced.
+Journal& Journals::open_home(const Settings& settings) {
+  if (settings.durable || ::access(parent_of(settings.journal).c_str(), W_OK) == 0) {
+    return open(settings.journal);
+  }
+  std::error_code unusable;
+  const std::string temporary = std::filesystem::temp_directory_path(unusable);
+  return open(join(unusable ? "/tmp" : temporary, hidden_name_));
+}
+
+Journal& Journals::open(const std::string& folder) {
+  const auto [entry, is_new] = by_folder_.try_emplace(folder, folder, writer_, durable_);
+  if (is_new) entry->second.start_log(version_);
+  return entry->second;
+}
+
+bool Journals::is_ignored(const std::string& path) const {
+  const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
+  return !path.starts_with('/') || is_kernel_interface(path) ||
+         std::ranges::any_of(ignored_, covers);
+}
+
+Journal* Journals::journal_for(const std::string& path) {
+  if (is_ignored(path)) return nullptr;
+  for (const std::string& folder : by_folder_ | std::views::keys) {
+    if (!is_at_or_under(path, folder)) continue;
+    throw Error(fmt::format("it is changing {}, which holds the job's undo records", folder));
+  }
+  // The folder decides, because on an overlay a file's own device may be another.
+  std::string folder = parent_of(path);
+  std::optional<Status> status;
+  while (!(status = cached_status_of(folder)) && folder != "/") folder = parent_of(folder);
+  if (!status) throw_system_error("examine " + folder);
+  Journal*& journal = by_device_[status->id.device];
+  if (journal == nullptr) journal = &choose_for(folder, status->id.device);
+  return journal;
+}
+
+// The highest folder that can be written is the least likely to be moved or removed by the job.
+Journal& Journals::choose_for(const std::string& folder, std::uint64_t device) {
+  home_->check_fence();
+  std::string root = folder;
+  std::string highest;
+  for (;; root = parent_of(root)) {
+    if (::access(root.c_str(), W_OK) == 0 && (root != "/" || highest.empty())) highest = root;
+    const std::optional<Status> above = cached_status_of(parent_of(root));
+    if (root == "/" || !above || above->id.device != device) break;
+  }
+  if (highest.empty()) return *home_;
+
+  const std::string own = join(highest, hidden_name_);
+  const std::string agreed = list(root, own);
+  // Another host may have a disk of its own at the same place, with other folders on it.
+  const std::optional<Status> holder = cached_status_of(parent_of(agreed));
+  const bool is_usable =
+      holder && holder->id.device == device && ::access(parent_of(agreed).c_str(), W_OK) == 0;
+  return open(is_usable ? agreed : list(own, own));
+}
+
+// Returns the journal that was listed first under `key`.
+std::string Journals::list(const std::string& key, const std::string& folder) {
+  const std::string entry =
+      join(home_->folder(),
+           fmt::format("{}{:016x}", listing_prefix, checksum(std::as_bytes(std::span(key)))));
+  if (::symlink(folder.c_str(), entry.c_str()) != 0 && errno != EEXIST) {
+    throw_system_error("make " + entry);
+  }
+  if (durable_) sync_path(home_->folder());
+  const std::optional<std::string> listed = status_of(entry) ? read_link(entry) : std::nullopt;
+  if (!listed) throw_system_error("read " + entry);
+  return *listed;
+}
+
+void Journals::open_listed() {
+  for (const std::string& entry : Journal::files_in(home_->folder(), listing_prefix)) {
+    const std::optional<std::string> folder = read_link(entry);
+    if (folder && status_of(*folder)) open(*folder);
+  }
+}
+
+void Journals::start_logs(std::uint64_t version) {
+  version_ = version;
+  for (Journal& journal : by_folder_ | std::views::values) journal.start_log(version);
+}
+
+void Journals::remove_all() {
+  start_logs(version_);  // NFS cannot remove a file that is open.
+  for (const std::string& entry : Journal::files_in(home_->folder(), listing_prefix)) {
+    const std::optional<std::string> folder = read_link(entry);
+    const std::optional<Status> status = folder ? status_of(*folder) : std::nullopt;
+    if (status && status->is_folder()) remove_folder(*folder);
+  }
+  for (const std::string& folder : by_folder_ | std::views::keys) remove_folder(folder);
+}
+
+}  // namespace tocsin::snapshot::files

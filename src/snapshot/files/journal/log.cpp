@@ -1,0 +1,92 @@
+#include "snapshot/files/journal/log.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <cstring>
+
+#include "base/checksum.hpp"
+#include "base/error.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+struct FrameHeader {
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+};
+
+constexpr std::size_t record_size_max = 4 * old_bytes_max;
+
+}  // namespace
+
+LogWriter::LogWriter(std::string path, bool synchronous)
+    : path_(std::move(path)),
+      synchronous_(synchronous),
+      file_(open_file(path_, O_WRONLY | O_CREAT | O_EXCL)) {
+  if (synchronous_) sync_path(parent_of(path_));
+}
+
+void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
+  Bytes frame(sizeof(FrameHeader));
+  wire::Writer(frame).put(Record{time, call, committed_, std::move(entry)});
+  const ByteView record = ByteView(frame).subspan(sizeof(FrameHeader));
+  const FrameHeader header{record.size(), checksum(record)};
+  std::memcpy(frame.data(), &header, sizeof header);
+  write_at(file_.get(), size_, frame, path_);
+  size_ += frame.size();
+}
+
+void LogWriter::commit() {
+  if (synchronous_ && committed_ < size_) sync_file(file_.get(), path_);
+  committed_before_ = std::exchange(committed_, size_);
+}
+
+void LogWriter::retract() {
+  size_ = committed_ = committed_before_;
+  checked(::ftruncate(file_.get(), size_), "shorten " + path_);
+}
+
+LogReader::LogReader(std::string path) : path_(std::move(path)), file_(open_file(path_, O_RDONLY)) {
+  std::ignore = status_of(file_.get());  // A size that this node has cached would hide records.
+}
+
+void LogReader::for_each(const std::function<void(Record, std::uint64_t)>& visit) const {
+  std::optional<std::uint64_t> torn_at;
+  std::uint64_t offset = 0;
+  while (std::optional<Frame> frame = frame_at(offset)) {
+    if (!frame->record) {
+      torn_at = torn_at.value_or(offset);
+    } else if (!torn_at) {
+      visit(std::move(*frame->record), offset);
+    } else if (frame->record->committed > *torn_at) {
+      throw_damaged();
+    }
+    offset = frame->end;
+  }
+}
+
+Record LogReader::record_at(std::uint64_t offset) const {
+  std::optional<Frame> frame = frame_at(offset);
+  if (!frame || !frame->record) throw_damaged();
+  return std::move(*frame->record);
+}
+
+std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const {
+  FrameHeader header;
+  const Bytes front = read_at(file_.get(), offset, sizeof header, path_);
+  if (front.size() < sizeof header) return std::nullopt;
+  std::memcpy(&header, front.data(), sizeof header);
+  if (header.size == 0 || header.size > record_size_max) return std::nullopt;
+
+  const Bytes bytes = read_at(file_.get(), offset + sizeof header, header.size, path_);
+  const bool is_whole = checksum(bytes) == header.checksum;
+  return Frame{is_whole ? wire::decode<Record>(bytes) : std::nullopt,
+               offset + sizeof header + header.size};
+}
+
+void LogReader::throw_damaged() const {
+  throw Error(fmt::format("the undo log {} is damaged", path_));
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,56 @@
+// A log is a file of records that one process appends to. Each has a size and a checksum in front.
+#pragma once
+
+#include <functional>
+
+#include "snapshot/files/journal/records.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The most that an OldBytes record holds.
+inline constexpr std::size_t old_bytes_max = 1 << 20;
+
+// Throws Error.
+class LogWriter {
+ public:
+  // If `synchronous`, a commit reaches the disk or the file server.
+  LogWriter(std::string path, bool synchronous);
+
+  void append(std::uint64_t time, std::uint64_t call, Entry entry);
+  void commit();
+  // Takes back the records that were committed last.
+  void retract();
+
+ private:
+  std::string path_;
+  bool synchronous_;
+  Descriptor file_;
+  std::uint64_t size_ = 0;
+  std::uint64_t committed_ = 0;
+  std::uint64_t committed_before_ = 0;
+};
+
+// Throws Error.
+class LogReader {
+ public:
+  explicit LogReader(std::string path);
+
+  // Visits the records, each with its offset, up to the first that a crash has torn. Throws if one
+  // that had been committed is damaged.
+  void for_each(const std::function<void(Record, std::uint64_t offset)>& visit) const;
+  [[nodiscard]] Record record_at(std::uint64_t offset) const;
+
+ private:
+  struct Frame {
+    std::optional<Record> record;  // Empty if it is damaged.
+    std::uint64_t end = 0;
+  };
+
+  [[nodiscard]] std::optional<Frame> frame_at(std::uint64_t offset) const;
+  [[noreturn]] void throw_damaged() const;
+
+  std::string path_;
+  Descriptor file_;
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,112 @@
+// What an agent and its tracer say to each other. The tracer answers every request, in order.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "base/ids.hpp"
+#include "base/wire.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The first message to the tracer.
+struct Settings {
+  JobId job{};
+  NodeId host{};
+  // The absolute path of the journal: the same folder on every node, if they share one.
+  std::string journal;
+  bool durable = false;              // The journal must survive a loss of power.
+  std::vector<std::string> ignored;  // Files at or under these paths are not rolled back.
+
+  static auto fields(auto& self) {
+    return std::tie(self.job, self.host, self.journal, self.durable, self.ignored);
+  }
+};
+
+struct LostHost {
+  NodeId host{};
+  bool may_wake = true;  // False if its processes are known to be dead.
+
+  static auto fields(auto& self) { return std::tie(self.host, self.may_wake); }
+};
+
+// Changes from now on come after `version`. No rank may run until every node has answered. The
+// answer has a manifest.
+struct Cut {
+  std::uint64_t version = 0;
+
+  static auto fields(auto& self) { return std::tie(self.version); }
+};
+
+// Makes all that was written before the last cut survive a loss of power, if the journal is
+// durable. Ranks may run meanwhile.
+struct Sync {};
+
+// Completes this node's part of the journal, for a rollback to `version`. No watched process may
+// change a file between this and the end of the undo. The answer has warnings.
+// Later changes come after `version`, so send it also before a rollback starts any process.
+struct Quiesce {
+  std::uint64_t version = 0;
+
+  static auto fields(auto& self) { return std::tie(self.version); }
+};
+
+// Takes the files back to `version`. Every live node sends this once all have quiesced, and the
+// files are right once all have answered. An undo that was interrupted is continued by the next.
+struct Undo {
+  std::uint64_t version = 0;
+  std::uint64_t round = 0;       // The same on every node, and new for each undo of a job.
+  std::vector<LostHost> lost;    // Every host that the job has lost so far.
+  std::vector<Bytes> manifests;  // From that version's cut, of the nodes whose ranks now run here.
+
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.round, self.lost, self.manifests);
+  }
+};
+
+// Drops what this node has cached of the files that another has undone. It follows the undo.
+struct Refresh {};
+
+// No rollback will go to a version before this one.
+struct Forget {
+  std::uint64_t version = 0;
+
+  static auto fields(auto& self) { return std::tie(self.version); }
+};
+
+// There will be no more rollbacks, so the journal is removed.
+struct Finish {};
+
+using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Forget, Finish>;
+
+struct Answer {
+  std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
+  std::vector<std::string> warnings;
+  Bytes manifest;  // Where this node has written. It belongs in the version.
+
+  static auto fields(auto& self) { return std::tie(self.error, self.warnings, self.manifest); }
+};
+
+// A process has begun a call that could not be undone. It is held there until it is killed.
+struct Refusal {
+  int pid = 0;
+  std::string reason;
+
+  static auto fields(auto& self) { return std::tie(self.pid, self.reason); }
+};
+
+// A signal has stopped a process, or continued it. /proc does not tell this from a trapped call.
+struct JobControl {
+  int pid = 0;
+  bool stopped = false;
+
+  static auto fields(auto& self) { return std::tie(self.pid, self.stopped); }
+};
+
+using Report = std::variant<Answer, Refusal, JobControl>;
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,129 @@
+#include "snapshot/files/node_files.hpp"
+
+#include <fmt/format.h>
+
+#include <cstdio>
+#include <fstream>
+#include <ranges>
+#include <sstream>
+
+#include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/undo.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
+  std::set<std::uint64_t> inodes;
+  std::ifstream maps(fmt::format("/proc/{}/maps", process));
+  for (std::string line; std::getline(maps, line);) {
+    std::string range, permissions, offset, device;
+    std::uint64_t inode = 0;
+    std::istringstream(line) >> range >> permissions >> offset >> device >> inode;
+    if (permissions.ends_with('s')) inodes.insert(inode);
+  }
+  return inodes;
+}
+
+}  // namespace
+
+NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report)
+    : job_(settings.job),
+      journals_(settings),
+      inputs_(journals_),
+      outputs_(settings.durable),
+      recorder_(journals_,
+                [this](const Journal& journal, const std::string& path) {
+                  inputs_.on_changed_by_job(path);
+                  outputs_.on_change(journal, path);
+                }),
+      tracer_(recorder_,
+              {.on_refusal = report,
+               .on_job_control = report,
+               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); }}) {}
+
+bool NodeFiles::can_serve(const Request& request) const {
+  return tracer_.is_idle() ||
+         !(std::holds_alternative<Cut>(request) || std::holds_alternative<Quiesce>(request));
+}
+
+NodeFiles::Work NodeFiles::serve(const Request& request) {
+  return std::visit([this](const auto& kind) { return on(kind); }, request);
+}
+
+NodeFiles::Work NodeFiles::on(const Cut& cut) {
+  const std::multimap<std::uint64_t, Descriptor> mapped = contents().end_all();
+  unsynced_.merge(outputs_.take_unsynced());
+  journals_.start_logs(cut.version);
+  inputs_.start_version(cut.version);
+  for (const pid_t process : tracer_.processes()) carry_over(process, mapped);
+  return {.answer = {.manifest = outputs_.manifest(journals_.home().writer())}};
+}
+
+// What a process has open or mapped, it can use in the new version with no call that is trapped.
+void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped) {
+  const std::string descriptors = fmt::format("/proc/{}/fd", process);
+  // A process that has exited, but has not been waited for, refuses to be listed.
+  if (::access(descriptors.c_str(), R_OK) != 0) return;
+  for (const std::string& number : list_folder(descriptors)) {
+    if (const auto path = read_link(join(descriptors, number))) inputs_.on_opened(*path);
+  }
+  if (mapped.empty()) return;
+  const std::set<std::uint64_t> inodes = inodes_mapped_shared(process);
+  for (const auto& [inode, handle] : mapped) {
+    if (inodes.contains(inode)) contents().before_mapping(path_through(handle.get()));
+  }
+}
+
+NodeFiles::Work NodeFiles::on(const Sync&) {
+  return {.rest = [paths = std::exchange(unsynced_, {})] { sync_outputs(paths); }};
+}
+
+NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
+  contents().end_all();
+  journals_.start_logs(quiesce.version);
+  Work work;
+  for (const std::string& path : inputs_.take_changed(quiesce.version)) {
+    work.answer.warnings.push_back(
+        fmt::format("somebody else has changed {} since the job opened it, and the job will now "
+                    "read it as it is",
+                    path));
+  }
+  inputs_.start_version(quiesce.version);
+  return work;
+}
+
+NodeFiles::Work NodeFiles::on(const Undo& request) {
+  for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
+  journals_.open_listed();
+  for (Journal& journal : journals_.opened() | std::views::values) undo(journal, job_, request);
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const Refresh&) {
+  for (const auto& [folder, journal] : journals_.opened()) {
+    if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
+  }
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const Forget& forget) {
+  inputs_.forget_before(forget.version);
+  std::vector<std::string> folders;
+  for (const Journal& journal : journals_.opened() | std::views::values) {
+    for (const std::string& folder : journal.versions(0, forget.version)) {
+      // Of the nodes that share the journal, one succeeds.
+      folders.push_back(folder + ".forgotten");
+      if (::rename(folder.c_str(), folders.back().c_str()) != 0) folders.pop_back();
+    }
+  }
+  if (folders.empty()) return {};
+  return {.rest = [folders] { std::ranges::for_each(folders, remove_folder); }};
+}
+
+NodeFiles::Work NodeFiles::on(const Finish&) {
+  journals_.remove_all();
+  return {};
+}
+
+}  // namespace tocsin::snapshot::files

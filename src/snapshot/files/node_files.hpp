@@ -1,0 +1,50 @@
+#pragma once
+
+#include "snapshot/files/recording/inputs.hpp"
+#include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/tracing/tracer.hpp"
+
+namespace tocsin::snapshot::files {
+
+// All that the tracer's process knows of one node's files, and what it does for each request.
+class NodeFiles {
+ public:
+  struct Work {
+    Answer answer;
+    // If set, it has to run before the answer is sent. It may take long, and may run on another
+    // thread while the tracer goes on. It throws Error.
+    std::function<void()> rest;
+  };
+
+  // `report` gets refusals and job control. Throws Error.
+  NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report);
+
+  [[nodiscard]] Tracer& tracer() { return tracer_; }
+  [[nodiscard]] Contents& contents() { return recorder_.contents(); }
+  // False while the request has to wait for a call that is under way.
+  [[nodiscard]] bool can_serve(const Request& request) const;
+  // Throws Error.
+  [[nodiscard]] Work serve(const Request& request);
+
+ private:
+  Work on(const Cut& cut);
+  Work on(const Sync& sync);
+  Work on(const Quiesce& quiesce);
+  Work on(const Undo& request);
+  Work on(const Refresh& refresh);
+  Work on(const Forget& forget);
+  Work on(const Finish& finish);
+
+  void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped);
+
+  JobId job_;
+  Journals journals_;
+  Inputs inputs_;
+  Outputs outputs_;
+  Recorder recorder_;
+  Tracer tracer_;
+  std::set<std::string> unsynced_;                           // Changed before the last cut.
+  std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,71 @@
+// What a system call is about to do to files, whichever of the many calls it is.
+//
+// A `path` is absolute, with no symbolic link before its last part. A `file` is such a path, or
+// else a descriptor of the process, as /proc/TID/fd/NUMBER.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <string>
+#include <variant>
+
+namespace tocsin::snapshot::files::change {
+
+inline constexpr std::uint64_t to_the_end = UINT64_MAX;
+
+struct Write {
+  std::string file;
+  // Where the write starts, or `to_the_end` if it appends. It is asked only if old bytes are at
+  // risk, because it takes a read of /proc.
+  std::function<std::uint64_t()> offset;
+  std::uint64_t size = 0;
+};
+
+struct Truncate {
+  std::string file;
+  std::uint64_t size = 0;
+};
+
+// A shared mapping, through which the process may write at any time.
+struct Map {
+  std::string file;
+};
+
+struct Open {
+  std::string file;
+  int flags = 0;
+};
+
+// Makes a folder, a link or a special file.
+struct Create {
+  std::string path;
+};
+
+struct Remove {
+  std::string path;
+};
+
+struct Rename {
+  std::string path;
+  std::string to;
+  bool exchanges = false;
+};
+
+// Of the mode or the owner.
+struct SetAttributes {
+  std::string file;
+};
+
+struct SetTimes {
+  std::string file;
+};
+
+struct SetExtendedAttribute {
+  std::string file;
+  std::string name;
+};
+
+using Change = std::variant<Write, Truncate, Map, Open, Create, Remove, Rename, SetAttributes,
+                            SetTimes, SetExtendedAttribute>;
+
+}  // namespace tocsin::snapshot::files::change

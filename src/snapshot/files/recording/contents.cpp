@@ -1,0 +1,198 @@
+#include "snapshot/files/recording/contents.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// More is saved than one write needs, so that the next few need no record. The amount grows with
+// what has been saved of the file.
+constexpr std::uint64_t granule_min = 64 << 10;
+constexpr std::uint64_t granule_max = 4 << 20;
+// A file that is changed between this node's writes so often is shared with other nodes.
+constexpr unsigned interruptions_max = 16;
+// Each burst holds a descriptor.
+constexpr std::size_t bursts_max = 512;
+
+std::uint64_t saturated_sum(std::uint64_t first, std::uint64_t second) {
+  return first + std::min(second, UINT64_MAX - first);
+}
+
+}  // namespace
+
+bool Contents::File::is_exact() const {
+  return !journal->is_networked() && !is_mapped && interruption_count < interruptions_max;
+}
+
+Contents::Contents(Journals& journals, std::function<void(Journal&, const std::string&)> on_burst)
+    : journals_(journals), on_burst_(std::move(on_burst)) {
+  for (const int stream : {STDOUT_FILENO, STDERR_FILENO}) {
+    if (const auto status = cached_status_of(path_through(stream))) own_output_.insert(status->id);
+  }
+}
+
+std::optional<FileId> Contents::before_write(const std::string& file,
+                                             const std::function<std::uint64_t()>& offset,
+                                             std::uint64_t size) {
+  FileId id;
+  File* state = continue_burst(file, id);
+  if (state == nullptr) return std::nullopt;
+  // A write under way through the same descriptor may yet move the offset.
+  state->bytes_under_way = saturated_sum(state->bytes_under_way, size);
+  if (!state->saved.contains({0, state->first_size})) {
+    const std::uint64_t begin = offset();
+    save(*state, {begin, saturated_sum(begin, state->bytes_under_way)});
+  }
+  ++state->writes_under_way;
+  return id;
+}
+
+void Contents::after_write(FileId id) {
+  File& file = files_.at(id);
+  if (--file.writes_under_way == 0) file.bytes_under_way = 0;
+  file.last_write = Clock::now();
+  if (const auto status = cached_status_of(file.handle.get())) file.last_stamp = status->stamp;
+  file.times.add(file.last_stamp.modified_ns);
+}
+
+void Contents::before_mapping(const std::string& file) {
+  FileId id;
+  File* state = continue_burst(file, id);
+  if (state == nullptr) return;
+  save(*state, {0, state->first_size});
+  state->is_mapped = true;
+}
+
+void Contents::before_removal(const std::string& file) {
+  FileId id;
+  File* state = continue_burst(file, id);
+  if (state == nullptr) return;
+  save(*state, {0, state->first_size});
+  end_burst_if_idle(id);
+}
+
+void Contents::identify(const std::string& file) {
+  FileId id;
+  if (continue_burst(file, id) != nullptr) end_burst_if_idle(id);
+}
+
+void Contents::on_created(const std::string& file) {
+  FileId id;
+  if (File* state = continue_burst(file, id)) {
+    state->is_new = true;
+    state->first_size = 0;  // The inode may have been another file's.
+  }
+}
+
+bool Contents::is_new(FileId id) const {
+  const auto found = files_.find(id);
+  return found != files_.end() && found->second.is_new;
+}
+
+Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
+  const std::optional<Status> status = examine(file);
+  if (!status || !status->is_regular() || own_output_.contains(status->id)) return nullptr;
+  id = status->id;
+  if (bursting_.contains(id)) {
+    File& state = files_.at(id);
+    if (!state.is_exact() || state.writes_under_way > 0 || status->stamp == state.last_stamp) {
+      return &state;
+    }
+    // Only the undo can tell whether the change was another node's, or somebody else's.
+    end_burst(id);
+    ++state.interruption_count;
+  }
+  return start_burst(file, id);
+}
+
+Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
+  if (bursting_.size() >= bursts_max) end_idle_bursts(Instant::max());
+  std::optional<Target> target = find_target(file, journals_);
+  if (!target || !target->status.is_regular()) return nullptr;
+  const Status& status = target->status;
+  id = status.id;
+  target->journal->append(BurstStart{.path = target->path,
+                                     .inode = id.inode,
+                                     .before = status.stamp,
+                                     .has_other_names = !target->is_removed && status.links > 1});
+  target->journal->commit();
+  if (!target->is_removed) on_burst_(*target->journal, target->path);
+
+  File& state = files_.try_emplace(id, File{.first_size = status.stamp.size}).first->second;
+  state.journal = target->journal;
+  state.handle = std::move(target->handle);
+  state.last_stamp = status.stamp;
+  state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
+  state.last_write = Clock::now();
+  bursting_.insert(id);
+  return &state;
+}
+
+void Contents::save(File& file, Extent extent) {
+  extent.end = std::min(extent.end, file.first_size);
+  if (file.saved.contains(extent)) return;
+  const std::uint64_t granule = std::clamp(file.saved_size, granule_min, granule_max);
+  extent = {extent.begin - extent.begin % granule_min,
+            std::min(std::max(extent.end, extent.begin + granule), file.first_size)};
+
+  const std::optional<Target> target = find_target(path_through(file.handle.get()), journals_);
+  if (!target) return;
+  // Opening it anew makes NFS drop what it has cached from before another node's writes.
+  const Descriptor source(::open(path_through(file.handle.get()).c_str(), O_RDONLY | O_CLOEXEC));
+  if (!source) throw_system_error("read the old contents of " + target->path);
+  for (const Extent& part : file.saved.add(extent)) {
+    for (std::uint64_t offset = part.begin; offset < part.end; offset += old_bytes_max) {
+      const std::size_t size = std::min<std::uint64_t>(part.end - offset, old_bytes_max);
+      Bytes bytes = read_at(source.get(), offset, size, target->path);
+      if (bytes.empty()) break;
+      file.saved_size += bytes.size();
+      file.journal->append(
+          OldBytes{target->path, target->status.id.inode, offset, std::move(bytes)});
+    }
+  }
+  file.journal->commit();
+}
+
+void Contents::end_burst_if_idle(FileId id) {
+  const File& file = files_.at(id);
+  if (file.writes_under_way == 0 && !file.is_mapped) end_burst(id);
+}
+
+// Once a burst has ended, none of it is in this node's cache, and no more of it can follow.
+void Contents::end_burst(FileId id) {
+  File& file = files_.at(id);
+  const Descriptor handle = std::move(file.handle);
+  bursting_.erase(id);
+  if (file.journal->is_networked()) sync_path(path_through(handle.get()));
+  BurstEnd end{id.inode, file.last_stamp, file.is_exact(), file.last_stamp.size, file.times};
+  file.is_mapped = false;
+  if (!end.is_exact) {
+    const std::optional<Status> status = status_of(handle.get());
+    if (!status) return;  // Another node has removed it.
+    end.after = status->stamp;
+    end.times.add(end.after.modified_ns);
+  }
+  file.journal->append(end);
+}
+
+void Contents::end_idle_bursts(Instant now) {
+  for (const FileId id : std::set(bursting_)) {
+    if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
+  }
+}
+
+std::multimap<std::uint64_t, Descriptor> Contents::end_all() {
+  std::multimap<std::uint64_t, Descriptor> mapped;
+  for (const FileId id : std::set(bursting_)) {
+    const File& file = files_.at(id);
+    if (file.is_mapped)
+      mapped.emplace(id.inode, open_file(path_through(file.handle.get()), O_PATH));
+    end_burst(id);
+  }
+  files_.clear();
+  return mapped;
+}
+
+}  // namespace tocsin::snapshot::files

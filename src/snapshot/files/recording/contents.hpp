@@ -1,0 +1,80 @@
+#pragma once
+
+#include <functional>
+#include <map>
+#include <set>
+
+#include "base/time.hpp"
+#include "snapshot/files/recording/extents.hpp"
+#include "snapshot/files/recording/target.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Records the old contents of regular files, between one cut and the next. Each byte is saved once,
+// and only if the file had it when this node first changed the file. So a file that is new or only
+// grows costs two small records for each burst of writes. Members throw Error.
+class Contents {
+ public:
+  // A burst ends when its file has been left alone for this long.
+  static constexpr Duration idle_time = 1s;
+
+  // `on_burst` gets the path of each file at which a burst starts.
+  Contents(Journals& journals, std::function<void(Journal&, const std::string& path)> on_burst);
+
+  // Saves what is at risk. Unless the result is empty, pass it to `after_write` when the call has
+  // returned. `offset` and `size` are as in change::Write.
+  [[nodiscard]] std::optional<FileId> before_write(const std::string& file,
+                                                   const std::function<std::uint64_t()>& offset,
+                                                   std::uint64_t size);
+  void after_write(FileId id);
+  // Saves the whole file, whose burst then lasts until `end_all`.
+  void before_mapping(const std::string& file);
+  // Saves the whole file, which is about to be removed and cannot be kept.
+  void before_removal(const std::string& file);
+  // Records what the file is like now, so that it can be told from somebody else's by any name.
+  void identify(const std::string& file);
+  void on_created(const std::string& file);
+
+  [[nodiscard]] bool is_new(FileId id) const;
+  [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
+  void end_idle_bursts(Instant now);
+  // Also forgets what has been saved. No write may be under way. Returns a handle of each file that
+  // has been mapped, by its inode.
+  std::multimap<std::uint64_t, Descriptor> end_all();
+
+ private:
+  struct File {
+    Journal* journal = nullptr;
+    std::uint64_t first_size = 0;
+    bool is_new = false;
+    Extents saved;
+    std::uint64_t saved_size = 0;
+
+    // These are about the burst, which lasts for as long as `handle` is open.
+    Descriptor handle;
+    Stamp last_stamp;  // As this node's last write left the file.
+    TimeRange times;
+    Instant last_write;
+    bool is_mapped = false;
+    unsigned interruption_count = 0;
+    unsigned writes_under_way = 0;
+    std::uint64_t bytes_under_way = 0;
+
+    // Whether a stamp other than `last_stamp` ends the burst. NFS sets the time when it flushes.
+    [[nodiscard]] bool is_exact() const;
+  };
+
+  File* continue_burst(const std::string& file, FileId& id);
+  File* start_burst(const std::string& file, FileId& id);
+  void save(File& file, Extent extent);
+  void end_burst_if_idle(FileId id);
+  void end_burst(FileId id);
+
+  Journals& journals_;
+  std::function<void(Journal&, const std::string&)> on_burst_;
+  std::set<FileId> own_output_;  // What mpiexec's output is redirected to. It is not rolled back.
+  std::map<FileId, File> files_;
+  std::set<FileId> bursting_;
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,195 @@
+#include "snapshot/files/recording/recorder.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <linux/limits.h>
+#include <sys/xattr.h>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+std::optional<std::string> extended_attribute(const std::string& path, const std::string& name) {
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = ::lgetxattr(path.c_str(), name.c_str(), value.data(), value.size());
+  if (size < 0) return std::nullopt;
+  value.resize(size);
+  return value;
+}
+
+}  // namespace
+
+Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::string&)> on_change)
+    : journals_(journals), on_change_(std::move(on_change)), contents_(journals, on_change_) {}
+
+bool Recorder::must_wait(const change::Change& change) const {
+  return is_in_call_by_path_ && !std::holds_alternative<change::Write>(change);
+}
+
+Recorder::Call Recorder::before(const change::Change& change) {
+  Call call;
+  try {
+    std::visit([&](const auto& kind) { record(kind, call); }, change);
+    if (call.journal != nullptr) call.journal->commit();
+  } catch (const Error&) {
+    if (call.written) contents_.after_write(*call.written);
+    throw;
+  }
+  is_in_call_by_path_ = is_in_call_by_path_ || call.journal != nullptr;
+  return call;
+}
+
+void Recorder::after(const Call& call, bool failed) {
+  if (call.journal != nullptr) is_in_call_by_path_ = false;
+  if (call.written) contents_.after_write(*call.written);
+  if (call.journal == nullptr) return;
+  if (call.may_create && !failed) after_creation(call);
+  call.journal->append(CallEnd{failed}, call.number);
+  // After a loss of power no call is still under way, so only other hosts need this at once.
+  if (call.journal->is_networked()) call.journal->commit();
+}
+
+void Recorder::after_creation(const Call& call) {
+  const std::string& path = *call.may_create;
+  const std::optional<Status> status = status_of(path);
+  if (!status || !status->is_regular() || status->id == call.found) return;
+  if (!call.opens || status->stamp.size > 0) return contents_.identify(path);
+  // The file that the call was expected to open has been removed meanwhile, by another node.
+  if (call.found) call.journal->append(Created{path}, call.number);
+  contents_.on_created(path);
+}
+
+bool Recorder::start_call(const std::string& path, Call& call) {
+  call.journal = journals_.journal_for(path);
+  if (call.journal == nullptr) return false;
+  call.number = ++call_count_;
+  call.journal->append(CallStart{path}, call.number);
+  on_change_(*call.journal, path);
+  return true;
+}
+
+void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
+  if (!file.starts_with("/proc/")) start_call(file, call);
+}
+
+void Recorder::record(const change::Write& write, Call& call) {
+  call.written = contents_.before_write(write.file, write.offset, write.size);
+}
+
+void Recorder::record(const change::Truncate& truncate, Call& call) {
+  call.written = contents_.before_write(
+      truncate.file, [&] { return truncate.size; }, change::to_the_end);
+  if (call.written) start_call_if_by_path(truncate.file, call);
+}
+
+void Recorder::record(const change::Map& map, Call&) { contents_.before_mapping(map.file); }
+
+void Recorder::record(const change::Open& open, Call& call) {
+  if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
+  if (!open.file.starts_with("/proc/") && journals_.is_ignored(open.file)) return;
+  const std::optional<Status> found =
+      open.file.starts_with("/proc/") ? examine(open.file) : status_of(open.file);
+  if (found && (!found->is_regular() || (open.flags & O_EXCL) != 0)) return;
+  if (found && (open.flags & O_TRUNC) != 0) record(change::Truncate{open.file, 0}, call);
+  if ((open.flags & O_CREAT) == 0) {
+    // A node that has been fenced must not reach the copy that replaced a file of its own.
+    if (found) journals_.home().check_fence();
+    return;
+  }
+  if (call.journal == nullptr && !start_call(open.file, call)) return;
+  call.may_create = open.file;
+  call.opens = true;
+  if (found) {
+    call.found = found->id;
+  } else {
+    call.journal->append(Created{open.file}, call.number);
+  }
+}
+
+void Recorder::record(const change::Create& create, Call& call) {
+  if (status_of(create.path) || !start_call(create.path, call)) return;
+  call.may_create = create.path;
+  call.journal->append(Created{create.path}, call.number);
+}
+
+void Recorder::record(const change::Remove& remove, Call& call) {
+  if (status_of(remove.path) && start_call(remove.path, call))
+    record_removal(remove.path, call, Keep::a_link);
+}
+
+void Recorder::record_removal(const std::string& path, const Call& call, Keep keep) {
+  const std::optional<Target> target = find_target(path, journals_);
+  if (!target || target->is_removed) return;
+  const Status& status = target->status;
+  Removed removed{.path = path, .attributes = status.attributes};
+  if (status.is_symbolic_link()) removed.target = read_link(path).value_or("");
+  if (keep == Keep::a_link && !status.is_folder() && !contents_.is_new(status.id)) {
+    removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
+  }
+  if (status.is_regular() && removed.kept) contents_.identify(path);
+  if (status.is_regular() && !removed.kept) contents_.before_removal(path);
+  call.journal->append(std::move(removed), call.number);
+}
+
+void Recorder::record(const change::Rename& rename, Call& call) {
+  const std::optional<Status> moved = status_of(rename.path);
+  const std::optional<Status> replaced = status_of(rename.to);
+  if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
+  for (const auto& [folder, journal] : journals_.opened()) {
+    if (!is_at_or_under(folder, rename.path)) continue;
+    throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));
+  }
+  if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
+  if (!moved->is_folder() && !rename.exchanges) {
+    // Across the edge of --protect-ignore, a file just appears or disappears.
+    if (journals_.is_ignored(rename.to)) return record_removal(rename.path, call, Keep::a_copy);
+    if (journals_.is_ignored(rename.path)) {
+      if (replaced) record_removal(rename.to, call, Keep::a_link);
+      call.may_create = rename.to;
+      return call.journal->append(Created{rename.to}, call.number);
+    }
+  }
+  on_change_(*call.journal, rename.path);
+  if (moved->is_regular()) contents_.identify(rename.path);
+
+  const auto append = [&](const std::string& from, const std::string& to) {
+    call.journal->append(Renamed{from, to}, call.number);
+  };
+  if (rename.exchanges) {
+    if (replaced->is_regular()) contents_.identify(rename.to);
+    // Undone as three renames, since each of those shows whether it has been undone already.
+    const std::string aside = join(parent_of(rename.path), ".tocsin-exchange");
+    append(rename.path, aside);
+    append(rename.to, rename.path);
+    append(aside, rename.to);
+    return;
+  }
+  if (replaced) record_removal(rename.to, call, Keep::a_link);
+  append(rename.path, rename.to);
+}
+
+void Recorder::record(const change::SetAttributes& set, Call& call) {
+  const std::optional<Target> target = find_target(set.file, journals_);
+  if (!target) return;
+  target->journal->append(OldAttributes{target->path, target->status.attributes});
+  target->journal->commit();
+  start_call_if_by_path(set.file, call);
+}
+
+void Recorder::record(const change::SetTimes& set, Call& call) {
+  call.written = contents_.before_write(
+      set.file, [] { return change::to_the_end; }, 0);
+  if (call.written) start_call_if_by_path(set.file, call);
+}
+
+void Recorder::record(const change::SetExtendedAttribute& set, Call& call) {
+  const std::optional<Target> target = find_target(set.file, journals_);
+  if (!target) return;
+  // An access control list is an extended attribute, and setting one changes the mode too.
+  target->journal->append(OldAttributes{target->path, target->status.attributes});
+  target->journal->append(
+      OldExtendedAttribute{target->path, set.name, extended_attribute(target->path, set.name)});
+  target->journal->commit();
+  start_call_if_by_path(set.file, call);
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,64 @@
+#pragma once
+
+#include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/contents.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Logs how to undo each change before it happens. Members throw Error if they cannot, and then the
+// change must not happen.
+class Recorder {
+ public:
+  // What has to be completed once a call has returned.
+  struct Call {
+    std::optional<FileId> written;
+    // The rest is for calls by path.
+    Journal* journal = nullptr;
+    std::uint64_t number = 0;
+    std::optional<std::string> may_create;
+    std::optional<FileId> found;  // What was at `may_create` before the call.
+    bool opens = false;
+
+    [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
+  };
+
+  // `on_change` gets each path at which the job changes something, though not for each change.
+  Recorder(Journals& journals, std::function<void(Journal&, const std::string& path)> on_change);
+
+  // Calls by path run one at a time, or one could change what another's record has described.
+  [[nodiscard]] bool must_wait(const change::Change& change) const;
+  // Unless the result is empty, pass it to `after`.
+  [[nodiscard]] Call before(const change::Change& change);
+  // `failed` is false also if the process died before its call was seen to return.
+  void after(const Call& call, bool failed);
+
+  [[nodiscard]] Contents& contents() { return contents_; }
+
+ private:
+  // How a removed file is kept. A copy is also made where a link cannot be.
+  enum class Keep { a_link, a_copy };
+
+  void record(const change::Write& write, Call& call);
+  void record(const change::Truncate& truncate, Call& call);
+  void record(const change::Map& map, Call& call);
+  void record(const change::Open& open, Call& call);
+  void record(const change::Create& create, Call& call);
+  void record(const change::Remove& remove, Call& call);
+  void record(const change::Rename& rename, Call& call);
+  void record(const change::SetAttributes& set, Call& call);
+  void record(const change::SetTimes& set, Call& call);
+  void record(const change::SetExtendedAttribute& set, Call& call);
+
+  bool start_call(const std::string& path, Call& call);
+  void start_call_if_by_path(const std::string& file, Call& call);
+  void record_removal(const std::string& path, const Call& call, Keep keep);
+  void after_creation(const Call& call);
+
+  Journals& journals_;
+  std::function<void(Journal&, const std::string&)> on_change_;
+  Contents contents_;
+  std::uint64_t call_count_ = 0;
+  bool is_in_call_by_path_ = false;
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,60 @@
+#include "snapshot/files/recording/target.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+bool is_descriptor(const std::string& file) { return file.starts_with("/proc/"); }
+
+// NFS and FUSE remove a file that is open by giving it such a name, until it is closed.
+bool is_hidden_until_closed(std::string_view path) {
+  const std::string_view name = path.substr(path.rfind('/') + 1);
+  return name.starts_with(".nfs") || name.starts_with(".fuse_hidden");
+}
+
+// Any other failure is one that the process's own call will meet too.
+void throw_if_ours(const std::string& file) {
+  if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == EIO ||
+      (errno == EACCES && is_descriptor(file))) {
+    throw_system_error("examine " + file);
+  }
+}
+
+}  // namespace
+
+std::optional<Status> examine(const std::string& file) {
+  const std::optional<Status> status = cached_status_of(file);
+  if (!status) throw_if_ours(file);
+  return status;
+}
+
+std::optional<Target> find_target(const std::string& file, Journals& journals) {
+  Descriptor handle(
+      ::open(file.c_str(), O_PATH | O_CLOEXEC | (is_descriptor(file) ? 0 : O_NOFOLLOW)));
+  if (!handle) {
+    throw_if_ours(file);
+    return std::nullopt;
+  }
+  const std::optional<std::string> path = read_link(path_through(handle.get()));
+  if (!path) throw_system_error("find the name of " + file);
+  if (journals.is_ignored(*path) || path->starts_with("/memfd:")) return std::nullopt;
+  const std::optional<Status> status = status_of(handle.get());
+  if (!status) throw_if_ours(*path);
+  if (!status || status->links == 0) return std::nullopt;
+
+  Target target{std::move(handle), *status, journals.journal_for(*path), *path};
+  const std::optional<Status> named = status_of(*path);
+  if (named && named->id == status->id && !is_hidden_until_closed(*path)) return target;
+
+  const std::optional<std::string> kept =
+      target.journal->keep(target.handle.get(), status->id.inode);
+  if (!kept && is_hidden_until_closed(*path)) return std::nullopt;
+  if (!kept) throw Error(fmt::format("it is changing {}, which is not found there", *path));
+  target.path = *kept;
+  target.is_removed = true;
+  return target;
+}
+
+}  // namespace tocsin::snapshot::files

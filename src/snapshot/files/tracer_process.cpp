@@ -1,0 +1,147 @@
+#include "snapshot/files/tracer_process.hpp"
+
+#include <sys/prctl.h>
+#include <sys/signalfd.h>
+
+#include <csignal>
+#include <deque>
+#include <thread>
+
+#include "base/event_loop.hpp"
+#include "board/channel.hpp"
+#include "board/priority.hpp"
+#include "snapshot/files/node_files.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+Descriptor child_signals() {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGCHLD);
+  return Descriptor(
+      checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
+}
+
+class TracerProcess {
+ public:
+  void run() {
+    while (!channel_.closed() || worker_.joinable()) {
+      loop_.run_once();
+      serve_requests();
+      if (channel_.closed()) {
+        channel_watch_.reset();
+      } else {
+        channel_watch_.set_events(channel_.has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
+      }
+      if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
+        burst_timer_.start(Contents::idle_time);
+      }
+    }
+  }
+
+ private:
+  void receive() {
+    channel_.flush();
+    while (const auto received = channel_.receive()) {
+      if (!enlisting_watch_) {
+        start(wire::decode<Settings>(received->message).value());
+      } else {
+        requests_.push_back(wire::decode<Request>(received->message).value());
+      }
+    }
+  }
+
+  void start(const Settings& settings) {
+    try {
+      files_.emplace(settings, [this](const Report& report) { send(report); });
+    } catch (const Error& error) {
+      send(Refusal{0, error.what()});
+    }
+    enlisting_watch_ = IoWatcher(loop_, Descriptor(tracer_enlisting_pipe), EPOLLIN,
+                                 [this](std::uint32_t) { enlist(); });
+  }
+
+  void enlist() {
+    pid_t child = 0;
+    const bool has_child = ::read(enlisting_watch_.get(), &child, sizeof child) == sizeof child;
+    if (has_child && files_) files_->tracer().attach(child);
+  }
+
+  void on_child_signal() {
+    signalfd_siginfo unused{};
+    std::ignore = ::read(signal_watch_.get(), &unused, sizeof unused);
+    if (files_ && !files_->tracer().poll()) ::raise(SIGCHLD);
+  }
+
+  void end_idle_bursts() {
+    try {
+      files_->contents().end_idle_bursts(Clock::now());
+    } catch (const Fenced&) {
+      // The agent is about to learn this for itself.
+    } catch (const Error& error) {
+      send(Refusal{0, error.what()});
+    }
+  }
+
+  void serve_requests() {
+    while (files_ && !worker_.joinable() && !requests_.empty() &&
+           files_->can_serve(requests_.front())) {
+      NodeFiles::Work work;
+      try {
+        work = files_->serve(requests_.front());
+      } catch (const Error& error) {
+        work.answer.error = error.what();
+      }
+      requests_.pop_front();
+      if (work.rest) {
+        worker_ = std::jthread([this, work]() mutable { complete(work); });
+      } else {
+        send(work.answer);
+      }
+    }
+  }
+
+  // Runs on the worker.
+  void complete(NodeFiles::Work& work) {
+    try {
+      work.rest();
+    } catch (const Error& error) {
+      work.answer.error = error.what();
+    }
+    loop_.post([this, answer = work.answer] {
+      worker_.join();
+      send(answer);
+    });
+  }
+
+  void send(const Report& report) { channel_.send(wire::encode(report)); }
+
+  EventLoop loop_;
+  board::Channel channel_{Descriptor(tracer_channel)};
+  IoWatcher channel_watch_{loop_, channel_.descriptor(), EPOLLIN,
+                           [this](std::uint32_t) { receive(); }};
+  IoWatcher signal_watch_{loop_, child_signals(), EPOLLIN,
+                          [this](std::uint32_t) { on_child_signal(); }};
+  IoWatcher enlisting_watch_;  // Set once the settings have come.
+  Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
+  std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
+  std::deque<Request> requests_;
+  std::jthread worker_;
+};
+
+}  // namespace
+
+int run_tracer() {
+  // The agent decides when this process ends. A file at its limit is an error of one call.
+  sigset_t all;
+  ::sigfillset(&all);
+  ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  ::prctl(PR_SET_PDEATHSIG, SIGKILL);
+  ::prctl(PR_SET_NAME, "tocsin-tracer");
+  board::raise_priority();
+  TracerProcess().run();
+  return EXIT_SUCCESS;
+}
+
+}  // namespace tocsin::snapshot::files

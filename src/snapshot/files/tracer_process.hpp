@@ -1,0 +1,13 @@
+#pragma once
+
+namespace tocsin::snapshot::files {
+
+// The Watcher runs its own executable with this one argument, and these two descriptors.
+inline constexpr const char* tracer_command = "trace-files";
+inline constexpr int tracer_channel = 3;
+inline constexpr int tracer_enlisting_pipe = 4;
+
+// Serves the agent until that closes the channel. Returns an exit status.
+[[nodiscard]] int run_tracer();
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,80 @@
+#include "snapshot/files/tracing/filter.hpp"
+
+#include <linux/audit.h>
+#include <linux/fs.h>
+#include <linux/seccomp.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+
+#include <vector>
+
+#include "base/unwatched.hpp"
+#include "snapshot/files/tracing/calls.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Code = std::vector<sock_filter>;
+
+constexpr sock_filter allow = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_ALLOW);
+constexpr sock_filter trap = BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE);
+
+constexpr sock_filter load(std::uint32_t offset) {
+  return BPF_STMT(BPF_LD | BPF_W | BPF_ABS, offset);
+}
+
+// The lower half of it.
+constexpr sock_filter load_argument(std::uint32_t index) {
+  return load(offsetof(seccomp_data, args) + index * sizeof(std::uint64_t));
+}
+
+// Skips one of the two numbers of instructions.
+constexpr sock_filter if_equal(std::uint32_t value, std::uint8_t then, std::uint8_t otherwise) {
+  return BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_K, value, then, otherwise);
+}
+
+Code verdict(WatchedCall::When when) {
+  switch (when) {
+    case WatchedCall::When::unless_marked:
+      return {load_argument(5),
+              if_equal(unwatched_mark, 0, 5),
+              load_argument(4),
+              BPF_STMT(BPF_MISC | BPF_TAX, 0),
+              load_argument(0),
+              BPF_JUMP(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1),
+              allow,
+              trap};
+    case WatchedCall::When::mapping_is_shared:
+      return {load_argument(3), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, MAP_SHARED | MAP_ANONYMOUS),
+              if_equal(MAP_SHARED, 1, 0), allow, trap};
+    case WatchedCall::When::file_is_cloned:
+      return {load_argument(1), if_equal(FICLONE, 2, 0), if_equal(FICLONERANGE, 1, 0), allow, trap};
+    case WatchedCall::When::always:
+      break;
+  }
+  return {trap};
+}
+
+Code compile() {
+  Code code{load(offsetof(seccomp_data, arch)), if_equal(AUDIT_ARCH_X86_64, 0, 2),
+            load(offsetof(seccomp_data, nr)),
+            BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __X32_SYSCALL_BIT, 0, 1),
+            BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE | foreign_call)};
+  for (const WatchedCall& call : watched_calls()) {
+    const Code body = verdict(call.when);
+    code.push_back(if_equal(call.number, 0, body.size()));
+    code.insert(code.end(), body.begin(), body.end());
+  }
+  code.push_back(allow);
+  return code;
+}
+
+}  // namespace
+
+const sock_fprog& seccomp_filter() {
+  static Code code = compile();
+  static const sock_fprog filter{static_cast<unsigned short>(code.size()), code.data()};
+  return filter;
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,114 @@
+#include "snapshot/files/tracing/tracee.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/uio.h>
+
+#include <climits>
+
+#include "base/error.hpp"
+#include "snapshot/files/file_system.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::size_t page_size = 4096;
+constexpr int links_max = 40;  // As in the kernel.
+
+// Names that mean something else to the tracer than to the tracee, and where they are in /proc/TID.
+constexpr auto own_names = std::to_array<std::pair<std::string_view, std::string_view>>(
+    {{"/proc/self", ""}, {"/proc/thread-self", ""}, {"/dev/fd", "/fd"}});
+
+// The folder's path on this host, with no link in it.
+std::optional<std::string> real_folder(const std::string& folder) {
+  const Descriptor handle(::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!handle && (errno == EMFILE || errno == ENFILE)) throw_system_error("open " + folder);
+  if (!handle) return std::nullopt;
+  std::optional<std::string> path = read_link(path_through(handle.get()));
+  if (!path) throw_system_error("find the name of " + folder);
+  return path;
+}
+
+std::string read_proc(pid_t thread, std::string_view file) {
+  const std::string path = fmt::format("/proc/{}/{}", thread, file);
+  const Descriptor source(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  if (!source && errno != ENOENT && errno != ESRCH) throw_system_error("open " + path);
+  std::string text(page_size, '\0');
+  text.resize(std::max<ssize_t>(::read(source.get(), text.data(), text.size()), 0));
+  return '\n' + text;
+}
+
+std::string field_of(const std::string& text, std::string_view name) {
+  const std::size_t line = text.find(fmt::format("\n{}:\t", name));
+  if (line == std::string::npos) return "";
+  const std::size_t value = line + name.size() + 3;
+  return text.substr(value, text.find('\n', value) - value);
+}
+
+}  // namespace
+
+bool Tracee::read(std::uint64_t address, std::span<std::byte> out) const {
+  const iovec local{out.data(), out.size()};
+  const iovec remote{reinterpret_cast<void*>(address), out.size()};
+  const ssize_t size = ::process_vm_readv(thread_, &local, 1, &remote, 1, 0);
+  if (size < 0 && errno != EFAULT && errno != ESRCH) throw_system_error("read its memory");
+  return size == static_cast<ssize_t>(out.size());
+}
+
+std::optional<std::string> Tracee::read_string(std::uint64_t address) const {
+  std::string text;
+  while (text.size() < PATH_MAX) {
+    // The page after the string's last may not be mapped.
+    std::string piece(page_size - (address + text.size()) % page_size, '\0');
+    if (!read(address + text.size(), std::as_writable_bytes(std::span(piece)))) break;
+    const std::size_t end = piece.find('\0');
+    text.append(piece, 0, end);
+    if (end != std::string::npos) return text;
+  }
+  return std::nullopt;
+}
+
+std::string Tracee::descriptor(int number) const {
+  if (number == AT_FDCWD) return fmt::format("/proc/{}/cwd", thread_);
+  return fmt::format("/proc/{}/fd/{}", thread_, number);
+}
+
+std::string Tracee::from_outside(int folder, const std::string& path) const {
+  if (!path.starts_with('/')) return join(descriptor(folder), path);
+  for (const auto& [name, place] : own_names) {
+    if (!is_at_or_under(path, name)) continue;
+    return fmt::format("/proc/{}{}{}", thread_, place, path.substr(name.size()));
+  }
+  return fmt::format("/proc/{}/root{}", thread_, path);
+}
+
+std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLink last) const {
+  for (int link_count = 0; link_count <= links_max && !path.empty(); ++link_count) {
+    std::string outside = from_outside(folder, path);
+    while (outside.ends_with('/')) outside.pop_back();
+    const std::string name = outside.substr(outside.rfind('/') + 1);
+    if (name == "." || name == ".." || path == "/") return real_folder(outside);
+    const std::optional<std::string> parent = real_folder(parent_of(outside));
+    if (!parent) return std::nullopt;
+
+    std::string entry = join(*parent, name);
+    // A link in /proc leads to an open file, and not to the name that it shows.
+    if (last == LastLink::keep || entry.starts_with("/proc/")) return entry;
+    const std::optional<std::string> target = read_link(entry);
+    if (!target) return entry;
+    path = target->starts_with('/') ? *target : join(*parent, *target);
+  }
+  return std::nullopt;
+}
+
+Tracee::Position Tracee::position_of(int number) const {
+  const std::string text = read_proc(thread_, fmt::format("fdinfo/{}", number));
+  return {std::strtoull(field_of(text, "pos").c_str(), nullptr, 10),
+          static_cast<int>(std::strtol(field_of(text, "flags").c_str(), nullptr, 8))};
+}
+
+std::string proc_field(pid_t thread, std::string_view file, std::string_view name) {
+  return field_of(read_proc(thread, file), name);
+}
+
+}  // namespace tocsin::snapshot::files

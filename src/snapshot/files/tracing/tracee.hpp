@@ -1,0 +1,54 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+#include <span>
+#include <string>
+
+namespace tocsin::snapshot::files {
+
+// A thread that is stopped at the start of a system call. Where a result is empty, the call will
+// fail by itself. Members throw Error if the process cannot be read.
+class Tracee {
+ public:
+  enum class LastLink { follow, keep };
+  struct Position {
+    std::uint64_t offset = 0;
+    int flags = 0;
+  };
+
+  Tracee(pid_t thread, const std::array<std::uint64_t, 6>& arguments)
+      : thread_(thread), arguments_(arguments) {}
+
+  [[nodiscard]] std::uint64_t argument(std::size_t index) const { return arguments_.at(index); }
+  [[nodiscard]] int integer(std::size_t index) const { return static_cast<int>(argument(index)); }
+
+  [[nodiscard]] bool read(std::uint64_t address, std::span<std::byte> out) const;
+  template <typename T>
+  [[nodiscard]] std::optional<T> read(std::uint64_t address) const {
+    T value{};
+    if (!read(address, std::as_writable_bytes(std::span(&value, 1)))) return std::nullopt;
+    return value;
+  }
+  [[nodiscard]] std::optional<std::string> read_string(std::uint64_t address) const;
+
+  // These give a `file` as changes.hpp has it. `folder` is a descriptor, or AT_FDCWD.
+  [[nodiscard]] std::string descriptor(int number) const;
+  [[nodiscard]] std::optional<std::string> resolve(int folder, std::string path,
+                                                   LastLink last) const;
+  [[nodiscard]] Position position_of(int number) const;
+
+ private:
+  [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
+
+  pid_t thread_;
+  std::array<std::uint64_t, 6> arguments_;
+};
+
+// The value of the line `name:` of /proc/THREAD/FILE, or empty.
+[[nodiscard]] std::string proc_field(pid_t thread, std::string_view file, std::string_view name);
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,181 @@
+#include "snapshot/files/tracing/tracer.hpp"
+
+#include <sys/ptrace.h>
+#include <sys/user.h>
+#include <sys/wait.h>
+
+#include <algorithm>
+
+#include "snapshot/files/tracing/calls.hpp"
+#include "snapshot/files/tracing/enlistment.hpp"
+#include "snapshot/files/tracing/filter.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
+                         PTRACE_O_TRACEFORK | PTRACE_O_TRACEVFORK | PTRACE_O_TRACEEXEC |
+                         PTRACE_O_EXITKILL;
+constexpr int call_returned = SIGTRAP | 0x80;
+constexpr int stops_per_poll = 64;
+constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
+
+// These fail only if the thread has been killed, which `poll` then learns.
+void resume(pid_t thread, long signal = 0) { ::ptrace(PTRACE_CONT, thread, nullptr, signal); }
+
+std::optional<user_regs_struct> registers_of(pid_t thread) {
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) != 0) return std::nullopt;
+  return registers;
+}
+
+std::optional<unsigned long> event_data_of(pid_t thread) {
+  unsigned long data = 0;
+  if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
+  return data;
+}
+
+pid_t process_of(pid_t thread) { return std::atoi(proc_field(thread, "status", "Tgid").c_str()); }
+
+bool is_ignored(pid_t thread, int signal) {
+  const auto is_in = [&](std::string_view set) {
+    const auto bits = std::strtoull(proc_field(thread, "status", set).c_str(), nullptr, 16);
+    return (bits >> (signal - 1) & 1) != 0;
+  };
+  const bool by_default =
+      signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
+  return by_default ? !is_in("SigCgt") : is_in("SigIgn");
+}
+
+}  // namespace
+
+void Tracer::attach(pid_t child) {
+  if (::ptrace(PTRACE_SEIZE, child, nullptr, options) != 0) {
+    ::kill(child, Enlistment::refused_signal);
+    return;
+  }
+  processes_.insert(child);
+  ::kill(child, Enlistment::accepted_signal);
+}
+
+bool Tracer::poll() {
+  for (int count = 0; count < stops_per_poll; ++count) {
+    int status = 0;
+    const pid_t thread = ::waitpid(-1, &status, WNOHANG | __WALL);
+    if (thread <= 0) return true;
+    if (WIFSTOPPED(status)) {
+      on_stop(thread, WSTOPSIG(status), status >> 16);
+    } else {
+      on_gone(thread);
+    }
+  }
+  return false;
+}
+
+void Tracer::on_stop(pid_t thread, int signal, int event) {
+  if (event == PTRACE_EVENT_SECCOMP) return on_trap(thread);
+  if (event == PTRACE_EVENT_STOP) return on_job_control(thread, signal != SIGTRAP);
+  if (event == 0)
+    return signal == call_returned ? on_call_returned(thread) : on_signal(thread, signal);
+
+  if (event == PTRACE_EVENT_EXEC) {
+    // If another thread than the first called execve, it has taken over the first one's id.
+    on_gone(thread);
+    processes_.insert(thread);
+  }
+  resume(thread);
+}
+
+void Tracer::on_trap(pid_t thread) {
+  const std::optional<unsigned long> data = event_data_of(thread);
+  if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
+  const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (!data || !registers) return;
+  const user_regs_struct& r = *registers;
+  attempt(thread, [&] {
+    if (*data == foreign_call) throw Error("it is a 32-bit program");
+    const std::span<const WatchedCall> calls = watched_calls();
+    const auto watched =
+        std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
+    // The process may have added a filter of its own.
+    if (watched == calls.end()) return resume(thread);
+
+    const std::optional<change::Change> change =
+        watched->decode(Tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}));
+    if (!change) return resume(thread);
+    if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    Recorder::Call call = recorder_.before(*change);
+    const auto* open = std::get_if<change::Open>(&*change);
+    if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
+      handlers_.on_opened(open->file);
+    }
+    if (call.is_empty()) return resume(thread);
+    calls_.emplace(thread, std::move(call));
+    ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr);
+  });
+}
+
+void Tracer::on_call_returned(pid_t thread) {
+  const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (complete_call(thread, registers && static_cast<long>(registers->rax) < 0)) resume(thread);
+}
+
+bool Tracer::complete_call(pid_t thread, bool failed) {
+  const auto call = calls_.extract(thread);
+  if (!call) return true;
+  const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), failed); });
+  if (call.mapped().journal != nullptr) {
+    for (const pid_t trapped : std::exchange(waiting_, {})) on_trap(trapped);
+  }
+  return is_done;
+}
+
+// The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
+// such as epoll_wait, which never restart by themselves.
+void Tracer::on_signal(pid_t thread, int signal) {
+  image::on_signal_stop(thread, signal);
+  std::optional<user_regs_struct> registers = registers_of(thread);
+  attempt(thread, [&] {
+    if (registers && static_cast<long>(registers->orig_rax) >= 0 &&
+        static_cast<long>(registers->rax) == -EINTR && is_ignored(thread, signal)) {
+      registers->rax = restart_unless_handled;
+      ::ptrace(PTRACE_SETREGS, thread, nullptr, &*registers);
+    }
+    resume(thread, signal);
+  });
+}
+
+// A new thread or process also begins with this kind of stop.
+void Tracer::on_job_control(pid_t thread, bool stopped) {
+  if (stopped) image::on_signal_stop(thread, 0);
+  ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
+  attempt(thread, [&] {
+    if (process_of(thread) != thread) return;
+    processes_.insert(thread);
+    if (stopped ? stopped_.insert(thread).second : stopped_.erase(thread) > 0) {
+      handlers_.on_job_control({thread, stopped});
+    }
+  });
+}
+
+void Tracer::on_gone(pid_t thread) {
+  std::erase(waiting_, thread);
+  processes_.erase(thread);
+  if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
+  complete_call(thread, false);
+}
+
+bool Tracer::attempt(pid_t thread, const std::function<void()>& action) const {
+  try {
+    action();
+    return true;
+  } catch (const Fenced&) {
+    // The agent is about to learn this for itself.
+  } catch (const Error& error) {
+    handlers_.on_refusal({thread, error.what()});
+  }
+  return false;
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <deque>
+#include <map>
+#include <set>
+
+#include "snapshot/files/recording/recorder.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Follows processes and all their descendants with ptrace, and holds each call that the seccomp
+// filter traps until the recorder has logged how to undo it. A ptrace stop, unlike seccomp's user
+// notification, cannot be interrupted by a signal, so the call's result is what it would have been.
+//
+// It waits for any child, so its process must have no others.
+class Tracer {
+ public:
+  struct Handlers {
+    std::function<void(const Refusal&)> on_refusal;
+    std::function<void(const JobControl&)> on_job_control;
+    // For a file that is opened with no change to it.
+    std::function<void(const std::string& path)> on_opened;
+  };
+
+  Tracer(Recorder& recorder, Handlers handlers)
+      : recorder_(recorder), handlers_(std::move(handlers)) {}
+
+  // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
+  void attach(pid_t child);
+  // Handles the threads that have stopped or ended. Call it on SIGCHLD. False if more may be left.
+  bool poll();
+
+  // No recorded change is under way.
+  [[nodiscard]] bool is_idle() const { return calls_.empty(); }
+  [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
+
+ private:
+  void on_stop(pid_t thread, int signal, int event);
+  void on_trap(pid_t thread);
+  void on_call_returned(pid_t thread);
+  void on_signal(pid_t thread, int signal);
+  void on_job_control(pid_t thread, bool stopped);
+  void on_gone(pid_t thread);
+  bool complete_call(pid_t thread, bool failed);
+  // False if `action` throws. The thread is then left stopped, for the agent to kill.
+  bool attempt(pid_t thread, const std::function<void()>& action) const;
+
+  Recorder& recorder_;
+  Handlers handlers_;
+  std::set<pid_t> processes_;
+  std::set<pid_t> stopped_;
+  std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
+  std::deque<pid_t> waiting_;              // Trapped, until another's call by path has returned.
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,40 @@
+#include "snapshot/files/undo/cached_paths.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+namespace tocsin::snapshot::files {
+
+void publish_paths(const Journal& journal, const History& history, const Undo& request) {
+  std::set<std::string> paths;
+  for (const History::Step& step : history.steps) {
+    paths.insert(path_of(step.entry));
+    if (const auto* renamed = std::get_if<Renamed>(&step.entry)) paths.insert(renamed->to);
+  }
+  const std::string list = join(journal.make_version_folder(request.version),
+                                fmt::format("undone.{}.{}", journal.writer(), request.round));
+  const Descriptor file = open_file(list, O_WRONLY | O_CREAT | O_EXCL);
+  write_at(file.get(), 0, wire::encode(std::vector(paths.begin(), paths.end())), list);
+  sync_file(file.get(), list);
+}
+
+void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen) {
+  std::set<std::string> lists;
+  for (const std::string& folder : journal.versions(0)) {
+    for (const std::string& list : Journal::files_in(folder, "undone.")) {
+      lists.insert(list);
+      const std::optional<Status> status =
+          lists_seen.contains(list) ? std::nullopt : status_of(list);
+      if (!status) continue;
+      const Bytes bytes = read_at(open_file(list, O_RDONLY).get(), 0, status->stamp.size, list);
+      // A list that is torn is from an undo that changed nothing.
+      const auto paths = wire::decode<std::vector<std::string>>(bytes);
+      for (const std::string& path : paths.value_or(std::vector<std::string>())) {
+        std::ignore = status_of(path);
+      }
+    }
+  }
+  lists_seen = std::move(lists);
+}
+
+}  // namespace tocsin::snapshot::files

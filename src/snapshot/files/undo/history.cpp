@@ -1,0 +1,105 @@
+#include "snapshot/files/undo/history.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Outcome = History::Outcome;
+using Remainders = std::map<std::string, std::uint64_t>;
+
+Remainders read_progress(const Journal& journal, std::uint64_t version, History& history) {
+  Remainders remainders;
+  for (const std::string& log : Journal::files_in(journal.folder(), "progress.")) {
+    History::Interruption interruption{.log = log};
+    LogReader(log).for_each([&](const Record& record, std::uint64_t) {
+      if (const auto* call = std::get_if<CallStart>(&record.entry)) interruption.path = call->path;
+      const auto* progress = std::get_if<Progress>(&record.entry);
+      if (progress == nullptr) return;
+      interruption.path.reset();
+      if (progress->version < version) {
+        throw Error(fmt::format("the files have already gone part of the way back to version {}",
+                                progress->version));
+      }
+      for (const auto& [path, size] : progress->remainders) {
+        std::uint64_t& least = remainders.try_emplace(path, size).first->second;
+        least = std::min(least, size);
+      }
+    });
+    history.interruptions.push_back(std::move(interruption));
+  }
+  return remainders;
+}
+
+void read_log(const std::string& log, std::uint64_t remainder, History& history) {
+  std::vector<History::Step>& steps = history.steps;
+  // The steps that wait for an end, by call and by inode.
+  std::multimap<std::uint64_t, std::size_t> in_calls;
+  std::multimap<std::uint64_t, std::size_t> in_bursts;
+  LogReader(log).for_each([&](Record record, std::uint64_t offset) {
+    if (const auto* end = std::get_if<CallEnd>(&record.entry)) {
+      while (const auto found = in_calls.extract(record.call)) {
+        steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
+      }
+      return;
+    }
+    if (const auto* end = std::get_if<BurstEnd>(&record.entry)) {
+      while (const auto found = in_bursts.extract(end->inode)) {
+        steps[found.mapped()].outcome = Outcome::succeeded;
+        steps[found.mapped()].end = *end;
+        steps[found.mapped()].end_time = record.time;
+      }
+      return;
+    }
+    if (offset >= remainder) return;
+
+    History::Step step{std::move(record.entry), record.time, history.logs.size(), offset,
+                       Outcome::unknown};
+    if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
+      step.has_other_names = burst->has_other_names;
+      in_bursts.emplace(burst->inode, steps.size());
+    } else if (auto* old = std::get_if<OldBytes>(&step.entry)) {
+      old->bytes = Bytes();
+      const auto earlier = in_bursts.find(old->inode);
+      step.has_other_names = earlier != in_bursts.end() && steps[earlier->second].has_other_names;
+      in_bursts.emplace(old->inode, steps.size());
+    } else if (record.call != 0) {
+      in_calls.emplace(record.call, steps.size());
+    } else {
+      step.outcome = Outcome::succeeded;
+    }
+    steps.push_back(std::move(step));
+  });
+  history.logs.push_back(log);
+}
+
+}  // namespace
+
+History read_history(const Journal& journal, std::uint64_t version) {
+  History history;
+  const Remainders remainders = read_progress(journal, version, history);
+  for (const std::string& folder : journal.versions(version)) {
+    for (const std::string& log : Journal::files_in(folder, "log.")) {
+      const auto found = remainders.find(log);
+      read_log(log, found == remainders.end() ? UINT64_MAX : found->second, history);
+    }
+  }
+  std::ranges::stable_sort(history.steps, {}, &History::Step::time);
+  return history;
+}
+
+std::string path_of(const Entry& entry) {
+  return std::visit(
+      [](const auto& kind) {
+        if constexpr (requires { kind.path; }) {
+          return kind.path;
+        } else {
+          return std::string();
+        }
+      },
+      entry);
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,153 @@
+#include "snapshot/files/undo/pass.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <cstdio>
+#include <ranges>
+
+#include "base/overloaded.hpp"
+#include "snapshot/files/undo/reverse.hpp"
+
+namespace tocsin::snapshot::files {
+
+using Step = History::Step;
+
+Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
+           std::uint64_t round, std::set<std::string> may_wake)
+    : journal_(journal),
+      history_(history),
+      version_(version),
+      may_wake_(std::move(may_wake)),
+      progress_path_(
+          join(journal.folder(), fmt::format("progress.{}.{}", journal.writer(), round))) {
+  for (const History::Interruption& interruption : history.interruptions) {
+    predecessors_.push_back(Journal::writer_of(interruption.log));
+  }
+}
+
+void Pass::run() {
+  journal_.check_fence();
+  progress_.emplace(progress_path_, journal_.is_synchronous());
+  progress_->append(0, 0, Progress{version_});
+  journal_.commit(*progress_);
+  for (const Step& step : history_.steps | std::views::reverse) {
+    if (step.outcome != History::Outcome::failed) undo(step);
+    remainders_[step.log] = step.offset;
+  }
+  by_path(journal_.folder(), [this] { remove_history(); });
+
+  progress_.reset();
+  for (const History::Interruption& interruption : history_.interruptions) {
+    ::unlink(interruption.log.c_str());
+  }
+  checked(::unlink(progress_path_.c_str()), "remove " + progress_path_);
+  if (journal_.is_synchronous()) sync_path(journal_.folder());
+}
+
+void Pass::undo(const Step& step) {
+  const auto by_its_path = [&](const auto& record) {
+    by_path(record.path, [&] { reverse(record); });
+    unsynced_.insert({record.path, parent_of(record.path)});
+    predecessors_.clear();
+  };
+  std::visit(Overloaded{
+                 [&](const BurstStart& burst) {
+                   undo_contents(step, burst.path, burst.before.size,
+                                 [&](int file) { reverse(burst, file); });
+                 },
+                 [&](const OldBytes& old) {
+                   const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
+                   const auto* whole = std::get_if<OldBytes>(&record.entry);
+                   if (whole == nullptr) throw Error(history_.logs[step.log] + " has changed");
+                   undo_contents(step, old.path, UINT64_MAX,
+                                 [&](int file) { reverse(*whole, file); });
+                 },
+                 [&](const Removed& removed) {
+                   // The file was never removed, and the link that was kept is to the original.
+                   if (!removed.kept || !is_copy(removed.path)) by_its_path(removed);
+                 },
+                 [&](const Renamed& renamed) {
+                   by_its_path(renamed);
+                   unsynced_.insert(parent_of(renamed.to));
+                 },
+                 [&](const auto& record) {
+                   if constexpr (requires { reverse(record); }) by_its_path(record);
+                 },
+             },
+             step.entry);
+}
+
+void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_t size_needed,
+                         const std::function<void(int)>& restore) {
+  const std::optional<Status> status = status_of(path);
+  if (!status && errno != ENOENT && errno != ENOTDIR) throw_system_error("examine " + path);
+  // Two nodes may each have recorded that they created the file.
+  if (!status || !status->is_regular()) return;
+  // A file that was only renamed or removed may be one that we cannot write.
+  const auto* burst = std::get_if<BurstStart>(&step.entry);
+  const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
+  if (burst != nullptr && has_ended && burst->before == status->stamp) return;
+
+  if (!has_ended) replace_if_exposed(step, path, size_needed);
+  const Descriptor file = open_to_undo(path);
+  journal_.check_fence();
+  restore(file.get());
+  unsynced_.insert(path);
+}
+
+void Pass::replace_if_exposed(const Step& step, const std::string& path,
+                              std::uint64_t size_needed) {
+  const auto may_wake = [this](const std::string& writer) { return may_wake_.contains(writer); };
+  const bool writer_may_wake =
+      may_wake(history_.writer_of(step)) || std::ranges::any_of(predecessors_, may_wake);
+  if ((!writer_may_wake && !journal_.is_networked()) || is_copy(path)) return;
+  if (step.has_other_names && !writer_may_wake) return;
+  if (step.has_other_names) {
+    throw Error(fmt::format(
+        "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
+  }
+  const std::string copy = make_copy(path, size_needed);
+  by_path(path, [&] { checked(::rename(copy.c_str(), path.c_str()), "replace " + path); });
+  unsynced_.insert(parent_of(path));
+  if (const std::optional<Status> status = status_of(path)) copies_.insert(status->id);
+}
+
+bool Pass::is_copy(const std::string& path) const {
+  const std::optional<Status> status = copies_.empty() ? std::nullopt : status_of(path);
+  return status && copies_.contains(status->id);
+}
+
+// If this node is lost between the two records, the next undo knows what it may yet do.
+void Pass::by_path(const std::string& path, const std::function<void()>& action) {
+  journal_.check_fence();
+  log_progress();
+  progress_->append(0, 0, CallStart{path});
+  journal_.commit(*progress_);
+  action();
+  progress_->append(0, 0, Progress{version_});
+}
+
+void Pass::log_progress() {
+  for (const std::string& path : std::exchange(unsynced_, {})) {
+    if (journal_.is_synchronous()) sync_path(path);
+  }
+  Progress progress{version_};
+  for (const auto& [log, size] : std::exchange(remainders_, {})) {
+    progress.remainders.push_back({history_.logs[log], size});
+  }
+  progress_->append(0, 0, std::move(progress));
+}
+
+void Pass::remove_history() {
+  for (const std::string& folder : journal_.versions(version_)) {
+    for (const std::string_view kind : {"log.", "kept."}) {
+      for (const std::string& path : Journal::files_in(folder, kind)) {
+        if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_system_error("remove " + path);
+      }
+    }
+    if (journal_.is_synchronous()) sync_path(folder);
+  }
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,49 @@
+#pragma once
+
+#include <functional>
+#include <set>
+
+#include "snapshot/files/undo/history.hpp"
+
+namespace tocsin::snapshot::files {
+
+// One pass through a history, newest step first. It may be interrupted anywhere, so it logs its
+// progress: a step by path must not be repeated once an older one has been undone. A run of steps
+// on contents can be.
+//
+// A lost node may still write to the files that it had open, when it wakes or from its cache. Each
+// of those is replaced by a copy, which leaves the node writing to a file with no name.
+class Pass {
+ public:
+  // `may_wake` has the writers that are lost, but not known to be dead.
+  Pass(const Journal& journal, const History& history, std::uint64_t version, std::uint64_t round,
+       std::set<std::string> may_wake);
+
+  // Undoes the history, and removes it from the journal. Throws Error.
+  void run();
+
+ private:
+  void undo(const History::Step& step);
+  void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
+                     const std::function<void(int file)>& restore);
+  void replace_if_exposed(const History::Step& step, const std::string& path,
+                          std::uint64_t size_needed);
+  [[nodiscard]] bool is_copy(const std::string& path) const;
+  void by_path(const std::string& path, const std::function<void()>& action);
+  void log_progress();
+  void remove_history();
+
+  const Journal& journal_;
+  const History& history_;
+  std::uint64_t version_;
+  std::set<std::string> may_wake_;
+  std::string progress_path_;
+  std::optional<LogWriter> progress_;
+  std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.
+  std::set<std::string> unsynced_;
+  std::set<FileId> copies_;
+  // The writers of interrupted undos, while this one is in the run of steps that they were in.
+  std::vector<std::string> predecessors_;
+};
+
+}  // namespace tocsin::snapshot::files

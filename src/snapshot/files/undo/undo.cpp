@@ -1,0 +1,79 @@
+#include "snapshot/files/undo/undo.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/foreign_changes.hpp"
+#include "snapshot/files/undo/pass.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+bool claim(const Journal& journal, JobId job, std::uint64_t round) {
+  const std::string path = join(journal.folder(), fmt::format("claim.{}.{}", job_name(job), round));
+  const Descriptor claimed(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
+  if (!claimed && errno == EEXIST) return false;
+  if (!claimed) throw_system_error("make " + path);
+  for (const std::string& other : Journal::files_in(journal.folder(), "claim.")) {
+    if (other != path) ::unlink(other.c_str());
+  }
+  return true;
+}
+
+// Fences the lost hosts, and every host of an earlier job. Returns those that may wake.
+std::set<std::string> fence(const Journal& journal, JobId job, const std::vector<LostHost>& lost) {
+  std::set<std::string> may_wake;
+  for (const LostHost& host : lost) {
+    journal.fence(writer_name(job, host.host));
+    if (host.may_wake) may_wake.insert(writer_name(job, host.host));
+  }
+  for (const std::string& writer : journal.writers()) {
+    if (!writer.starts_with(job_name(job))) journal.fence(writer);
+  }
+  return may_wake;
+}
+
+// No fence stops a call by path that has passed its check.
+std::optional<std::string> find_call_under_way(const History& history,
+                                               const std::set<std::string>& may_wake) {
+  for (const History::Step& step : history.steps) {
+    const auto* call = std::get_if<CallStart>(&step.entry);
+    if (call != nullptr && step.outcome == History::Outcome::unknown &&
+        may_wake.contains(history.writer_of(step))) {
+      return call->path;
+    }
+  }
+  for (const auto& [log, path] : history.interruptions) {
+    if (path && may_wake.contains(Journal::writer_of(log))) return path;
+  }
+  return std::nullopt;
+}
+
+}  // namespace
+
+void undo(Journal& journal, JobId job, const Undo& request) {
+  journal.check_fence();
+  if (!claim(journal, job, request.round)) return;
+  std::set<std::string> may_wake = fence(journal, job, request.lost);
+  const History history = read_history(journal, request.version);
+  if (history.logs.empty() && history.interruptions.empty()) return;
+
+  if (const std::optional<std::string> path = find_call_under_way(history, may_wake)) {
+    throw Error(fmt::format(
+        "a node was lost in the midst of changing {}, and may yet wake and finish that", *path));
+  }
+  // An undo that was interrupted has made this check, and has left the files in between states.
+  if (const std::optional<std::string> path = history.interruptions.empty()
+                                                  ? find_foreign_change(history, job_name(job))
+                                                  : std::nullopt) {
+    throw Error(
+        fmt::format("somebody else has changed {}, and a rollback would undo that\n"
+                    "  If that file need not go back with the job, name it with --protect-ignore.",
+                    *path));
+  }
+  if (journal.is_networked()) publish_paths(journal, history, request);
+  Pass(journal, history, request.version, request.round, std::move(may_wake)).run();
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,117 @@
+#include "snapshot/files/watcher.hpp"
+
+#include <poll.h>
+#include <spawn.h>
+#include <sys/socket.h>
+#include <sys/wait.h>
+
+#include <future>
+
+#include "base/overloaded.hpp"
+#include "base/pipe.hpp"
+#include "snapshot/files/tracer_process.hpp"
+#include "snapshot/files/tracing/filter.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::chrono::milliseconds exit_limit = 20s;
+
+// Returns minus the error number on failure.
+pid_t spawn_tracer(int channel, int enlisting_pipe) {
+  // Copies under high numbers, since either may now have the number that the other is to get.
+  const Descriptor first(::fcntl(channel, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
+  const Descriptor second(::fcntl(enlisting_pipe, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
+  if (!first || !second) return -errno;
+  posix_spawn_file_actions_t actions;
+  ::posix_spawn_file_actions_init(&actions);
+  ::posix_spawn_file_actions_adddup2(&actions, first.get(), tracer_channel);
+  ::posix_spawn_file_actions_adddup2(&actions, second.get(), tracer_enlisting_pipe);
+  const std::array<const char*, 3> arguments{"tocsin", tracer_command, nullptr};
+  pid_t tracer = 0;
+  const int error = ::posix_spawn(&tracer, "/proc/self/exe", &actions, nullptr,
+                                  const_cast<char* const*>(arguments.data()), environ);
+  ::posix_spawn_file_actions_destroy(&actions);
+  return error == 0 ? tracer : -error;
+}
+
+}  // namespace
+
+Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
+    : handlers_(std::move(handlers)) {
+  auto [ours, theirs] = board::Channel::make_pair();
+  Pipe pipe = make_pipe();
+  // The tracer is the child of a thread of its own, so that the agent, which waits for and kills
+  // all of its main thread's children after each attempt, does not see it.
+  std::promise<pid_t> started;
+  std::future<pid_t> tracer = started.get_future();
+  parent_thread_ = std::thread([started = std::move(started), channel = theirs.get(),
+                                enlisting_pipe = pipe.reading.get()]() mutable {
+    const pid_t child = spawn_tracer(channel, enlisting_pipe);
+    started.set_value(child);
+    if (child > 0) ::waitpid(child, nullptr, 0);
+  });
+  const pid_t pid = tracer.get();
+  if (pid < 0) {
+    parent_thread_.join();
+    errno = -pid;
+    throw_system_error("start the process that watches files");
+  }
+
+  enlisting_pipe_ = std::move(pipe.writing);
+  enlistment_ = {.tracer = pid, .pipe = enlisting_pipe_.get(), .filter = &seccomp_filter()};
+  channel_.emplace(std::move(ours));
+  channel_watch_ = IoWatcher(loop, channel_->descriptor(), EPOLLIN, [this](std::uint32_t) {
+    flush();
+    receive();
+  });
+  send(wire::encode(settings));
+}
+
+Watcher::~Watcher() {
+  // The tracer exits once it has served what it was sent, and so closes the channel.
+  ::shutdown(channel_->descriptor(), SHUT_WR);
+  pollfd closing{.fd = channel_->descriptor()};
+  if (::poll(&closing, 1, exit_limit.count()) > 0) {
+    parent_thread_.join();
+  } else {
+    parent_thread_.detach();  // A file server holds the tracer. It is killed when the agent exits.
+  }
+}
+
+void Watcher::request(const Request& request, AnswerHandler on_answer) {
+  unanswered_.push_back(std::move(on_answer));
+  send(wire::encode(request));
+}
+
+void Watcher::send(ByteView message) {
+  channel_->send(message);
+  flush();
+}
+
+void Watcher::flush() {
+  channel_->flush();
+  if (channel_watch_)
+    channel_watch_.set_events(channel_->has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
+}
+
+void Watcher::receive() {
+  while (const auto received = channel_->receive()) {
+    std::visit(Overloaded{[this](const Answer& answer) {
+                            const AnswerHandler on_answer = std::move(unanswered_.front());
+                            unanswered_.pop_front();
+                            on_answer(answer);
+                          },
+                          [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },
+                          [this](const JobControl& change) {
+                            stopped_.erase(change.pid);
+                            if (change.stopped) stopped_.insert(change.pid);
+                          }},
+               wire::decode<Report>(received->message).value());
+  }
+  if (!channel_->closed()) return;
+  channel_watch_.reset();
+  handlers_.on_tracer_lost();
+}
+
+}  // namespace tocsin::snapshot::files

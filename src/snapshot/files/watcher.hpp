@@ -1,0 +1,54 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <set>
+#include <thread>
+
+#include "base/event_loop.hpp"
+#include "board/channel.hpp"
+#include "snapshot/files/messages.hpp"
+#include "snapshot/files/tracing/enlistment.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The agent's handle on its node's tracer: the process that sees each change to a file before it
+// happens, records how to undo it, and undoes it. Only the tracer touches the files, so a stalled
+// file server never blocks the agent.
+class Watcher {
+ public:
+  using AnswerHandler = std::function<void(const Answer&)>;
+  struct Handlers {
+    std::function<void(const Refusal&)> on_refusal;
+    // The tracer has died, and with it every process that it watched.
+    std::function<void()> on_tracer_lost;
+  };
+
+  // Starts the tracer. Throws Error.
+  Watcher(EventLoop& loop, const Settings& settings, Handlers handlers);
+  Watcher(const Watcher&) = delete;
+  // Waits for the tracer to complete its requests, unless a file server holds it for long.
+  ~Watcher();
+
+  // What a child needs in order to be watched, with all its descendants.
+  [[nodiscard]] const Enlistment& enlistment() const { return enlistment_; }
+  void request(const Request& request, AnswerHandler on_answer);
+  // Whether a signal such as SIGSTOP has stopped this process.
+  [[nodiscard]] bool is_stopped(pid_t pid) const { return stopped_.contains(pid); }
+
+ private:
+  void send(ByteView message);
+  void flush();
+  void receive();
+
+  Handlers handlers_;
+  std::optional<board::Channel> channel_;
+  IoWatcher channel_watch_;
+  Descriptor enlisting_pipe_;
+  Enlistment enlistment_;
+  std::deque<AnswerHandler> unanswered_;
+  std::set<pid_t> stopped_;
+  std::thread parent_thread_;
+};
+
+}  // namespace tocsin::snapshot::files

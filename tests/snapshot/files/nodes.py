@@ -1,0 +1,215 @@
+"""Nodes that watch files, with the test in the place of the agents and their barriers."""
+
+import itertools
+import json
+import os
+import queue
+import signal
+import socket
+import stat
+import subprocess
+import sys
+import threading
+import time
+import uuid
+from pathlib import Path
+
+from harness import BUILD, HANG_LIMIT, processes
+
+JOURNAL = ".tocsin-undo-test"
+
+
+class Refused(Exception):
+    """What would end the job."""
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + HANG_LIMIT
+    while not (result := condition()):
+        assert time.monotonic() < deadline, "waited too long"
+        time.sleep(0.005)
+    return result
+
+
+def tree(folder, times=False):
+    """All that a rollback must restore, by relative path. Hard links are given by the file's first name."""
+    found, first_names = {}, {}
+    for path in sorted(Path(folder).rglob("*")):
+        name = str(path.relative_to(folder))
+        if name.startswith(JOURNAL):
+            continue
+        status = path.lstat()
+        found[name] = {"mode": oct(status.st_mode), "group": status.st_gid}
+        if stat.S_ISLNK(status.st_mode):
+            found[name]["target"] = os.readlink(path)
+        elif stat.S_ISREG(status.st_mode):
+            found[name] |= {"size": status.st_size, "hash": hash(path.read_bytes()),
+                            "same as": first_names.setdefault(status.st_ino, name),
+                            "modified": times and status.st_mtime_ns}
+    return found
+
+
+class Worker:
+    """See worker.py. `start` runs a command and returns its pid."""
+
+    def __init__(self, start):
+        address = uuid.uuid4().hex
+        with socket.socket(socket.AF_UNIX) as listener:
+            listener.bind("\0" + address)
+            listener.listen()
+            listener.settimeout(HANG_LIMIT)
+            self.pid = start(sys.executable, "-ISB", str(Path(__file__).with_name("worker.py")), address)
+            self._connection = listener.accept()[0]
+        self._connection.settimeout(HANG_LIMIT)
+        self._answers = self._connection.makefile()
+
+    def send(self, statements):
+        self._connection.sendall(json.dumps(statements).encode() + b"\n")
+
+    def receive(self):
+        return json.loads(self._answers.readline())
+
+    def __call__(self, statements):
+        self.send(statements)
+        return self.receive()
+
+    def close(self):
+        self._answers.close()
+        self._connection.close()
+
+
+class Node:
+    """A files-node. `enter` starts its command, as in another namespace or as another user."""
+
+    def __init__(self, folder, host, job=1, durable=False, ignored=(), enter=()):
+        self.host = host
+        self.refusals = []
+        self._statuses = {}
+        self._answers = queue.Queue()
+        self._children = []
+        self._workers = []
+        command = [*enter, BUILD / "tests" / "files-node", job, host, Path(folder) / JOURNAL,
+                   "durable" if durable else "volatile", *ignored]
+        self._process = subprocess.Popen(list(map(str, command)), cwd=folder, text=True,
+                                         stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+        self.tracer = json.loads(self._process.stdout.readline())["tracer"]
+        self._reader = threading.Thread(target=self._read, daemon=True)
+        self._reader.start()
+        self.request("sync")  # The journal exists once this is answered.
+
+    def _read(self):
+        for event in map(json.loads, self._process.stdout):
+            if "answer" in event:
+                self._answers.put(event["answer"])
+            elif "exit" in event:
+                self._statuses[event["exit"]] = event["status"]
+            else:
+                self.refusals.append(event["refusal"])
+
+    def send(self, verb, **fields):
+        print(json.dumps({"verb": verb, **fields}), file=self._process.stdin, flush=True)
+
+    def has_answer(self):
+        return not self._answers.empty()
+
+    def receive(self):
+        answer = self._answers.get(timeout=HANG_LIMIT)
+        if isinstance(answer, dict) and answer["error"]:
+            raise Refused(answer["error"])
+        return answer
+
+    def request(self, verb, **fields):
+        self.send(verb, **fields)
+        return self.receive()
+
+    def start(self, *command):
+        pid = self.request("start", command=list(map(str, command)))
+        assert pid > 0, os.strerror(-pid)
+        self._children.append(pid)
+        return pid
+
+    def wait(self, pid):
+        wait_until(lambda: pid in self._statuses or self.refusals)
+        if self.refusals:
+            raise Refused(self.refusals[0])
+        return self._statuses[pid]
+
+    def shell(self, script):
+        assert self.wait(self.start("/bin/sh", "-ec", script)) == 0
+
+    def worker(self):
+        self._workers.append(Worker(self.start))
+        return self._workers[-1]
+
+    def kill_children(self):
+        living = [pid for pid in self._children if pid not in self._statuses]
+        family = [member for pid in living for member in processes.family(pid)]
+        processes.send([-pid for pid in living], signal.SIGKILL)
+        wait_until(lambda: all(pid in self._statuses for pid in living) and all(map(processes.is_gone, family)))
+
+    def signal(self, number):
+        processes.send(processes.family(self._process.pid), number)
+
+    def kill(self):
+        family = processes.family(self._process.pid) if self._process.poll() is None else []
+        processes.send([self.tracer, *family] if family else [], signal.SIGKILL)
+        self._process.wait()
+        wait_until(lambda: all(map(processes.is_gone, family)))
+
+    def close(self):
+        """Lets it exit by itself where it can, so that a sanitizer has its say."""
+        if self._process.poll() is None:
+            self.signal(signal.SIGCONT)
+            self.kill_children()
+            self._process.stdin.close()
+            assert self._process.wait(HANG_LIMIT) == 0
+        self._reader.join()
+        for worker in self._workers:
+            worker.close()
+
+
+class Cluster:
+    def __init__(self, nodes):
+        self.nodes = list(nodes)
+        self.lost = []
+        self._rounds = itertools.count()
+
+    def __getitem__(self, index):
+        return self.nodes[index]
+
+    def all(self, verb, **fields):
+        for node in self.nodes:
+            node.send(verb, **fields)
+        answers, errors = [], []
+        for node in self.nodes:
+            try:
+                answers.append(node.receive())
+            except Refused as error:
+                errors.append(error)
+        if errors:
+            raise errors[0]
+        return answers
+
+    def cut(self, version):
+        manifests = [answer["manifest"] for answer in self.all("cut", version=version)]
+        self.all("sync")
+        return manifests
+
+    def evict(self, node, may_wake):
+        self.nodes.remove(node)
+        self.lost.append([node.host, may_wake])
+
+    def quiesce(self, version):
+        for node in self.nodes:
+            node.kill_children()
+        return [warning for answer in self.all("quiesce", version=version) for warning in answer["warnings"]]
+
+    def undo_request(self, version, manifests=()):
+        return {"version": version, "round": next(self._rounds), "lost": self.lost, "manifests": list(manifests)}
+
+    def roll_back(self, version, manifests=()):
+        """Returns the warnings."""
+        warnings = self.quiesce(version)
+        self.all("undo", **self.undo_request(version, manifests))
+        self.all("refresh")
+        return warnings

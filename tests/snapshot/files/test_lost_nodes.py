@@ -1,0 +1,166 @@
+"""Nodes that die or freeze, while they write and while they undo."""
+
+import os
+import random
+import signal
+
+import operations
+import pytest
+from harness import processes
+from nodes import JOURNAL, Cluster, Refused, tree, wait_until
+
+BUSY_WRITER = """
+file = os.open('data', os.O_WRONLY)
+while True:
+    os.pwrite(file, os.urandom(100_000), 5000)
+    os.pwrite(file, b'beyond', 2_000_000)
+"""
+
+
+def crash(cluster, node):
+    node.kill()
+    cluster.evict(node, may_wake=False)
+
+
+def freeze(node):
+    node.signal(signal.SIGSTOP)
+    wait_until(lambda: processes.state(node.tracer) == "T")
+
+
+def test_a_lost_nodes_changes_are_undone_by_another(new_cluster, folder):
+    operations.populate(folder)
+    cluster = new_cluster(3)
+    cluster[0].shell("echo one > shared")
+    manifests = cluster.cut(1)
+    before = tree(folder, times=True)
+    for node in [0, 1, 0, 2]:
+        cluster[node].shell(f"echo {node} 1<> shared; echo {node} >> a; mv b c; mv c b; rm -rf d; mkdir d")
+    crash(cluster, cluster[0])
+    cluster.roll_back(1, manifests[:1])
+    assert tree(folder, times=True) == before
+
+
+def test_a_file_on_a_lost_nodes_own_disk_is_named(new_node, folder, tmp_path):
+    (tmp_path / "disk").mkdir()
+    cluster = Cluster([new_node(folder, 0), new_node(tmp_path / "disk", 1)])
+    cluster[1].shell("echo gone > removed; rm removed; echo only > result")
+    manifests = cluster.cut(1)
+    crash(cluster, cluster[1])
+    (tmp_path / "disk").rename(tmp_path / "lost")
+    with pytest.raises(Refused, match=f"only copy of {tmp_path}/disk/result"):
+        cluster.roll_back(1, manifests[1:])
+
+
+def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
+    (folder / "data").write_bytes(bytes(1_000_000))
+    (folder / "idle").write_text("old")
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    later = [frozen.worker() for _ in range(3)]
+    later[0]("file = os.open('idle', os.O_WRONLY)")
+    frozen.worker().send(BUSY_WRITER)
+    wait_until(lambda: (folder / "data").stat().st_size > 2_000_000)
+    with open(folder / "data", "rb") as original:
+        freeze(frozen)
+        cluster.evict(frozen, may_wake=True)
+        cluster.roll_back(0)
+        assert tree(folder, times=True) == before
+
+        for worker, statements in zip(later, ["os.write(file, b'new')", "os.unlink('idle')", "open('data', 'w')"]):
+            worker.send(statements)
+        frozen.signal(signal.SIGCONT)
+        wait_until(lambda: all(processes.state(worker.pid) == "t" for worker in later))
+        frozen.request("sync")
+        assert os.fstat(original.fileno()).st_nlink == 0
+    frozen.kill()
+    assert tree(folder, times=True) == before
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    worker = frozen.worker()
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(0)
+    cluster.all("finish")
+    frozen.signal(signal.SIGCONT)
+    worker.send("open('late', 'w')")
+    wait_until(lambda: processes.state(worker.pid) == "t" and processes.read(worker.pid, "syscall").startswith("257"))
+    frozen.request("sync")
+    assert os.listdir(folder) == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_a_node_that_freezes_among_calls_by_path_is_harmless_or_named(new_cluster, folder, seed):
+    (folder / "a").write_text("old")
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    frozen.worker().send("while True: os.rename('a', 'b'); open('a', 'w').close(); os.rename('b', 'a')")
+    wait_until(lambda: (folder / JOURNAL / "clock").exists() and (folder / JOURNAL / "clock").stat().st_size > 50 + seed)
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    try:
+        cluster.roll_back(0)
+    except Refused as error:
+        assert f"in the midst of changing {folder}/" in str(error)
+        return
+    frozen.signal(signal.SIGCONT)
+    frozen.request("quiesce", version=0)
+    assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_an_undo_that_is_killed_again_and_again_is_completed(new_node, folder, seed):
+    dice = random.Random(seed)
+    operations.populate(folder)
+    before = tree(folder, times=True)
+    cluster = Cluster(new_node(folder, host) for host in range(2))
+    workers = [node.worker() for node in cluster.nodes]
+    for worker in workers:
+        worker(operations.SETUP)
+    for step in range(600):
+        dice.choice(workers)(operations.draw(dice))
+        if step % 200 == 199:
+            cluster.cut(step)
+    cluster.quiesce(0)
+
+    def progress():
+        return sum(len(processes.text_of(path)) for path in (folder / JOURNAL).glob("progress.*"))
+
+    for host in range(2, 12):
+        undoer = new_node(folder, host)
+        goal = progress() + dice.randrange(4000)
+        undoer.send("undo", **cluster.undo_request(0))
+        while progress() <= goal and not undoer.has_answer():
+            pass
+        undoer.kill()
+        cluster.lost.append([host, False])
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("torn_bytes", [1, 20])
+def test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn(new_node, folder, torn_bytes):
+    operations.populate(folder)
+    first = Cluster(new_node(folder, host, durable=True) for host in range(2))
+    first[0].shell("echo saved >> a")
+    first.cut(7)
+    before = tree(folder, times=True)
+    first[0].shell("echo lost > a; rm b")
+    first[1].shell("mv d e; echo lost >> a; mkdir f")
+    for node in first.nodes:
+        node.kill()
+    # The end of its last call is all that each log had not synced.
+    for log in (folder / JOURNAL / "7").glob("log.*"):
+        os.truncate(log, log.stat().st_size - torn_bytes)
+
+    second = Cluster([new_node(folder, 0, job=2, durable=True)])
+    second.quiesce(7)
+    second[0].shell(": > a")  # As a wrapper script would.
+    second.roll_back(7)
+    assert tree(folder, times=True) == before

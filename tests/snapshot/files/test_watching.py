@@ -1,0 +1,185 @@
+"""What the tracer sees, what it refuses, and that a program cannot tell that it is there."""
+
+import os
+import signal
+import subprocess
+
+import pytest
+from harness import processes
+from nodes import JOURNAL, Refused, tree, wait_until
+
+UNCHECKED_FPRINTF = r"""
+#include <signal.h>
+#include <stdio.h>
+#include <sys/time.h>
+static volatile sig_atomic_t ticks;
+static void tick(int number) { ticks++; }
+int main(void) {
+  sigaction(SIGALRM, &(struct sigaction){.sa_handler = tick}, NULL);
+  setitimer(ITIMER_REAL, &(struct itimerval){{0, 1000}, {0, 1000}}, NULL);
+  FILE* file = fopen("lines", "w");
+  for (int line = 0; line < 500000; line++) fprintf(file, "%19d\n", line);
+  while (ticks == 0) continue;
+  return fclose(file);
+}
+"""
+
+THREADS_SHARE_AN_OFFSET = """
+import threading
+file = os.open('data', os.O_WRONLY)
+threads = [threading.Thread(target=lambda: [os.write(file, bytes(50_000)) for _ in range(20)]) for _ in range(8)]
+for thread in threads: thread.start()
+for thread in threads: thread.join()
+"""
+
+# Each of these changes the file `data`, or its folder, in a way that the random operations do not.
+WAYS_OF_WRITING = {
+    "raw call": "libc.syscall(1, os.open('data', os.O_WRONLY), b'raw', 3)",
+    "creat": "libc.creat(b'data', 0o644)",
+    "through a link in /dev": "os.dup2(os.open('data', os.O_RDONLY), 1); open('/dev/stdout', 'w').write('new')",
+    "through /proc/self": "open(f'/proc/self/fd/{os.open(\"data\", os.O_RDONLY)}', 'w').write('new')",
+    "relative to a folder": "os.unlink('../data', dir_fd=os.open('inner', os.O_RDONLY))",
+    "after a change of folder": "os.chdir('inner'); os.rename('../data', 'moved')",
+    "a link that dangles": "os.symlink('inner/new', 'link'); open('link', 'w').write('new')",
+    "splice": "out, into = os.pipe(); os.write(into, b'new'); os.splice(out, os.open('data', os.O_WRONLY), 3)",
+    "pwritev2": "os.pwritev(os.open('data', os.O_WRONLY), [b'new'], -1, os.RWF_DSYNC)",
+    "a temporary file that is linked": "file = os.open('.', os.O_TMPFILE | os.O_WRONLY); os.write(file, b'new');"
+                                       "libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'linked', 0x400)",
+    "after its removal": "file = os.open('data', os.O_WRONLY); os.unlink('data'); os.write(file, b'new')",
+    "a mapping made writable": "libc.mmap.restype = ctypes.c_void_p;"
+                               "at = libc.mmap(None, 4096, 1, 1, os.open('data', os.O_RDWR), ctypes.c_long(0));"
+                               "libc.mprotect(ctypes.c_void_p(at), 4096, 3); ctypes.memset(at, 7, 10)",
+    "a pipe with a name": "os.mkfifo('pipe')",
+    "a socket with a name": "import socket; socket.socket(socket.AF_UNIX).bind('socket')",
+    "a whole tree": "os.system('cp -a inner copy && mv data copy && rm -r inner')",
+    "threads that share an offset": THREADS_SHARE_AN_OFFSET,
+}
+
+
+@pytest.mark.parametrize("way", WAYS_OF_WRITING)
+def test_no_way_of_writing_escapes(new_cluster, folder, way):
+    (folder / "inner").mkdir()
+    (folder / "inner" / "old").write_text("old")
+    (folder / "data").write_bytes(os.urandom(9_000_000))
+    before = tree(folder, times=True)
+    cluster = new_cluster()
+    assert cluster[0].worker()(WAYS_OF_WRITING[way]) is None
+    assert tree(folder) != {name: {**entry, "modified": False} if "size" in entry else entry
+                            for name, entry in before.items()}
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+def test_extended_attributes_go_back(new_cluster, folder):
+    (folder / "data").touch()
+    try:
+        os.setxattr(folder / "data", "user.changed", b"old")
+    except OSError as error:
+        pytest.skip(str(error))
+    cluster = new_cluster()
+    cluster[0].worker()("os.setxattr('data', 'user.changed', b'new'); os.setxattr('data', 'user.added', b'new')")
+    cluster.roll_back(0)
+    assert {name: os.getxattr(folder / "data", name) for name in os.listxattr(folder / "data")
+            if name.startswith("user.")} == {"user.changed": b"old"}
+
+
+def test_a_file_on_another_file_system_has_its_own_journal(new_cluster, folder):
+    elsewhere = f"/dev/shm/tocsin-test-{os.getpid()}"
+    if os.stat("/dev/shm").st_dev == folder.stat().st_dev:
+        pytest.skip("the test's folder is in /dev/shm")
+    cluster = new_cluster(2, job=os.getpid())
+    try:
+        cluster[1].shell(f"echo old > {elsewhere}")
+        cluster.cut(1)
+        cluster[1].shell(f"mv {elsewhere} here")
+        cluster[1].kill()
+        cluster.evict(cluster[1], may_wake=False)
+        cluster.roll_back(1)
+        assert (open(elsewhere).read(), tree(folder)) == ("old\n", {})
+    finally:
+        cluster.all("finish")
+        subprocess.run(["rm", "-f", elsewhere], check=True)
+    assert not os.path.exists(f"/dev/shm/.tocsin-undo-{os.getpid():016x}")
+
+
+@pytest.mark.parametrize("statements, named", [
+    ("libc.syscall(425, 8, ctypes.create_string_buffer(120))", "io_uring"),
+    ("block = ctypes.create_string_buffer(bytes(16) + b'\\1', 64);"
+     "libc.syscall(209, 0, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block))))", "io_submit"),
+    (f"os.unlink('{JOURNAL}/clock')", "undo records"),
+])
+def test_a_change_that_could_not_be_undone_is_refused_by_name(new_cluster, statements, named):
+    (node,) = new_cluster().nodes
+    node.shell("touch first")
+    node.worker().send(statements)
+    assert named in wait_until(lambda: node.refusals)[0]
+
+
+def test_ignored_files_stay_as_they_are(new_cluster, folder):
+    (folder / "logs").mkdir()
+    cluster = new_cluster(ignored=["logs/"])
+    (folder / "data").write_text("old")
+    cluster[0].shell("echo kept > logs/run; echo undone > logs-not; echo moved > logs/new; mv logs/new result;"
+                     "mv data logs; echo more >> logs/data")
+    cluster.roll_back(0)
+    assert {name: (folder / name).read_text() for name in tree(folder) if name != "logs"} == {
+        "data": "old", "logs/data": "oldmore\n", "logs/run": "kept\n"}
+
+
+def test_unchecked_fprintf_under_a_timer_loses_no_byte(new_cluster, folder, tmp_path):
+    subprocess.run(["cc", "-x", "c", "-o", tmp_path / "print", "-"], input=UNCHECKED_FPRINTF, text=True, check=True)
+    new_cluster()[0].shell(str(tmp_path / "print"))
+    assert (folder / "lines").read_text() == "".join(f"{line:19}\n" for line in range(500000))
+
+
+def test_a_signal_that_is_ignored_interrupts_no_wait(new_cluster, folder):
+    worker = new_cluster()[0].worker()
+    os.mkfifo(folder / "pipe")
+    worker("import select; poller = select.epoll(); poller.register(os.open('pipe', os.O_RDWR), select.EPOLLIN)")
+    worker.send("result = libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(12), 1, -1)")
+
+    def is_waiting():
+        return (processes.state(worker.pid) == "S" and processes.read(worker.pid, "syscall").startswith("232 ")
+                and "ShdPnd:\t0000000000000000" in processes.read(worker.pid, "status"))
+
+    wait_until(is_waiting)
+    os.kill(worker.pid, signal.SIGWINCH)
+    wait_until(is_waiting)
+    (folder / "pipe").write_text("go")
+    assert worker.receive() == 1
+
+
+def test_a_process_can_be_stopped_and_continued(new_cluster):
+    (node,) = new_cluster().nodes
+    worker = node.worker()
+    os.kill(worker.pid, signal.SIGSTOP)
+    wait_until(lambda: node.request("is_stopped", pid=worker.pid))
+    os.kill(worker.pid, signal.SIGCONT)
+    assert worker("result = 1") == 1
+    wait_until(lambda: not node.request("is_stopped", pid=worker.pid))
+
+
+def test_no_process_outlives_its_tracer(new_cluster):
+    (node,) = new_cluster().nodes
+    worker = node.worker()
+    os.kill(node.tracer, signal.SIGKILL)
+    wait_until(lambda: processes.is_gone(worker.pid))
+    with pytest.raises(Refused, match="tracer is lost"):
+        wait_until(lambda: node.wait(worker.pid) is None)
+
+
+def test_records_are_bounded_by_the_file_and_go_with_their_version(new_cluster, folder):
+    def journal_size():
+        return sum(path.stat().st_size for path in (folder / JOURNAL).rglob("*") if path.is_file())
+
+    (folder / "data").write_bytes(bytes(1_000_000))
+    cluster = new_cluster()
+    worker = cluster[0].worker()
+    for version in range(1, 4):
+        worker("with open('data', 'r+b', 0) as file: [(file.seek(0), file.write(bytes(2_000_000))) for _ in range(9)]\n"
+               "os.truncate('data', 1_000_000)\n"
+               "with open('log', 'ab', 0) as file: [file.write(bytes(10_000)) for _ in range(200)]")
+        assert 1_000_000 < journal_size() < 1_100_000
+        cluster.cut(version)
+        cluster.all("forget", version=version)
+        assert journal_size() < 1000
