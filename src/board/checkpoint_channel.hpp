@@ -26,12 +26,14 @@ namespace tocsin::board {
 // process is to become a saved one, to the paths of the job's executables, one on each line.
 inline constexpr const char* protect_variable = "TOCSIN_PROTECT";
 inline constexpr const char* restore_variable = "TOCSIN_RESTORE";
+// The inode of the pipe through which the agent feeds standard input to rank 0, if it does.
+inline constexpr const char* input_variable = "TOCSIN_INPUT";
 
 struct CheckpointMessage {
   enum class Kind : std::uint8_t {
     // Orders.
     park,
-    save,
+    save,     // `number` is how much of the agent's feed of standard input has been read.
     restore,  // A second descriptor is the node's new file for shared regions.
     renew,
     resume,
@@ -39,7 +41,7 @@ struct CheckpointMessage {
     parked,
     saved,  // `number` is the image's size.
     shared,
-    restored,
+    restored,   // `number` is that of the order to save.
     postponed,  // The process cannot be saved now, but may be later.
     refused,    // The process can never be saved, or its image cannot be restored anywhere.
     unfit,      // Its image cannot be restored on this host.

@@ -16,6 +16,8 @@ class InputFeed {
   [[nodiscard]] int reading_end() const { return reading_.get(); }
   // By which the rank can tell this pipe from one that a wrapper has made.
   [[nodiscard]] ino_t inode() const;
+  // Whether the input has ended, and all of it has gone into the pipe.
+  [[nodiscard]] bool has_ended() const { return !writing_; }
 
   // How much has been read from the pipe. Nobody may be reading during these two calls.
   [[nodiscard]] std::uint64_t position() const;

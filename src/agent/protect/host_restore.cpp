@@ -51,12 +51,20 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) 
   if (report.kind == Kind::shared) {
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);
   } else if (report.kind == Kind::restored) {
+    if (parts_.at(process).rank == 0) rewind_input(report.number);
     count_down();
   } else {
     const std::string text =
         fmt::format("rank {} cannot be restored: {}", parts_.at(process).rank, report.text());
     fail({report.kind == Kind::unfit ? PhaseResult::Kind::unfit : PhaseResult::Kind::fatal, text});
   }
+}
+
+void HostRestore::rewind_input(std::uint64_t position) {
+  if (InputFeed* input = attempt_.local_processes().input_feed()) return input->seek(position);
+  if (position == 0) return;
+  fail({PhaseResult::Kind::unfit,
+        "rank 0 cannot be restored: it was reading standard input, which this host was not given"});
 }
 
 void HostRestore::resume() { send_to_all(Kind::resume); }

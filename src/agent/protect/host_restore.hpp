@@ -38,6 +38,7 @@ class HostRestore {
     ImageStore::Image image;
   };
 
+  void rewind_input(std::uint64_t position);
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();
   void fail(PhaseResult result);

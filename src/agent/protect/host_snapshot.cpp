@@ -94,9 +94,12 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
 // Only now does nobody write to the shared regions, or to the files.
 void HostSnapshot::on_all_parked() {
   parking_timeout_.stop();
+  // Once the input has ended, the image holds what is left of it.
+  const InputFeed* input = attempt_.local_processes().input_feed();
+  const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
     part.stage = Stage::saving;
-    channels_.send(id, {Kind::save});
+    channels_.send(id, {Kind::save, part.rank == 0 ? position : 0});
   }
   count_down();  // CUT
 }

@@ -80,8 +80,9 @@ class Checkpoint {
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save() {
     const std::optional<image::Obstacle> obstacle = park();
-    if (ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked}) != Kind::save)
-      return {};
+    const CheckpointMessage order =
+        ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
+    if (order.kind != Kind::save) return {};
 
     const JobClock::Reading clock = job_clock.read();
     const image::Saved saved = image::save(file_.get(), {descriptors_, omitted_, as_private_});
@@ -99,7 +100,7 @@ class Checkpoint {
     job_clock.resume_from(clock);
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
-    ask({Kind::restored});
+    ask({Kind::restored, order.number});
     return Descriptor(saved.passed[passed_channel]);
   }
 
@@ -118,11 +119,11 @@ class Checkpoint {
   }
 
   // A process whose agent has gone must not run on: the job may have rolled back without it.
-  Kind ask(const CheckpointMessage& report) {
+  CheckpointMessage ask(const CheckpointMessage& report) {
     orders_.send(report);
     const auto order = orders_.receive();
     if (!order) ::_exit(EXIT_FAILURE);
-    return order->message.kind;
+    return order->message;
   }
 
   const board::CheckpointChannel& orders_;

@@ -61,7 +61,8 @@ bool is_one_of(const char* executables) {
 
 [[gnu::constructor]] void on_library_loaded() {
   if (std::getenv(board::protect_variable) == nullptr) return;
-  image::note_start();
+  const char* input = std::getenv(board::input_variable);
+  image::note_start(input != nullptr ? std::strtoull(input, nullptr, 10) : 0);
   const char* executables = std::getenv(board::restore_variable);
   if (executables != nullptr && is_one_of(executables)) restore_if_asked();
 }
