@@ -10,6 +10,7 @@
 #include "agent/limits.hpp"
 #include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
 
 namespace tocsin::agent {
@@ -196,6 +197,9 @@ std::vector<std::string> LocalProcesses::variables_of(const Process& process, in
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
+  if (rank == 0 && input_feed_) {
+    variables.push_back(fmt::format("{}={}", board::input_variable, input_feed_->inode()));
+  }
   variables.insert(variables.end(), variables_.begin(), variables_.end());
   return variables;
 }
