@@ -49,11 +49,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this)),
       host_health_(context_, checkpoint_server_),
       status_history_(context_),
-      status_server_(context_,
-                     [this] {
-                       return status_history_.snapshot(job_.attempt(), checkpoint_server_,
-                                                       host_health_.exclusions());
-                     }),
+      status_server_(context_, std::bind_front(&NodeAgent::take_snapshot, this)),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
       protection_(settings.protect
                       ? std::make_unique<Protection>(context_, checkpoint_server_, program_)
@@ -98,6 +94,13 @@ NodeExit NodeAgent::run() {
   log_counters(context_);
   close_log();
   return {result.status, shutdown_.has_value()};
+}
+
+status::NodeSnapshot NodeAgent::take_snapshot() {
+  status::NodeSnapshot snapshot =
+      status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
+  if (protection_) snapshot.milliseconds_lost = protection_->time_lost() / 1ms;
+  return snapshot;
 }
 
 void NodeAgent::close_log() {

@@ -27,6 +27,7 @@ class NodeAgent {
   [[nodiscard]] NodeExit run();
 
  private:
+  [[nodiscard]] status::NodeSnapshot take_snapshot();
   void close_log();
   void run_once();
   void flush();

@@ -32,7 +32,7 @@ inline constexpr const char* input_variable = "TOCSIN_INPUT";
 struct CheckpointMessage {
   enum class Kind : std::uint8_t {
     // Orders.
-    park,
+    park,     // `number` is how many milliseconds to wait for an obstacle to pass.
     save,     // `number` is how much of the agent's feed of standard input has been read.
     restore,  // A second descriptor is the node's new file for shared regions.
     renew,
@@ -42,7 +42,7 @@ struct CheckpointMessage {
     saved,  // `number` is the image's size.
     shared,
     restored,   // `number` is that of the order to save.
-    postponed,  // The process cannot be saved now, but may be later.
+    postponed,  // It cannot be saved now. `number` changes as the program makes MPI calls.
     refused,    // The process can never be saved, or its image cannot be restored anywhere.
     unfit,      // Its image cannot be restored on this host.
   };

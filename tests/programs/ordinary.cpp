@@ -185,6 +185,25 @@ void runs_commands() {
   });
 }
 
+void lingers() {
+  run_steps([](long) {});
+  if (world_rank != 1) return;
+  std::atexit([] {
+    std::printf("lingering\n");
+    scenario::await_file("leave");
+  });
+}
+
+void finalizes_early() {
+  if (world_rank == 0) return scenario::await_file("stop");
+  std::printf("finalizing\n");
+}
+
+void crashes_at_the_end() {
+  run_steps([](long) {});
+  if (world_rank == 1) std::raise(SIGSEGV);
+}
+
 void opens_a_socket() {
   if (world_rank == 1) CHECK(socket(AF_INET, SOCK_STREAM, 0) >= 0);
   run_steps([](long) {});
@@ -206,6 +225,7 @@ int main(int argc, char** argv) {
   return scenario::run_scenario(
       argc, argv,
       {SCENARIO(messages), SCENARIO(files), SCENARIO(computes_after_sending), SCENARIO(threads),
-       SCENARIO(runs_commands), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
+       SCENARIO(runs_commands), SCENARIO(lingers), SCENARIO(finalizes_early),
+       SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
        SCENARIO(shrinks)});
 }

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "agent/protect/stamps.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::agent {
@@ -118,8 +119,7 @@ void Job::report_recovery(const std::string& crash) const {
   const AgentSettings& settings = context_.settings;
   LogEvent event{
       rollback_ != nullptr ? "rollback" : "restart", crash, {{"attempt", plan.generation}}};
-  if (rollback_ != nullptr)
-    event.details.push_back({"version", static_cast<std::int64_t>(plan.version)});
+  if (rollback_ != nullptr) event.details.push_back({"version", label_of(plan.version)});
   context_.log.record(std::move(event));
 
   if (recovery_.first_host() != settings.self) return;

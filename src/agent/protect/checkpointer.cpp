@@ -1,22 +1,18 @@
 #include "agent/protect/checkpointer.hpp"
 
-#include <fmt/format.h>
-
 #include <algorithm>
 #include <ctime>
 #include <ranges>
 
-#include "agent/job/wording.hpp"
 #include "agent/protect/stamps.hpp"
 
 namespace tocsin::agent {
 namespace {
 
 constexpr Duration readiness_interval = 10ms;
-// Each try pauses the whole job, so those that an obstacle defeats become rarer.
+// Each try pauses the whole job. So after an obstacle, tries become both rarer and more patient.
 constexpr Duration retry_delay_min = 20ms;
-constexpr Duration retry_delay_max = 5s;
-constexpr Duration warning_delay = 5s;
+constexpr Duration retry_delay_max = 2s;
 
 Duration processor_time() {
   timespec time{};
@@ -80,6 +76,7 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
   parked_at_ = Clock::now();
   if (lost_ranks || is_past_finalize()) return vote(false);
   snapshot_->save(stamp_of(services_.attempt.number(), label_),
+                  std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_saved, this));
 }
 
@@ -87,7 +84,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   if (obstacle && !is_past_finalize()) {
     note(*obstacle);
   } else {
-    obstructed_since_.reset();
+    obstacles_.clear();
   }
   vote(!obstacle && !is_past_finalize());
 }
@@ -130,18 +127,9 @@ void Checkpointer::postpone() {
   timer_.start(retry_delay_);
 }
 
-// The job is still covered by its last checkpoint, so an obstacle that may pass gets time to do so.
 void Checkpointer::note(const Obstacle& obstacle) {
-  if (!obstructed_since_) obstructed_since_ = Clock::now();
-  const Duration length = Clock::now() - *obstructed_since_;
-  if (!obstacle.may_pass || length > context_.settings.outage_timeout) {
-    services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});
-  } else if (length > warning_delay && !std::exchange(has_warned_, true)) {
-    context_.print(
-        fmt::format("no checkpoint could be taken for {}: {}\nIf that lasts for --outage-timeout, "
-                    "the job ends.",
-                    in_words(length), obstacle.text));
-  }
+  if (!obstacles_.add(obstacle, Clock::now())) return;
+  services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});
 }
 
 void Checkpointer::on_report(ProcessId process, const board::CheckpointMessage& report) {

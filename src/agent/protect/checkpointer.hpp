@@ -6,6 +6,7 @@
 
 #include "agent/protect/checkpoint_interval.hpp"
 #include "agent/protect/host_snapshot.hpp"
+#include "agent/protect/obstacle_history.hpp"
 
 namespace tocsin::agent {
 
@@ -41,7 +42,6 @@ class Checkpointer {
   void on_place_regions(Process& process, const board::PlaceRegions& request);
 
  private:
-  using Obstacle = HostSnapshot::Obstacle;
   static constexpr std::uint32_t voter_serial = 0xfffffffe;
 
   void begin();
@@ -68,8 +68,7 @@ class Checkpointer {
   Duration pause_{};
   Duration processor_time_before_{};
   Duration retry_delay_{};
-  std::optional<Instant> obstructed_since_;  // By a process of this host.
-  bool has_warned_ = false;
+  ObstacleHistory obstacles_{context_.waits};
   Lifetime lifetime_;
 };
 

@@ -50,7 +50,7 @@ void HostSnapshot::reserve(Handler done) {
   count_down();
 }
 
-void HostSnapshot::save(std::uint64_t stamp, Handler done) {
+void HostSnapshot::save(std::uint64_t stamp, Duration patience, Handler done) {
   stamp_ = stamp;
   done_ = std::move(done);
   unfinished_ = parts_.size() + 1;  // The images, and the cut.
@@ -58,9 +58,10 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
   attempt_.hold_new_links();
   for (auto& [id, part] : parts_) {
     part.stage = Stage::parking;
-    channels_.send(id, {Kind::park}, std::array{part.buffer.file.get()});
+    channels_.send(id, {Kind::park, static_cast<std::uint64_t>(patience / 1ms)},
+                   std::array{part.buffer.file.get()});
   }
-  parking_timeout_.start(parking_max);
+  parking_timeout_.start(patience + parking_max);
   if (parts_.empty()) on_all_parked();
 }
 
@@ -85,7 +86,7 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
     count_down();
   } else if (report.kind != Kind::parked) {
     count_down(Obstacle{report.kind == Kind::postponed,
-                        fmt::format("rank {} {}", part.rank, report.text())});
+                        fmt::format("rank {} {}", part.rank, report.text()), report.number});
   } else if (done_ && all_at(Stage::parked)) {
     on_all_parked();
   }

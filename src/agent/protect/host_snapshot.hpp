@@ -8,6 +8,7 @@
 #include "agent/job/attempt.hpp"
 #include "agent/protect/checkpoint_channels.hpp"
 #include "agent/protect/image_store.hpp"
+#include "agent/protect/obstacle.hpp"
 #include "agent/protect/region_layout.hpp"
 #include "base/lifetime.hpp"
 
@@ -17,11 +18,6 @@ namespace tocsin::agent {
 // there. The steps come in the order below. Each calls its handler once, perhaps before it returns.
 class HostSnapshot {
  public:
-  // Why a step failed. The text is a whole message for the user.
-  struct Obstacle {
-    bool may_pass = false;
-    std::string text;
-  };
   using Handler = std::function<void(const std::optional<Obstacle>&)>;
 
   HostSnapshot(const AgentContext& context, Attempt& attempt, ImageStore& store,
@@ -31,7 +27,8 @@ class HostSnapshot {
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
   void reserve(Handler done);
   // Parks the processes, and when all are parked, has them write their images and cuts the files.
-  void save(std::uint64_t stamp, Handler done);
+  // A process waits up to `patience` for an obstacle to pass.
+  void save(std::uint64_t stamp, Duration patience, Handler done);
   void resume();
   // Once every host has saved: hands the images to the store.
   void publish(const store::Version& version, Handler done);

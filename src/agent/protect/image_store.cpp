@@ -28,7 +28,7 @@ void ImageStore::await(const store::Version& /*version*/, const Lifetime& caller
 
 void ImageStore::settle(store::Stamp /*next*/, const Lifetime& caller,
                         std::function<void(const store::Version&, const std::string&)> done) {
-  newest_ = {};
+  if (newest_) committed_ = std::exchange(newest_, {});
   loop_.post(caller.guard([done = std::move(done), this] { done(committed_, ""); }));
 }
 

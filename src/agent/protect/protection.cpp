@@ -75,7 +75,8 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
       context_, Checkpointer::Services{attempt, store_, current_->channels, interval_},
       label_of(plan.version),
       [this](const store::Version&, Instant taken) { on_confirmed(taken); });
-  if (frozen_at_) log_resumption(plan);
+  if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
+  if (frozen_at_ && plan.version != 0) log_resumption(plan);
   frozen_at_.reset();
   covered_until_ = Clock::now();
 }

@@ -23,6 +23,8 @@ class Protection final : public Rollback {
 
   // For an agreement in `checkpoint_group`.
   void on_decided(const protocol::Decided& decided);
+  // To all rollbacks so far: the work that was undone, and the time that it took to go back.
+  [[nodiscard]] Duration time_lost() const { return time_lost_; }
 
  private:
   // What lasts for one generation.
@@ -54,6 +56,7 @@ class Protection final : public Rollback {
 
   // When the program last was in the state of the newest confirmed checkpoint.
   Instant covered_until_ = Clock::now();
+  Duration time_lost_{};
   std::optional<Instant> frozen_at_;  // The first freeze since the ranks last ran.
   Lifetime lifetime_;
 };

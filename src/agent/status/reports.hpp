@@ -98,7 +98,8 @@ struct NodeSnapshot {
   std::uint64_t revokes = 0;
   store::Confirmation in_memory;
   store::Confirmation on_disk;
-  std::vector<board::RankBlock> placement;  // Sent only together with the JobInfo.
+  std::optional<std::uint64_t> milliseconds_lost;  // To rollbacks. Set if the job is protected.
+  std::vector<board::RankBlock> placement;         // Sent only together with the JobInfo.
 
   [[nodiscard]] bool lists_as_evicted(std::size_t index) const {
     return std::ranges::count(evictions, index, &FailureEntry::subject) > 0;
@@ -109,7 +110,7 @@ struct NodeSnapshot {
                     self.has_lease, self.processes, self.deaths, self.suspects, self.waits,
                     self.datagrams_sent, self.datagrams_rejected, self.resends, self.dead_ranks,
                     self.evictions, self.exclusions, self.revokes, self.in_memory, self.on_disk,
-                    self.placement);
+                    self.milliseconds_lost, self.placement);
   }
 };
 

@@ -28,6 +28,9 @@ class SafePoint final : private Observer {
   // The library's descriptors, which the image must leave out.
   [[nodiscard]] std::vector<int> descriptors() const;
 
+  // Roughly when a thread was last in the engine.
+  [[nodiscard]] Instant last_activity() const { return engine_.last_tick_; }
+
   // In a restored process, before any thread of the job resumes. It does not allocate.
   void renew_identity() { engine_.links_->renew_identity(); }
   // In a restored process, once it may allocate. `channel` leads to the new agent.

@@ -27,22 +27,16 @@ using messaging::SafePoint;
 using transport::SharedRegion;
 using Kind = CheckpointMessage::Kind;
 
-constexpr Duration obstacle_patience = 100ms;
 constexpr int resend_interval_ms = 5;
 
-CheckpointMessage report_of(const image::Obstacle& obstacle) {
-  return CheckpointMessage::with_text(obstacle.may_pass ? Kind::postponed : Kind::refused,
-                                      obstacle.text);
-}
-
 // The program stops at its next MPI call, so a child process that comes and goes is soon gone.
-std::optional<image::Obstacle> park() {
-  const Instant deadline = Clock::now() + obstacle_patience;
+std::optional<image::Obstacle> park(Duration patience) {
+  const Instant deadline = Clock::now() + patience;
   while (true) {
     std::optional<image::Obstacle> obstacle = image::park();
     if (!obstacle || !obstacle->may_pass || Clock::now() > deadline) return obstacle;
     image::resume();
-    std::this_thread::sleep_for(obstacle_patience / 20);
+    std::this_thread::sleep_for(patience / 20);
   }
 }
 
@@ -68,8 +62,8 @@ class Checkpoint {
   }
 
   // Returns false once the process is saved or the agent has given up, and true in a restored one.
-  bool take() {
-    Descriptor new_channel = park_and_save();
+  bool take(Duration patience) {
+    Descriptor new_channel = park_and_save(patience);
     image::resume();
     if (!new_channel) return false;
     safe_point_.reattach(std::move(new_channel));
@@ -78,8 +72,8 @@ class Checkpoint {
 
  private:
   // In a restored process, returns the channel to the new agent.
-  Descriptor park_and_save() {
-    const std::optional<image::Obstacle> obstacle = park();
+  Descriptor park_and_save(Duration patience) {
+    const std::optional<image::Obstacle> obstacle = park(patience);
     const CheckpointMessage order =
         ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
     if (order.kind != Kind::save) return {};
@@ -102,6 +96,13 @@ class Checkpoint {
     safe_point_.renew_identity();
     ask({Kind::restored, order.number});
     return Descriptor(saved.passed[passed_channel]);
+  }
+
+  [[nodiscard]] CheckpointMessage report_of(const image::Obstacle& obstacle) const {
+    CheckpointMessage report = CheckpointMessage::with_text(
+        obstacle.may_pass ? Kind::postponed : Kind::refused, obstacle.text);
+    report.number = safe_point_.last_activity().time_since_epoch().count();
+    return report;
   }
 
   CheckpointMessage share_regions(std::span<const int> passed) {
@@ -145,7 +146,8 @@ void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
     }
     auto order = orders.receive();
     if (!order) return;
-    is_resending |= Checkpoint(engine, orders, std::move(order->descriptors[0])).take();
+    is_resending |= Checkpoint(engine, orders, std::move(order->descriptors[0]))
+                        .take(std::chrono::milliseconds(order->message.number));
   }
 }
 

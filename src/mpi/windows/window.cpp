@@ -49,8 +49,10 @@ Status share_memory(Window& window, const Window::Region& own) {
     const Outcome failure = is_stale ? Outcome::stale : Outcome::failed;
     status = allgather_values(comm, window.segment ? Outcome::mapped : failure, outcomes);
   } while (status.ok() && std::ranges::count(outcomes, Outcome::stale) > 0);
-  if (std::ranges::count(outcomes, Outcome::failed) > 0) window.segment = nullptr;
-  return status;
+  if (!status.ok() || std::ranges::count(outcomes, Outcome::failed) == 0) return status;
+  window.segment = nullptr;
+  // The creator's death also makes a join fail, and must not pass for a lack of memory.
+  return synchronize(comm);
 }
 
 }  // namespace

@@ -27,6 +27,7 @@ static_assert(event_names.size() == static_cast<std::size_t>(Kind::dropped) + 1)
 std::optional<Kind> kind_of(const std::string& event, const std::string& cause) {
   if (event == "agreement" && cause != "shrink") return std::nullopt;
   if (event == "start" && cause != "launched") return std::nullopt;
+  if (event == "rollback") return Kind::restart;
   const auto* const found = std::ranges::find(event_names, event);
   if (found == event_names.end()) return std::nullopt;
   return static_cast<Kind>(found - event_names.begin());

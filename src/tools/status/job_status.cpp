@@ -116,6 +116,7 @@ JobStatus make_job_status(const JobPoll& poll, std::int64_t time_ns) {
                    .command = poll.job_info.command,
                    .rank_count = poll.job_info.rank_count,
                    .restarts = poll.first.attempt,
+                   .milliseconds_lost = poll.first.milliseconds_lost,
                    .seconds_running = poll.first.seconds_running,
                    .time_ns = time_ns};
   for (const auto& place : poll.job_info.nodes) status.nodes.push_back({place.name});

@@ -44,7 +44,8 @@ struct JobStatus {
   std::string job;
   std::vector<std::string> command;
   std::uint32_t rank_count = 0;
-  std::uint32_t restarts = 0;
+  std::uint32_t restarts = 0;                      // These are rollbacks if the job is protected.
+  std::optional<std::uint64_t> milliseconds_lost;  // To rollbacks. Set if the job is protected.
   std::uint64_t seconds_running = 0;
   std::int64_t time_ns = 0;
 

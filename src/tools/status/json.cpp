@@ -54,6 +54,10 @@ std::string as_json(const JobStatus& status) {
             {"waiting", status.wait_for ? describe(*status.wait_for) : Json()},
             {"waits", Json::array()},
             {"nodes", Json::array()}};
+  if (status.milliseconds_lost) {
+    json["rollbacks"] = status.restarts;
+    json["seconds_lost"] = static_cast<double>(*status.milliseconds_lost) / 1000;
+  }
   for (const auto& [node, wait] : status.waits) {
     json["waits"].push_back(
         {{"node", node}, {"for", wait.kind}, {"what", wait.what}, {"seconds", wait.seconds}});

@@ -121,6 +121,15 @@ std::string checkpoint_section(const JobStatus& status) {
   return section("Checkpoint", parts.empty() ? "none" : fmt::format("{}", fmt::join(parts, "; ")));
 }
 
+std::string recoveries(const JobStatus& status) {
+  if (!status.milliseconds_lost)
+    return status.restarts > 0 ? ", " + counted(status.restarts, "restart") : "";
+  if (status.restarts == 0) return ", protected";
+  return fmt::format(", protected; {:.1f} s lost to {}",
+                     static_cast<double>(*status.milliseconds_lost) / 1000,
+                     counted(status.restarts, "rollback"));
+}
+
 // Empty if the runtime is waiting for nothing.
 std::string stalled_section(const JobStatus& status) {
   if (status.waits.empty()) return {};
@@ -208,11 +217,10 @@ std::string waiting_section(const JobStatus& status) {
 
 std::string as_text(const JobStatus& status) {
   const std::string command = fmt::format("{}", fmt::join(status.command, " "));
-  const std::string job =
-      fmt::format("{:.8}, {} on {}, up {}{}", status.job, counted(status.rank_count, "rank"),
-                  counted(status.nodes.size(), "node"),
-                  whole_seconds(static_cast<std::int64_t>(status.seconds_running)),
-                  status.restarts > 0 ? ", " + counted(status.restarts, "restart") : "");
+  const std::string job = fmt::format(
+      "{:.8}, {} on {}, up {}{}", status.job, counted(status.rank_count, "rank"),
+      counted(status.nodes.size(), "node"),
+      whole_seconds(static_cast<std::int64_t>(status.seconds_running)), recoveries(status));
   return section("Job", job) + section("Program", fmt::format("{:.200}", command)) +
          nodes_section(status) + ranks_section(status) + checkpoint_section(status) +
          stalled_section(status) + waiting_section(status);

@@ -1,0 +1,16 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+namespace tocsin::agent {
+
+// Why a checkpoint was not taken.
+struct Obstacle {
+  bool may_pass = false;
+  std::string text;  // A whole message for the user.
+  // If it is in a process: a number that changes as that process makes MPI calls.
+  std::uint64_t activity = 0;
+};
+
+}  // namespace tocsin::agent
