@@ -30,6 +30,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [node-loss](node-loss.md) | Testing node loss on real processes |
 | [agreement](agreement.md) | Uniform agree and shrink |
 | [completed-collectives](completed-collectives.md) | Why a death does not fail a collective that the dead rank had finished |
+| [one-recovery](one-recovery.md) | Logical ids, and one protocol for a restart, a rollback and the job's end |
 | [after-the-crash](after-the-crash.md) | Recovery latency: from a crash to a working communicator |
 
 ## Messages

@@ -149,3 +149,15 @@ made the change: it removes no demand, and it held all 1,785 times at b4a2b2c. I
 so one wait now seldom spans two faults, and that case has lost most of its random coverage.
 
 The fix beside it, bd838d9, only adds a test, which fails without it.
+
+## Views without restarts
+
+A view no longer carries a restart ([why](one-recovery.md)), so the tests that asked for one changed. None had failed.
+
+| Test | Now |
+|---|---|
+| `ANodeThatMissedViewsCatchesUp` | The three views are made by three extra nodes that leave. The cut, the times and the demands are the same. |
+| `AViewThatOnlyTheDeadKnewIsKept` | The view is made by a third node that leaves. It also demands that the survivor had not heard of that view. |
+| `ARestartIsOneViewHoweverManyAskForIt` | Gone with its subject. `JobChecker` demands one plan for each generation, in every random run. |
+| The random sweep's request for a restart | It crashes ranks of a simulated job, which then restarts or rolls back. So a seed draws another run than before. |
+| `Nominations` | Gone with the election |

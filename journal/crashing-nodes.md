@@ -17,7 +17,7 @@ These were weighed on paper, and only the last was built.
 
 A repair already went on to another node when one could not start a process, so a refusal needed nothing new. If all
 refuse, the spawning rank asks again and none may. For a restart, a node nominates itself in the agreement that ends the
-attempt, and one more round shows that all have heard (`agent/job/nominations.hpp`). That leaves views and saved acceptor state alone.
+attempt, and one more round shows that all have heard (since [replaced](one-recovery.md) by a note in each vote). That leaves views and saved acceptor state alone.
 
 ## When
 

@@ -15,7 +15,7 @@ Only the last was built; the others were set aside on paper, so there are no num
 | Every node floods "I am done" | A thousand floods; and a spawn can make it untrue afterwards |
 | **Rounds of the program's own agreement protocol** | Two agreements for an ordinary job. It is already uniform, logarithmic and tested under faults. |
 
-A vote is eight status flags (`job/status_flags.hpp`), so the status and the choice to restart follow from
+A vote is eight status flags (`protocol/recovery/status_flags.hpp`), so the status and the choice to restart follow from
 the decision alone. Texts travel apart, as announcements of which the earliest prevails.
 
 ## What the first design missed

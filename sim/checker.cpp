@@ -73,7 +73,7 @@ void Checker::check(NodeId node, const ViewChanged& change) {
   if (change.view != ++view_reported_[index_of(node)]) cluster_.fail(node, "it skips a view");
   if (change.view <= views_.size()) {
     const ViewChanged& first = views_[change.view - 1];
-    if (first.evictions != change.evictions || first.attempt != change.attempt) {
+    if (first.evictions != change.evictions) {
       cluster_.fail(node, "another node has reported " + describe(first));
     }
     return;
@@ -119,13 +119,16 @@ void Checker::check_validity(NodeId node, const AgreementKey& key, const Agreeme
     const auto vote = agreement.votes.find(member);
     if (vote != agreement.votes.end()) flags_of_all &= vote->second.flags;
     if (std::ranges::binary_search(decision.dead, member)) {
-      if (!cluster_.rank(member).was_killed() && !is_evicted_anywhere(member.node)) {
+      const bool was_killed = key.group != agents_group && cluster_.rank(member).was_killed();
+      if (!was_killed && !is_evicted_anywhere(member.node)) {
         fail(member, "lists as dead the live");
       }
     } else if (vote == agreement.votes.end()) {
       fail(member, "has not waited for");
     } else if ((decision.flags & ~vote->second.flags) != 0) {
       fail(member, "ignores the flags of");
+    } else if (!std::ranges::includes(decision.notes, vote->second.notes)) {
+      fail(member, "drops a note of");
     } else if (vote->second.wants_group && !decision.new_group) {
       fail(member, "allocates no context id for");
     }

@@ -31,6 +31,7 @@ class Checker {
   // Every view that any node has reported, in order.
   [[nodiscard]] const std::vector<protocol::ViewChanged>& views() const { return views_; }
   [[nodiscard]] bool is_evicted(NodeId node) const { return evicted_in_.contains(node); }
+  [[nodiscard]] bool is_evicted_anywhere(NodeId node) const;
   [[nodiscard]] std::optional<Decision> decision(const AgreementKey& key) const;
 
  private:
@@ -47,7 +48,6 @@ class Checker {
   void check(NodeId node, const protocol::Decided& update);
   void check(NodeId node, const protocol::MustExit& exit);
   void check_validity(NodeId node, const AgreementKey& key, const Agreement& agreement);
-  [[nodiscard]] bool is_evicted_anywhere(NodeId node) const;
 
   Cluster& cluster_;
   std::set<ContextId> revoked_;

@@ -115,7 +115,8 @@ std::uint64_t Cluster::total(std::uint64_t protocol::Counters::*counter) const {
 
 void Cluster::publish(NodeId node, const protocol::Event& event) {
   checker_.on_event(node, event);
-  if (const auto* decided = std::get_if<protocol::Decided>(&event)) {
+  const auto* decided = std::get_if<protocol::Decided>(&event);
+  if (decided != nullptr && decided->key.group != agents_group) {
     rank(decided->process).on_decided(decided->key, decided->decision);
   }
   for (const Observer& observer : observers_) observer(node, event);

@@ -34,7 +34,7 @@ const char* name_of(EvictionCause cause) {
 }
 
 std::string describe_view(const ViewChanged& change) {
-  std::string text = fmt::format("view {}, attempt {}", change.view, change.attempt);
+  std::string text = fmt::format("view {}", change.view);
   for (const Eviction& eviction : change.evictions) {
     text += fmt::format(", without {} ({})", describe(eviction.node), name_of(eviction.cause));
   }

@@ -49,7 +49,8 @@ void run_chaos(std::uint64_t seed, bool trace) {
   GroupWorkload groups(cluster, {.think_max = random.pick<Duration>({100us, 5ms, 300ms}),
                                  .allocators_max = random.pick<std::size_t>({1, 3})});
   AgentWorkload agents(cluster);
-  FaultInjector injector(cluster, profile);
+  JobWorkload job(cluster);
+  FaultInjector injector(cluster, profile, job);
   if (random.chance(0.3)) start_attacker(cluster, 0.02, 2s);
   injector.start(duration);
 
@@ -62,8 +63,9 @@ void run_chaos(std::uint64_t seed, bool trace) {
     });
   }
   cluster.run_for(duration);
-  cluster.settle(180s,
-                 [&](const Cluster&) { return groups.is_finished() && agents.is_finished(); });
+  cluster.settle(180s, [&](const Cluster&) {
+    return groups.is_finished() && agents.is_finished() && job.is_finished();
+  });
 }
 
 }  // namespace tocsin::sim

@@ -9,13 +9,14 @@ namespace tocsin::sim {
 
 using protocol::Node;
 
-FaultInjector::FaultInjector(Cluster& cluster, FaultProfile profile)
+FaultInjector::FaultInjector(Cluster& cluster, FaultProfile profile, JobWorkload& job)
     : cluster_(cluster),
+      job_(job),
       random_(cluster.random()),
       profile_(profile),
       gap_max_(random_.pick<Duration>({300ms, 2s, 6s})) {
   using T = FaultInjector;
-  std::vector<Fault> allowed{&T::kill_rank, &T::request_restart};
+  std::vector<Fault> allowed{&T::kill_rank, &T::crash_job};
   if (profile == FaultProfile::harmless) {
     allowed.push_back(&T::brief_pause);
   } else {
@@ -124,12 +125,8 @@ void FaultInjector::isolate_node() {
   heal_after(cluster_.network().cut_off({victim}), length);
 }
 
-void FaultInjector::request_restart() {
-  const std::uint16_t attempt = ++attempt_;
-  for (const NodeId asker : draw_nodes()) {
-    cluster_.machine(asker).submit(
-        [attempt](Node& node, Instant) { node.request_restart(attempt); });
-  }
+void FaultInjector::crash_job() {
+  for (const NodeId node : draw_nodes()) job_.host(node).crash_rank();
 }
 
 void FaultInjector::pause_nodes() { pause_for(draw_nodes(), draw_length()); }

@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "sim/cluster.hpp"
+#include "sim/scenarios/job_workload.hpp"
 
 namespace tocsin::sim {
 
@@ -19,7 +20,7 @@ class FaultInjector {
     arbitrary,  // Anything. Only safety and eventual progress are demanded.
   };
 
-  FaultInjector(Cluster& cluster, FaultProfile profile);
+  FaultInjector(Cluster& cluster, FaultProfile profile, JobWorkload& job);
   FaultInjector(const FaultInjector&) = delete;
   FaultInjector& operator=(const FaultInjector&) = delete;
 
@@ -40,7 +41,7 @@ class FaultInjector {
   void make_node_leave();
   void freeze_node();
   void isolate_node();
-  void request_restart();
+  void crash_job();
   void pause_nodes();
   void partition();
   void cut_one_way();
@@ -55,13 +56,13 @@ class FaultInjector {
   void heal_after(SimulatedNetwork::CutId cut, Duration length);
 
   Cluster& cluster_;
+  JobWorkload& job_;
   Random& random_;
   FaultProfile profile_;
   std::vector<Fault> faults_;
   Duration gap_max_;
   Instant end_;
   Instant next_brief_pause_;
-  std::uint16_t attempt_ = 0;
   std::set<NodeId> victims_;
   std::map<NodeId, Instant> cut_off_until_;
 };

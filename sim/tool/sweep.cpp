@@ -14,6 +14,7 @@
 #include "sim/cluster.hpp"
 #include "sim/scenarios/chaos.hpp"
 #include "sim/scenarios/floods.hpp"
+#include "sim/scenarios/job_workload.hpp"
 #include "sim/tool/commands.hpp"
 #include "sim/tool/parallel.hpp"
 
@@ -23,7 +24,8 @@ namespace {
 using SweepScenario = void (*)(std::uint64_t seed, bool trace);
 
 std::map<std::string, SweepScenario> scenarios() {
-  return {{"chaos", run_chaos}, {"forwarders", run_dying_forwarders}};
+  return {
+      {"chaos", run_chaos}, {"forwarders", run_dying_forwarders}, {"recoveries", run_recoveries}};
 }
 
 struct Sweep {

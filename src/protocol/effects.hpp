@@ -68,7 +68,6 @@ struct Eviction {
 struct ViewChanged {
   std::uint32_t view = 0;  // A job starts in view 0, which is not reported.
   std::vector<Eviction> evictions;
-  std::uint16_t attempt = 0;  // If it has grown, the job restarts on the nodes of this view.
 };
 
 // For the event log only: suspicion has no effect on the program.

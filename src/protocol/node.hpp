@@ -112,8 +112,6 @@ class Node final : private Flood::NoticeSender,
   void set_inventory(Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));
   }
-  // Asks for a view that starts `attempt`, unless one already has.
-  void request_restart(std::uint16_t attempt) { membership_.consensus().request_restart(attempt); }
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] std::uint32_t view() const { return membership_.view(); }

@@ -67,7 +67,7 @@ class Trial {
         return node_.on_probe_result(now_, peer, static_cast<ProbeResult>(input_.below(3)));
       }
       case 4:
-        return input_.draw<bool>() ? node_.leave() : node_.request_restart(1);
+        return node_.leave();
       case 5:
         return node_.report_stalled_link(now_, some_peer(), now_ - 2s);
       default:

@@ -9,7 +9,7 @@
 namespace tocsin::launch {
 
 SharedAgentState::SharedAgentState(const agent::AgentSettings& job)
-    : page_size_(protocol::paxos::SavedAcceptorState::size_max(job.nodes.size(), job.max_restarts)),
+    : page_size_(protocol::paxos::SavedAcceptorState::size_max(job.nodes.size())),
       memory_(Mapping::shared_with_children(sizeof(Header) + 2 * page_size_)) {
   if (!memory_) throw_system_error("map memory");
   header_ = new (memory_.bytes().data()) Header{};

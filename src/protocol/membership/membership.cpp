@@ -97,7 +97,7 @@ std::optional<NetworkWait> Membership::network_wait(Instant now) const {
 void Membership::enter_new_views(Instant now) {
   while (view_ < consensus_.log().view()) {
     const ViewChange& change = consensus_.log().changes()[view_++];
-    host_.enter_view({view_, change.evictions, change.attempt});
+    host_.enter_view({view_, change.evictions});
     detector_.on_neighbors_changed(now, overlay_.neighbors());
     for (const Eviction& eviction : change.evictions) paths_.on_evicted(eviction.node);
     consensus_.set_path_reports(paths_.reports(now));

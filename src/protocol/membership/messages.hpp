@@ -67,9 +67,7 @@ struct SavedAcceptorState {
   AcceptorState acceptor;  // For the view that follows `changes`.
 
   // Bounds the encoded size. A node appears at most once in `changes`, and once in `acceptor`.
-  [[nodiscard]] static std::size_t size_max(std::size_t node_count, std::size_t restarts_max) {
-    return 64 + 16 * node_count + 8 * restarts_max;
-  }
+  [[nodiscard]] static std::size_t size_max(std::size_t node_count) { return 64 + 16 * node_count; }
   static auto fields(auto& self) { return std::tie(self.job, self.changes, self.acceptor); }
 };
 
@@ -98,12 +96,11 @@ struct Promise {
   std::uint64_t serial = 0;
   SuspicionReport suspicion_report;
   std::vector<LeaveNotice> leave_notices;
-  std::uint16_t wanted_attempt = 0;
   HealthReport health;
 
   static auto fields(auto& self) {
     return std::tie(self.acceptor, self.serial, self.suspicion_report, self.leave_notices,
-                    self.wanted_attempt, self.health);
+                    self.health);
   }
 };
 

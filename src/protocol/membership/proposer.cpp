@@ -39,7 +39,6 @@ Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& 
       ballot_(ballot),
       phase_began_(now),
       last_advanced_(now),
-      attempt_(log.attempt()),
       next_burst_(now) {}
 
 void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
@@ -50,7 +49,6 @@ void Proposer::on_promise(Instant now, NodeId from, const Promise& promise) {
   suspicion_reports_[from] = promise.suspicion_report;
   health_[from] = promise.health;
   keep_latest(highest_accepted_, promise.acceptor.accepted);
-  attempt_ = std::max(attempt_, promise.wanted_attempt);
 }
 
 void Proposer::on_accepted(NodeId from, Ballot ballot) {
@@ -109,7 +107,7 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   const bool batch_is_ready =
       first_declared_failed_ && (decision.settled || now - *first_declared_failed_ >= batching_max);
 
-  ViewChange change{.attempt = attempt_};
+  ViewChange change;
   if (batch_is_ready) change.evictions = std::move(decision.evictions);
   std::erase_if(change.evictions, [this](const Eviction& eviction) {
     return quorum_.has_left(eviction.node) || !log_.is_member(eviction.node);
@@ -120,9 +118,7 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   // Dead nodes are evicted before any blame is placed: they make paths look bad, and their copies
   // of checkpoints are lost.
   if (change.evictions.empty() && !first_declared_failed_) change.evictions = blame_bad_paths(now);
-  if (!change.evictions.empty() || attempt_ > log_.attempt()) {
-    return propose(now, std::move(change));
-  }
+  if (!change.evictions.empty()) return propose(now, std::move(change));
 
   if (!first_declared_failed_ &&
       now - phase_began_ > (is_idle() ? idle_ballot_duration_max : ballot_duration_max)) {

@@ -94,7 +94,6 @@ class Proposer {
   Instant next_blame_;
   std::map<NodeId, LastPromise> last_promises_;
   std::optional<Proposal> highest_accepted_;
-  std::uint16_t attempt_;
 
   std::optional<ViewChange> proposed_;
   std::set<NodeId> accepted_by_;

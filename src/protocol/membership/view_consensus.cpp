@@ -84,10 +84,6 @@ void ViewConsensus::leave() {
   state_->next_resend = {};
 }
 
-void ViewConsensus::request_restart(std::uint16_t attempt) {
-  wanted_attempt_ = std::max(wanted_attempt_, attempt);
-}
-
 std::vector<std::pair<NodeId, PaxosMessage>> ViewConsensus::advance(Instant now) {
   // An evicted node normally exits as soon as it is fenced. This makes it exit at the outage
   // timeout if no node is left to fence it.
@@ -231,7 +227,6 @@ void ViewConsensus::send_promise() {
   Promise promise{.acceptor = state_->acceptor,
                   .serial = ++promise_count_,
                   .suspicion_report = suspicion_report_,
-                  .wanted_attempt = wanted_attempt_,
                   .health = health_};
   for (const auto& [node, notice] : quorum_.leave_notices()) {
     promise.leave_notices.push_back(notice);
@@ -240,7 +235,7 @@ void ViewConsensus::send_promise() {
 }
 
 bool ViewConsensus::has_pending_change() const {
-  return !quorum_.leave_notices().empty() || wanted_attempt_ > log_.attempt() ||
+  return !quorum_.leave_notices().empty() ||
          (!isolated_ && (suspicion_report_.needs_proposer() || health_.has_bad_path() ||
                          state_->acceptor.accepted));
 }

@@ -27,8 +27,8 @@ namespace tocsin::protocol::paxos {
 // describe the departures from Paxos.
 //
 // There is no standing leader, and no traffic until some node has a pending change: a suspicion, a
-// bad path, a leave notice, a restart request, or a proposal that it has accepted and not seen
-// committed. That node asks the preferred proposers to start a ballot. Each candidate waits longer
+// bad path, a leave notice, or a proposal that it has accepted and not seen committed.
+// That node asks the preferred proposers to start a ballot. Each candidate waits longer
 // the later it is in the proposer order, so that ballots seldom compete.
 //
 // Timeouts only decide when to start a ballot and what to propose. Safety does not depend on them.
@@ -48,7 +48,6 @@ class ViewConsensus {
   void set_path_reports(std::vector<PathReport> paths) { health_.paths = std::move(paths); }
   void set_inventory(Inventory inventory) { health_.inventory = std::move(inventory); }
   void leave();
-  void request_restart(std::uint16_t attempt);
 
   // Returns what there is to send.
   [[nodiscard]] std::vector<std::pair<NodeId, PaxosMessage>> advance(Instant now);
@@ -114,7 +113,6 @@ class ViewConsensus {
   SuspicionReport suspicion_report_;
   HealthReport health_;
   bool isolated_ = false;
-  std::uint16_t wanted_attempt_ = 0;
   std::optional<LeaveNotice> own_leave_notice_;
   bool is_being_evicted_ = false;  // The next view evicts this node.
   using SavedStateVersion = std::tuple<std::uint32_t, Ballot, Ballot>;  // View, promised, accepted.

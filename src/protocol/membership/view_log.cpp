@@ -21,8 +21,6 @@ void ViewLog::append(const ViewChange& change) {
   std::erase_if(members_, [this](NodeId node) { return !is_member(node); });
 }
 
-std::uint16_t ViewLog::attempt() const { return changes_.empty() ? 0 : changes_.back().attempt; }
-
 bool ViewLog::is_member(NodeId node) const {
   return index_of(node) < is_member_.size() && is_member_[index_of(node)];
 }

@@ -14,14 +14,13 @@ namespace tocsin::protocol {
 // The step from one view to the next.
 struct ViewChange {
   std::vector<Eviction> evictions;
-  std::uint16_t attempt = 0;
 
   friend bool operator==(const ViewChange&, const ViewChange&) = default;
-  static auto fields(auto& self) { return std::tie(self.evictions, self.attempt); }
+  static auto fields(auto& self) { return std::tie(self.evictions); }
 };
 
-// The committed view changes, and the members that remain. Each change evicts a node or restarts
-// the job, so the log stays short and is never truncated.
+// The committed view changes, and the members that remain. Each change evicts a node, so the log
+// stays short and is never truncated.
 class ViewLog {
  public:
   explicit ViewLog(std::size_t node_count);
@@ -31,7 +30,6 @@ class ViewLog {
   void append(const ViewChange& change);
 
   [[nodiscard]] std::uint32_t view() const { return static_cast<std::uint32_t>(changes_.size()); }
-  [[nodiscard]] std::uint16_t attempt() const;
   [[nodiscard]] std::span<const ViewChange> changes() const { return changes_; }
   // In ascending order.
   [[nodiscard]] const std::vector<NodeId>& members() const { return members_; }

@@ -34,14 +34,17 @@ TEST_P(LeaveByProxy, TheSupervisorOutlastsAHarmlessCut) {
   expect_final_losses({node_at(0)});
 }
 
-// Node 0 of two commits alone, so node 1 can learn of that view only from node 0's saved state.
+// Node 2 leaves, and node 0 of the other two commits that alone. So node 1 can learn of that view
+// only from node 0's saved state.
 TEST(TwoNodes, AViewThatOnlyTheDeadKnewIsKept) {
-  sim::Cluster cluster({.nodes = 2, .seed = sim::test_seed()});
+  sim::Cluster cluster({.nodes = 3, .seed = sim::test_seed()});
   cluster.run_for(1s);
-  cluster.network().cut_off({node_at(0)});
-  cluster.machine(node_at(0)).submit([](Node& node, Instant) { node.request_restart(1); });
+  cluster.network().cut_off({node_at(1)});
+  cluster.machine(node_at(2)).submit([](Node& node, Instant) { node.leave(); });
   cluster.run_for(1s);
   ASSERT_EQ(cluster.checker().views().size(), 1U);
+  ASSERT_EQ(cluster.machine(node_at(1)).node().view(), 0U);
+  cluster.machine(node_at(2)).power_off();
   cluster.machine(node_at(0)).kill_agent();
   cluster.settle();
   EXPECT_EQ(cluster.machine(node_at(1)).node().view(), 2U);

@@ -104,34 +104,25 @@ TEST_P(Majority, MostNodesMayLeaveAtOnceWithoutWaitingForAnAnswer) {
   expect_final_losses(leavers);
 }
 
-TEST_P(Majority, ARestartIsOneViewHoweverManyAskForIt) {
-  for (const NodeId node : cluster.all_nodes()) {
-    cluster.machine(node).submit([](Node& self, Instant) { self.request_restart(1); });
-  }
-  cluster.run_for(1s);
-  ASSERT_EQ(view_count(), 1U);
-  EXPECT_EQ(cluster.checker().views()[0].attempt, 1);
-
-  const Nodes victim = some(1);
-  cluster.machine(victim[0]).crash();
-  expect_final_losses(victim);
-  EXPECT_EQ(cluster.checker().views().back().attempt, 1);
-}
-
+// It has three more nodes than the size under test, since each view takes one away.
 TEST_P(MajorityOfThree, ANodeThatMissedViewsCatchesUp) {
+  sim::Cluster larger({.nodes = size() + 3, .seed = sim::test_seed()});
+  larger.run_for(2s);
   const NodeId laggard = some(1)[0];
-  const sim::SimulatedNetwork::CutId cut = cluster.network().cut_off({laggard});
-  for (std::uint16_t attempt = 1; attempt <= 3; ++attempt) {
-    cluster.machine(node_at(0)).submit([attempt](Node& node, Instant) {
-      node.request_restart(attempt);
-    });
-    cluster.run_for(800ms);
+  const sim::SimulatedNetwork::CutId cut = larger.network().cut_off({laggard});
+  const Nodes leavers{node_at(size()), node_at(size() + 1), node_at(size() + 2)};
+  for (const NodeId node : leavers) {
+    larger.machine(node).submit(leave);
+    larger.run_for(800ms);
   }
-  ASSERT_EQ(view_count(), 3U);
-  cluster.network().heal(cut);
-  cluster.run_for(500ms);
-  EXPECT_EQ(cluster.machine(laggard).node().view(), 3U);
-  expect_final_losses({});
+  ASSERT_EQ(larger.checker().views().size(), 3U);
+  larger.network().heal(cut);
+  larger.run_for(500ms);
+  EXPECT_EQ(larger.machine(laggard).node().view(), 3U);
+  larger.settle();
+  larger.run_for(6s);
+  EXPECT_THAT(sim::evicted_nodes(larger), UnorderedElementsAreArray(leavers));
+  EXPECT_EQ(larger.live_nodes().size(), size());
 }
 
 TEST(Settings, NodesWaitFiveMinutesForAMajorityByDefault) {
