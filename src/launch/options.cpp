@@ -202,7 +202,6 @@ void check_hosts(const RunOptions& options) {
 }
 
 std::optional<agent::ProtectSettings> protection_of(const Given& given) {
-  if (given.protect && given.options.libfabric) throw Error("--protect needs --transport tcp");
   if (given.protect) return given.protection;
   if (!given.needs_protect.empty()) throw Error(given.needs_protect + " needs --protect");
   return std::nullopt;

@@ -45,11 +45,7 @@ class NativeLinkManager final : public LinkManager {
     watch_doorbells();
     const board::StartupInfo& startup_info = agent_client.startup_info();
     if (!startup_info.fabric_host || startup_info.node_count == 1) return;
-    fabric_.emplace(std::make_unique<FabricEndpoint>(*startup_info.fabric_host,
-                                                     agent_client.first_processes().size()),
-                    startup_info.checksums);
-    if (const int eventfd = fabric_->datagrams().descriptor(); eventfd >= 0)
-      poller_.add_eventfd(eventfd);
+    fabric_.emplace(open_endpoint(), startup_info.checksums);
   }
 
   std::unique_ptr<Link> make_link(ProcessId peer, Inbox& inbox) override {
@@ -131,6 +127,14 @@ class NativeLinkManager final : public LinkManager {
     agent_client_.slot().doorbell.ring(agent_client_.doorbell_descriptor());
   }
 
+  void suspend() override {
+    if (fabric_) fabric_->close();
+  }
+
+  void resume() override {
+    if (fabric_) fabric_->reopen(open_endpoint());
+  }
+
   std::vector<int> descriptors() const override {
     std::vector<int> descriptors{poller_.descriptor()};
     for (const SharedMemoryLink& link : memory_links_) link.list_descriptors(descriptors);
@@ -152,12 +156,19 @@ class NativeLinkManager final : public LinkManager {
   }
 
   bool resend() override {
-    bool more = false;
+    bool more = fabric_ && fabric_->resend();
     for (TcpLink& link : tcp_links_) more |= link.resend();
     return more;
   }
 
  private:
+  std::unique_ptr<Datagrams> open_endpoint() {
+    auto endpoint = std::make_unique<FabricEndpoint>(*agent_client_.startup_info().fabric_host,
+                                                     agent_client_.first_processes().size());
+    if (endpoint->descriptor() >= 0) poller_.add_eventfd(endpoint->descriptor());
+    return endpoint;
+  }
+
   void watch_doorbells() {
     poller_.add_eventfd(agent_client_.doorbell_descriptor());
     poller_.add_eventfd(agent_client_.board().broadcast_descriptor());

@@ -33,14 +33,17 @@ class LinkManager {
   // Ends another thread's sleep.
   virtual void interrupt_sleep() = 0;
 
+  // These bracket a checkpoint, and close and open again what no image can hold.
+  virtual void suspend() = 0;
+  virtual void resume() = 0;
   // The descriptors that an image of the process must leave out.
   [[nodiscard]] virtual std::vector<int> descriptors() const = 0;
   // A restored process takes these steps in turn. The first does not allocate, and comes before any
   // peer runs. The second follows `AgentClient::reattach`.
   virtual void renew_identity() = 0;
   virtual void reconnect() = 0;
-  // Writes again what the sockets had taken before the checkpoint, and returns whether more
-  // remains. It delivers nothing, so it runs none of the program's code.
+  // Writes again the frames that a closed endpoint or connection had taken, and returns whether
+  // more remain. It delivers nothing, so it runs none of the program's code.
   virtual bool resend() = 0;
 };
 

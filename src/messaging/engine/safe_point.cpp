@@ -12,9 +12,11 @@ using transport::SharedRegion;
 SafePoint::SafePoint(Engine& engine) : engine_(engine) {
   engine.thread_gate_.seize();
   engine.add(*this);
+  engine.links_->suspend();
 }
 
-SafePoint::~SafePoint() {
+void SafePoint::leave() {
+  engine_.links_->resume();
   unlink();
   engine_.unlock();
 }

@@ -20,7 +20,8 @@ class SafePoint final : private Observer {
 
   // Takes the library's lock as soon as every other thread is outside the library or waiting in it.
   explicit SafePoint(Engine& engine);
-  ~SafePoint() override;
+  // Lets them go on. If it throws, the process cannot.
+  void leave();
 
   // Asks the agent where a restore is to put each of `SharedRegion::all()`, in that order. Every
   // other reply that is due has been read when this returns.
@@ -36,7 +37,7 @@ class SafePoint final : private Observer {
   // In a restored process, once it may allocate. `channel` leads to the new agent.
   void reattach(Descriptor channel);
   // A send completes once a socket has taken it, and the program may then compute for minutes. So
-  // another thread calls this after a restore, until it returns false. It takes the lock itself.
+  // another thread calls this after `leave`, until it returns false. It takes the lock itself.
   [[nodiscard]] static bool resend(Engine& engine);
 
  private:

@@ -61,13 +61,12 @@ class Checkpoint {
     }
   }
 
-  // Returns false once the process is saved or the agent has given up, and true in a restored one.
-  bool take(Duration patience) {
+  // Returns once the process is saved or the agent has given up, and again in a restored process.
+  void take(Duration patience) {
     Descriptor new_channel = park_and_save(patience);
     image::resume();
-    if (!new_channel) return false;
-    safe_point_.reattach(std::move(new_channel));
-    return true;
+    if (new_channel) safe_point_.reattach(std::move(new_channel));
+    safe_point_.leave();
   }
 
  private:
@@ -136,18 +135,19 @@ class Checkpoint {
   std::vector<image::Range> as_private_;
 };
 
+// Stops early for the next order, since the checkpoint that follows leads here again.
+void resend(messaging::Engine& engine, const board::CheckpointChannel& orders) {
+  pollfd next_order{.fd = orders.descriptor(), .events = POLLIN};
+  for (int pause_ms = 1; SafePoint::resend(engine) && ::poll(&next_order, 1, pause_ms) == 0;) {
+    pause_ms = std::min(pause_ms + 1, resend_interval_ms);
+  }
+}
+
 void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
-  bool is_resending = false;
-  while (true) {
-    pollfd order_waits{.fd = orders.descriptor(), .events = POLLIN};
-    for (int pause_ms = 0; is_resending && ::poll(&order_waits, 1, pause_ms) == 0;
-         pause_ms = std::min(pause_ms + 1, resend_interval_ms)) {
-      is_resending = SafePoint::resend(engine);
-    }
-    auto order = orders.receive();
-    if (!order) return;
-    is_resending |= Checkpoint(engine, orders, std::move(order->descriptors[0]))
-                        .take(std::chrono::milliseconds(order->message.number));
+  while (auto order = orders.receive()) {
+    Checkpoint(engine, orders, std::move(order->descriptors[0]))
+        .take(std::chrono::milliseconds(order->message.number));
+    resend(engine, orders);
   }
 }
 

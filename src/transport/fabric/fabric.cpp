@@ -35,6 +35,17 @@ void Fabric::on_tick() {
   for (const auto& [number, registration] : links_) registration.link->on_tick();
 }
 
+void Fabric::close() {
+  datagrams_.reset();
+  for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
+}
+
+bool Fabric::resend() {
+  bool more = false;
+  for (const auto& [number, registration] : links_) more |= registration.link->resend();
+  return more;
+}
+
 Duration Fabric::prepare_to_sleep() {
   if (!datagrams_->prepare_to_sleep()) return 0s;
   const bool must_retry = std::ranges::any_of(active_links_, &FabricLink::is_blocked_on_fabric);

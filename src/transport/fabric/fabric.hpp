@@ -28,6 +28,13 @@ class Fabric final : private Datagrams::Handler {
   // Returns how long the process may sleep on the descriptor of `datagrams`.
   [[nodiscard]] Duration prepare_to_sleep();
 
+  // No image can hold a provider's connections or its device, so a checkpoint closes the endpoint.
+  // Until `reopen`, links may be made and opened, and nothing else may be called.
+  void close();
+  void reopen(std::unique_ptr<Datagrams> datagrams) { datagrams_ = std::move(datagrams); }
+  // As in LinkManager.
+  bool resend();
+
   // For links.
   [[nodiscard]] LinkToken register_link(FabricLink& link);
   void unregister_link(LinkToken token) { links_.erase(token.link); }

@@ -56,8 +56,9 @@ std::size_t FabricLink::send_zero_copy(const FrameHeader& header, ByteView paylo
 bool FabricLink::send_hello() {
   if (hello_sent_) return true;
   const Bytes name = fabric_.datagrams().name();
-  hello_sent_ =
-      socket_->send({}, FabricPacket{{.token = token_, .kind = PacketKind::hello}, name}.bytes());
+  const FabricPacketHeader head{.token = token_, .kind = PacketKind::hello, .number = wants_hello_};
+  hello_sent_ = socket_->send({}, FabricPacket{head, name}.bytes());
+  if (hello_sent_) wants_hello_ = false;
   return hello_sent_;
 }
 
@@ -185,6 +186,10 @@ bool FabricLink::on_frame(const FrameHeader& /*header*/, ByteView payload) {
   if (!packet) return false;
   heard_ = true;
   if (packet->head.kind == PacketKind::hello) {
+    // A second hello means that the peer has a new endpoint.
+    fall_back_to_socket();
+    if (packet->head.number != 0) hello_sent_ = false;
+    fabric_.mark_active(*this);
     // If the peer has another provider, ours may reject its address. The link then stays on the
     // socket.
     const auto address = fabric_.datagrams().resolve(packet->payload);
@@ -212,6 +217,22 @@ void FabricLink::on_corrupt_packet() {
   is_nak_due_ = true;
   fabric_.mark_active(*this);
   handlers_.report_corruption();
+}
+
+void FabricLink::on_endpoint_closed() {
+  fall_back_to_socket();
+  remote_end_.reset();
+  in_provider_ = 0;
+  next_probe_ = {};
+  hello_sent_ = false;
+  wants_hello_ = true;
+  fabric_.mark_active(*this);
+}
+
+bool FabricLink::resend() {
+  if (on_fabric_) return false;
+  post();
+  return !queue_.all_sent();
 }
 
 bool FabricLink::take(const FabricPacket& packet) {

@@ -63,6 +63,9 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   // For the Fabric.
   void on_fabric_packet(const FabricPacket& packet);
   void on_corrupt_packet();
+  void on_endpoint_closed();
+  // Gives the socket what a closed endpoint may have lost. Returns whether more remains.
+  bool resend();
   void on_sent(std::uint64_t number, bool succeeded);
   // Sends what is due. Returns whether it made progress.
   bool send_pending(Instant now);
@@ -111,6 +114,7 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   std::unique_ptr<Link> socket_;
   LinkToken token_;
   bool hello_sent_ = false;
+  bool wants_hello_ = false;  // The peer's address was lost with an endpoint.
   std::optional<RemoteEnd> remote_end_;
 
   bool on_fabric_ = false;

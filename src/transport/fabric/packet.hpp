@@ -22,7 +22,9 @@ struct LinkToken {
 };
 
 enum class PacketKind : std::uint64_t {
-  hello,  // Only on the socket. It carries the sender's token and its endpoint's name.
+  // Only on the socket. It carries the sender's token and its endpoint's name. A `number` of 1 asks
+  // for a hello in return.
+  hello,
   probe,  // Only on the fabric, like its echo. `number` pairs them.
   echo,
   nak,  // Only on the socket. A packet arrived corrupt by the fabric, so its sender is to fall

@@ -135,16 +135,15 @@ void TcpLink::reconnect() {
   highest_opened_ = highest_dialled_ = 0;
   stall_ = {};
   trickle_ = {};
-  is_resending_ = writer_.holds_frames();
-  if (is_resending_ || was_dialling) dial();
+  if (was_dialling || writer_.holds_frames()) dial();
 }
 
 bool TcpLink::resend() {
-  if (!is_resending_) return false;
   write();
-  if (socket_ < 0) dial();
-  is_resending_ = socket_ < 0 || !writer_.queue().all_sent();
-  return is_resending_;
+  if (socket_ >= 0) return !writer_.queue().all_sent();
+  if (!writer_.holds_frames()) return false;
+  dial();
+  return true;
 }
 
 bool TcpLink::is_between_records() const {

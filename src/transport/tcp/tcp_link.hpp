@@ -110,7 +110,6 @@ class TcpLink final : public Link,
 
   RecordWriter writer_;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.
-  bool is_resending_ = false;  // From a restore until the frames in the image have been written.
   StallClock stall_;
   TrickleDetector trickle_;
 

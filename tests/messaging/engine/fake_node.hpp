@@ -115,6 +115,8 @@ class FakeLinkManager final : public transport::LinkManager {
   void finish_sleep() override {}
   void interrupt_sleep() override {}
 
+  void suspend() override {}
+  void resume() override {}
   std::vector<int> descriptors() const override { return {}; }
   void renew_identity() override {}
   void reconnect() override {}
