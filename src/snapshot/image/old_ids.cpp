@@ -139,7 +139,9 @@ long translate(SystemCall call, const Rule& rule) {
     case Use::takes_path:
       return open_translated(call, rule.index);
     case Use::starts_thread:
-      if (pid_t& id = own_known_id(); real_thread_id(id) != id) {
+      // Before glibc 2.32 a thread can be saved before it makes this call. It is then no new
+      // thread.
+      if (pid_t& id = own_known_id(); id == system_call(SYS_gettid) && real_thread_id(id) != id) {
         id += (restore_count % 63 + 1) * id_limit;
       }
       break;

@@ -38,6 +38,7 @@ MaybeObstacle ProcessState::save(Thread* threads) {
       update(thread->pending_signals, read_signals(path.c_str(), "SigPnd:"));
     }
   }
+  timers_.drop_helper_signals(threads);
   return save_layout();
 }
 
