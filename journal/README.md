@@ -72,6 +72,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [same-code](same-code.md) | Running the original build in a replacement, after the program was rebuilt |
 | [stalled-files](stalled-files.md) | Keeping file-system calls off the agent's event loop |
 | [status](status.md) | Querying a job that may be unhealthy, and reports from its event log |
+| [old-systems](old-systems.md) | One archive for old C libraries and kernels, and modules for any Fortran compiler |
 | [job-end](job-end.md) | Termination: one exit status, with no root to collect it |
 
 ## Checking and measuring

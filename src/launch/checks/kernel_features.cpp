@@ -1,6 +1,7 @@
 #include "launch/checks/kernel_features.hpp"
 
 #include <fmt/format.h>
+#include <gnu/libc-version.h>
 #include <sys/utsname.h>
 
 #include <cstdio>
@@ -15,16 +16,29 @@
 namespace tocsin::launch {
 namespace {
 
+std::pair<int, int> parse_version(const char* text) {
+  std::pair version(0, 0);
+  std::sscanf(text, "%d.%d", &version.first, &version.second);
+  return version;
+}
+
 CheckResult check_version() {
   constexpr std::pair oldest(4, 18);
   utsname system{};
   ::uname(&system);
-  std::pair version(0, 0);
-  std::sscanf(system.release, "%d.%d", &version.first, &version.second);
-  if (version >= oldest) return {Severity::ok, "the kernel is new enough"};
+  if (parse_version(system.release) >= oldest) return {Severity::ok, "the kernel is new enough"};
   return {Severity::warning,
           fmt::format("the kernel is Linux {}, and nothing is promised before {}.{}",
                       system.release, oldest.first, oldest.second)};
+}
+
+CheckResult check_timed_waits() {
+  if (parse_version(::gnu_get_libc_version()) >= std::pair(2, 30)) {
+    return {Severity::ok, "threads can wait by the steady clock"};
+  }
+  return {Severity::warning,
+          "threads can wait only by the wall clock, so setting it back delays the event log and "
+          "the notice of a stalled disk by as much\n  glibc 2.30 mends that."};
 }
 
 CheckResult check_private_file_table() {
@@ -46,7 +60,7 @@ CheckResult check_tcp_info(int socket) {
   if (progress->window) return {Severity::ok, "TCP reports the receiver's window"};
   return {Severity::warning,
           "TCP does not report the receiver's window, so a link that trickles is noticed only "
-          "once its receiver has had room for a second\n  Linux 5.4 reports it."};
+          "in a second in which that window never fills\n  Linux 5.4 reports it."};
 }
 
 CheckResult check_retransmission_timeout(int socket) {
@@ -72,8 +86,12 @@ CheckResult check_time_slices() {
 
 std::vector<CheckResult> check_kernel_features() {
   const Descriptor socket(::socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
-  return {check_version(), check_private_file_table(), check_tcp_info(socket.get()),
-          check_retransmission_timeout(socket.get()), check_time_slices()};
+  return {check_version(),
+          check_timed_waits(),
+          check_private_file_table(),
+          check_tcp_info(socket.get()),
+          check_retransmission_timeout(socket.get()),
+          check_time_slices()};
 }
 
 }  // namespace tocsin::launch

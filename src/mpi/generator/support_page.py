@@ -22,7 +22,7 @@ and the linker names the call.
 ## Fortran
 
 `mpif.h`, `use mpi` and `use mpi_f08` have every call below that is not marked \\*, and
-`use tocsin_recovery` has [repair and checkpoints](recovery.md). The modules are for gfortran.
+`use tocsin_recovery` has [repair and checkpoints](recovery.md). They work with [other compilers](installing.md#other-compilers) too.
 `MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays.
 
 ## There
