@@ -1,7 +1,8 @@
 """Compares the portable archive's speed with the ordinary build's: archive.py BUILD ARCHIVE ROUNDS.
 
 ARCHIVE is the unpacked archive. Prints each run's figure as CSV, and on standard error the median of the
-ratios between neighbouring runs. A run's figure is its median batch, in microseconds a call.
+ratios between neighbouring runs. A run's figure is its fastest batch, in microseconds a call,
+which other load on the machine disturbs least.
 """
 
 import json
@@ -25,7 +26,7 @@ def measure(prefix, program):
 
     for (ranks, nodes), cases in LAYOUTS.items():
         for case, line in zip(cases, run(ranks, nodes, "0.03", *cases).splitlines()):
-            yield f"{case} on {ranks} ranks and {nodes} nodes", json.loads(line)["median_us"]
+            yield f"{case} on {ranks} ranks and {nodes} nodes", json.loads(line)["least_us"]
     began = time.monotonic()
     run(4, 2, "0")
     yield "start and end of 4 ranks", (time.monotonic() - began) * 1e6
