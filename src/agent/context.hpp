@@ -8,6 +8,10 @@
 #include "base/wait_registry.hpp"
 #include "protocol/node.hpp"
 
+namespace tocsin::snapshot::files {
+class Watcher;
+}
+
 namespace tocsin::agent {
 
 // What the components of an agent share. Everything here outlives those components.
@@ -18,6 +22,7 @@ struct AgentContext {
   EventLog& log;
   WaitRegistry& waits;
   std::function<void(const std::string& text)> print;  // A message for the user, on standard error.
+  snapshot::files::Watcher* watcher = nullptr;         // Null unless the job is protected.
   Instant started = Clock::now();
 
   [[nodiscard]] const std::string& name_of(NodeId other) const {

@@ -31,8 +31,15 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
     : resources_(std::move(resources)),
       log_(settings.events_path, settings.self),
       node_(protocol_settings(settings, settings.self), settings.key, Clock::now()),
-      context_{settings, loop_,  node_,
-               log_,     waits_, std::bind_front(&NodeAgent::print_message, this)},
+      watcher_(settings.protect
+                   ? make_watcher(loop_, settings,
+                                  {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
+                                   .on_tracer_lost =
+                                       [this] { give_up(Error("its tracer has been killed")); }})
+                   : nullptr),
+      context_{settings,      loop_,  node_,
+               log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
+               watcher_.get()},
       protocol_deadline_(loop_, [] {}),
       program_(context_),
       datagrams_(loop_, std::move(resources_.datagram_socket), settings.nodes,
@@ -89,6 +96,7 @@ NodeExit NodeAgent::run() {
   }
 
   wait_reporter_.finish();
+  if (watcher_) close_watcher();
   const JobResult& result = shutdown_ ? shutdown_->job_result() : *departure_;
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
@@ -101,6 +109,13 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
       status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
   if (protection_) snapshot.milliseconds_lost = protection_->time_lost() / 1ms;
   return snapshot;
+}
+
+// While the job may go on elsewhere, the others need this node's undo records.
+void NodeAgent::close_watcher() {
+  if (shutdown_ || ends_whole_job_)
+    watcher_->request(snapshot::files::Finish{}, [](const auto&) {});
+  watcher_->close(was_signalled_ || !shutdown_ ? exit_deadline : WaitRegistry::long_wait);
 }
 
 void NodeAgent::close_log() {
@@ -219,6 +234,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::file_manifest) {
+    if (protection_) protection_->files().on_announced(announcement);
   } else {
     job_.attempt().attribution().on_announced(announcement);
   }
@@ -244,6 +261,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
 void NodeAgent::on_view(const protocol::ViewChanged& change) {
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
+    if (protection_) protection_->files().on_eviction(eviction);
     job_.on_eviction(eviction);
     host_health_.on_eviction(eviction.node);
     connections_.on_eviction(eviction.node);
@@ -324,10 +342,20 @@ void NodeAgent::on_supervisor_gone() {
   supervisor_.reset();
   const bool job_goes_on = context_.settings.sigterm_leaves;
   // A job on one machine dies with its supervisor, so there is no other node to notify.
-  if (!job_goes_on) protocols_stopped_ = true;
+  if (!job_goes_on) protocols_stopped_ = ends_whole_job_ = true;
   leave({128 + SIGKILL,
          job_goes_on ? describe_self() + " lost its mpiexec, and has left the job" : ""});
   exit_deadline_.start(job_goes_on ? leave_timeout(context_.settings) : exit_deadline);
+}
+
+void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
+  if (is_over()) return;
+  const std::optional<std::uint32_t> rank =
+      job_.attempt().local_processes().rank_above(refusal.pid);
+  job_.attempt().attribution().stop(
+      {1, fmt::format("--protect could not undo what {} does to files: {}\n"
+                      "Files that need not go back can be named with --protect-ignore.",
+                      rank ? fmt::format("rank {}", *rank) : describe_self(), refusal.reason)});
 }
 
 bool NodeAgent::may_exit() {

@@ -28,6 +28,7 @@ class NodeAgent {
 
  private:
   [[nodiscard]] status::NodeSnapshot take_snapshot();
+  void close_watcher();
   void close_log();
   void run_once();
   void flush();
@@ -44,6 +45,7 @@ class NodeAgent {
   void on_outage(NodeId peer);
   void on_signal(int signal);
   void on_supervisor_gone();
+  void on_refusal(const snapshot::files::Refusal& refusal);
 
   void conclude(const JobResult& job_result);
   void give_up(const Error& error);
@@ -60,6 +62,7 @@ class NodeAgent {
   EventLog log_;
   WaitRegistry waits_;
   protocol::Node node_;
+  std::unique_ptr<snapshot::files::Watcher> watcher_;  // Null unless the job is protected.
   const AgentContext context_;
   protocol::Effects effects_;
   Timer protocol_deadline_;
@@ -87,6 +90,7 @@ class NodeAgent {
   WaitReporter wait_reporter_;
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
+  bool ends_whole_job_ = false;  // By departing.
   bool was_signalled_ = false;
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;

@@ -20,9 +20,10 @@ enum class Topic : std::uint8_t {
   bad_exit,
   blamed_death,
 
-  exclusion,    // job/host_health.hpp
-  wait_line,    // waits/wait_arbiter.hpp
-  loaded_code,  // code/code_registry.hpp
+  exclusion,      // job/host_health.hpp
+  wait_line,      // waits/wait_arbiter.hpp
+  loaded_code,    // code/code_registry.hpp
+  file_manifest,  // protect/file_rollback.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

@@ -12,6 +12,7 @@
 #include "base/pipe.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
+#include "snapshot/files/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -227,6 +228,7 @@ void LocalProcesses::execute(Start& start) {
                      .errors = errors.writing.get(),
                      .channel = start.channel.get()};
   if (const cpu_set_t* share = take_share(process.id())) request.cores = *share;
+  if (context_.watcher != nullptr) request.enlistment = context_.watcher->enlistment();
 
   start.exec = std::make_unique<AsyncExec>(context_.loop, std::move(request),
                                            std::bind_front(&LocalProcesses::on_executed, this));
@@ -273,6 +275,11 @@ void LocalProcesses::fail(Start& start, const std::string& error) {
   } else if (!was_terminated) {
     on_start_failure_(error);
   }
+}
+
+std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
+  const auto child = children_.find(child_above(thread));
+  return child == children_.end() ? std::nullopt : child->second->rank();
 }
 
 int LocalProcesses::channel_of_descendant(pid_t pid) const {

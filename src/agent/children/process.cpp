@@ -40,7 +40,7 @@ Process::Process(const AgentContext& context, Observer& observer,
                      [this](std::uint32_t) { read(requests_per_turn); }),
       backlog_timer_(context.loop, [this] { flush_backlog(); }),
       exit_record_{.process = id, .rank = rank},
-      stall_detector_(context.loop, context.settings.stall_timeout,
+      stall_detector_(context,
                       [this] {
                         exit_record_.stalled = true;
                         kill();

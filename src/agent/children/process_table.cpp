@@ -16,6 +16,7 @@
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
 #include "base/time.hpp"
+#include "snapshot/files/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -26,6 +27,7 @@ constexpr int own_children = __WNOTHREAD;
 
 struct ProcStatus {
   char state = '?';
+  pid_t process = 0;  // Of a thread.
   pid_t parent = 0;
   bool has_memory = false;
   std::uint64_t context_switches = 0;
@@ -37,6 +39,7 @@ ProcStatus read_status(pid_t pid) {
   std::ifstream file(fmt::format("/proc/{}/status", pid));
   for (std::string name, value; std::getline(file, name, '\t') && std::getline(file, value);) {
     if (name == "State:") status.state = value[0];
+    if (name == "Tgid:") status.process = std::atoi(value.c_str());
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
     if (name == "VmSize:") status.has_memory = true;
     if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
@@ -127,16 +130,18 @@ void close_all_and_exit(int status) {
 pid_t child_above(pid_t pid) {
   const pid_t self = ::getpid();
   while (pid > 1) {
-    const pid_t parent = read_status(pid).parent;
-    if (parent == self) return pid;
-    pid = parent;
+    const ProcStatus status = read_status(pid);
+    if (status.parent == self) return status.process;
+    pid = status.parent;
   }
   return 0;
 }
 
-std::optional<std::uint64_t> stop_signature(pid_t pid) {
+std::optional<std::uint64_t> stop_signature(pid_t pid, const snapshot::files::Watcher* watcher) {
   const ProcStatus status = read_status(pid);
-  if (status.state != 'T') return std::nullopt;
+  // /proc shows a traced process as held by its tracer, whatever has stopped it.
+  const bool is_stopped = watcher != nullptr ? watcher->is_stopped(pid) : status.state == 'T';
+  if (!is_stopped) return std::nullopt;
   return status.context_switches;
 }
 

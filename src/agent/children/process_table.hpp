@@ -10,6 +10,10 @@
 #include <string>
 #include <vector>
 
+namespace tocsin::snapshot::files {
+class Watcher;
+}
+
 namespace tocsin::agent {
 
 struct ExitStatus {
@@ -50,8 +54,9 @@ std::vector<pid_t> end_children();
 [[nodiscard]] pid_t child_above(pid_t pid);
 
 // Empty unless the process is stopped by a signal; one that a debugger holds does not count. Two
-// calls give the same number only if it has not run in between.
-[[nodiscard]] std::optional<std::uint64_t> stop_signature(pid_t pid);
+// calls give the same number only if it has not run in between. `watcher` is that of AgentContext.
+[[nodiscard]] std::optional<std::uint64_t> stop_signature(pid_t pid,
+                                                          const snapshot::files::Watcher* watcher);
 
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);

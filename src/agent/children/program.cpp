@@ -83,6 +83,11 @@ AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std:
 }
 
 std::string Program::explain(int error) const {
+  if (error == snapshot::files::Enlistment::error) {
+    return "--protect cannot watch the program's files, since ptrace or seccomp is not allowed\n"
+           "  `tocsin doctor --protect` says more. A debugger that follows mpiexec has this "
+           "effect.";
+  }
   const char* advice = "";
   if (error == EACCES) advice = "\n  It must be a file that you may execute: see `chmod +x`.";
   if (error == ENOENT) {

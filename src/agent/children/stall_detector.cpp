@@ -6,9 +6,11 @@
 
 namespace tocsin::agent {
 
-StallDetector::StallDetector(EventLoop& loop, std::optional<Duration> timeout,
-                             std::function<void()> on_stalled)
-    : timeout_(timeout), on_stalled_(std::move(on_stalled)), timer_(loop, [this] { poll(); }) {}
+StallDetector::StallDetector(const AgentContext& context, std::function<void()> on_stalled)
+    : watcher_(context.watcher),
+      timeout_(context.settings.stall_timeout),
+      on_stalled_(std::move(on_stalled)),
+      timer_(context.loop, [this] { poll(); }) {}
 
 void StallDetector::watch(pid_t pid) {
   pid_ = pid;
@@ -18,7 +20,8 @@ void StallDetector::watch(pid_t pid) {
 
 void StallDetector::poll() {
   const Duration interval = std::min<Duration>(1s, *timeout_ / 4);
-  const std::optional<std::uint64_t> before = std::exchange(stop_signature_, stop_signature(pid_));
+  const std::optional<std::uint64_t> before =
+      std::exchange(stop_signature_, stop_signature(pid_, watcher_));
   // Counts polls rather than elapsed time, to spare a process that was stopped along with its
   // agent.
   stopped_for_ =

@@ -6,7 +6,7 @@
 #include <functional>
 #include <optional>
 
-#include "base/event_loop.hpp"
+#include "agent/context.hpp"
 
 namespace tocsin::agent {
 
@@ -14,7 +14,7 @@ namespace tocsin::agent {
 // the parent is notified of a stop, and the parent may be a wrapper script.
 class StallDetector {
  public:
-  StallDetector(EventLoop& loop, std::optional<Duration> timeout, std::function<void()> on_stalled);
+  StallDetector(const AgentContext& context, std::function<void()> on_stalled);
 
   // Polls until `stop`, or until the next `watch`.
   void watch(pid_t pid);
@@ -23,6 +23,7 @@ class StallDetector {
  private:
   void poll();
 
+  const snapshot::files::Watcher* watcher_;
   std::optional<Duration> timeout_;
   std::function<void()> on_stalled_;
   Timer timer_;

@@ -38,7 +38,8 @@ Checkpointer::Checkpointer(const AgentContext& context, Services services, std::
 void Checkpointer::begin() {
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) return;
   if (!is_ready()) return timer_.start(readiness_interval);
-  snapshot_.emplace(context_, services_.attempt, services_.store, services_.channels);
+  snapshot_.emplace(context_, services_.attempt, services_.store, services_.files,
+                    services_.channels);
   snapshot_->reserve(std::bind_front(&Checkpointer::on_reserved, this));
 }
 

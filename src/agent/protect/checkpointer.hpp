@@ -27,6 +27,7 @@ class Checkpointer {
   struct Services {
     Attempt& attempt;
     ImageStore& store;
+    FileRollback& files;
     const CheckpointChannels& channels;
     CheckpointInterval& interval;
   };

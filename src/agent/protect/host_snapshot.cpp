@@ -22,10 +22,11 @@ constexpr std::uint64_t image_overhead = 4 << 20;
 }  // namespace
 
 HostSnapshot::HostSnapshot(const AgentContext& context, Attempt& attempt, ImageStore& store,
-                           const CheckpointChannels& channels)
+                           FileRollback& files, const CheckpointChannels& channels)
     : context_(context),
       attempt_(attempt),
       store_(store),
+      files_(files),
       channels_(channels),
       parking_timeout_(context.loop, [this] { on_parking_timeout(); }) {
   for (const Process& process : attempt.local_processes().processes() | std::views::values) {
@@ -102,7 +103,9 @@ void HostSnapshot::on_all_parked() {
     part.stage = Stage::saving;
     channels_.send(id, {Kind::save, part.rank == 0 ? position : 0});
   }
-  count_down();  // CUT
+  files_.cut(stamp_, lifetime_, [this](const std::string& error) {
+    count_down(error.empty() ? std::nullopt : std::optional(Obstacle{false, error}));
+  });
 }
 
 void HostSnapshot::on_parking_timeout() {
@@ -126,11 +129,13 @@ void HostSnapshot::resume() {
 }
 
 void HostSnapshot::publish(const store::Version& version, Handler done) {
-  // SYNC
-  for (Part& part : parts_ | std::views::values) {
-    store_.publish(std::move(part.buffer), {version, part.rank}, part.size);
-  }
-  done({});
+  files_.sync(lifetime_, [this, version, done = std::move(done)](const std::string& error) {
+    if (!error.empty()) return done(Obstacle{false, error});
+    for (Part& part : parts_ | std::views::values) {
+      store_.publish(std::move(part.buffer), {version, part.rank}, part.size);
+    }
+    done({});
+  });
 }
 
 // The first obstacle ends the step.

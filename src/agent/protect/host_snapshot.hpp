@@ -7,6 +7,7 @@
 
 #include "agent/job/attempt.hpp"
 #include "agent/protect/checkpoint_channels.hpp"
+#include "agent/protect/file_rollback.hpp"
 #include "agent/protect/image_store.hpp"
 #include "agent/protect/obstacle.hpp"
 #include "agent/protect/region_layout.hpp"
@@ -21,7 +22,7 @@ class HostSnapshot {
   using Handler = std::function<void(const std::optional<Obstacle>&)>;
 
   HostSnapshot(const AgentContext& context, Attempt& attempt, ImageStore& store,
-               const CheckpointChannels& channels);
+               FileRollback& files, const CheckpointChannels& channels);
   HostSnapshot(const HostSnapshot&) = delete;
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
@@ -57,6 +58,7 @@ class HostSnapshot {
   const AgentContext& context_;
   Attempt& attempt_;
   ImageStore& store_;
+  FileRollback& files_;
   const CheckpointChannels& channels_;
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.

@@ -10,6 +10,18 @@ namespace tocsin::agent {
 namespace {
 
 using protocol::Phase;
+using PhaseHandler = std::function<void(PhaseResult)>;
+
+// Goes on with `next` if a step on the files succeeds. Otherwise the job cannot go on.
+FileRollback::Handler unless_failed(PhaseHandler done, std::function<void()> next) {
+  return [done = std::move(done), next = std::move(next)](const std::string& error) {
+    error.empty() ? next() : done({PhaseResult::Kind::fatal, error});
+  };
+}
+
+FileRollback::Handler finishing(const PhaseHandler& done) {
+  return unless_failed(done, [done] { done({}); });
+}
 
 // Nothing is revoked under protection, so an id need never be reclaimed. Made from what the image
 // holds, it stays unique across rollbacks, and the agents keep no state that belongs in a version.
@@ -31,25 +43,29 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
     : context_(context),
       program_(program),
       store_(context.loop, checkpoint_server),
+      files_(context),
       interval_(context.settings.protect->interval) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
   if (!std::exchange(has_begun_, true)) return done(0);
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
-  // If that version is lost, fetching it says so.
-  store_.settle(stamp_of(ended + 1, 0), lifetime_,
-                [done = std::move(done)](const store::Version& version, const std::string&) {
-                  done(version.stamp);
-                });
+  // An undo that was cut short must end before the next generation's wrappers run.
+  files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
+    // If that version is lost, fetching it says so.
+    store_.settle(
+        stamp_of(ended + 1, 0), lifetime_,
+        [done](const store::Version& version, const std::string&) { done(version.stamp); });
+  });
 }
 
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   if (phase == Phase::prepare) return prepare(plan, attempt, std::move(done));
-  if (phase == Phase::restore && current_->restore)
-    return current_->restore->restore(std::move(done));
-  done({});  // UNDO
+  if (phase == Phase::undo) return files_.undo(plan, current_->lifetime, finishing(done));
+  files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
+                   current_->restore ? current_->restore->restore(done) : done({});
+                 }));
 }
 
 void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
@@ -57,11 +73,21 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   current_.reset(
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
-  if (plan.version == 0) return done({});
+  files_.quiesce(plan.version, current_->lifetime, unless_failed(done, [this, plan, done] {
+                   plan.version == 0 ? done({}) : start_held(plan, done);
+                 }));
+}
 
+void Protection::start_held(const protocol::Plan& plan, const PhaseHandler& done) {
+  Attempt& attempt = current_->attempt;
   attempt.local_processes().start_ranks({protect_setting(), restore_setting(program_.code())});
   const store::Version version{plan.version, label_of(plan.version), context_.settings.rank_count};
-  current_->restore.emplace(attempt, store_, current_->channels, version).prepare(std::move(done));
+  current_->restore.emplace(attempt, store_, current_->channels, version)
+      .prepare([this, version, done](const PhaseResult& result) {
+        if (result.kind != PhaseResult::Kind::ok) return done(result);
+        // Once more, for what the wrappers have written.
+        files_.quiesce(version.stamp, current_->lifetime, finishing(done));
+      });
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
@@ -72,9 +98,11 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   }
   current_->restore.reset();
   current_->checkpointer.emplace(
-      context_, Checkpointer::Services{attempt, store_, current_->channels, interval_},
-      label_of(plan.version),
-      [this](const store::Version&, Instant taken) { on_confirmed(taken); });
+      context_, Checkpointer::Services{attempt, store_, files_, current_->channels, interval_},
+      label_of(plan.version), [this](const store::Version& version, Instant taken) {
+        files_.forget_before(version.stamp);
+        on_confirmed(taken);
+      });
   if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
   if (frozen_at_ && plan.version != 0) log_resumption(plan);
   frozen_at_.reset();

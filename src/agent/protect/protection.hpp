@@ -21,6 +21,7 @@ class Protection final : public Rollback {
              std::function<void(PhaseResult)> done) override;
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
 
+  [[nodiscard]] FileRollback& files() { return files_; }
   // For an agreement in `checkpoint_group`.
   void on_decided(const protocol::Decided& decided);
   // To all rollbacks so far: the work that was undone, and the time that it took to go back.
@@ -37,6 +38,7 @@ class Protection final : public Rollback {
   };
 
   void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
+  void start_held(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
@@ -49,6 +51,7 @@ class Protection final : public Rollback {
   const AgentContext& context_;
   Program& program_;
   ImageStore store_;
+  FileRollback files_;
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
   bool has_begun_ = false;

@@ -82,7 +82,7 @@ void StatusServer::reply(std::uint64_t number, NodeSnapshot snapshot, bool with_
   const auto found = clients_.find(number);
   if (found == clients_.end()) return;
   for (LiveProcess& process : snapshot.processes) {
-    process.stopped = stop_signature(process.pid).has_value();
+    process.stopped = stop_signature(process.pid, context_.watcher).has_value();
   }
   StatusReply answer{std::move(snapshot)};
   if (with_job_info) {

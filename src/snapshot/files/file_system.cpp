@@ -10,6 +10,7 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <map>
 #include <memory>
 
 #include "base/error.hpp"
@@ -29,12 +30,28 @@ std::optional<Status> query(int folder, const char* path, int flags) {
                 .links = found.stx_nlink};
 }
 
+bool is_on_networked_device(const std::string& folder) {
+  thread_local std::map<std::uint64_t, bool> by_device;
+  const std::optional<Status> status = cached_status_of(folder);
+  if (!status) return false;
+  const auto [known, is_new] = by_device.try_emplace(status->id.device);
+  if (is_new) known->second = is_networked(folder);
+  return known->second;
+}
+
 }  // namespace
 
+// All that NFS promises is that a file, or a folder's entries, are up to date once it is opened.
 std::optional<Status> status_of(const std::string& path) {
-  // NFS trusts what it knows of a folder's entries until it learns that the folder has changed.
-  std::ignore = query(AT_FDCWD, parent_of(path).c_str(), AT_STATX_FORCE_SYNC);
-  return query(AT_FDCWD, path.c_str(), AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW);
+  constexpr int flags = AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW;
+  const std::string folder = parent_of(path);
+  if (!is_on_networked_device(folder)) return query(AT_FDCWD, path.c_str(), flags);
+
+  Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).reset();
+  const std::optional<Status> status = query(AT_FDCWD, path.c_str(), flags);
+  if (!status || !status->is_regular()) return status;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  return file ? status_of(file.get()) : status;
 }
 
 std::optional<Status> status_of(int file) {

@@ -2,7 +2,7 @@
 
 #include <fmt/format.h>
 
-#include <cstdio>
+#include <algorithm>
 #include <fstream>
 #include <ranges>
 #include <sstream>
@@ -111,11 +111,7 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
   inputs_.forget_before(forget.version);
   std::vector<std::string> folders;
   for (const Journal& journal : journals_.opened() | std::views::values) {
-    for (const std::string& folder : journal.versions(0, forget.version)) {
-      // Of the nodes that share the journal, one succeeds.
-      folders.push_back(folder + ".forgotten");
-      if (::rename(folder.c_str(), folders.back().c_str()) != 0) folders.pop_back();
-    }
+    std::ranges::move(journal.forget_before(forget.version), std::back_inserter(folders));
   }
   if (folders.empty()) return {};
   return {.rest = [folders] { std::ranges::for_each(folders, remove_folder); }};

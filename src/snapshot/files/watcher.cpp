@@ -15,8 +15,6 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::chrono::milliseconds exit_limit = 20s;
-
 // Returns minus the error number on failure.
 pid_t spawn_tracer(int channel, int enlisting_pipe) {
   // Copies under high numbers, since either may now have the number that the other is to get.
@@ -68,14 +66,16 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   send(wire::encode(settings));
 }
 
-Watcher::~Watcher() {
+void Watcher::close(Duration limit) {
+  if (!parent_thread_.joinable()) return;
+  channel_watch_.reset();
   // The tracer exits once it has served what it was sent, and so closes the channel.
   ::shutdown(channel_->descriptor(), SHUT_WR);
   pollfd closing{.fd = channel_->descriptor()};
-  if (::poll(&closing, 1, exit_limit.count()) > 0) {
+  if (::poll(&closing, 1, limit / 1ms) > 0) {
     parent_thread_.join();
   } else {
-    parent_thread_.detach();  // A file server holds the tracer. It is killed when the agent exits.
+    parent_thread_.detach();
   }
 }
 

@@ -27,8 +27,11 @@ class Watcher {
   // Starts the tracer. Throws Error.
   Watcher(EventLoop& loop, const Settings& settings, Handlers handlers);
   Watcher(const Watcher&) = delete;
-  // Waits for the tracer to complete its requests, unless a file server holds it for long.
-  ~Watcher();
+  ~Watcher() { close(1s); }
+
+  // Lets the tracer complete its requests and exit. If a file server holds it for longer than
+  // `limit`, it is killed when this process exits. No handler is called any more.
+  void close(Duration limit);
 
   // What a child needs in order to be watched, with all its descendants.
   [[nodiscard]] const Enlistment& enlistment() const { return enlistment_; }

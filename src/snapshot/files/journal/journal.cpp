@@ -3,12 +3,25 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <charconv>
+#include <cstdio>
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::array one_byte{std::byte{1}};
+constexpr std::string_view oldest_prefix = "oldest.";
+
+std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_view name) {
+  std::uint64_t number = 0;
+  const char* end = name.data() + name.size();
+  if (!name.starts_with(prefix) ||
+      std::from_chars(name.data() + prefix.size(), end, number).ptr != end) {
+    return std::nullopt;
+  }
+  return number;
+}
 
 void make_folder(const std::string& folder, bool synchronous) {
   if (::mkdir(folder.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
@@ -135,15 +148,37 @@ std::vector<std::string> Journal::writers() const {
   return names;
 }
 
-std::vector<std::string> Journal::versions(std::uint64_t first, std::uint64_t limit) const {
+std::vector<std::string> Journal::versions(std::uint64_t first) const {
   std::vector<std::string> folders;
   for (const std::string& name : list_folder(folder_)) {
-    std::uint64_t version = 0;
-    const char* end = name.data() + name.size();
-    if (std::from_chars(name.data(), end, version).ptr != end) continue;
-    if (version >= first && version < limit) folders.push_back(join(folder_, name));
+    if (number_after("", name) >= first) folders.push_back(join(folder_, name));
   }
   return folders;
+}
+
+std::vector<std::string> Journal::forget_before(std::uint64_t version) const {
+  check_fence();
+  const std::vector<std::string> names = list_folder(folder_);
+  std::vector<std::string> folders;
+  for (const std::string& name : names) {
+    if (number_after("", name).value_or(version) >= version) continue;
+    // Of the nodes that share the journal, one succeeds.
+    std::string renamed = join(folder_, "removed." + name);
+    if (::rename(join(folder_, name).c_str(), renamed.c_str()) == 0) folders.push_back(renamed);
+  }
+  if (folders.empty()) return folders;
+  open_file(join(folder_, fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
+  for (const std::string& name : names) {
+    if (number_after(oldest_prefix, name).value_or(version) >= version) continue;
+    ::unlink(join(folder_, name).c_str());
+  }
+  return folders;
+}
+
+bool Journal::has_forgotten(std::uint64_t version) const {
+  return std::ranges::any_of(list_folder(folder_), [&](const std::string& name) {
+    return number_after(oldest_prefix, name) > version;
+  });
 }
 
 std::vector<std::string> Journal::files_in(const std::string& folder, std::string_view prefix) {

@@ -25,6 +25,7 @@ class Fenced : public Error {
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
+//   oldest.VERSION           The records before that version are gone.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.
 //   progress.WRITER.ROUND    How far an undo has come.
 //
@@ -54,11 +55,14 @@ class Journal {
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
   void fence(const std::string& writer) const;
 
+  // Takes the versions before `version` out of the journal. Returns folders for `remove_folder`.
+  [[nodiscard]] std::vector<std::string> forget_before(std::uint64_t version) const;
+  [[nodiscard]] bool has_forgotten(std::uint64_t version) const;
+
   [[nodiscard]] std::vector<std::string> writers() const;
   [[nodiscard]] std::string make_version_folder(std::uint64_t version) const;
-  // The folders of the versions from `first` up to, but without, `limit`.
-  [[nodiscard]] std::vector<std::string> versions(std::uint64_t first,
-                                                  std::uint64_t limit = UINT64_MAX) const;
+  // The folders of the versions from `first` on.
+  [[nodiscard]] std::vector<std::string> versions(std::uint64_t first) const;
   // The paths of the files in `folder` whose names start with `prefix`.
   [[nodiscard]] static std::vector<std::string> files_in(const std::string& folder,
                                                          std::string_view prefix);

@@ -5,11 +5,19 @@
 #include "snapshot/files/undo/foreign_changes.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+// Updates change these all the time, and the program's libraries have a check of their own.
+bool belongs_to_system(const std::string& path) {
+  return is_at_or_under(path, "/etc") || is_at_or_under(path, "/usr") || path.starts_with("/lib");
+}
+
+}  // namespace
 
 void Inputs::on_opened(const std::string& path) {
   const auto found = by_path_.find(path);
   if (found != by_path_.end() && found->second.version == version_) return;
-  if (journals_.is_ignored(path)) return;
+  if (belongs_to_system(path) || journals_.is_ignored(path)) return;
   const std::optional<Status> status = status_of(path);
   if (status && status->is_regular()) by_path_[path] = {status->stamp, version_};
 }

@@ -25,7 +25,7 @@ bool is_no_file(const std::string& path) {
 
 void Outputs::on_change(const Journal& journal, const std::string& path) {
   if (durable_ && !journal.is_networked()) unsynced_.insert({path, parent_of(path)});
-  std::set<std::string>& samples = samples_[journal.folder()];
+  std::set<std::string>& samples = samples_[journal.folder()].others;
   if (samples.size() >= samples_max) {
     std::erase_if(samples, is_no_file);
     while (samples.size() > samples_max / 2) samples.erase(std::prev(samples.end()));
@@ -36,8 +36,9 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
 Bytes Outputs::manifest(const std::string& writer) {
   std::vector<ManifestEntry> entries;
   for (auto& [journal, samples] : samples_) {
-    while (!samples.empty() && is_no_file(*samples.begin())) samples.erase(samples.begin());
-    entries.push_back({writer, journal, samples.empty() ? "" : *samples.begin()});
+    auto& [named, others] = samples;
+    while (is_no_file(named) && !others.empty()) named = others.extract(others.begin()).value();
+    entries.push_back({writer, journal, is_no_file(named) ? "" : named});
   }
   return wire::encode(entries);
 }

@@ -20,9 +20,14 @@ class Outputs {
   [[nodiscard]] Bytes manifest(const std::string& writer);
 
  private:
+  struct Samples {
+    std::string named;  // In the last manifest, which so changes seldom.
+    std::set<std::string> others;
+  };
+
   bool durable_;
   std::set<std::string> unsynced_;
-  std::map<std::string, std::set<std::string>> samples_;  // Some changed paths, by journal.
+  std::map<std::string, Samples> samples_;  // By journal.
 };
 
 // Syncs what `take_unsynced` gave. Throws Error.

@@ -40,21 +40,27 @@ std::optional<Target> find_target(const std::string& file, Journals& journals) {
   const std::optional<std::string> path = read_link(path_through(handle.get()));
   if (!path) throw_system_error("find the name of " + file);
   if (journals.is_ignored(*path) || path->starts_with("/memfd:")) return std::nullopt;
-  const std::optional<Status> status = status_of(handle.get());
-  if (!status) throw_if_ours(*path);
-  if (!status || status->links == 0) return std::nullopt;
+  const std::optional<Status> cached = cached_status_of(handle.get());
+  if (!cached) throw_if_ours(*path);
+  if (!cached) return std::nullopt;
 
-  Target target{std::move(handle), *status, journals.journal_for(*path), *path};
   const std::optional<Status> named = status_of(*path);
-  if (named && named->id == status->id && !is_hidden_until_closed(*path)) return target;
+  const bool is_hidden = is_hidden_until_closed(*path);
+  if (named && named->id == cached->id && !is_hidden) {
+    return Target{std::move(handle), *named, journals.journal_for(*path), *path};
+  }
+  const std::optional<Status> unnamed = status_of(handle.get());
+  // ESTALE: another node has removed it, and the call will fail.
+  if (unnamed ? unnamed->links == 0 : errno == ESTALE) return std::nullopt;
 
-  const std::optional<std::string> kept =
-      target.journal->keep(target.handle.get(), status->id.inode);
-  if (!kept && is_hidden_until_closed(*path)) return std::nullopt;
-  if (!kept) throw Error(fmt::format("it is changing {}, which is not found there", *path));
-  target.path = *kept;
-  target.is_removed = true;
-  return target;
+  Journal* journal = journals.journal_for(*path);
+  const std::optional<std::string> kept = journal->keep(handle.get(), cached->id.inode);
+  const std::optional<Status> status = kept ? status_of(*kept) : std::nullopt;
+  if (status && status->id == cached->id) {
+    return Target{std::move(handle), *status, journal, *kept, true};
+  }
+  if (is_hidden) return std::nullopt;
+  throw Error(fmt::format("it is changing {}, which is no longer found by that name", *path));
 }
 
 }  // namespace tocsin::snapshot::files

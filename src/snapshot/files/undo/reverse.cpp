@@ -19,7 +19,7 @@ constexpr std::size_t copy_block_size = 1 << 20;
 // Only a file's owner may set its time. For anybody else the time stays that of the undo.
 void set_modified(int file, std::int64_t modified_ns) {
   constexpr std::int64_t second = 1'000'000'000;
-  const std::array times{timespec{.tv_nsec = UTIME_OMIT},
+  const std::array times{timespec{.tv_nsec = UTIME_NOW},
                          timespec{modified_ns / second, modified_ns % second}};
   ::futimens(file, times.data());
 }

@@ -55,6 +55,9 @@ std::optional<std::string> find_call_under_way(const History& history,
 void undo(Journal& journal, JobId job, const Undo& request) {
   journal.check_fence();
   if (!claim(journal, job, request.round)) return;
+  if (journal.has_forgotten(request.version)) {
+    throw Error(fmt::format("{} no longer has the records of that checkpoint", journal.folder()));
+  }
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   const History history = read_history(journal, request.version);
   if (history.logs.empty() && history.interruptions.empty()) return;

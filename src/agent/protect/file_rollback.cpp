@@ -1,0 +1,107 @@
+#include "agent/protect/file_rollback.hpp"
+
+#include <filesystem>
+
+#include "agent/topics.hpp"
+#include "base/error.hpp"
+#include "snapshot/files/journal/journals.hpp"
+
+namespace tocsin::agent {
+
+namespace files = snapshot::files;
+
+std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSettings& settings,
+                                             files::Watcher::Handlers handlers) {
+  std::error_code error;
+  const std::filesystem::path folder = std::filesystem::current_path(error);
+  if (error) throw Error("cannot find the working folder: " + error.message());
+  return std::make_unique<files::Watcher>(
+      loop,
+      files::Settings{.job = settings.job,
+                      .host = settings.self,
+                      .journal = folder / files::journal_name(settings.job),
+                      .ignored = settings.protect->ignored_paths},
+      std::move(handlers));
+}
+
+void FileRollback::cut(std::uint64_t version, const Lifetime& caller, Handler done) {
+  ask(files::Cut{version},
+      [this, version, done = caller.guard(std::move(done))](const files::Answer& answer) {
+        if (answer.error.empty()) announce_manifest(version, answer.manifest);
+        done(answer.error);
+      });
+}
+
+// Every host learns where this one writes, since any may have to take over its ranks.
+void FileRollback::announce_manifest(std::uint64_t version, const Bytes& manifest) {
+  const NodeId self = context_.settings.self;
+  if (manifests_[self] == manifest) return;
+  Bytes payload = wire::encode(big_endian(~version));  // The least payload wins.
+  payload.insert(payload.end(), manifest.begin(), manifest.end());
+  context_.node.announce(
+      {{static_cast<std::uint8_t>(Topic::file_manifest), index_of(self)}, std::move(payload)});
+}
+
+void FileRollback::on_announced(const protocol::Announcement& announcement) {
+  const Bytes& payload = announcement.payload;
+  if (payload.size() < sizeof(BigEndian)) return;
+  manifests_[node_at(announcement.key.subject)].assign(payload.begin() + sizeof(BigEndian),
+                                                       payload.end());
+}
+
+void FileRollback::sync(const Lifetime& caller, Handler done) {
+  ask(files::Sync{}, caller, std::move(done));
+}
+
+// What cannot be removed now is removed with the journal.
+void FileRollback::forget_before(std::uint64_t version) {
+  ask(files::Forget{version}, [](const files::Answer&) {});
+}
+
+void FileRollback::quiesce(std::uint64_t version, const Lifetime& caller, Handler done) {
+  ask(files::Quiesce{version}, caller, std::move(done));
+}
+
+void FileRollback::undo(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
+  files::Undo undo{.version = plan.version, .round = plan.generation, .lost = lost_};
+  // A program that starts afresh needs nothing that it wrote before.
+  if (plan.version == 0) hosts_.clear();
+  for (const protocol::Placement::Block& block : plan.placement.blocks()) {
+    hosts_[block.node].insert(block.host);
+    if (block.host != context_.settings.self) continue;
+    for (const NodeId host : hosts_[block.node]) {
+      if (host != block.host && !manifests_[host].empty())
+        undo.manifests.push_back(manifests_[host]);
+    }
+  }
+  ask(undo, caller, std::move(done));
+}
+
+void FileRollback::refresh(const Lifetime& caller, Handler done) {
+  ask(files::Refresh{}, caller, std::move(done));
+}
+
+void FileRollback::on_eviction(const protocol::Eviction& eviction) {
+  using enum protocol::EvictionCause;
+  lost_.push_back({eviction.node, eviction.cause != left && eviction.cause != refused});
+}
+
+void FileRollback::ask(const files::Request& request, const Lifetime& caller, Handler done) {
+  ask(request, [done = caller.guard(std::move(done))](const files::Answer& answer) {
+    done(answer.error.empty() ? "" : "--protect cannot roll back the files: " + answer.error);
+  });
+}
+
+void FileRollback::ask(const files::Request& request,
+                       std::function<void(const files::Answer&)> done) {
+  const auto wait = std::make_shared<WaitRegistry::Registration>(
+      context_.waits.add(WaitKind::disk, "the file system that the program writes to"));
+  context_.watcher->request(
+      request, lifetime_.guard([this, wait, done = std::move(done)](const files::Answer& answer) {
+        wait->reset();
+        for (const std::string& warning : answer.warnings) context_.print(warning);
+        done(answer);
+      }));
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+
+#include "agent/context.hpp"
+#include "base/lifetime.hpp"
+#include "protocol/recovery/plan.hpp"
+#include "snapshot/files/watcher.hpp"
+
+namespace tocsin::agent {
+
+// Starts the tracer of a protected job's host. Throws Error.
+[[nodiscard]] std::unique_ptr<snapshot::files::Watcher> make_watcher(
+    EventLoop& loop, const AgentSettings& settings, snapshot::files::Watcher::Handlers handlers);
+
+// The files' part in checkpoints and rollbacks on this host. The steps are those of
+// snapshot/files/messages.hpp. A handler is called later, unless its `caller` is gone, and its
+// error is empty on success.
+class FileRollback {
+ public:
+  using Handler = std::function<void(const std::string& error)>;
+
+  explicit FileRollback(const AgentContext& context) : context_(context) {}
+
+  void cut(std::uint64_t version, const Lifetime& caller, Handler done);
+  // Since the tracer answers in order, this also waits for any undo that is under way.
+  void sync(const Lifetime& caller, Handler done);
+  void forget_before(std::uint64_t version);
+
+  void quiesce(std::uint64_t version, const Lifetime& caller, Handler done);
+  void undo(const protocol::Plan& plan, const Lifetime& caller, Handler done);
+  void refresh(const Lifetime& caller, Handler done);
+
+  void on_eviction(const protocol::Eviction& eviction);
+  void on_announced(const protocol::Announcement& announcement);
+
+ private:
+  void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
+  void ask(const snapshot::files::Request& request,
+           std::function<void(const snapshot::files::Answer&)> done);
+  void announce_manifest(std::uint64_t version, const Bytes& manifest);
+
+  const AgentContext& context_;
+  std::vector<snapshot::files::LostHost> lost_;
+  std::map<NodeId, Bytes> manifests_;         // The newest of each host.
+  std::map<NodeId, std::set<NodeId>> hosts_;  // That have run each logical node.
+  Lifetime lifetime_;
+};
+
+}  // namespace tocsin::agent
