@@ -2,10 +2,11 @@
 
 #include <sched.h>
 
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/old_ids.hpp"
-#include "snapshot/image/process_clock.hpp"
+#include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/vdso.hpp"
 
 namespace tocsin::image {
@@ -49,13 +50,15 @@ constinit Departure departure;
 void arrive(const Arrival* arrival) {
   const int saved_errno = errno;
   if (!arrival->keeps_vdso) redirect_vdso(start.vdso, arrival->start.vdso);
-  process_clock::restore();
+  set_shifts(arrival->clock_shifts);
+  running_clock::restore();
   // A thread's binding means something only among the cores that the process had.
   keeps_cores = CPU_EQUAL(&start.cores, &arrival->start.cores);
   const pid_t saved_pid = std::exchange(start, arrival->start).pid;
   departure.arrival = arrival;
   departure.state.restore_settings();
-  begin_translating_ids(saved_pid);
+  reset_old_ids(saved_pid);
+  if (can_divert()) divert_calls();
 
   starting_count = 1;
   Thread* main_thread = nullptr;

@@ -15,6 +15,7 @@ using PassedDescriptors = boost::container::static_vector<int, 64>;
 struct Arrival {
   Range script_area;  // To be unmapped. It holds this struct, and the stack that arrive() runs on.
   bool keeps_vdso = false;
+  ClockValues clock_shifts{};
   Start start;
   PassedDescriptors passed;
 };

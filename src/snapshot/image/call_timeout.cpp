@@ -5,6 +5,8 @@
 
 #include <algorithm>
 
+#include "snapshot/image/clocks.hpp"
+
 namespace tocsin::image {
 namespace {
 
@@ -74,14 +76,14 @@ CallTimeout::CallTimeout(const SystemCall& call) {
   }
   form_ = place.form;
   index_ = place.index;
-  deadline_ = process_clock::now();
+  deadline_ = running_clock::now();
   if (form_ == Form::milliseconds) {
     deadline_ += milliseconds(count);
   } else if (form_ == Form::countdown_in_microseconds) {
     const auto* time = reinterpret_cast<const timeval*>(argument);
     deadline_ += from_parts(time->tv_sec, microseconds(time->tv_usec));
   } else if (form_ == Form::monotonic_instant) {
-    deadline_ = from_timespec(argument) - host_lead_;
+    deadline_ = from_timespec(argument);  // If clocks were shifted, the call would be diverted.
   } else {
     deadline_ += from_timespec(place.remainder != 0 ? place.remainder : argument);
   }
@@ -89,7 +91,7 @@ CallTimeout::CallTimeout(const SystemCall& call) {
 
 SystemCall CallTimeout::shorten(SystemCall call) {
   std::uint64_t& argument = call.arguments[index_];
-  const nanoseconds left = std::max(deadline_ - process_clock::now(), 0ns);
+  const nanoseconds left = std::max(deadline_ - running_clock::now(), 0ns);
   switch (form_) {
     case Form::none:
       break;
@@ -109,9 +111,7 @@ SystemCall CallTimeout::shorten(SystemCall call) {
       break;
     }
     case Form::monotonic_instant:
-      // On a host that booted later, the instant itself may be days away.
-      shortened_ =
-          to_timespec(std::max(deadline_ + std::min(host_lead_, process_clock::host_lead), 0ns));
+      shortened_ = to_host_time(CLOCK_MONOTONIC, to_timespec(deadline_));
       argument = as_argument(&shortened_);
       break;
   }

@@ -4,7 +4,7 @@
 
 #include <ctime>
 
-#include "snapshot/image/process_clock.hpp"
+#include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -30,13 +30,15 @@ class CallTimeout {
   // The call with the time that it has left. It may point into this object.
   [[nodiscard]] SystemCall shorten(SystemCall call);
 
-  [[nodiscard]] bool spans_a_restore() const { return host_lead_ != process_clock::host_lead; }
+  [[nodiscard]] bool spans_a_restore() const {
+    return restore_count_ != running_clock::restore_count;
+  }
 
  private:
   Form form_ = Form::none;
-  std::size_t index_ = 0;  // Of the argument.
-  process_clock::Nanoseconds deadline_{};
-  process_clock::Nanoseconds host_lead_ = process_clock::host_lead;
+  std::size_t index_ = 0;                  // Of the argument.
+  running_clock::Nanoseconds deadline_{};  // On that clock, unless the call gave an instant.
+  unsigned restore_count_ = running_clock::restore_count;
   timespec shortened_{};
 };
 

@@ -56,6 +56,11 @@ void check_slice(const Description& image, Slice slice) {
   require(std::uint64_t{slice.offset} + slice.size <= image.blob.size(), "a slice");
 }
 
+void check_clocks(const ClockReadings& clocks) {
+  const auto is_sane = [](std::int64_t reading) { return reading >= 0 && reading < INT64_MAX / 2; };
+  require(is_sane(clocks.time_of_day_ns) && std::ranges::all_of(clocks.values, is_sane), "a clock");
+}
+
 // Advances `lowest`, below which the range may not start, to its end.
 void check_range(Range range, std::uint64_t& lowest, std::uint64_t highest) {
   require(lowest <= range.start && range.start < range.end && range.end <= highest &&
@@ -123,6 +128,7 @@ Description Description::read(int file, std::uint64_t offset) {
   image.open_files = cursor.read<OpenFile>(image.header.open_file_count);
   image.blob = cursor.read<std::byte>(image.header.blob_size);
   check_slice(image, image.header.working_folder);
+  check_clocks(image.header.clocks);
   check_memory(image);
   check_open_files(image);
 

@@ -13,6 +13,7 @@
 #include <array>
 #include <cstdint>
 
+#include "snapshot/image/clocks.hpp"
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/range.hpp"
 
@@ -32,6 +33,7 @@ struct Header {
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
+  ClockReadings clocks;
   std::uint64_t entry = 0;           // The address of arrive() in the saved process.
   std::uint64_t thread_pointer = 0;  // The main thread's.
   Slice working_folder;

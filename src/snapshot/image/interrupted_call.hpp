@@ -46,7 +46,6 @@ class InterruptedCall {
   void finish();
 
  private:
-  void yield_to_earlier_finish() const;
   long wait();
   long write_rest();
   [[nodiscard]] bool has_own_mask() const;

@@ -52,9 +52,21 @@ void release_all(Thread* thread) {
   while (thread != nullptr) release(*std::exchange(thread, thread->next));
 }
 
+// The kernel lists the sets of registers in a signal's frame at the end of its first part.
+bool has_amx_state(const ucontext_t& interrupted) {
+  constexpr std::size_t sets_offset = 472;
+  constexpr int tile_data = 18;
+  std::uint64_t sets = 0;
+  std::memcpy(&sets,
+              reinterpret_cast<const std::byte*>(interrupted.uc_mcontext.fpregs) + sets_offset,
+              sizeof sets);
+  return (sets >> tile_data & 1) != 0;
+}
+
 void stay_parked(const ucontext_t& interrupted) {
   Thread self;
   self.save();
+  self.uses_amx = has_amx_state(interrupted);
   volatile bool has_joined = false;
   ::getcontext(&self.context);
   if (!has_joined) {
@@ -129,7 +141,7 @@ MaybeObstacle park_threads() {
   parked_count = 0;
   head = nullptr;
   const long own_id = system_call(SYS_gettid);
-  const auto deadline = process_clock::now() + patience;
+  const auto deadline = running_clock::now() + patience;
   while (true) {
     // A thread may start another until it is parked, so only a listing that began later counts.
     const std::uint32_t parked_before = parked_count;
@@ -148,7 +160,7 @@ MaybeObstacle park_threads() {
     if (running == 0 && read_field("/proc/self/status", "Threads:") == parked_before + 1) {
       return std::nullopt;
     }
-    if (process_clock::now() > deadline) return stuck_thread_obstacle(running);
+    if (running_clock::now() > deadline) return stuck_thread_obstacle(running);
     awaited_count = count;
     // Threads that exit or decline wake nobody.
     const timespec interval{.tv_nsec = 200'000};

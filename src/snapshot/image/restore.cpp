@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "snapshot/image/arrival.hpp"
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/mapped_files.hpp"
-#include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
 #include "snapshot/image/restore_memory.hpp"
@@ -68,7 +68,10 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   checked(::chdir(folder.c_str()), fmt::format("work in {} again", folder));
 
   Vdso vdso;
-  const std::optional<std::uint64_t> vdso_place = vdso.place_in(image, file);
+  if (can_divert()) arrival.clock_shifts = shifts_from(image.header.clocks);
+  // Clocks can be shifted only in a vDSO that is redirected.
+  const std::optional<std::uint64_t> vdso_place =
+      arrival.clock_shifts == ClockValues{} ? vdso.place_in(image, file) : std::nullopt;
   const std::uint64_t script_size = round_up_to_page(
       Script::fixed_size + 4 * page_size + sizeof arrival + size_of_memory_steps(image) +
       descriptors.size_of_lock_steps() + sources.size() * sizeof(Script::Step));

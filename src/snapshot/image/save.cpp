@@ -6,7 +6,7 @@
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/proc.hpp"
-#include "snapshot/image/process_clock.hpp"
+#include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
 #include "snapshot/image/save_memory.hpp"
 #include "snapshot/image/write_image.hpp"
@@ -33,11 +33,16 @@ MaybeObstacle note_working_folder(Draft& draft) {
   const auto draft = Draft::create();
   if (!draft) return cannot("map memory for saving itself");
   draft->header.processor = start.processor;
+  draft->header.clocks = ClockReadings::now();
   draft->header.entry = as_argument(arrive);
   for (const Thread* thread = departure.saver; thread != nullptr; thread = thread->next) {
     if (thread->saved_id == start.pid) draft->header.thread_pointer = thread->thread_pointer;
+    // A new thread has no room for these registers, and would silently lose those of AVX too.
+    if (thread->uses_amx) {
+      return lasting("uses AMX instructions, whose state cannot be restored; turn them off");
+    }
   }
-  process_clock::save();
+  running_clock::save();
   if (auto obstacle = departure.state.save(departure.saver)) return obstacle;
   if (auto obstacle = note_working_folder(*draft)) return obstacle;
   if (auto obstacle = list_descriptors(*draft, exclusions.descriptors, file)) return obstacle;

@@ -32,6 +32,7 @@ struct Thread {
   pid_t* id_address = nullptr;
   robust_list_head* robust_list = nullptr;
   bool has_rseq = false;
+  bool uses_amx = false;
   stack_t signal_stack{};
   SignalSet pending_signals = 0;
   std::array<char, 16> name{};

@@ -9,8 +9,8 @@
 #include <optional>
 #include <utility>
 
+#include "snapshot/image/diversion.hpp"
 #include "snapshot/image/interrupted_call.hpp"
-#include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {

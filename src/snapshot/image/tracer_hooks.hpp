@@ -11,7 +11,7 @@ namespace tocsin::image {
 // Call it when `thread` is about to be given `signal`, and with 0 when it joins a group stop.
 void on_signal_stop(pid_t thread, int signal);
 
-// Set in the data of the seccomp stops that a restored process asks for. See old_ids.hpp.
+// Set in the data of the seccomp stops that a restored process asks for. See diversion.hpp.
 inline constexpr std::uint32_t divert_flag = 0x8000;
 
 // Call it at each seccomp stop. True means that the call will not be made now, and that the thread

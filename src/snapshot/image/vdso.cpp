@@ -131,6 +131,10 @@ void redirect_vdso(Range old_code, Range new_code) {
       // The state that getrandom keeps in the process is in the old kernel's format.
       if (new_name == name && name != "__vdso_getrandom") target = new_address;
     });
+    if (name == "__vdso_clock_gettime") {
+      host_clock_gettime = reinterpret_cast<decltype(host_clock_gettime)>(target);
+      target = reinterpret_cast<std::uint64_t>(&shifted_clock_gettime);
+    }
     write_jump(old_address, target);
   });
   ::mprotect(old_code.pointer(), old_code.size(), PROT_READ | PROT_EXEC);

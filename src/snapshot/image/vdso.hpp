@@ -2,7 +2,8 @@
 // the addresses of its functions, so a restored process needs them where they were.
 //
 // Under the same kernel, the new process's vDSO is moved there. Under another, the saved code stays
-// there, and each of its functions is overwritten with a jump into the new vDSO.
+// there, and each of its functions is overwritten with a jump into the new vDSO. So it is
+// too on a host whose clocks have to be shifted.
 #pragma once
 
 #include <vector>

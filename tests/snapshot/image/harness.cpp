@@ -17,6 +17,7 @@ namespace {
 
 constexpr int image_number = 100;
 constexpr int crash_status = 42;
+constexpr int move_status = 43;
 constexpr const char* role_variable = "IMAGE_TEST_ROLE";
 
 std::uint64_t newest_size = 0;
@@ -62,12 +63,24 @@ int run_traced(char** arguments, const char* role) {
   }
 }
 
+// By a time namespace. False if this user or this kernel cannot make one.
+bool shift_clocks_of_children(int seconds) {
+  constexpr int new_time_namespace = 0x80;  // CLONE_NEWTIME.
+  if (::unshare(new_time_namespace) < 0) return false;
+  std::ofstream offsets("/proc/self/timens_offsets");
+  return static_cast<bool>(offsets << fmt::format("monotonic {0} 0\nboottime {0} 0\n", seconds)
+                                   << std::flush);
+}
+
 int supervise(char** arguments) {
   close_descriptors(STDERR_FILENO + 1, INT_MAX);  // A test runner's pipes could not be saved.
   const int file = checked(::memfd_create("image", MFD_CLOEXEC), "make a memory file");
   checked(::dup2(file, image_number), "renumber the memory file");
   int status = run_traced(arguments, "first");
-  while (status == crash_status) status = run_traced(arguments, "restored");
+  for (int moves = 0; status == crash_status || status == move_status;) {
+    if (status == move_status) shift_clocks_of_children(++moves % 2 * 30 * 86'400);
+    status = run_traced(arguments, "restored");
+  }
   return status;
 }
 
@@ -130,6 +143,18 @@ void crash_and_restore(const std::function<void()>& while_parked, const Exclusio
   });
   EXPECT_EQ(obstacle, "");
   EXPECT_NE(real_pid(), pid);
+}
+
+bool can_move_to_another_host() {
+  const pid_t child = checked(::fork(), "fork");
+  if (child == 0) ::_exit(shift_clocks_of_children(1) ? 0 : 1);
+  int status = 1;
+  ::waitpid(child, &status, 0);
+  return status == 0;
+}
+
+void move_to_another_host() {
+  crash_and_restore([] { ::_exit(move_status); });
 }
 
 void await_sleep(pid_t thread) {

@@ -33,6 +33,10 @@ std::string checkpoint(const Exclusions& exclusions = {});
 void crash_and_restore(const std::function<void()>& while_parked = {},
                        const Exclusions& exclusions = {});
 
+// A crash after which the host has been up for 30 days longer, or shorter, in turn.
+void move_to_another_host();
+[[nodiscard]] bool can_move_to_another_host();
+
 // Of the newest image.
 [[nodiscard]] std::uint64_t image_size();
 

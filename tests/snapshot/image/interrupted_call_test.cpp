@@ -1,8 +1,10 @@
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
+#include <sys/timerfd.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <csignal>
 #include <future>
 #include <map>
@@ -57,6 +59,20 @@ const std::map<std::string, bool (*)()> timed_waits = {
        const sigset_t none{};
        return ::sigtimedwait(&none, nullptr, &wait_timespec) < 0 && errno == EAGAIN;
      }},
+    {"condition_variable",
+     [] {
+       std::mutex mutex;
+       std::unique_lock lock(mutex);
+       return !std::condition_variable().wait_for(lock, wait_time, [] { return false; });
+     }},
+    {"timerfd",
+     [] {
+       const Descriptor timer(::timerfd_create(CLOCK_MONOTONIC, 0));
+       const itimerspec setting{.it_value = instant_after_wait(CLOCK_MONOTONIC)};
+       ::timerfd_settime(timer.get(), TFD_TIMER_ABSTIME, &setting, nullptr);
+       std::uint64_t count = 0;
+       return ::read(timer.get(), &count, sizeof count) > 0;
+     }},
     {"sem_timedwait",
      [] {
        sem_t semaphore;
@@ -82,7 +98,8 @@ auto start_call(Call call) {
 class InterruptedCall : public ImageTest {
  protected:
   // A wait that started again at each checkpoint would keep this from ever returning.
-  static void check_waits_through(int restore_count) {
+  static void check_waits_through(
+      int restore_count, void (*restore)() = [] { crash_and_restore(); }) {
     std::vector<std::future<void>> waits;
     for (const auto& wait : timed_waits) {
       waits.push_back(std::async(std::launch::async, [&wait] {
@@ -94,7 +111,7 @@ class InterruptedCall : public ImageTest {
     for (const auto& wait : waits) {
       while (wait.wait_for(0s) != std::future_status::ready) {
         EXPECT_EQ(checkpoint(), "");
-        if (restore_count-- > 0) crash_and_restore();
+        if (restore_count-- > 0) restore();
       }
     }
   }
@@ -103,6 +120,36 @@ class InterruptedCall : public ImageTest {
 TEST_F(InterruptedCall, WaitsNeitherFailNorEndEarlyNorStartAgain) { check_waits_through(0); }
 
 TEST_F(InterruptedCall, WaitsGoOnThroughRestores) { check_waits_through(3); }
+
+TEST_F(InterruptedCall, WaitsAndClocksGoOnOnHostsThatWereBootedAtOtherTimes) {
+  if (!can_move_to_another_host()) GTEST_SKIP() << "time namespaces cannot be made here";
+  const auto began = steady_clock::now();
+  for (int round = 0; round < 4; ++round) {
+    const auto before = steady_clock::now();
+    check_waits_through(1, move_to_another_host);
+    EXPECT_GT(steady_clock::now(), before);
+    EXPECT_LT(steady_clock::now(), began + days(1));
+  }
+}
+
+TEST_F(InterruptedCall, AThreadIsCancelledCleanlyInAWaitOnAShiftedClock) {
+  if (!can_move_to_another_host()) GTEST_SKIP() << "time namespaces cannot be made here";
+  move_to_another_host();
+  const auto resource = std::make_shared<int>();
+  std::atomic<pid_t> id = 0;
+  std::thread thread([&] {
+    const std::shared_ptr<int> share = resource;  // NOLINT: unwinding must destroy this copy.
+    timespec instant = instant_after_wait(CLOCK_MONOTONIC);
+    instant.tv_sec += 3600;
+    id = static_cast<pid_t>(system_call(SYS_gettid));
+    ::clock_nanosleep(CLOCK_MONOTONIC, TIMER_ABSTIME, &instant, nullptr);
+  });
+  while (id == 0) std::this_thread::yield();
+  await_sleep(id);
+  ::pthread_cancel(thread.native_handle());
+  thread.join();
+  EXPECT_EQ(resource.use_count(), 1);
+}
 
 TEST_F(InterruptedCall, ASleepThatWasStoppedBeforeStillGoesOnAfterARestore) {
   std::atomic<pthread_t> thread{};

@@ -103,6 +103,15 @@ TEST_F(Threads, TheProcessKeepsItsFirstId) {
   EXPECT_EQ(std::system("kill -0 $$"), 0);
 }
 
+TEST_F(Threads, AnIdThatIsBeingTranslatedAtACheckpointStaysRight) {
+  std::atomic<bool> is_done = false;
+  const std::jthread asker([&, pid = ::getpid()] {
+    while (!is_done) ASSERT_EQ(::getpid(), pid);
+  });
+  for (int round = 0; round < 20; ++round) crash_and_restore();
+  is_done = true;
+}
+
 TEST_F(Threads, AThreadCanStillBeSignalledExaminedAndCancelled) {
   static std::latch signalled(1);
   std::signal(SIGUSR1, [](int) { signalled.count_down(); });
@@ -119,6 +128,7 @@ TEST_F(Threads, AThreadCanStillBeSignalledExaminedAndCancelled) {
   timespec time{};
   EXPECT_EQ(::pthread_getcpuclockid(thread, &clock), 0);
   EXPECT_EQ(::clock_gettime(clock, &time), 0);
+  EXPECT_EQ(::pthread_setname_np(thread, "sleeper"), 0);
   EXPECT_EQ(::pthread_kill(thread, SIGUSR1), 0);
   signalled.wait();
   ASSERT_EQ(checkpoint(), "");

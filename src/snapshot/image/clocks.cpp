@@ -1,0 +1,74 @@
+#include "snapshot/image/clocks.hpp"
+
+#include <algorithm>
+#include <atomic>
+
+namespace tocsin::image {
+namespace {
+
+constexpr std::int64_t second = 1'000'000'000;
+
+std::array<std::atomic<std::int64_t>, shifted_clocks.size()> current_shifts;
+
+std::int64_t read(clockid_t clock) {
+  timespec time{};
+  ::clock_gettime(clock, &time);
+  return time.tv_sec * second + time.tv_nsec;
+}
+
+std::int64_t shift_of(clockid_t clock) {
+  const auto* found = std::ranges::find(shifted_clocks, clock);
+  return found != shifted_clocks.end() ? current_shifts[found - shifted_clocks.begin()].load() : 0;
+}
+
+timespec add(timespec time, std::int64_t nanoseconds) {
+  time.tv_nsec += nanoseconds % second + second;
+  return {time.tv_sec + nanoseconds / second - 1 + time.tv_nsec / second, time.tv_nsec % second};
+}
+
+}  // namespace
+
+ClockReadings ClockReadings::now() {
+  ClockReadings readings{.time_of_day_ns = read(CLOCK_REALTIME)};
+  std::ranges::transform(shifted_clocks, readings.values.begin(), read);
+  return readings;
+}
+
+ClockValues shifts_from(const ClockReadings& saved) {
+  const ClockReadings host = ClockReadings::now();
+  const std::int64_t gap = std::max<std::int64_t>(host.time_of_day_ns - saved.time_of_day_ns, 0);
+  ClockValues shifts{};
+  bool is_needed = false;
+  for (std::size_t index = 0; index < shifts.size(); ++index) {
+    shifts[index] = saved.values[index] + gap - host.values[index];
+    is_needed |= host.values[index] < saved.values[index];
+  }
+  // The readings are not taken at one instant, so a small step forwards is no sign of another host.
+  return is_needed || shifts[0] < -5 * second ? shifts : ClockValues{};
+}
+
+void set_shifts(const ClockValues& shifts) { std::ranges::copy(shifts, current_shifts.begin()); }
+
+bool are_clocks_shifted() { return shift_of(CLOCK_MONOTONIC) != 0; }
+
+long shifted_clock_gettime(clockid_t clock, timespec* time) {
+  // The thread may be saved between the two readings, and go on with another shift.
+  while (true) {
+    const std::int64_t shift = shift_of(clock);
+    if (const long error = host_clock_gettime(clock, time); static_cast<int>(error) != 0)
+      return error;
+    if (shift != shift_of(clock)) continue;
+    *time = add(*time, shift);
+    return 0;
+  }
+}
+
+timespec to_host_time(clockid_t clock, timespec instant) {
+  // No host has been up for thirty years, so that is a time of day, or means "never".
+  const bool is_valid = instant.tv_sec >= 0 && instant.tv_nsec >= 0 && instant.tv_nsec < second;
+  if (!is_valid || instant.tv_sec > 1'000'000'000) return instant;
+  instant = add(instant, -shift_of(clock));
+  return instant.tv_sec >= 0 ? instant : timespec{0, 1};
+}
+
+}  // namespace tocsin::image

@@ -1,0 +1,42 @@
+// Keeps a process's monotonic clocks running on when it is restored on a host that was booted at
+// another time. From then on they are shifted: readings, by way of the vDSO (vdso.hpp), and the
+// deadlines that the process gives to the kernel, by diverting those calls (diversion.hpp).
+//
+// CLOCK_MONOTONIC_COARSE stays the host's own, so that a rank can compare it with its agent's.
+#pragma once
+
+#include <array>
+#include <chrono>
+#include <cstdint>
+#include <ctime>
+
+namespace tocsin::image {
+
+inline constexpr std::array<clockid_t, 3> shifted_clocks = {CLOCK_MONOTONIC, CLOCK_MONOTONIC_RAW,
+                                                            CLOCK_BOOTTIME};
+
+// In nanoseconds, for each of those clocks.
+using ClockValues = std::array<std::int64_t, shifted_clocks.size()>;
+
+struct ClockReadings {
+  [[nodiscard]] static ClockReadings now();
+
+  ClockValues values{};
+  std::int64_t time_of_day_ns = 0;
+};
+
+// What to add to this host's clocks so that they go on from `saved`, with the time since then
+// counted by the time of day. All zero if they do so by themselves.
+[[nodiscard]] ClockValues shifts_from(const ClockReadings& saved);
+
+void set_shifts(const ClockValues& shifts);
+[[nodiscard]] bool are_clocks_shifted();
+
+// Takes the place of the vDSO's clock_gettime, which it calls as `host_clock_gettime`.
+long shifted_clock_gettime(clockid_t clock, timespec* time);
+inline long (*host_clock_gettime)(clockid_t, timespec*) = nullptr;
+
+// An instant on the process's clock, as an instant on the host's.
+[[nodiscard]] timespec to_host_time(clockid_t clock, timespec instant);
+
+}  // namespace tocsin::image

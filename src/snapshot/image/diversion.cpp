@@ -1,0 +1,228 @@
+#include "snapshot/image/diversion.hpp"
+
+#include <linux/futex.h>
+#include <sys/mman.h>
+
+#include <algorithm>
+
+#include "snapshot/image/call_filter.hpp"
+#include "snapshot/image/clocks.hpp"
+#include "snapshot/image/image.hpp"
+#include "snapshot/image/old_ids.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/unblocked_call.hpp"
+
+namespace tocsin::image {
+namespace {
+
+// What a system call does with the argument that its rule names.
+enum class Use : std::uint8_t {
+  returns_pid,
+  returns_thread_id,
+  takes_pid,
+  takes_thread_id,
+  takes_both,
+  takes_clock,  // The clock of a thread's processor time is named after its id.
+  takes_event,
+  takes_path,
+  starts_thread,
+  waits_until,
+  sets_timer,
+};
+
+struct Rule {
+  Use use;
+  std::size_t index;
+  CallPattern pattern;
+};
+
+// For an argument that means the caller itself, or nothing, when it is zero.
+constexpr Rule unless_zero(long number, Use use, std::uint32_t index = 0) {
+  return {use, index, {number, {{{index, UINT32_MAX}}}}};
+}
+
+constexpr std::uint32_t negative = 1U << 31;
+constexpr std::uint32_t futex_bitset_operations = 8;
+
+constexpr auto rules = std::to_array<Rule>({
+    {Use::returns_pid, 0, {SYS_getpid}},
+    {Use::returns_thread_id, 0, {SYS_gettid}},
+    unless_zero(SYS_kill, Use::takes_pid),
+    unless_zero(SYS_rt_sigqueueinfo, Use::takes_pid),
+    unless_zero(SYS_prlimit64, Use::takes_pid),
+    unless_zero(SYS_getpgid, Use::takes_pid),
+    unless_zero(SYS_getsid, Use::takes_pid),
+    unless_zero(SYS_tgkill, Use::takes_both),
+    unless_zero(SYS_rt_tgsigqueueinfo, Use::takes_both),
+    unless_zero(SYS_tkill, Use::takes_thread_id),
+    unless_zero(SYS_sched_getaffinity, Use::takes_thread_id),
+    unless_zero(SYS_sched_setaffinity, Use::takes_thread_id),
+    unless_zero(SYS_sched_getparam, Use::takes_thread_id),
+    unless_zero(SYS_sched_setparam, Use::takes_thread_id),
+    unless_zero(SYS_sched_getscheduler, Use::takes_thread_id),
+    unless_zero(SYS_sched_setscheduler, Use::takes_thread_id),
+    unless_zero(SYS_getpriority, Use::takes_thread_id, 1),
+    unless_zero(SYS_setpriority, Use::takes_thread_id, 1),
+    unless_zero(SYS_timer_create, Use::takes_event, 1),
+    unless_zero(SYS_open, Use::takes_path),
+    unless_zero(SYS_openat, Use::takes_path, 1),
+    unless_zero(SYS_set_robust_list, Use::starts_thread),
+    {Use::takes_clock, 0, {SYS_clock_gettime, {{{0, negative}}}}},
+    {Use::takes_clock, 0, {SYS_clock_getres, {{{0, negative}}}}},
+    {Use::waits_until, 2, {SYS_clock_nanosleep, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
+    {Use::waits_until, 3, {SYS_futex, {{{1, futex_bitset_operations}, {3, UINT32_MAX}}}}},
+    {Use::sets_timer, 2, {SYS_timer_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
+    {Use::sets_timer, 2, {SYS_timerfd_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
+});
+
+bool is_about_time(const Rule& rule) {
+  return rule.use == Use::waits_until || rule.use == Use::sets_timer;
+}
+
+Mailbox* mailbox = nullptr;
+
+long open_file(SystemCall call, std::size_t index, SignalSet blocked) {
+  const auto open = [&] {
+    while (true) {
+      if (const auto result = call_unblocked(call, blocked)) return *result;
+    }
+  };
+  // Only this first attempt shows that the path can be read.
+  const long result = open();
+  if (result == -EFAULT) return result;
+  const auto own_path = real_path(reinterpret_cast<const char*>(call.arguments[index]));
+  if (!own_path) return result;
+  if (result >= 0) system_call(SYS_close, result);
+  call.arguments[index] = as_argument(own_path->c_str());
+  return tocsin_system_call(&call);
+}
+
+long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
+  const bool is_futex = call.number == SYS_futex;
+  if (is_futex && (call.arguments[1] & 0x7f) == FUTEX_CMP_REQUEUE_PI) {
+    return tocsin_system_call(&call);  // It has a count where the others have a deadline.
+  }
+  const auto clock = is_futex ? CLOCK_MONOTONIC : static_cast<clockid_t>(call.arguments[0]);
+  const timespec deadline = *reinterpret_cast<const timespec*>(call.arguments[index]);
+  do {
+    const timespec host_deadline = to_host_time(clock, deadline);
+    call.arguments[index] = as_argument(&host_deadline);
+    if (const auto result = call_unblocked(call, blocked)) return *result;
+  } while (!claim_pending_signal(blocked).has_handler());
+  return -EINTR;
+}
+
+long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
+  std::uint64_t& argument = call.arguments[rule.index];
+  const auto id = static_cast<pid_t>(argument);
+  sigevent event{};
+  itimerspec setting{};
+  switch (rule.use) {
+    case Use::returns_pid:
+      return mailbox->first_pid;
+    case Use::returns_thread_id:
+      return own_known_id();
+    case Use::takes_both:
+      if (id == mailbox->first_pid) {
+        call.arguments[1] = real_thread_id(static_cast<pid_t>(call.arguments[1]));
+      }
+      [[fallthrough]];
+    case Use::takes_pid:
+      if (id == mailbox->first_pid) argument = mailbox->real_pid;
+      break;
+    case Use::takes_thread_id:
+      argument = real_thread_id(id);
+      break;
+    case Use::takes_clock:
+      argument = as_argument(~real_thread_id(~(id >> 3)) * 8 | (id & 7));
+      break;
+    case Use::takes_event:
+      event = *reinterpret_cast<const sigevent*>(argument);
+      event._sigev_un._tid = real_thread_id(event._sigev_un._tid);
+      argument = as_argument(&event);
+      break;
+    case Use::takes_path:
+      return open_file(call, rule.index, blocked);
+    case Use::starts_thread:
+      avoid_old_ids();
+      break;
+    case Use::waits_until:
+      return wait_until(call, rule.index, blocked);
+    case Use::sets_timer:
+      setting = *reinterpret_cast<const itimerspec*>(argument);
+      if (setting.it_value.tv_sec == 0 && setting.it_value.tv_nsec == 0) break;  // It disarms.
+      setting.it_value = to_host_time(CLOCK_MONOTONIC, setting.it_value);
+      argument = as_argument(&setting);
+      break;
+  }
+  return tocsin_system_call(&call);
+}
+
+}  // namespace
+
+// With signals blocked, no checkpoint can fall between the translation and the call.
+extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
+  const Rule& rule =
+      *std::ranges::find(rules, call->number, [](const Rule& each) { return each.pattern.number; });
+  const SignalSet blocked = set_blocked(all_signals);
+  // A child that was forked has the filter, the translator and the clocks, but ids of its own.
+  const bool is_translated = is_about_time(rule) || real_pid() == mailbox->real_pid;
+  const long result = is_translated ? translate(*call, rule, blocked) : 0;
+  set_blocked(blocked);
+  return is_translated ? result : tocsin_system_call(call);
+}
+
+// Like the kernel, it changes only rax, rcx and r11, and leaves the stack's red zone alone. A
+// thread that is cancelled in a wait unwinds through it.
+extern "C" void tocsin_translator();
+asm(R"(
+    .pushsection .text
+    .hidden tocsin_translator
+tocsin_translator:
+    lea -128(%rsp), %rsp
+    pushfq
+    .irp register, rcx, rbp, r9, r8, r10, rdx, rsi, rdi, rax
+    push %\register
+    .endr
+    mov %rsp, %rbp
+    mov %rsp, %rdi
+    sub $512, %rsp
+    and $-16, %rsp
+    fxsave (%rsp)
+    .cfi_startproc
+    .cfi_def_cfa %rbp, 208
+    .cfi_offset %rip, -144
+    .cfi_offset %rbp, -152
+    call tocsin_translate
+    .cfi_endproc
+    fxrstor (%rsp)
+    lea 8(%rbp), %rsp
+    .irp register, rdi, rsi, rdx, r10, r8, r9, rbp, rcx
+    pop %\register
+    .endr
+    popfq
+    lea 128(%rsp), %rsp
+    jmp *%rcx
+    .popsection
+)");
+
+bool can_divert() { return read_field("/proc/self/status", "TracerPid:") > 0U; }
+
+void divert_calls() {
+  if (mailbox == nullptr) {
+    const long address = system_call(SYS_mmap, Mailbox::address, page_size, PROT_READ | PROT_WRITE,
+                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (as_argument(address) != Mailbox::address) require_success(-EEXIST, "map its mailbox");
+    mailbox = reinterpret_cast<Mailbox*>(address);
+  }
+  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(), real_pid()};
+
+  std::array<CallPattern, rules.size()> patterns;
+  std::size_t count = 0;
+  for (const Rule& rule : rules) {
+    if (!is_about_time(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
+  }
+  install_call_filter({patterns.data(), count});
+}
+
+}  // namespace tocsin::image
