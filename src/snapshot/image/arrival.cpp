@@ -71,7 +71,7 @@ void arrive(const Arrival* arrival) {
       add_old_id(*thread);
     }
   }
-  departure.state.restore_timers_and_signals(departure.saver);
+  departure.state.restore_timers(departure.saver);
   errno = saved_errno;
 
   asm volatile("mov %0, %%rsp; call *%1"

@@ -3,6 +3,7 @@
 #include <linux/futex.h>
 
 #include <atomic>
+#include <climits>
 #include <ctime>
 
 #include "snapshot/image/system_call.hpp"
@@ -16,7 +17,7 @@ inline void wait_while_equal(const std::atomic<std::uint32_t>& word, std::uint32
 }
 
 inline void wake(const std::atomic<std::uint32_t>& word) {
-  system_call(SYS_futex, &word, FUTEX_WAKE_PRIVATE, 1);
+  system_call(SYS_futex, &word, FUTEX_WAKE_PRIVATE, INT_MAX);
 }
 
 }  // namespace tocsin::image

@@ -21,6 +21,9 @@ struct Processor {
   }
 };
 
+// The bit of XCR0 for the tiles of AMX, which a process must ask the kernel for.
+inline constexpr int amx_register_set = 18;
+
 [[nodiscard]] Processor this_processor();
 
 // Why `host` cannot run what was saved on `origin`. The text follows the words "the processor ".

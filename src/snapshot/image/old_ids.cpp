@@ -67,6 +67,8 @@ std::optional<ShortText> real_path(std::string_view path) {
 
 void avoid_old_ids() {
   pid_t& id = own_known_id();
+  // Before glibc 2.32 a thread can be saved before it gets here. It is then no new thread.
+  if (id != system_call(SYS_gettid)) return;
   if (real_thread_id(id) != id) id += (restore_count % 63 + 1) * id_limit;
 }
 

@@ -8,6 +8,7 @@
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/start.hpp"
 
@@ -43,8 +44,8 @@ bool join_list(Thread& self) {
 }
 
 void release(Thread& thread) {
-  thread.is_released = 1;
-  wake(thread.is_released);
+  thread.order = Thread::go_on;
+  wake(thread.order);
 }
 
 // Each record vanishes as soon as its thread is released.
@@ -55,12 +56,11 @@ void release_all(Thread* thread) {
 // The kernel lists the sets of registers in a signal's frame at the end of its first part.
 bool has_amx_state(const ucontext_t& interrupted) {
   constexpr std::size_t sets_offset = 472;
-  constexpr int tile_data = 18;
   std::uint64_t sets = 0;
   std::memcpy(&sets,
               reinterpret_cast<const std::byte*>(interrupted.uc_mcontext.fpregs) + sets_offset,
               sizeof sets);
-  return (sets >> tile_data & 1) != 0;
+  return (sets >> amx_register_set & 1) != 0;
 }
 
 void stay_parked(const ucontext_t& interrupted) {
@@ -73,7 +73,15 @@ void stay_parked(const ucontext_t& interrupted) {
     has_joined = true;
     if (!join_list(self)) return;
   }
-  while (self.is_released == 0) wait_while_equal(self.is_released, 0);
+  for (std::uint32_t order = 0; (order = self.order) != Thread::go_on;) {
+    if (order == Thread::hold_own_signals) {
+      hold_signals(self.saved_id, pending_for(self.saved_id));
+      self.order = Thread::stay;
+      wake(self.order);
+    }
+    wait_while_equal(self.order, Thread::stay);
+  }
+  requeue_signals(self.saved_id);
   // The kernel gives a signal for the process to its main thread if it can, and programs count on
   // that. So that thread is released first, takes what has come meanwhile, and releases the rest.
   if (system_call(SYS_gettid) != real_pid()) return;
@@ -170,6 +178,12 @@ MaybeObstacle park_threads() {
 }
 
 Thread* parked_threads() { return head; }
+
+void have_signals_held(Thread& thread) {
+  thread.order = Thread::hold_own_signals;
+  wake(thread.order);
+  while (thread.order != Thread::stay) wait_while_equal(thread.order, Thread::hold_own_signals);
+}
 
 void release_threads() {
   Thread* first = head.exchange(closed);

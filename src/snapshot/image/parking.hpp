@@ -14,6 +14,9 @@ inline constexpr std::size_t thread_count_max = 16'384;
 // The first of a list. Null if the calling thread is the only one.
 [[nodiscard]] Thread* parked_threads();
 
+// Has a parked thread call hold_signals() for itself, and waits for that.
+void have_signals_held(Thread& thread);
+
 void release_threads();
 
 // Makes every other thread exit at once, whatever it holds.

@@ -5,19 +5,37 @@
 
 #include <algorithm>
 
-#include "snapshot/image/image.hpp"
+#include "snapshot/image/host.hpp"
+#include "snapshot/image/parking.hpp"
+#include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::image {
 namespace {
 
-SignalSet read_signals(const char* path, std::string_view key) {
-  return read_field(path, key, 16).value_or(0) & ~set_of(park_signal);
+// Enough for the one-shot timers that expire meanwhile. A fast periodic one may lose a tick.
+constexpr int signal_rounds_max = 8;
+
+constexpr int get_register_permissions = 0x1022;  // ARCH_GET_XCOMP_PERM.
+constexpr int request_register_set = 0x1023;      // ARCH_REQ_XCOMP_PERM.
+
+// Returns whether there were any.
+bool hold_all_signals(Thread& saver) {
+  bool has_found = false;
+  for (Thread* thread = &saver; thread != nullptr; thread = thread->next) {
+    const SignalSet signals = pending_for(thread->saved_id);
+    if (signals == 0) continue;
+    has_found = true;
+    thread == &saver ? hold_signals(saver.saved_id, signals) : have_signals_held(*thread);
+  }
+  const SignalSet signals = pending_for(whole_process);
+  hold_signals(whole_process, signals);
+  return has_found || signals != 0;
 }
 
 }  // namespace
 
-MaybeObstacle ProcessState::save(Thread* threads) {
+MaybeObstacle ProcessState::save(Thread& saver) {
   for (int signal = 1; signal <= signal_count; ++signal) actions_[signal - 1] = action_of(signal);
   for (std::size_t resource = 0; resource < limits_.size(); ++resource) {
     system_call(SYS_prlimit64, 0, resource, 0, &limits_[resource]);
@@ -25,20 +43,13 @@ MaybeObstacle ProcessState::save(Thread* threads) {
   creation_mask_ = ::umask(0);
   ::umask(creation_mask_);
 
-  // A timer that expires meanwhile must show as a pending signal or as still running, not as both.
-  for (bool has_changed = true; has_changed;) {
+  system_call(SYS_arch_prctl, get_register_permissions, &permitted_register_sets_);
+
+  // A timer that expires meanwhile must show as a signal or as still running, and not as both.
+  for (int round = 1;; ++round) {
     if (auto obstacle = timers_.save()) return obstacle;
-    const auto update = [&](SignalSet& saved, SignalSet pending) {
-      has_changed |= std::exchange(saved, pending) != pending;
-    };
-    has_changed = false;
-    update(pending_signals_, read_signals("/proc/self/status", "ShdPnd:"));
-    for (Thread* thread = threads; thread != nullptr; thread = thread->next) {
-      const ShortText path("/proc/self/task/{}/status", thread->saved_id);
-      update(thread->pending_signals, read_signals(path.c_str(), "SigPnd:"));
-    }
+    if (round == signal_rounds_max || !hold_all_signals(saver)) break;
   }
-  timers_.drop_helper_signals(threads);
   return save_layout();
 }
 
@@ -90,13 +101,9 @@ void ProcessState::restore_settings() {
     system_call(SYS_prlimit64, 0, resource, &limit, 0);
   }
   ::umask(creation_mask_);
-}
-
-void ProcessState::restore_timers_and_signals(const Thread* threads) const {
-  for (int signal = 1; signal <= signal_count; ++signal) {
-    if ((pending_signals_ & set_of(signal)) != 0) system_call(SYS_kill, real_pid(), signal);
+  if ((permitted_register_sets_ >> amx_register_set & 1) != 0) {
+    system_call(SYS_arch_prctl, request_register_set, amx_register_set);
   }
-  timers_.restore(threads);
 }
 
 }  // namespace tocsin::image

@@ -15,12 +15,12 @@ namespace tocsin::image {
 
 class ProcessState {
  public:
-  // Also fills in the signals that are pending for each of `threads`.
-  [[nodiscard]] MaybeObstacle save(Thread* threads);
+  // `saver` is the calling thread, and the first of a list of all.
+  [[nodiscard]] MaybeObstacle save(Thread& saver);
 
   // The first comes before the threads are started again, and the second after.
   void restore_settings();
-  void restore_timers_and_signals(const Thread* threads) const;
+  void restore_timers(const Thread* threads) const { timers_.restore(threads); }
 
  private:
   [[nodiscard]] MaybeObstacle save_layout();
@@ -30,7 +30,7 @@ class ProcessState {
   std::array<SignalAction, signal_count> actions_{};
   std::array<rlimit, RLIM_NLIMITS> limits_{};
   mode_t creation_mask_ = 0;
-  SignalSet pending_signals_ = 0;
+  std::uint64_t permitted_register_sets_ = 0;
   Timers timers_;
 };
 

@@ -5,6 +5,7 @@
 #include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/parking.hpp"
+#include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
@@ -43,7 +44,7 @@ MaybeObstacle note_working_folder(Draft& draft) {
     }
   }
   running_clock::save();
-  if (auto obstacle = departure.state.save(departure.saver)) return obstacle;
+  if (auto obstacle = departure.state.save(*departure.saver)) return obstacle;
   if (auto obstacle = note_working_folder(*draft)) return obstacle;
   if (auto obstacle = list_descriptors(*draft, exclusions.descriptors, file)) return obstacle;
   if (auto obstacle = list_memory(*draft, exclusions)) return obstacle;
@@ -91,6 +92,7 @@ Saved save(int file, const Exclusions& exclusions) {
     saved.size = size;
   }
   departure.saver = nullptr;
+  requeue_signals(self.saved_id);
   set_blocked(blocked);
   return saved;
 }

@@ -7,8 +7,6 @@
 
 #include <algorithm>
 
-#include "snapshot/image/image.hpp"
-
 namespace tocsin::image {
 namespace {
 
@@ -68,7 +66,7 @@ void Thread::save() {
 }
 
 void Thread::restore(bool keeps_cores) {
-  const long id = system_call(SYS_set_tid_address, id_address);
+  system_call(SYS_set_tid_address, id_address);
   system_call(SYS_set_robust_list, robust_list, sizeof *robust_list);
   if (has_rseq && call_rseq(thread_pointer, 0) < 0) rseq_core(thread_pointer) = -2;
   signal_stack.ss_flags &= ~SS_ONSTACK;
@@ -76,9 +74,6 @@ void Thread::restore(bool keeps_cores) {
   system_call(SYS_prctl, PR_SET_NAME, name.data());
   if (keeps_cores) system_call(SYS_sched_setaffinity, 0, sizeof cores, &cores);
   system_call(SYS_setpriority, PRIO_PROCESS, 0, nice);
-  for (int signal = 1; signal <= signal_count; ++signal) {
-    if ((pending_signals & set_of(signal)) != 0) system_call(SYS_tgkill, real_pid(), id, signal);
-  }
 }
 
 }  // namespace tocsin::image

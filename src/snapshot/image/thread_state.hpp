@@ -15,6 +15,9 @@ namespace tocsin::image {
 
 // It lives on the stack of the thread that it describes, while that thread is parked or saving.
 struct Thread {
+  // What a parked thread is to do.
+  enum Order : std::uint8_t { stay, hold_own_signals, go_on };
+
   // Only the thread itself calls these two.
   void save();
   void restore(bool keeps_cores);
@@ -24,7 +27,7 @@ struct Thread {
 
   ucontext_t context;  // Where a restored thread goes on.
   Thread* next = nullptr;
-  std::atomic<std::uint32_t> is_released = 0;
+  std::atomic<std::uint32_t> order = stay;
 
   pid_t saved_id = 0;
   pid_t restored_id = 0;
@@ -34,7 +37,6 @@ struct Thread {
   bool has_rseq = false;
   bool uses_amx = false;
   stack_t signal_stack{};
-  SignalSet pending_signals = 0;
   std::array<char, 16> name{};
   cpu_set_t cores{};
   int nice = 0;

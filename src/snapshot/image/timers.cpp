@@ -49,17 +49,6 @@ MaybeObstacle Timers::save() {
   return std::nullopt;
 }
 
-void Timers::drop_helper_signals(Thread* threads) const {
-  constexpr int helper_signal = 32;
-  for (const PosixTimer& timer : std::span(posix_timers_).first(posix_timer_count_)) {
-    if (timer.event.sigev_signo != helper_signal) continue;
-    for (Thread* thread = threads; thread != nullptr; thread = thread->next) {
-      if (thread->saved_id != timer.event._sigev_un._tid) continue;
-      thread->pending_signals &= ~set_of(helper_signal);
-    }
-  }
-}
-
 void Timers::restore(const Thread* threads) const {
   for (std::size_t which = 0; which < interval_timers_.size(); ++which) {
     itimerval setting = interval_timers_[which];

@@ -15,10 +15,6 @@ namespace tocsin::image {
 class Timers {
  public:
   [[nodiscard]] MaybeObstacle save();
-  // Clears what is pending for the C library's helper thread of SIGEV_THREAD timers. A restore
-  // would raise it with tgkill, which that thread ignores, or before glibc 2.34 takes as its order
-  // to exit.
-  void drop_helper_signals(Thread* threads) const;
   void restore(const Thread* threads) const;
 
  private:

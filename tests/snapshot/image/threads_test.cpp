@@ -158,6 +158,43 @@ TEST_F(Threads, SettingsOfTheProcessAndItsThreadsComeBack) {
   EXPECT_STREQ(name.data(), "renamed");
 }
 
+TEST_F(Threads, WaitingSignalsKeepTheirOrderAndTheirValues) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGRTMIN);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  ::pthread_sigqueue(::pthread_self(), SIGRTMIN, {.sival_int = 1});
+  for (const int value : {2, 3}) ::sigqueue(::getpid(), SIGRTMIN, {.sival_int = value});
+
+  ASSERT_EQ(checkpoint(), "");
+  crash_and_restore();
+  std::vector<int> values;
+  const timespec no_wait{};
+  for (siginfo_t info{}; ::sigtimedwait(&signals, &info, &no_wait) > 0;) {
+    values.push_back(info.si_value.sival_int);
+  }
+  EXPECT_THAT(values, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(Threads, ATimerThatExpiresDuringAParkIsNotLost) {
+  static timer_t timer{};
+  static std::atomic<bool> is_done = false;
+  static std::atomic<int> expirations = 0;
+  static constexpr itimerspec once{.it_value = {0, 200'000}};
+  sigevent event{.sigev_notify = SIGEV_THREAD};
+  event.sigev_notify_function = [](sigval) {
+    ++expirations;
+    if (!is_done) ::timer_settime(timer, 0, &once, nullptr);
+  };
+  ::timer_create(CLOCK_MONOTONIC, &event, &timer);
+  ::timer_settime(timer, 0, &once, nullptr);
+  for (int round = 0; round < 10; ++round) {
+    crash_and_restore();
+    for (expirations = 0; expirations < 3;) ::usleep(1000);
+  }
+  is_done = true;
+}
+
 TEST_F(Threads, TimersGoOnTicking) {
   static std::atomic<int> alarms = 0;
   static std::atomic<int> expirations = 0;
