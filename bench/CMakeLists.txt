@@ -20,3 +20,4 @@ endforeach()
 
 tocsin_benchmark(death_signal tocsin_agent agent/death_signal.cpp)
 tocsin_benchmark(first_contact mpi agent/first_contact.cpp)
+tocsin_benchmark(images tocsin_image images.cpp)
