@@ -86,4 +86,16 @@ class OutputAddress {
   MPI_Aint value_ = 0;
 };
 
+// A file handle, which is a pointer in C and an integer in Fortran. It is stored as an address is.
+class OutputFile {
+ public:
+  explicit OutputFile(int* target) : target_(target), value_(PMPI_File_f2c(*target)) {}
+  ~OutputFile() { *target_ = PMPI_File_c2f(value_); }
+  MPI_File* data() { return &value_; }
+
+ private:
+  int* target_;
+  MPI_File value_;
+};
+
 }  // namespace tocsin::fortran

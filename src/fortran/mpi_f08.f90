@@ -36,6 +36,11 @@ module mpi_f08
       type(MPI_Win) :: win
       integer :: error_code
     end subroutine
+    subroutine MPI_File_errhandler_function(file, error_code)
+      import
+      type(MPI_File) :: file
+      integer :: error_code
+    end subroutine
     subroutine MPI_Comm_copy_attr_function(owner, keyval, extra, original, copy, flag, ierror)
       import
       type(MPI_Comm) :: owner

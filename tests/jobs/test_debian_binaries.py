@@ -2,6 +2,7 @@
 
 import re
 import shutil
+import subprocess
 import sysconfig
 from pathlib import Path
 
@@ -52,3 +53,15 @@ def test_the_blacs_tester_finds_no_failure(job):
     assert "called MPI_Abort with code -1" in job.stderr
     failures = re.findall(r"SKIPPED, +(\d+) FAILED", job.stdout)
     assert len(failures) >= 20 and set(failures) == {"0"}
+
+
+def test_parallel_hdf5_writes_what_a_serial_reader_expects(job):
+    flags = subprocess.run(["pkg-config", "--cflags", "--libs", "hdf5-mpich"], stdout=subprocess.PIPE, text=True, check=False)
+    if flags.returncode != 0:
+        pytest.skip("libhdf5-mpich-dev is missing")
+    source = Path(__file__).parents[1] / "programs/third_party/parallel_hdf5.c"
+    subprocess.run(["mpicc.mpich", source, *flags.stdout.split(), "-o", "writer"], cwd=job.folder, check=True)
+    job.start("./writer", ranks=6, nodes=3)
+    assert job.wait() == 0
+    dump = subprocess.run(["ncdump", job.folder / "depth.h5"], stdout=subprocess.PIPE, text=True, check=True).stdout
+    assert [int(number) for number in re.findall(r"\d+", dump.split("depth =")[-1])] == list(range(64 * 16 * 6))

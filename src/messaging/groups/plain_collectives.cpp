@@ -18,6 +18,15 @@ Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes)
   return collective.run();
 }
 
+Status allreduce_maximum(Communicator& comm, std::int64_t& value) {
+  const Datatype& type = predefined(Predefined::int64);
+  Collective collective(comm.collectives());
+  collective.schedule().use_shared_reduction(comm.collectives().shared_reduction());
+  collective.schedule().reduce_with(*Reduction::of(Operator::maximum, type));
+  allreduce(collective.schedule(), comm.collectives().local(), &value, {&value, 1, &type});
+  return collective.run();
+}
+
 Status allgather_bytes(Communicator& comm, ByteView own, std::span<std::byte> all) {
   Collective collective(comm.collectives());
   allgather(collective.schedule(), comm.collectives().local(), buffer_of(own),

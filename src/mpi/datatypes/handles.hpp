@@ -41,6 +41,11 @@ struct TypeObject {
 
 [[nodiscard]] MPI_Datatype add_datatype(std::shared_ptr<const TypeContents> contents,
                                         bool committed = false);
+// A handle that the program must free, unless the type is predefined.
+[[nodiscard]] inline MPI_Datatype new_reference(std::shared_ptr<const TypeContents> contents) {
+  const MPI_Datatype permanent = contents->permanent_handle;
+  return permanent != MPI_DATATYPE_NULL ? permanent : add_datatype(std::move(contents), true);
+}
 // Deletes its attributes, and sets the handle to null.
 Result remove_datatype(MPI_Datatype& handle);
 

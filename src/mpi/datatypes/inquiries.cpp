@@ -73,10 +73,7 @@ void type_get_contents(MPI_Datatype datatype, std::span<int> integers,
   check_room(datatypes.size(), contents.components.size(), "max_datatypes");
   std::ranges::copy(contents.integers, integers.begin());
   std::ranges::copy(contents.addresses, addresses.begin());
-  std::ranges::transform(contents.components, datatypes.begin(), [](const auto& component) {
-    const MPI_Datatype permanent = component->permanent_handle;
-    return permanent != MPI_DATATYPE_NULL ? permanent : add_datatype(component, true);
-  });
+  std::ranges::transform(contents.components, datatypes.begin(), new_reference);
 }
 
 void type_set_name(MPI_Datatype datatype, std::string_view name) {

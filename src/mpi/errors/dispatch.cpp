@@ -8,6 +8,7 @@
 #include "mpi/environment/abort.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
+#include "mpi/files/file.hpp"
 #include "mpi/windows/window.hpp"
 
 namespace tocsin::mpi {
@@ -53,10 +54,15 @@ std::string call_with_address(const char* call, const Failure& failure) {
   abort_job(code, reason, failure.victim);
 }
 
-// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD.
+// An error with no communicator, or with an invalid one, is raised on MPI_COMM_WORLD. Null for
+// an error that is raised on MPI_FILE_NULL.
 messaging::Communicator* handler_owner(int owner, const Failure& failure) {
   if (phase != Phase::running) return nullptr;
-  if (failure.comm) return failure.comm.get();
+  if (failure.comm && owner != null_file_handle) return failure.comm.get();
+  if (has_file_type(owner)) {
+    const File* file = find_file(owner);
+    return file != nullptr ? file->comm.get() : nullptr;
+  }
   if (const Window* window = find_win(owner)) return window->comm.get();
   messaging::Communicator* comm = find_comm(owner);
   return comm != nullptr ? comm : find_comm(MPI_COMM_WORLD);
@@ -66,12 +72,15 @@ messaging::Communicator* handler_owner(int owner, const Failure& failure) {
 
 HandlerCall dispatch(const char* call, int owner, const Failure& failure) {
   messaging::Communicator* comm = handler_owner(owner, failure);
-  if (comm == nullptr || metadata(*comm).errhandler.is_fatal()) stop_job(call, comm, failure);
+  if (comm == nullptr && !has_file_type(owner)) stop_job(call, comm, failure);
+  const Errhandler& handler =
+      comm != nullptr ? metadata(*comm).errhandler : default_file_errhandler();
+  if (handler.is_fatal()) stop_job(call, comm, failure);
 
   remember_detail(failure.code,
                   failure.detail.empty() ? "" : fmt::format(" in {}: {}", call, failure.detail));
-  return {.function = metadata(*comm).errhandler.function(),
-          .comm = metadata(*comm).handle,
+  return {.function = handler.function(),
+          .comm = comm != nullptr ? metadata(*comm).handle : 0,
           .code = failure.cause.value_or(failure.code),
           .returned = failure.raised_by_program ? MPI_SUCCESS : failure.code};
 }

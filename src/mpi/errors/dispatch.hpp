@@ -3,6 +3,8 @@
 
 #include <mpi.h>
 
+#include <cstdint>
+
 #include "mpi/entry/result.hpp"
 
 namespace tocsin::mpi {
@@ -15,9 +17,10 @@ struct HandlerCall {
   int returned = MPI_SUCCESS;
 
   [[nodiscard]] int run() const {
-    MPI_Comm given_comm = comm;
+    // A file's handler reads a whole pointer here, and any other handler the low half.
+    std::uintptr_t given_handle = static_cast<std::uint32_t>(comm);
     int given_code = code;
-    if (function != nullptr) function(&given_comm, &given_code);
+    if (function != nullptr) function(reinterpret_cast<int*>(&given_handle), &given_code);
     return returned;
   }
 };

@@ -80,6 +80,11 @@ def checking_order(parameter):
 
 def error_owner(call):
     """The handle whose error handler is called if this call fails."""
+    if file := first_named(call, "file"):
+        value = f"c_{file.name}"
+        return f"handle_of({value if file.direction == 'in' else f'{value} ? *{value} : MPI_FILE_NULL'})"
+    if call.name in ("File_open", "File_delete", "Register_datarep"):
+        return "null_file_handle"
     owner = first_named(call, "comm") or first_named(call, "win")
     if not owner:
         return "MPI_COMM_WORLD"

@@ -48,6 +48,8 @@ def argument(call, parameter):
         return Argument("const char*", f"Arguments({name}, {name}_length).data()")
     if kind == "status":
         return Argument("MPI_Status*", f"to_status({name})")
+    if kind == "file":
+        return Argument("int*", f"PMPI_File_f2c(*{name})" if is_input else f"OutputFile({name}).data()")
     if kind == "index":
         count = "*outcount" if parameter.is_array else "1"
         return Argument("int*", name, f"count_from_one({name}, {count}, error);")

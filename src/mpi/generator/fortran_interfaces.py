@@ -35,7 +35,8 @@ def constants_text(constants, f08):
         if handle:
             lines.append(f"      {handle}, parameter :: {name} = {handle[5:-1]}({value})")
         else:
-            lines += [f"      integer {name}", f"      parameter({name}={value})"]
+            spelling = "integer(kind=8)" if constant.kind_name == "offset" else "integer"
+            lines += [f"      {spelling} {name}", f"      parameter({name}={value})"]
     return NOTICE + "\n".join(lines) + "\n"
 
 

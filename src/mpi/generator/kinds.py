@@ -43,6 +43,7 @@ KINDS = {
     "aint": Kind("MPI_Aint", ADDRESS_KIND),
     "legacy_aint": Kind("MPI_Aint"),  # The same in MPI-1, where Fortran had only an INTEGER.
     "large_count": Kind("MPI_Count", "integer(kind=MPI_COUNT_KIND)"),
+    "offset": Kind("MPI_Offset", "integer(kind=MPI_OFFSET_KIND)"),
     "fint": Kind("MPI_Fint"),
     "double": Kind("double", "double precision"),
     # Numbers that are checked.
@@ -83,10 +84,14 @@ KINDS = {
     "request": handle("Request"),
     "message": handle("Message"),
     "win": handle("Win", "Window&", "mpi/windows/window.hpp"),
+    "file": handle("File", "File&", "mpi/files/file.hpp"),
     # Application callbacks.
     "user_function": callback("User"),
     "comm_errhandler_function": callback("Comm_errhandler"),
     "win_errhandler_function": callback("Win_errhandler"),
+    "file_errhandler_function": callback("File_errhandler"),
+    "datarep_conversion_function": callback("Datarep_conversion"),
+    "datarep_extent_function": callback("Datarep_extent"),
     "comm_copy_function": callback("Comm_copy_attr"),
     "comm_delete_function": callback("Comm_delete_attr"),
     "type_copy_function": callback("Type_copy_attr"),

@@ -14,10 +14,16 @@ and the linker names the call.
 ## Not there
 
 - One-sided communication, other than shared-memory windows and their synchronisation
-- File input and output (`MPI_File_*`)
 - `MPI_Comm_spawn_multiple`, ports and name publishing. `MPI_Comm_spawn` starts only the job's own program
 - The tool interface (`MPI_T_*`), and what came with MPI 4: sessions, large counts, partitioned and
   persistent collective operations
+
+## Files
+
+Every rank needs the file at the same path, on a file system with POSIX's rules. Atomic mode and the shared
+pointer also need `fcntl` locks, and the pointer makes a hidden file beside the data, which stays if the
+job is killed before `MPI_File_close`. A nonblocking call does its work before it returns. The hints are
+`collective_buffering`, `cb_buffer_size` and `cb_nodes`. Lustre, GPFS and NFS are untried.
 
 ## Fortran
 

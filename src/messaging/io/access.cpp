@@ -1,0 +1,118 @@
+#include "messaging/io/access.hpp"
+
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstring>
+
+namespace tocsin::io {
+namespace {
+
+// A read goes through holes of up to a page, which cost less than a system call ("data sieving").
+// A write never does: it would have to lock the holes, and a crash could leave old bytes in them.
+constexpr std::int64_t sieved_hole_max = 4096;
+constexpr std::int64_t sieve_size_max = 1 << 20;
+
+template <typename Byte, typename Call>
+Outcome transfer_all(int file, std::int64_t offset, std::span<Byte> data, Call call) {
+  Outcome outcome;
+  while (!data.empty()) {
+    const ssize_t size = call(file, data.data(), data.size(), offset + outcome.size);
+    if (size < 0 && errno == EINTR) continue;
+    if (size < 0) outcome.error = errno;
+    if (size <= 0) break;
+    outcome.size += size;
+    data = data.subspan(static_cast<std::size_t>(size));
+  }
+  return outcome;
+}
+
+// How many of the first extents one read should cover.
+std::size_t count_sieved(std::span<const Extent> extents) {
+  std::size_t count = 1;
+  for (; count < extents.size(); ++count) {
+    const std::int64_t hole = extents[count].offset - extents[count - 1].end();
+    if (hole < 0 || hole > sieved_hole_max) break;
+    if (extents[count].end() - extents.front().offset > sieve_size_max) break;
+  }
+  return count;
+}
+
+}  // namespace
+
+Outcome read(int file, std::int64_t offset, std::span<std::byte> data) {
+  return transfer_all(file, offset, data, ::pread);
+}
+
+Outcome write(int file, std::int64_t offset, ByteView data) {
+  Outcome outcome = transfer_all(file, offset, data, ::pwrite);
+  if (outcome.ok() && outcome.size < std::ssize(data)) outcome.error = EIO;
+  return outcome;
+}
+
+Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> data) {
+  Outcome total;
+  Bytes sieve;
+  while (!extents.empty()) {
+    const std::span<const Extent> group = extents.first(count_sieved(extents));
+    extents = extents.subspan(group.size());
+    const Extent span = span_of(group);
+    const bool is_sieved = group.size() > 1;
+    if (is_sieved) sieve.resize(span.size);
+    const Outcome part =
+        read(file, span.offset, is_sieved ? sieve : data.subspan(total.size, span.size));
+    for (const Extent& extent : group) {
+      const std::int64_t from = extent.offset - span.offset;
+      const std::int64_t size = std::clamp<std::int64_t>(part.size - from, 0, extent.size);
+      if (is_sieved) std::memcpy(data.data() + total.size, sieve.data() + from, size);
+      total.size += size;
+    }
+    total.error = part.error;
+    if (part.size < span.size) break;
+  }
+  return total;
+}
+
+Outcome write(int file, std::span<const Extent> extents, ByteView data) {
+  Outcome total;
+  for (const Extent& extent : extents) {
+    const Outcome part = write(file, extent.offset, data.subspan(total.size, extent.size));
+    total = {total.size + part.size, part.error};
+    if (!total.ok()) break;
+  }
+  return total;
+}
+
+Outcome size_of(int file) {
+  struct stat status {};
+  if (::fstat(file, &status) < 0) return {.error = errno};
+  return {.size = status.st_size};
+}
+
+Extent span_of(std::span<const Extent> extents) {
+  if (extents.empty()) return {};
+  const std::int64_t offset = std::ranges::min(extents, {}, &Extent::offset).offset;
+  return {offset, std::ranges::max(extents, {}, &Extent::end).end() - offset};
+}
+
+RangeLock::RangeLock(int file, Extent range, bool is_exclusive)
+    : file_(file), range_(range), error_(set(is_exclusive ? F_WRLCK : F_RDLCK)) {}
+
+RangeLock::~RangeLock() { static_cast<void>(set(F_UNLCK)); }
+
+// The lock belongs to this opening of the file, so closing another descriptor does not release it.
+int RangeLock::set(short type) const {
+  if (range_.size == 0) return 0;
+  struct flock lock {
+    .l_type = type, .l_whence = SEEK_SET, .l_start = range_.offset, .l_len = range_.size
+  };
+  while (::fcntl(file_, F_OFD_SETLKW, &lock) < 0) {
+    if (errno != EINTR) return errno;
+  }
+  return 0;
+}
+
+}  // namespace tocsin::io

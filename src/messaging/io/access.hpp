@@ -1,0 +1,54 @@
+// One rank's own reads and writes of a file.
+#pragma once
+
+#include <cstddef>
+#include <cstdint>
+#include <span>
+
+#include "base/wire.hpp"
+#include "messaging/engine/request.hpp"
+#include "messaging/io/view.hpp"
+
+namespace tocsin::io {
+
+// How an operation on a file ended.
+struct Outcome {
+  std::int64_t size = 0;     // The bytes that were read or written.
+  int error = 0;             // An errno value.
+  messaging::Status status;  // Of the communication, if the operation was collective.
+
+  [[nodiscard]] bool ok() const { return error == 0 && status.ok(); }
+};
+
+// `data` holds the bytes of the extents, one after another. Reading stops at the end of the file.
+[[nodiscard]] Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> data);
+[[nodiscard]] Outcome write(int file, std::span<const Extent> extents, ByteView data);
+[[nodiscard]] Outcome read(int file, std::int64_t offset, std::span<std::byte> data);
+[[nodiscard]] Outcome write(int file, std::int64_t offset, ByteView data);
+
+// `Outcome::size` is the size of the file.
+[[nodiscard]] Outcome size_of(int file);
+
+// From the first byte of any of the extents to the last.
+[[nodiscard]] Extent span_of(std::span<const Extent> extents);
+
+// Waits for an advisory lock on part of a file. The kernel releases it if the process dies.
+class RangeLock {
+ public:
+  RangeLock(int file, Extent range, bool is_exclusive);
+  RangeLock(const RangeLock&) = delete;
+  RangeLock& operator=(const RangeLock&) = delete;
+  ~RangeLock();
+
+  // An errno value, or 0 if the lock is held.
+  [[nodiscard]] int error() const { return error_; }
+
+ private:
+  [[nodiscard]] int set(short type) const;
+
+  int file_;
+  Extent range_;
+  int error_;
+};
+
+}  // namespace tocsin::io

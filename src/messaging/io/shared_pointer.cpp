@@ -1,0 +1,29 @@
+#include "messaging/io/shared_pointer.hpp"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cerrno>
+
+namespace tocsin::io {
+
+Outcome SharedPointer::fetch_add(std::int64_t amount) {
+  if (!file_) {
+    file_.reset(::open(path_.c_str(), O_RDWR | O_CLOEXEC | (amount != 0 ? O_CREAT : 0), 0600));
+    if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
+    if (!file_) return {.error = errno};
+  }
+  const RangeLock lock(file_.get(), {0, sizeof(Record)}, true);
+  if (lock.error() != 0) return {.error = lock.error()};
+
+  Record record;
+  const auto bytes = std::as_writable_bytes(std::span(&record, 1));
+  if (const Outcome outcome = read(file_.get(), 0, bytes); !outcome.ok()) return outcome;
+  if (record.epoch != initial_.epoch) record = initial_;
+  const std::int64_t before = std::exchange(record.value, record.value + amount);
+  return {.size = before, .error = amount != 0 ? write(file_.get(), 0, bytes).error : 0};
+}
+
+void SharedPointer::remove_file() const { ::unlink(path_.c_str()); }
+
+}  // namespace tocsin::io

@@ -1,0 +1,38 @@
+#pragma once
+
+#include <cstdint>
+#include <string>
+
+#include "base/descriptor.hpp"
+#include "messaging/io/access.hpp"
+
+namespace tocsin::io {
+
+// The file pointer that all ranks share. It lives in a small hidden file, so moving it needs no
+// other rank to be in MPI, or alive. That file is made only when a rank first moves the pointer by
+// itself.
+class SharedPointer {
+ public:
+  SharedPointer() = default;
+  explicit SharedPointer(std::string path) : path_(std::move(path)) {}
+
+  // Every rank calls this with the same value, once all have ended their earlier moves.
+  void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
+  // `Outcome::size` is the value before the addition.
+  [[nodiscard]] Outcome fetch_add(std::int64_t amount);
+  // One rank calls this, once all are done with the pointer.
+  void remove_file() const;
+
+ private:
+  // A record from before the last `reset` is void, which spares `reset` any access to the file.
+  struct Record {
+    std::int64_t epoch = 0;
+    std::int64_t value = 0;
+  };
+
+  std::string path_;
+  Descriptor file_;
+  Record initial_;
+};
+
+}  // namespace tocsin::io

@@ -1,0 +1,141 @@
+#include "mpi/files/access.hpp"
+
+#include <numeric>
+
+#include "messaging/engine/engine.hpp"
+#include "messaging/groups/plain_collectives.hpp"
+#include "mpi/requests/status.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+// Advances the shared pointer past all ranks' etypes, and finds where this rank's begin.
+io::Outcome take_in_order(File& file, std::int64_t etype_count) {
+  messaging::Communicator& comm = *file.comm;
+  std::vector<std::int64_t> counts;
+  const messaging::Status status = allgather_values(comm, etype_count, counts);
+  if (!status.ok()) return {.status = status};
+  io::Outcome first;
+  if (comm.rank() == 0)
+    first = file.shared_pointer.fetch_add(std::reduce(counts.begin(), counts.end()));
+  first = io::broadcast_outcome(comm, first);
+  first.size = std::reduce(counts.begin(), counts.begin() + comm.rank(), first.size);
+  return first;
+}
+
+// `Outcome::size` is the offset in the view at which an access of `size` bytes begins.
+io::Outcome take_offset(File& file, StartOrOffset start, std::int64_t size) {
+  const std::int64_t etype_count = size / file.view.etype_size;
+  if (start == StartOrOffset(Start::shared)) return file.shared_pointer.fetch_add(etype_count);
+  if (start == StartOrOffset(Start::ordered)) return take_in_order(file, etype_count);
+  require_seekable(file);
+  if (const auto* offset = std::get_if<MPI_Offset>(&start)) return {checked_offset(*offset)};
+  return {std::exchange(file.individual_pointer, file.individual_pointer + etype_count)};
+}
+
+// The two forms of a read, or of a write.
+template <typename Byte>
+struct Direction {
+  io::Outcome (*independent)(int, std::span<const io::Extent>, std::span<Byte>);
+  io::Outcome (*collective)(messaging::Communicator&, int, io::Buffering, io::Extents,
+                            std::span<Byte>);
+};
+
+template <typename Byte>
+io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<Byte> direction,
+                     std::span<Byte> data) {
+  if (std::ssize(data) % file.view.etype_size != 0) {
+    reject(MPI_ERR_IO, "{} bytes are not a whole number of the view's etypes", data.size());
+  }
+  // This also holds back a rank whose node may have been evicted.
+  file.comm->engine().check_for_faults();
+  if (file.comm->revoked()) return {.status = messaging::Status::revocation()};
+
+  const io::Outcome offset = take_offset(file, start, std::ssize(data));
+  if (!offset.ok()) return {0, offset.error, offset.status};
+  io::Extents extents =
+      file.view.bytes.extents(offset.size * file.view.etype_size, std::ssize(data));
+  const int descriptor = file.descriptor.get();
+  if (access == Access::collective && !file.is_atomic) {
+    return direction.collective(*file.comm, descriptor, file.buffering, std::move(extents), data);
+  }
+
+  io::Outcome result;
+  {
+    const io::RangeLock lock(descriptor, file.is_atomic ? io::span_of(extents) : io::Extent(),
+                             std::is_const_v<Byte>);
+    result.error = lock.error();
+    if (result.ok()) result = direction.independent(descriptor, extents, data);
+  }
+  if (access == Access::collective) result.status = synchronize(*file.comm);
+  return result;
+}
+
+std::int64_t item_size_in_file(const File& file, MPI_Datatype datatype) {
+  return file.view.representation->size_of(*to_type_object(datatype, "datatype").contents);
+}
+
+Result conclude(const File& file, const io::Outcome& result, std::size_t size, MPI_Status* status) {
+  describe(status, {.size = size});
+  return outcome(file, result);
+}
+
+}  // namespace
+
+Result read_file(File& file, StartOrOffset start, Access access, Data<void> to,
+                 MPI_Status* status) {
+  if ((file.amode & MPI_MODE_WRONLY) != 0) reject(MPI_ERR_ACCESS, "the file is open only to write");
+  constexpr Direction<std::byte> reading{io::read, io::read_all};
+  messaging::Buffer memory{to.base, static_cast<std::size_t>(to.count),
+                           &to_datatype(to.datatype, "datatype")};
+  const Representation& representation = *file.view.representation;
+  if (representation.is_native()) {
+    const messaging::ReceiveBytes packed(memory);
+    const io::Outcome result = transfer(file, start, access, reading, packed.bytes());
+    if (result.ok()) packed.deliver(result.size);
+    return conclude(file, result, result.size, status);
+  }
+  const std::int64_t item_size = item_size_in_file(file, to.datatype);
+  Bytes encoded(item_size * to.count);
+  const io::Outcome result = transfer(file, start, access, reading, std::span(encoded));
+  memory.count = result.ok() && item_size > 0 ? result.size / item_size : 0;
+  representation.decode(encoded, memory, to.datatype);
+  return conclude(file, result, memory.size(), status);
+}
+
+Result write_file(File& file, StartOrOffset start, Access access, Data<const void> from,
+                  MPI_Status* status) {
+  require_writable(file);
+  constexpr Direction<const std::byte> writing{io::write, io::write_all};
+  const messaging::ConstBuffer memory{from.base, static_cast<std::size_t>(from.count),
+                                      &to_datatype(from.datatype, "datatype")};
+  const Representation& representation = *file.view.representation;
+  if (representation.is_native()) {
+    const messaging::SendBytes packed(memory);
+    const io::Outcome result = transfer(file, start, access, writing, packed.bytes());
+    return conclude(file, result, result.size, status);
+  }
+  Bytes encoded(item_size_in_file(file, from.datatype) * from.count);
+  representation.encode(memory, from.datatype, encoded);
+  const io::Outcome result = transfer(file, start, access, writing, ByteView(encoded));
+  return conclude(file, result, result.ok() ? memory.size() : 0, status);
+}
+
+void require_writable(const File& file) {
+  if ((file.amode & MPI_MODE_RDONLY) != 0) {
+    reject(MPI_ERR_READ_ONLY, "the file is open only to read");
+  }
+}
+
+void require_seekable(const File& file) {
+  if ((file.amode & MPI_MODE_SEQUENTIAL) != 0) {
+    reject(MPI_ERR_UNSUPPORTED_OPERATION, "a sequential file has only the shared file pointer");
+  }
+}
+
+MPI_Offset checked_offset(MPI_Offset offset) {
+  if (offset < 0) reject(MPI_ERR_ARG, "the offset is {}, but must not be negative", offset);
+  return offset;
+}
+
+}  // namespace tocsin::mpi

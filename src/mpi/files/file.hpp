@@ -1,0 +1,73 @@
+#pragma once
+
+#include <mpi.h>
+
+#include <memory>
+#include <optional>
+#include <string>
+
+#include "base/descriptor.hpp"
+#include "messaging/groups/communicator.hpp"
+#include "messaging/io/shared_pointer.hpp"
+#include "messaging/io/two_phase.hpp"
+#include "messaging/io/view.hpp"
+#include "mpi/datatypes/handles.hpp"
+#include "mpi/entry/result.hpp"
+#include "mpi/errors/errhandler.hpp"
+#include "mpi/files/representation.hpp"
+#include "mpi/info/info.hpp"
+
+namespace tocsin::mpi {
+
+// The arguments of MPI_File_set_view, and what follows from them.
+struct FileView {
+  FileView(MPI_Offset its_displacement, MPI_Datatype its_etype, MPI_Datatype its_filetype,
+           const Representation& its_representation);
+
+  MPI_Offset displacement;
+  std::shared_ptr<const TypeContents> etype;
+  std::shared_ptr<const TypeContents> filetype;
+  const Representation* representation;
+  std::int64_t etype_size;  // In the file. File pointers and explicit offsets count etypes.
+  io::View bytes;
+};
+
+// The object behind an MPI_File handle.
+struct File {
+  // A private communicator, which holds the file's error handler.
+  messaging::CommunicatorRef comm;
+  std::string path;  // Absolute.
+  int amode = 0;
+  Descriptor descriptor;
+  io::SharedPointer shared_pointer;
+  MPI_Offset individual_pointer = 0;
+  FileView view{0, MPI_BYTE, MPI_BYTE, find_representation("native")};
+  io::Buffering buffering;
+  bool is_atomic = false;
+  bool has_unsynced_name = false;          // This rank may have created the file.
+  std::optional<MPI_Status> split_status;  // Between the halves of a split collective.
+};
+
+// In MPICH's interface a file handle is a pointer. Ours holds an integer like any other handle's,
+// which is also what Fortran has. MPI_FILE_NULL is 0 in both languages, and this among handles.
+inline constexpr int null_file_handle = 0x10000000;
+[[nodiscard]] int handle_of(MPI_File file);
+[[nodiscard]] bool has_file_type(int handle);
+
+// Null if `handle` is not a file.
+[[nodiscard]] File* find_file(int handle);
+[[nodiscard]] File& to_file(MPI_File handle, const char* argument);
+[[nodiscard]] MPI_File add_file(std::unique_ptr<File> file);
+// Sets the handle to null.
+[[nodiscard]] std::unique_ptr<File> remove_file(MPI_File& handle);
+
+// The handler of MPI_FILE_NULL, which takes the errors that have no file, and which files inherit.
+[[nodiscard]] Errhandler& default_file_errhandler();
+
+void apply_hints(File& file, const Info& info);
+
+// `error` is an errno value.
+[[nodiscard]] Failure file_system_failure(int error, std::string_view path);
+Result outcome(const File& file, const io::Outcome& of_access);
+
+}  // namespace tocsin::mpi

@@ -1,0 +1,96 @@
+#include "mpi/files/representation.hpp"
+
+#include <strings.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "messaging/datatypes/external32.hpp"
+#include "mpi/calls/files.hpp"
+#include "mpi/entry/arguments.hpp"
+
+namespace tocsin::mpi {
+namespace {
+
+std::deque<Representation>& representations() {
+  static auto& all = *new std::deque<Representation>{
+      {.name = "native"}, {.name = "internal"}, {.name = "external32", .is_external32 = true}};
+  return all;
+}
+
+void check_conversion(int code) {
+  if (code != MPI_SUCCESS) reject(MPI_ERR_CONVERSION, "the program's function returned {}", code);
+}
+
+// A conversion function is given the number of predefined items.
+int count_scalars(const messaging::ConstBuffer& data) {
+  const std::size_t count = data.type->scalars_in(data.size()).value_or(0);
+  if (count > INT32_MAX) reject(MPI_ERR_COUNT, "{} items are too many for one conversion", count);
+  return static_cast<int>(count);
+}
+
+}  // namespace
+
+std::int64_t Representation::size_of(const TypeContents& type) const {
+  const auto in_memory = static_cast<std::int64_t>(type.layout->size());
+  if (is_external32) return static_cast<std::int64_t>(external32_size(*type.layout));
+  if (extent == nullptr || in_memory == 0) return in_memory;
+  if (type.permanent_handle != MPI_DATATYPE_NULL) {
+    MPI_Aint size = 0;
+    check_conversion(extent(type.permanent_handle, &size, state));
+    return size;
+  }
+  // Only a struct has several components, and its block lengths follow its count.
+  if (type.components.size() == 1) {
+    const TypeContents& item = *type.components.front();
+    return in_memory / static_cast<std::int64_t>(item.layout->size()) * size_of(item);
+  }
+  std::int64_t size = 0;
+  for (std::size_t index = 0; index < type.components.size(); ++index) {
+    size += type.integers[index + 1] * size_of(*type.components[index]);
+  }
+  return size;
+}
+
+void Representation::encode(messaging::ConstBuffer from, MPI_Datatype datatype,
+                            std::span<std::byte> to) const {
+  if (is_external32) return pack_external32(from, to.data());
+  if (write_conversion == nullptr) return pack(from, to);
+  check_conversion(write_conversion(const_cast<void*>(from.base), datatype, count_scalars(from),
+                                    to.data(), 0, state));
+}
+
+void Representation::decode(std::span<std::byte> from, messaging::Buffer to,
+                            MPI_Datatype datatype) const {
+  if (is_external32) return unpack_external32(from.data(), to);
+  if (read_conversion == nullptr) return unpack(from, to);
+  check_conversion(read_conversion(to.base, datatype, count_scalars(to), from.data(), 0, state));
+}
+
+const Representation& find_representation(std::string_view name) {
+  // Other implementations take these names in capitals too.
+  const auto found = std::ranges::find_if(representations(), [&](const Representation& each) {
+    return each.name == name || (each.extent == nullptr && each.name.size() == name.size() &&
+                                 ::strncasecmp(each.name.data(), name.data(), name.size()) == 0);
+  });
+  if (found == representations().end()) {
+    reject(MPI_ERR_UNSUPPORTED_DATAREP, "datarep is \"{}\", which has not been registered", name);
+  }
+  return *found;
+}
+
+void register_datarep(std::string_view datarep, MPI_Datarep_conversion_function* read_conversion_fn,
+                      MPI_Datarep_conversion_function* write_conversion_fn,
+                      MPI_Datarep_extent_function* dtype_file_extent_fn, void* extra_state) {
+  if (datarep.empty() || datarep.size() >= MPI_MAX_DATAREP_STRING) {
+    reject(MPI_ERR_ARG, "datarep must have from 1 to {} characters", MPI_MAX_DATAREP_STRING - 1);
+  }
+  if (std::ranges::count(representations(), datarep, &Representation::name) > 0) {
+    reject(MPI_ERR_DUP_DATAREP, "datarep is \"{}\"", datarep);
+  }
+  representations().push_back({std::string(datarep), false, read_conversion_fn, write_conversion_fn,
+                               not_null(dtype_file_extent_fn, "dtype_file_extent_fn"),
+                               extra_state});
+}
+
+}  // namespace tocsin::mpi

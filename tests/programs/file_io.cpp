@@ -1,0 +1,298 @@
+// MPI's file I/O. What the library writes is checked with POSIX calls, and the other way round.
+#include <algorithm>
+#include <cstring>
+#include <fstream>
+#include <iterator>
+
+#include "scenario.hpp"
+
+namespace {
+
+using namespace scenario;
+
+MPI_File open_file(const char* name, int amode = MPI_MODE_CREATE | MPI_MODE_RDWR,
+                   MPI_Info info = MPI_INFO_NULL) {
+  MPI_File file = MPI_FILE_NULL;
+  CHECK_OK(MPI_File_open(MPI_COMM_WORLD, name, amode, info, &file));
+  return file;
+}
+
+std::string contents_of(const char* name) {
+  std::ifstream stream(name, std::ios::binary);
+  return {std::istreambuf_iterator<char>(stream), {}};
+}
+
+int count_of(const MPI_Status& status, MPI_Datatype type) {
+  int count = 0;
+  CHECK_OK(MPI_Get_count(&status, type, &count));
+  return count;
+}
+
+MPI_Datatype committed(MPI_Datatype type) {
+  CHECK_OK(MPI_Type_commit(&type));
+  return type;
+}
+
+// Each rank has every world_size-th block of `length` ints.
+void set_cyclic_view(MPI_File file, int length, const char* representation = "native") {
+  MPI_Datatype block = MPI_DATATYPE_NULL;
+  MPI_Datatype spaced = MPI_DATATYPE_NULL;
+  MPI_Type_contiguous(length, MPI_INT, &block);
+  MPI_Type_create_resized(block, 0, 4L * length * world_size, &spaced);
+  CHECK_OK(MPI_File_set_view(file, 4L * length * world_rank, MPI_INT, committed(spaced),
+                             representation, MPI_INFO_NULL));
+  MPI_Type_free(&block);
+  MPI_Type_free(&spaced);
+}
+
+// Pieces of random sizes belong to random ranks, or to none. Small windows make for many rounds.
+void random_views() {
+  std::mt19937 random = shared_random();
+  for (int trial = 0; trial < 40; ++trial) {
+    const int period = 1 + static_cast<int>(random() % 3000);
+    const int repeats = 1 + static_cast<int>(random() % 4);
+    const int displacement = static_cast<int>(random() % 100);
+    const unsigned longest = 1U << random() % 10;
+    std::vector<int> owners;
+    while (std::ssize(owners) < period) {
+      owners.insert(owners.end(), 1 + random() % longest,
+                    static_cast<int>(random() % (world_size + 1)));
+    }
+    std::vector<int> places;
+    for (int at = 0; at < period; ++at) {
+      if (owners[at] == world_rank) places.push_back(at);
+    }
+    const auto byte_at = [&](int offset) {
+      return static_cast<char>('a' + (offset * 7 + trial) % 26);
+    };
+    std::string expected(displacement + period * repeats, '.');
+    std::string own;
+    for (int offset = displacement; offset < std::ssize(expected); ++offset) {
+      const int owner = owners[(offset - displacement) % period];
+      if (owner < world_size) expected[offset] = byte_at(offset);
+      if (owner == world_rank) own += byte_at(offset);
+    }
+
+    if (world_rank == 0) std::ofstream("data") << std::string(expected.size(), '.');
+    MPI_Info info = MPI_INFO_NULL;
+    MPI_Info_create(&info);
+    MPI_Info_set(info, "cb_buffer_size", std::to_string(64 << random() % 8).c_str());
+    MPI_Info_set(info, "cb_nodes", std::to_string(1 + random() % 3).c_str());
+    MPI_File file = open_file("data", MPI_MODE_RDWR, info);
+    MPI_Info_free(&info);
+    MPI_Datatype pieces = MPI_DATATYPE_NULL;
+    MPI_Datatype pattern = MPI_DATATYPE_NULL;
+    MPI_Type_create_indexed_block(static_cast<int>(places.size()), 1, places.data(), MPI_CHAR,
+                                  &pieces);
+    MPI_Type_create_resized(pieces, 0, period, &pattern);
+    CHECK_OK(MPI_File_set_view(file, displacement, MPI_CHAR, committed(pattern), "native",
+                               MPI_INFO_NULL));
+    MPI_Type_free(&pieces);
+    MPI_Type_free(&pattern);
+
+    const int size = static_cast<int>(own.size());
+    const int first = size / 3;
+    MPI_Status status;
+    const auto write = random() % 4 != 0 ? MPI_File_write_all : MPI_File_write;
+    CHECK_OK(write(file, own.data(), first, MPI_CHAR, &status));
+    CHECK_OK(write(file, own.data() + first, size - first, MPI_CHAR, &status));
+    CHECK_EQ(count_of(status, MPI_CHAR), size - first);
+    CHECK_OK(MPI_File_sync(file));
+    CHECK(contents_of("data") == expected);
+
+    // It asks for more than the file holds.
+    std::string found(size + 50, '?');
+    const auto read = random() % 4 != 0 ? MPI_File_read_at_all : MPI_File_read_at;
+    CHECK_OK(read(file, first, found.data(), size + 50, MPI_CHAR, &status));
+    CHECK_EQ(count_of(status, MPI_CHAR), size - first);
+    CHECK(found == own.substr(first) + std::string(first + 50, '?'));
+    MPI_Offset end = -1;
+    CHECK_OK(MPI_File_seek(file, 0, MPI_SEEK_END));
+    CHECK_OK(MPI_File_get_position(file, &end));
+    CHECK_EQ(end, size);
+    CHECK_OK(MPI_File_close(&file));
+  }
+}
+
+void shared_pointer() {
+  MPI_File file = open_file("log");
+  const char letter = static_cast<char>('a' + world_rank);
+  const std::string line(world_rank + 1, letter);
+  CHECK_OK(MPI_File_write_ordered(file, line.data(), world_rank + 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  for (int count = 0; count < 50; ++count) {
+    CHECK_OK(MPI_File_write_shared(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  }
+  CHECK_OK(MPI_File_sync(file));
+  const std::string written = contents_of("log");
+  CHECK(written.substr(world_rank * (world_rank + 1) / 2, line.size()) == line);
+  CHECK_EQ(std::ranges::count(written, letter), world_rank + 51);
+
+  MPI_Offset position = 0;
+  CHECK_OK(MPI_File_seek_shared(file, -3, MPI_SEEK_CUR));
+  CHECK_OK(MPI_File_get_position_shared(file, &position));
+  CHECK_EQ(position, std::ssize(written) - 3);
+  CHECK_OK(MPI_File_seek_shared(file, 0, MPI_SEEK_SET));
+  std::string found(line.size(), '?');
+  MPI_Status status;
+  CHECK_OK(MPI_File_read_ordered_begin(file, found.data(), world_rank + 1, MPI_CHAR));
+  CHECK_OK(MPI_File_read_ordered_end(file, found.data(), &status));
+  CHECK(found == line && count_of(status, MPI_CHAR) == world_rank + 1);
+  CHECK_OK(MPI_File_close(&file));
+}
+
+// Rank 0 ends its part before the others have begun theirs.
+void nonblocking_collectives_do_not_wait() {
+  MPI_File file = open_file("data", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE);
+  set_cyclic_view(file, 1);
+  if (world_rank != 0) await_file("begun");
+  const std::vector<int> own(100, world_rank);
+  MPI_Request request = MPI_REQUEST_NULL;
+  CHECK_OK(MPI_File_iwrite_all(file, own.data(), 100, MPI_INT, &request));
+  signal_file("begun");
+  MPI_Status status;
+  CHECK_OK(MPI_Wait(&request, &status));
+  CHECK_EQ(count_of(status, MPI_INT), 100);
+  std::vector<int> found(100);
+  CHECK_OK(MPI_File_iread_at(file, 0, found.data(), 100, MPI_INT, &request));
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  CHECK(found == own);
+  CHECK_OK(MPI_File_close(&file));
+  CHECK(file == MPI_FILE_NULL && access("data", F_OK) != 0);
+}
+
+void atomic_mode() {
+  MPI_File file = open_file("data");
+  MPI_Datatype spaced = MPI_DATATYPE_NULL;
+  MPI_Type_create_resized(MPI_INT, 0, 8192, &spaced);
+  CHECK_OK(MPI_File_set_view(file, 0, MPI_INT, committed(spaced), "native", MPI_INFO_NULL));
+  CHECK_OK(MPI_File_set_atomicity(file, 1));
+  for (int round = 0; round < 50; ++round) {
+    std::vector<int> values(64, round * world_size + world_rank);
+    CHECK_OK(MPI_File_write_at(file, 0, values.data(), 64, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK_OK(MPI_File_read_at(file, 0, values.data(), 64, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK_EQ(std::ranges::count(values, values.front()), 64);
+  }
+  MPI_Type_free(&spaced);
+  CHECK_OK(MPI_File_close(&file));
+}
+
+template <typename From, typename To, bool is_write>
+int convert(void* memory, MPI_Datatype, int count, void* file, MPI_Offset position, void*) {
+  auto* items = static_cast<From*>(memory) + position;
+  if (is_write) std::copy_n(items, count, static_cast<To*>(file));
+  if (!is_write) std::copy_n(static_cast<To*>(file), count, items);
+  return MPI_SUCCESS;
+}
+
+void representations() {
+  const auto one_byte = [](MPI_Datatype, MPI_Aint* extent, void*) { return *extent = 1, 0; };
+  CHECK_OK(MPI_Register_datarep("narrow", convert<long, char, false>, convert<long, char, true>,
+                                one_byte, nullptr));
+  CHECK_EQ(MPI_Register_datarep("narrow", nullptr, nullptr, one_byte, nullptr),
+           MPI_ERR_DUP_DATAREP);
+  for (const auto& [name, width] : {std::pair("external32", 4), {"narrow", 1}}) {
+    MPI_File file = open_file(name);
+    MPI_Datatype pair = MPI_DATATYPE_NULL;
+    MPI_Type_vector(2, 1, world_size, MPI_LONG, &pair);
+    CHECK_OK(MPI_File_set_view(file, width * world_rank, MPI_LONG, committed(pair), name,
+                               MPI_INFO_NULL));
+    MPI_Aint extent = 0;
+    CHECK_OK(MPI_File_get_type_extent(file, pair, &extent));
+    CHECK_EQ(extent, width * (world_size + 1));
+    const std::vector<long> own{world_rank + 1, -2};
+    CHECK_OK(MPI_File_write_all(file, own.data(), 2, MPI_LONG, MPI_STATUS_IGNORE));
+    CHECK_OK(MPI_File_sync(file));
+    const std::string written = contents_of(name);
+    CHECK_EQ(std::ssize(written), 2 * width * world_size);
+    CHECK_EQ(written[width * (world_rank + 1) - 1], world_rank + 1);
+    std::vector<long> found(2);
+    CHECK_OK(MPI_File_read_at_all(file, 0, found.data(), 2, MPI_LONG, MPI_STATUS_IGNORE));
+    CHECK(found == own);
+    MPI_Type_free(&pair);
+    CHECK_OK(MPI_File_close(&file));
+  }
+}
+
+MPI_File handled_file = MPI_FILE_NULL;
+int handled_code = 0;
+
+void note_error(MPI_File* file, int* code, ...) {
+  handled_file = *file;
+  handled_code = *code;
+}
+
+void errors() {
+  MPI_File file = MPI_FILE_NULL;
+  const auto try_open = [&](const char* name, int amode) {
+    return MPI_File_open(MPI_COMM_WORLD, name, amode, MPI_INFO_NULL, &file);
+  };
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+  CHECK_EQ(try_open("missing", MPI_MODE_RDONLY), MPI_ERR_NO_SUCH_FILE);
+  CHECK_EQ(try_open("data", MPI_MODE_RDONLY | MPI_MODE_CREATE), MPI_ERR_AMODE);
+  CHECK_EQ(try_open("/dev/null", world_rank == 1 ? MPI_MODE_RDONLY : MPI_MODE_RDWR),
+           MPI_ERR_NOT_SAME);
+  CHECK_EQ(try_open("/dev/null", MPI_MODE_WRONLY | MPI_MODE_CREATE | MPI_MODE_EXCL),
+           MPI_ERR_FILE_EXISTS);
+  CHECK_EQ(MPI_File_delete("missing", MPI_INFO_NULL), MPI_ERR_NO_SUCH_FILE);
+  CHECK_EQ(MPI_File_sync(file), MPI_ERR_FILE);
+
+  // Only an aggregator meets this error, and every rank is told.
+  file = open_file("/dev/full", MPI_MODE_WRONLY);
+  MPI_Errhandler handler = MPI_ERRHANDLER_NULL;
+  CHECK_OK(MPI_File_create_errhandler(note_error, &handler));
+  CHECK_OK(MPI_File_set_errhandler(file, handler));
+  MPI_Errhandler_free(&handler);
+  set_cyclic_view(file, 1);
+  std::vector<int> values(10);
+  CHECK_EQ(MPI_File_write_all(file, values.data(), 10, MPI_INT, MPI_STATUS_IGNORE),
+           MPI_ERR_NO_SPACE);
+  CHECK(handled_file == file && handled_code == MPI_ERR_NO_SPACE);
+  CHECK_EQ(MPI_File_read(file, values.data(), 10, MPI_INT, MPI_STATUS_IGNORE), MPI_ERR_ACCESS);
+  CHECK_OK(MPI_File_close(&file));
+}
+
+// The numbers are a seed and the victim.
+void death_while_writing() {
+  constexpr int count = 3000;
+  MPI_File file = open_file("data");
+  set_cyclic_view(file, 10);
+  synchronize();
+  if (world_rank == numbers.at(1)) die_after(static_cast<long>(shared_random()() % 20000));
+  int synced = 0;
+  int error = MPI_SUCCESS;
+  while (error == MPI_SUCCESS) {
+    const std::vector<int> values(count, synced + 1);
+    error = MPI_File_write_all(file, values.data(), count, MPI_INT, MPI_STATUS_IGNORE);
+    if (error == MPI_SUCCESS) error = MPI_File_sync(file);
+    if (error == MPI_SUCCESS) ++synced;
+  }
+  CHECK(is_fault(error));
+  CHECK(is_fault(MPI_File_close(&file)) && file == MPI_FILE_NULL);
+  const std::string written = contents_of("data");
+  CHECK(std::ssize(written) >= 4L * synced * count * world_size);
+  for (int index = 0; index < synced * count * world_size; ++index) {
+    int value = 0;
+    std::memcpy(&value, written.data() + 4L * index, 4);
+    CHECK_EQ(value, index / (count * world_size) + 1);
+  }
+}
+
+void revoke_ends_a_collective() {
+  MPI_File file = open_file("data");
+  synchronize();
+  if (world_rank == 1) CHECK_OK(MPIX_File_revoke(file));
+  CHECK_EQ(MPI_File_write_all(file, &world_rank, 1, MPI_INT, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
+  CHECK_EQ(MPI_File_write(file, &world_rank, 1, MPI_INT, MPI_STATUS_IGNORE), MPIX_ERR_REVOKED);
+  CHECK_EQ(MPI_File_close(&file), MPIX_ERR_REVOKED);
+  check_works(MPI_COMM_WORLD);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_scenario(argc, argv,
+                      {SCENARIO(random_views), SCENARIO(shared_pointer),
+                       SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
+                       SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
+                       SCENARIO(revoke_ends_a_collective)});
+}
