@@ -21,6 +21,7 @@
 #include "base/wire.hpp"
 #include "protocol/recovery/placement.hpp"
 #include "protocol/settings.hpp"
+#include "store/settings.hpp"
 
 namespace tocsin::agent {
 
@@ -46,9 +47,10 @@ struct AgentSettings {
 
   NodeId self{};
   std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
-  std::string events_path;               // Appended to, so nodes can share it. Empty means none.
-  std::string audit_library;             // The path of src/audit's library.
-  bool sigterm_leaves = false;           // SIGTERM takes this node out, and the job goes on.
+  store::RoomSettings checkpoint_room;
+  std::string events_path;      // Appended to, so nodes can share it. Empty means none.
+  std::string audit_library;    // The path of src/audit's library.
+  bool sigterm_leaves = false;  // SIGTERM takes this node out, and the job goes on.
   // Set if ranks are to use libfabric: this node's numeric address.
   std::optional<std::string> fabric_host;
 

@@ -22,6 +22,10 @@ void CheckpointServerHost::on_link_stalled(NodeId node, Instant since) {
 
 void CheckpointServerHost::log(LogEvent event) { context_.log.record(std::move(event)); }
 
+void CheckpointServerHost::print(std::string text) {
+  context_.loop.post([this, text = std::move(text)] { context_.print(text); });
+}
+
 void CheckpointServerHost::on_failure(const Error& error) {
   context_.loop.post([this, error] { leave_(error); });
 }
@@ -32,7 +36,8 @@ store::ServerInterface& CheckpointServerHost::server() {
     store::DiskTimeouts timeouts{.outage = settings.outage_timeout};
     if (settings.stall_timeout)
       timeouts.slow = std::min(timeouts.slow, *settings.stall_timeout / 3);
-    server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts);
+    server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
+                                  settings.checkpoint_room);
     for (const NodeId node : evicted_) server_->on_eviction(node);
   }
   return *server_;

@@ -27,13 +27,16 @@ class CheckpointServerHost final : store::AgentInterface {
   }
   // The label of the newest checkpoint that is confirmed in memory.
   [[nodiscard]] std::int64_t newest_label() const { return confirmed().in_memory.version.label; }
-  [[nodiscard]] Inventory inventory() const { return server_ ? server_->inventory() : Inventory{}; }
+  [[nodiscard]] store::Inventory inventory() const {
+    return server_ ? server_->inventory() : store::Inventory{};
+  }
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
 
  private:
   void dial_server(NodeId node) override;
   void on_link_stalled(NodeId node, Instant since) override;
   void log(LogEvent event) override;
+  void print(std::string text) override;
   WaitRegistry& waits() override { return context_.waits; }
   void on_failure(const Error& error) override;
 

@@ -25,6 +25,12 @@ class Mapping {
   [[nodiscard]] static Mapping read_only(int file, std::size_t size) {
     return {file, size, PROT_READ, MAP_PRIVATE};
   }
+  // For bytes that will all be touched: mapping them in one call is cheaper than a fault for each.
+  [[nodiscard]] static Mapping populated(int file, std::size_t offset, std::size_t size,
+                                         bool is_writable) {
+    return {file, size, is_writable ? PROT_READ | PROT_WRITE : PROT_READ, MAP_SHARED | MAP_POPULATE,
+            offset};
+  }
 
   Mapping(Mapping&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
   Mapping& operator=(Mapping&& other) noexcept {
@@ -45,8 +51,8 @@ class Mapping {
   explicit operator bool() const { return !bytes_.empty(); }
 
  private:
-  Mapping(int file, std::size_t size, int protection, int flags) {
-    void* address = ::mmap(nullptr, size, protection, flags, file, 0);
+  Mapping(int file, std::size_t size, int protection, int flags, std::size_t offset = 0) {
+    void* address = ::mmap(nullptr, size, protection, flags, file, static_cast<off_t>(offset));
     if (address != MAP_FAILED) bytes_ = {static_cast<std::byte*>(address), size};
   }
 

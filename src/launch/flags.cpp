@@ -117,4 +117,23 @@ Duration parse_duration(std::string_view text) {
   throw Error(fmt::format("`{}` is not a duration, such as 500ms, 3s, 2m or 1h", text));
 }
 
+std::uint64_t parse_size(std::string_view text) {
+  constexpr std::string_view prefixes = "KMGT";
+  double amount = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), amount);
+  std::string_view unit(end, text.end());
+  const std::size_t prefix =
+      unit.empty() ? prefixes.npos : prefixes.find(static_cast<char>(std::toupper(unit[0])));
+  if (prefix != prefixes.npos) {
+    amount *= static_cast<double>(std::uint64_t{1024} << 10 * prefix);
+    unit.remove_prefix(1);
+  }
+  const bool is_unit_known =
+      unit.empty() || unit == "B" || (unit == "iB" && prefix != prefixes.npos);
+  if (error == std::errc{} && is_unit_known && amount >= 0 && amount < 0x1p60) {
+    return static_cast<std::uint64_t>(amount);
+  }
+  throw Error(fmt::format("`{}` is not a size, such as 512M or 1.5G", text));
+}
+
 }  // namespace tocsin::launch

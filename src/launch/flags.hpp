@@ -36,6 +36,7 @@ struct Flag {
 [[nodiscard]] std::uint32_t parse_number(std::string_view text, std::uint32_t least,
                                          std::uint32_t most);
 [[nodiscard]] Duration parse_duration(std::string_view text);
+[[nodiscard]] std::uint64_t parse_size(std::string_view text);
 
 // Actions for `Flag::apply` that store the flag's value in `target`.
 template <typename Target>

@@ -109,7 +109,7 @@ class Node final : private Flood::NoticeSender,
   // paths/blame.hpp).
   void report_stalled_link(Instant now, NodeId node, Instant since);
   // Keep this up to date, so that the last copy of a checkpoint is not evicted for a bad path.
-  void set_inventory(Inventory inventory) {
+  void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));
   }
 

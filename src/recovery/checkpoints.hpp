@@ -12,11 +12,11 @@ namespace tocsin::recovery {
 // A rank's side of its checkpoints. tocsin/recovery.h says what each call promises.
 class Checkpoints {
  public:
-  Checkpoints(messaging::Engine& engine, std::string folder) : server_(engine, std::move(folder)) {}
+  Checkpoints(messaging::Engine& engine, const std::string& folder) : server_(engine, folder) {}
 
-  [[nodiscard]] store::BlockMap& blocks() { return blocks_; }
+  [[nodiscard]] BlockMap& blocks() { return blocks_; }
   [[nodiscard]] store::Watermarks watermarks() {
-    return server_.call_local(store::GetWatermarks{}).watermarks;
+    return server_.call(store::GetStatus{}).response.status;
   }
 
   // Returns the label of the restored version.
@@ -28,10 +28,13 @@ class Checkpoints {
   void finish(Communicator& comm);
 
  private:
+  [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                                  const store::Watermarks& watermarks,
+                                                  const std::string& no_room);
   void warn_of_disk(const store::Watermarks& watermarks, bool is_last);
 
   CheckpointClient server_;
-  store::BlockMap blocks_;
+  BlockMap blocks_;
   std::optional<ContextId> restored_on_;
   RankHistory history_;
   bool saved_since_restore_ = false;

@@ -264,7 +264,7 @@ int tocsin_get_status(tocsin_status* status) {
   return enter(__func__, [&] {
     require(status != nullptr, "status is null");
     const store::Watermarks watermarks = state().checkpoints.watermarks();
-    *status = {.in_memory = watermarks.in_memory.label,
+    *status = {.in_memory = watermarks.in_memory.version.label,
                .on_disk = watermarks.on_disk.version.label,
                .role = state().role,
                .recoveries = state().recoveries};

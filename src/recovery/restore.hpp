@@ -1,14 +1,14 @@
 #pragma once
 
+#include "recovery/shard_format.hpp"
 #include "recovery/version_discovery.hpp"
-#include "store/shard.hpp"
 
 namespace tocsin::recovery {
 
 // Collective. No block is overwritten until every rank has verified all of its blocks. Returns the
 // rank's new history, whose versions are empty if there was no checkpoint.
 [[nodiscard]] RankHistory restore(Communicator& comm, CheckpointClient& server,
-                                  const store::BlockMap& blocks, RestoreScope scope,
+                                  const BlockMap& blocks, RestoreScope scope,
                                   const RankHistory& history);
 
 }  // namespace tocsin::recovery

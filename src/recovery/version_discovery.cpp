@@ -5,7 +5,6 @@
 
 #include <algorithm>
 #include <array>
-#include <set>
 
 #include "recovery/errors.hpp"
 
@@ -39,8 +38,10 @@ std::optional<Version> VersionDiscovery::find_newest(RestoreScope scope) {
     add_nodes_without_ranks();
     version = search_memory();
   }
-  if (!version) version = search_disk(scope);
-  if (!version && newest_committed_ != 0 && scope == RestoreScope::confirmed) report_loss();
+  if (!version && !server_.folder().empty()) return search_disk(scope);
+  if (!version && newest_committed_ != 0 && scope == RestoreScope::confirmed) {
+    report_loss(committed_completeness_.version, committed_completeness_.missing);
+  }
   return version;
 }
 
@@ -59,6 +60,7 @@ bool VersionDiscovery::is_conclusive(const Version& found) {
 }
 
 void VersionDiscovery::add_nodes_without_ranks() {
+  if (std::exchange(queries_all_nodes_, true)) return;
   const std::size_t node_count = comm_.engine().agent_client().startup_info().node_count;
   for (std::size_t index = comm_.rank(); index < node_count; index += comm_.size()) {
     const NodeId node = node_at(index);
@@ -67,15 +69,16 @@ void VersionDiscovery::add_nodes_without_ranks() {
 }
 
 std::optional<Version> VersionDiscovery::search_memory() {
-  update_locations(to_queried_nodes(store::ListMemory{}));
+  update_locations();
   for (Stamp limit = UINT64_MAX;;) {
-    Version newest;
+    Version newest = committed_.stamp < limit ? committed_ : Version{};
     for (const ShardLocation& location : locations_) {
-      const Version& version = location.entry.key.version;
+      const Version& version = location.info.key.version;
       if (version.stamp < limit) newest = std::max(newest, version);
     }
-    std::array<std::uint64_t, 4> maxima{newest.stamp, newest.shard_count, committed_.stamp,
-                                        std::max(store::time_of_day(), history_.next_stamp + 1)};
+    std::array<std::uint64_t, 4> maxima{
+        newest.stamp, newest.shard_count, committed_.stamp,
+        std::max({store::time_of_day(), history_.next_stamp + 1, newest_search_ + 1})};
     allreduce(comm_, Operator::maximum, maxima);
     const auto [stamp, shard_count, committed, now] = maxima;
     newest_committed_ = committed;
@@ -83,167 +86,143 @@ std::optional<Version> VersionDiscovery::search_memory() {
     if (stamp == 0 || stamp < committed) return std::nullopt;
 
     const Completeness completeness = check_completeness(stamp, shard_count);
-    if (completeness.missing.empty()) return completeness.version;
+    if (completeness.missing == 0) return completeness.version;
+    if (stamp == committed) committed_completeness_ = completeness;
     limit = stamp;
   }
 }
 
-// A server responds about once a second while its disk is stalled, which paces this loop.
+// The servers search among themselves, so one rank asks. Each has been told its folder by the rank
+// that queried it.
 std::optional<Version> VersionDiscovery::search_disk(RestoreScope scope) {
-  // Otherwise only the disks can tell which version is the newest, and all of them must answer.
-  const bool knows_newest = newest_committed_ != 0 || scope == RestoreScope::any;
-  for (;;) {
-    stalls_.clear();
-    const std::vector<store::FoundFlush> flushes = list_flushes();
-    if (!knows_newest && any_disk_stalled()) continue;
-    const auto version = load_newest(flushes, scope);
-    if (version || !any_disk_stalled()) return version;
+  std::vector<store::SearchResult> results;
+  if (comm_.rank() == 0) {
+    const store::LoadFromDisk request{fresh_stamp_, scope == RestoreScope::any};
+    results.push_back(server_.call(request, &comm_).response.status.search_result);
   }
-}
-
-// Throws RecoveryError once a disk has been stalled for longer than the outage timeout.
-bool VersionDiscovery::any_disk_stalled() {
-  const std::vector<std::string> stalls = allgather_items(comm_, stalls_);
-  for (const std::string& failure_text : stalls) {
-    if (failure_text.empty()) continue;
+  const store::SearchResult result = allgather_items(comm_, results).front();
+  fresh_stamp_ = std::max(fresh_stamp_, result.newest_stamp + 1);
+  if (result.version) return result.version;
+  if (!result.failure.empty()) {
     throw RecoveryError(TOCSIN_ERR_DISK,
-                        failure_text +
+                        result.failure +
                             ". The newest checkpoint may be there. Resume without that "
                             "node, or take what the others have with tocsin_restore_older");
   }
-  return !stalls.empty();
-}
-
-std::optional<Version> VersionDiscovery::load_newest(const std::vector<store::FoundFlush>& found,
-                                                     RestoreScope scope) {
-  std::set<store::Flush, std::greater<>> flushes;
-  for (const auto& [flush, committed] : found) {
-    flushes.insert(flush);
-    fresh_stamp_ = std::max(fresh_stamp_, flush.version.stamp + 1);
-    if (!committed) continue;
-    committed_ = std::max(committed_, flush.version);
-    newest_committed_ = std::max(newest_committed_, flush.version.stamp);
-  }
-  for (const store::Flush& flush : flushes) {
-    if (flush.version.stamp < newest_committed_ && scope == RestoreScope::confirmed) break;
-    if (load(flush)) return flush.version;
-  }
+  if (result.lost && scope == RestoreScope::confirmed) report_loss(result.lost, result.lost_shards);
   return std::nullopt;
-}
-
-std::vector<store::FoundFlush> VersionDiscovery::list_flushes() {
-  std::vector<store::StoreResponse> mine;
-  if (!server_.folder().empty()) {
-    for (auto& reply : server_.call(to_queried_nodes(store::ListDisk{}), comm_)) {
-      if (reply.message.disk_stalled) {
-        stalls_.push_back(std::move(reply.message.failure_text));
-      } else {
-        mine.push_back(std::move(reply.message));
-      }
-    }
-  }
-  std::vector<store::FoundFlush> flushes;
-  for (const store::StoreResponse& response : allgather_items(comm_, mine)) {
-    // The folder that could not be listed may hold the newest version.
-    if (!response.failure_text.empty()) throw RecoveryError(TOCSIN_ERR_DISK, response.failure_text);
-    flushes.insert(flushes.end(), response.flushes.begin(), response.flushes.end());
-  }
-  return flushes;
-}
-
-// First each node reads the shards that its ranks most likely want, which is all there is to do on
-// a shared file system. Then every node looks on its own disk for what is still missing.
-bool VersionDiscovery::load(const store::Flush& flush) {
-  const std::uint64_t shard_count = flush.version.shard_count;
-  const std::size_t position = std::ranges::find(working_nodes_, here_) - working_nodes_.begin();
-  auto requests = to_queried_nodes(store::Load{flush});
-  for (auto& [node, operation] : requests) {
-    if (node != here_) continue;
-    for (std::uint32_t number = shard_count * position / working_nodes_.size();
-         number < shard_count * (position + 1) / working_nodes_.size(); ++number) {
-      std::get<store::Load>(operation).numbers.push_back(number);
-    }
-  }
-
-  const auto missing_after = [&](std::vector<CheckpointClient::NodeRequest> loads) {
-    update_locations(std::move(loads));
-    return check_completeness(flush.version.stamp, shard_count).missing;
-  };
-  const auto missing = missing_after(std::move(requests));
-  return missing.empty() || missing_after(to_queried_nodes(store::Load{flush, missing})).empty();
 }
 
 VersionDiscovery::Completeness VersionDiscovery::check_completeness(
     Stamp stamp, std::uint32_t shard_count_limit) {
-  // The label and the shard count, for ranks that have seen no shard, and then a bit for each
-  // shard.
-  std::vector<std::uint64_t> words(2 + shard_count_limit / word_bits + 1);
-  const auto bits = std::span(words).subspan(2);
-  for (const ShardLocation& location : locations_) {
-    const auto& [version, number] = location.entry.key;
-    if (version.stamp != stamp || number >= shard_count_limit) continue;
+  // The label and the shard count, for ranks that have seen no shard. Then a bit for each shard
+  // that a node holds, and another for each that cannot be rebuilt.
+  const std::size_t bitmap_size = shard_count_limit / word_bits + 1;
+  std::vector<std::uint64_t> words(2 + 2 * bitmap_size);
+  const auto held = std::span(words).subspan(2, bitmap_size);
+  const auto lost = std::span(words).last(bitmap_size);
+  const auto describe = [&](const Version& version) {
     words[0] = version.label;
     words[1] = version.shard_count;
-    bits[number / word_bits] |= std::uint64_t{1} << number % word_bits;
+  };
+  const auto set_bit = [&](std::span<std::uint64_t> bits, std::uint32_t number) {
+    if (number < shard_count_limit)
+      bits[number / word_bits] |= std::uint64_t{1} << number % word_bits;
+  };
+  for (const ShardLocation& location : locations_) {
+    const auto& [version, number] = location.info.key;
+    if (version.stamp != stamp) continue;
+    describe(version);
+    set_bit(held, number);
+  }
+  if (committed_.stamp == stamp) {
+    describe(committed_);
+    for (const std::uint32_t number : numbers_in(lost_)) set_bit(lost, number);
   }
   allreduce(comm_, Operator::bitwise_or, words);
 
-  const std::uint32_t shard_count = words[1] != 0 ? words[1] : shard_count_limit;
+  const auto shard_count = static_cast<std::uint32_t>(words[1]);
   Completeness completeness{.version = {stamp, static_cast<std::int64_t>(words[0]), shard_count}};
   for (std::uint32_t number = 0; number < shard_count; ++number) {
-    const bool present =
-        number < shard_count_limit && (bits[number / word_bits] >> number % word_bits & 1) != 0;
-    if (!present) completeness.missing.push_back(number);
+    const auto is_in = [&](std::span<const std::uint64_t> bits) {
+      return number < shard_count_limit &&
+             (bits[number / word_bits] >> number % word_bits & 1) != 0;
+    };
+    if (!is_in(held) && (stamp != newest_committed_ || is_in(lost))) ++completeness.missing;
   }
   return completeness;
 }
 
-void VersionDiscovery::update_locations(std::vector<CheckpointClient::NodeRequest> requests) {
-  auto replies = server_.call(std::move(requests), comm_);
+void VersionDiscovery::update_locations() {
+  auto replies = query_nodes({});
   locations_.clear();
+  lost_.clear();
+  for (const auto& [response, file] : replies) {
+    committed_ = std::max(committed_, response.status.committed.version());
+    newest_search_ = std::max(newest_search_, response.status.search.id);
+  }
   for (std::size_t index = 0; index < replies.size(); ++index) {
-    store::StoreResponse& response = replies[index].message;
-    committed_ = std::max(committed_, response.watermarks.committed);
-    if (response.disk_stalled) stalls_.push_back(std::move(response.failure_text));
-    const NodeId node = queried_nodes_[index];
-    for (auto& entry : response.entries) locations_.push_back({node, std::move(entry)});
+    store::Response& response = replies[index].response;
+    if (response.status.committed.version() == committed_) {
+      lost_ = unite(std::move(lost_), response.lost);
+    }
+    for (auto& info : response.shards)
+      locations_.push_back({queried_nodes_[index], std::move(info)});
   }
 }
 
-std::vector<CheckpointClient::NodeRequest> VersionDiscovery::to_queried_nodes(
-    const CheckpointClient::Operation& operation) const {
-  std::vector<CheckpointClient::NodeRequest> requests;
+std::vector<store::Reply> VersionDiscovery::query_nodes(const store::ShardRanges& absent) {
+  std::vector<store::Operation> requests;
   requests.reserve(queried_nodes_.size());
-  for (const NodeId node : queried_nodes_) requests.push_back({node, operation});
-  return requests;
+  for (const NodeId node : queried_nodes_) requests.emplace_back(store::List{node, absent});
+  return server_.call_all(std::move(requests), comm_);
 }
 
 std::vector<ShardLocation> VersionDiscovery::local_locations(const Version& version) const {
   std::vector<ShardLocation> found;
-  for (store::InventoryEntry& entry : server_.call_local(store::ListMemory{}).entries) {
-    if (entry.key.version == version) found.push_back({here_, std::move(entry)});
+  store::Response response = server_.call(store::List{here_}).response;
+  for (store::ShardInfo& info : response.shards) {
+    if (info.key.version == version) found.push_back({here_, std::move(info)});
   }
   return found;
 }
 
 std::vector<ShardLocation> VersionDiscovery::all_locations(const Version& version) {
+  std::vector<ShardLocation> all;
+  store::ShardRanges absent = store::all_shards(version.shard_count);
+  const auto gather = [&](std::vector<ShardLocation> mine) {
+    std::erase_if(mine, [&](const auto& location) { return location.info.key.version != version; });
+    store::ShardRanges found;
+    for (ShardLocation& location : allgather_items(comm_, mine)) {
+      found.push_back({location.info.key.number, location.info.key.number});
+      all.push_back(std::move(location));
+    }
+    absent = subtract(absent, unite(std::move(found), {}));
+    return absent.empty();
+  };
+  update_locations();
+  if (gather(locations_)) return all;
+
+  add_nodes_without_ranks();
+  update_locations();
   std::vector<ShardLocation> mine;
   std::ranges::copy_if(locations_, std::back_inserter(mine), [&](const ShardLocation& location) {
-    return location.entry.key.version == version;
+    return contains(absent, location.info.key.number);
   });
-  return allgather_items(comm_, mine);
+  for (auto& [response, file] : query_nodes(absent)) {
+    for (store::ShardInfo& info : response.shards) mine.push_back({std::nullopt, std::move(info)});
+  }
+  return gather(std::move(mine)) ? all : std::vector<ShardLocation>{};
 }
 
-void VersionDiscovery::report_loss() {
-  const Version lost = std::ranges::max(allgather_items(comm_, std::vector{committed_}));
-  const auto missing = check_completeness(lost.stamp, lost.shard_count).missing;
+void VersionDiscovery::report_loss(const Version& version, std::uint32_t missing) const {
   const bool has_folder = !server_.folder().empty();
   throw RecoveryError(
       TOCSIN_ERR_LOST,
       fmt::format("checkpoint {} is lost: {} of its {} shards have no good copy in the memory of a "
                   "live node{}. Resume on the nodes or with the files that held it, or go back "
                   "further with tocsin_restore_older{}",
-                  lost.label, missing.size(), lost.shard_count,
+                  version.label, missing, version.shard_count,
                   has_folder ? " or in " + server_.folder() : "",
                   has_folder ? "; to start over, remove the folder" : ""));
 }

@@ -3,13 +3,13 @@
 namespace tocsin::store {
 namespace {
 
-WaitRegistry::Registration register_wait(WaitRegistry& waits, const StoreRequest& request) {
+WaitRegistry::Registration register_wait(WaitRegistry& waits, const Request& request) {
   const auto& operation = request.operation;
   const auto* await = std::get_if<Await>(&operation);
   if (await != nullptr && await->level == StorageLevel::disk) {
     return waits.add_indirect(WaitKind::disk, "the nodes' disks, to confirm a checkpoint");
   }
-  if (std::holds_alternative<ListDisk>(operation) || std::holds_alternative<Load>(operation)) {
+  if (std::holds_alternative<LoadFromDisk>(operation)) {
     return waits.add_indirect(WaitKind::disk, "the nodes' disks, to restore a checkpoint");
   }
   return waits.add_indirect(WaitKind::link, "the links between nodes, to copy a checkpoint");
@@ -24,11 +24,11 @@ ClientSocket::ClientSocket(EventLoop& loop, WaitRegistry& waits, Descriptor sock
       receiver_(std::move(receiver)),
       watch_(loop, channel_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_ready(); }) {}
 
-void ClientSocket::send(const StoreResponse& response, const ShardPointer& shard) {
-  unanswered_.erase(response.request_id);
+void ClientSocket::send(const Reply& reply) {
+  unanswered_.erase(reply.response.request_id);
   if (unanswered_.empty()) wait_.reset();
-  const int file = shard ? shard->file.get() : -1;
-  channel_.send(wire::encode(response), std::span(&file, shard ? 1 : 0));
+  const int file = reply.file.get();
+  channel_.send(wire::encode(reply.response), std::span(&file, reply.file ? 1 : 0));
   watch_backlog();
 }
 
@@ -36,21 +36,19 @@ void ClientSocket::on_ready() {
   channel_.flush();
   watch_backlog();
   while (auto parcel = channel_.receive()) {
-    parcel->descriptors.resize(1);
-    if (auto request = wire::decode<StoreRequest>(parcel->message)) {
-      on_request(std::move(*request), std::move(parcel->descriptors.front()));
-    }
+    if (auto request = wire::decode<Request>(parcel->message)) on_request(std::move(*request));
   }
 }
 
-void ClientSocket::on_request(StoreRequest request, Descriptor payload) {
+void ClientSocket::on_request(Request request) {
   if (std::holds_alternative<StopWaiting>(request.operation)) {
     unanswered_.clear();
-    return wait_.reset();
+    wait_.reset();
+  } else {
+    unanswered_.insert(request.id);
+    if (!wait_) wait_ = register_wait(waits_, request);
   }
-  unanswered_.insert(request.request_id);
-  if (!wait_) wait_ = register_wait(waits_, request);
-  receiver_(std::move(request), std::move(payload));
+  receiver_(std::move(request));
 }
 
 void ClientSocket::watch_backlog() {

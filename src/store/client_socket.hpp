@@ -6,27 +6,27 @@
 #include "base/event_loop.hpp"
 #include "base/wait_registry.hpp"
 #include "board/channel.hpp"
-#include "store/messages.hpp"
+#include "store/requests.hpp"
 
 namespace tocsin::store {
 
-// The checkpoint server's end of the socket to one rank. It registers the rank's wait for as long
-// as any request is unanswered, since that wait may span many disk tasks and transfers, none of
-// which is long by itself.
+// The checkpoint server's end of the socket to one process. It registers the process's wait for as
+// long as any request is unanswered, since that wait may span many disk tasks and transfers, none
+// of which is long by itself.
 class ClientSocket {
  public:
-  using Receiver = std::function<void(StoreRequest request, Descriptor payload)>;
+  using Receiver = std::function<void(Request request)>;
 
   ClientSocket(EventLoop& loop, WaitRegistry& waits, Descriptor socket, Receiver receiver);
   ClientSocket(const ClientSocket&) = delete;
   ClientSocket& operator=(const ClientSocket&) = delete;
 
-  void send(const StoreResponse& response, const ShardPointer& shard);
+  void send(const Reply& reply);
   [[nodiscard]] bool closed() const { return channel_.closed(); }
 
  private:
   void on_ready();
-  void on_request(StoreRequest request, Descriptor payload);
+  void on_request(Request request);
   void watch_backlog();
 
   WaitRegistry& waits_;

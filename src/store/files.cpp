@@ -1,14 +1,10 @@
 #include "store/files.hpp"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
-#include <sys/uio.h>
+#include <unistd.h>
 
-#include <algorithm>
 #include <cerrno>
-#include <climits>
-#include <vector>
 
 #include "base/error.hpp"
 
@@ -19,41 +15,28 @@ Descriptor make_memory_file() {
                             "make a checkpoint in memory"));
 }
 
-void seal(int memory_file) {
-  checked(::fcntl(memory_file, F_ADD_SEALS, F_SEAL_WRITE | F_SEAL_GROW | F_SEAL_SHRINK),
-          "seal a checkpoint");
-}
-
 std::uint64_t size_of(int file) {
   struct stat status {};
   checked(::fstat(file, &status), "measure a checkpoint");
   return status.st_size;
 }
 
-void append(int file, std::span<const ByteView> pieces, std::string_view action) {
-  std::vector<iovec> vectors;
-  for (const ByteView piece : pieces) {
-    if (!piece.empty()) vectors.push_back({const_cast<std::byte*>(piece.data()), piece.size()});
-  }
-  for (std::span rest(vectors); !rest.empty();) {
-    const ssize_t result = ::writev(file, rest.data(), std::min<std::size_t>(rest.size(), IOV_MAX));
-    if (result < 0 && errno == EINTR) continue;
-    for (std::size_t written = checked(result, action); written > 0;) {
-      iovec& first = rest.front();
-      const std::size_t step = std::min(written, first.iov_len);
-      first = {static_cast<std::byte*>(first.iov_base) + step, first.iov_len - step};
-      written -= step;
-      if (first.iov_len == 0) rest = rest.subspan(1);
-    }
+void append(int file, ByteView bytes, std::string_view action) {
+  while (!bytes.empty()) {
+    const ssize_t result = ::write(file, bytes.data(), bytes.size());
+    if (result >= 0 || errno != EINTR) bytes = bytes.subspan(checked(result, action));
   }
 }
 
-Mapping map_sealed(int file) {
-  const std::size_t size = size_of(file);
-  if (size == 0) return {};
-  Mapping contents = Mapping::read_only(file, size);
-  if (!contents) throw_system_error("map a checkpoint");
-  return contents;
+bool read_at(int file, std::uint64_t offset, std::span<std::byte> bytes, std::string_view action) {
+  while (!bytes.empty()) {
+    const ssize_t result = ::pread(file, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (result == 0) return false;
+    if (result < 0 && errno == EINTR) continue;
+    offset += checked(result, action);
+    bytes = bytes.subspan(result);
+  }
+  return true;
 }
 
 }  // namespace tocsin::store

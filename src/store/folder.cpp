@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <sys/sendfile.h>
 #include <sys/stat.h>
 
 #include <cerrno>
@@ -11,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/stream_input.hpp"
 #include "store/files.hpp"
+#include "store/part_format.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -20,7 +20,8 @@ namespace fs = std::filesystem;
 constexpr const char* commit_record = "committed";
 
 // Files are read, written and flushed in steps of this size, so that a slow disk shows progress.
-constexpr std::size_t step_size = 4 << 20;
+constexpr std::uint64_t step_size = 4 << 20;
+constexpr std::uint64_t unsettled_max = 16 * step_size;
 
 // A checkpoint is the program's memory, so like a core dump it is private whatever the umask.
 Descriptor open_file(const fs::path& path, int flags) {
@@ -78,18 +79,14 @@ void make_folder(const fs::path& path) {
   if (::access(parent.c_str(), R_OK) == 0) sync_folder(parent);
 }
 
-// Waits in steps, which shows progress and leaves fsync little to do. An error must be reported
-// here, because fsync would not report it again.
-void await_writeback(const PendingFile& file, const std::function<void()>& on_progress) {
-  const std::string action = "sync " + file.path().string();
-  const auto size = static_cast<off_t>(size_of(file.get()));
-  for (off_t offset = 0; offset < size; offset += step_size) {
-    if (::sync_file_range(file.get(), offset, step_size, SYNC_FILE_RANGE_WAIT_BEFORE) < 0) {
-      if (errno == ENOSYS || errno == EOPNOTSUPP) return;
-      throw_system_error(action);
-    }
-    on_progress();
+// An error must be reported here, because fsync would not report it again.
+void await_writeback(const PendingFile& file, std::uint64_t offset) {
+  const auto begin = static_cast<off_t>(offset);
+  if (::sync_file_range(file.get(), begin, step_size, SYNC_FILE_RANGE_WAIT_BEFORE) < 0 &&
+      errno != ENOSYS && errno != EOPNOTSUPP) {
+    throw_system_error("sync " + file.path().string());
   }
+  ::posix_fadvise(file.get(), begin, step_size, POSIX_FADV_DONTNEED);
 }
 
 template <typename Number>
@@ -100,14 +97,22 @@ bool take(std::string_view& text, std::string_view prefix, Number& number, int b
   return error == std::errc{};
 }
 
-}  // namespace
-
-std::string resolve_folder(const std::string& name) {
+ShardRanges list_seats(const fs::path& folder) {
+  ShardRanges seats;
   std::error_code error;
-  const fs::path path = fs::absolute(name, error);
-  if (error) return name;
-  return path.has_filename() ? path : path.parent_path();
+  for (fs::directory_iterator file(folder, error), end; !error && file != end;
+       file.increment(error)) {
+    const std::string name = file->path().filename();
+    std::string_view rest = name;
+    std::uint16_t seat = 0;
+    if (take(rest, "part-", seat, 10) && rest.empty() && seat < UINT16_MAX) {
+      seats.push_back({seat, seat});
+    }
+  }
+  return unite(std::move(seats), {});
 }
+
+}  // namespace
 
 std::string name_of(const Flush& flush) {
   return fmt::format("version-{}.ranks-{}.{:x}.{:x}", flush.version.label,
@@ -127,46 +132,56 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
   return flush;
 }
 
-void Folder::write(const Flush& flush, const std::vector<AssignedReplica>& assigned,
+void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
                    const std::function<bool()>& stop_requested) const {
-  std::vector<ReplicaFile> replicas;
-  for (const auto& [shard, replica] : assigned) {
+  const Bytes head = encode_part_head(flush, seat);
+  std::vector<ByteView> pieces{head};
+  const auto add_piece = [&](ByteView bytes, std::uint64_t expected) {
     if (stop_requested()) throw Error("the job is over");
-    if (!is_intact(*shard)) throw Error("a replica in memory is damaged");
-    replicas.push_back({path_of(flush, shard->key.number, replica), map_sealed(shard->file.get())});
-    on_progress_();
-  }
+    if (checksum(bytes) != expected) throw Error("a copy in memory is damaged");
+    pieces.push_back(bytes);
+    on_progress_(0);
+  };
+  for (const Shard& shard : shards) add_piece(shard.bytes(), shard.info.checksum);
+  for (const Parity& parity : seat.parity) add_piece(parity.bytes(), parity.checksum);
+
   files_.run([&] {
     make_folder(path_);
     make_folder(path_of(flush));
-    write_replicas(replicas, stop_requested);
+    write_pieces(path_of(flush, seat.node), pieces, stop_requested);
     sync_folder(path_of(flush));
   });
 }
 
-void Folder::write_replicas(const std::vector<ReplicaFile>& replicas,
-                            const std::function<bool()>& stop_requested) const {
-  // Start writeback of all files before waiting for any.
-  std::vector<PendingFile> files;
-  for (const auto& [path, contents] : replicas) {
-    const PendingFile& file = files.emplace_back(path);
-    for (ByteView rest = contents.bytes(); !rest.empty();) {
+void Folder::write_pieces(const fs::path& path, const std::vector<ByteView>& pieces,
+                          const std::function<bool()>& stop_requested) const {
+  const PendingFile file(path);
+  std::uint64_t written = 0;
+  std::uint64_t settled = 0;
+  // Waiting in steps shows progress, leaves fsync little to do, and keeps the page cache small.
+  const auto settle_until = [&](std::uint64_t end) {
+    for (; settled < end; settled += step_size) {
+      await_writeback(file, settled);
+      on_progress_(std::min(step_size, written - settled));
+    }
+  };
+  for (ByteView rest : pieces) {
+    while (!rest.empty()) {
       if (stop_requested()) throw Error("the job is over");
-      append(file.get(), take_front(rest, step_size), "write " + file.path().string());
-      ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
-      on_progress_();
+      const ByteView step = take_front(rest, step_size);
+      append(file.get(), step, "write " + path.string());
+      written += step.size();
+      if (written - settled >= step_size)
+        ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+      on_progress_(0);
+      settle_until(written - std::min(written, unsettled_max));
     }
   }
-  for (const PendingFile& file : files) {
-    file.publish();
-    on_progress_();
-  }
-  for (const PendingFile& file : files) {
-    await_writeback(file, on_progress_);
-    sync(file.get(), file.path());
-    on_progress_();
-    ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);  // The replica cache has the data.
-  }
+  file.publish();
+  settle_until(written);
+  sync(file.get(), path);
+  on_progress_(0);
+  ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
 void Folder::record_commit(const Flush& flush) const {
@@ -190,7 +205,7 @@ void Folder::remove(const Flush& flush) const {
          file.increment(error)) {
       if (::unlinkat(folder.get(), file->path().filename().c_str(), 0) == 0) {
         removed_any = true;
-        on_progress_();
+        on_progress_(0);
       } else if (errno == ENOENT) {
         break;
       }
@@ -213,9 +228,10 @@ std::vector<FoundFlush> Folder::list() const {
     const auto flush = parse_flush_name(entry->path().filename().string());
     if (!flush) continue;
     // If the lookup fails for another reason, the record may exist: assume that it does.
-    const bool committed = ::access((entry->path() / commit_record).c_str(), F_OK) == 0 ||
-                           (errno != ENOENT && errno != ENOTDIR);
-    flushes.push_back({*flush, committed});
+    const bool is_committed = ::access((entry->path() / commit_record).c_str(), F_OK) == 0 ||
+                              (errno != ENOENT && errno != ENOTDIR);
+    flushes.push_back({*flush, is_committed, list_seats(entry->path())});
+    on_progress_(0);
   }
   if (error && error != std::errc::no_such_file_or_directory) {
     throw Error(fmt::format("cannot list {}: {}", path_.string(), error.message()));
@@ -223,42 +239,26 @@ std::vector<FoundFlush> Folder::list() const {
   return flushes;
 }
 
-ShardPointer Folder::read(const Flush& flush, std::uint32_t number,
-                          const std::function<void(std::string)>& on_bad_replica) const {
-  for (std::size_t replica = 0; replica < View::replicas_max; ++replica) {
-    const fs::path path = path_of(flush, number, replica);
-    const bool exists = ::access(path.c_str(), F_OK) == 0;
-    on_progress_();
-    if (!exists) continue;
-    try {
-      ShardPointer shard = open_shard(copy_to_memory(path), Verification::everything);
-      if (shard && shard->key == ShardKey{flush.version, number}) return shard;
-      on_bad_replica(path.string() +
-                     (shard ? " belongs to another checkpoint" : " is damaged or truncated"));
-    } catch (const Error& error) {
-      on_bad_replica(fmt::format("{}: {}", path.string(), error.what()));
-    }
-  }
-  return nullptr;
-}
-
-Descriptor Folder::copy_to_memory(const fs::path& path) const {
-  Descriptor memory = make_memory_file();
+void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
+                     std::span<std::byte> bytes) const {
   files_.run([&] {
-    const Descriptor source = open_file(path, O_RDONLY);
-    const Descriptor target = open_file(fmt::format("/proc/self/fd/{}", memory.get()), O_WRONLY);
-    while (checked(::sendfile(target.get(), source.get(), nullptr, step_size), "read it") > 0) {
-      on_progress_();
+    const Descriptor file = open_file(path_of(flush, seat), O_RDONLY);
+    while (!bytes.empty()) {
+      const std::span step = bytes.first(std::min(step_size, bytes.size()));
+      if (!store::read_at(file.get(), offset, step, "read it")) throw Error("it is truncated");
+      ::posix_fadvise(file.get(), static_cast<off_t>(offset), std::ssize(step),
+                      POSIX_FADV_DONTNEED);
+      offset += step.size();
+      bytes = bytes.subspan(step.size());
+      on_progress_(step.size());
     }
   });
-  seal(memory.get());
-  return memory;
 }
 
 fs::path Folder::path_of(const Flush& flush) const { return path_ / name_of(flush); }
 
-fs::path Folder::path_of(const Flush& flush, std::uint32_t number, std::size_t replica) const {
-  return path_of(flush) / fmt::format("part-{}.copy-{}", number, replica);
+fs::path Folder::path_of(const Flush& flush, NodeId seat) const {
+  return path_of(flush) / fmt::format("part-{}", index_of(seat));
 }
 
 }  // namespace tocsin::store

@@ -1,39 +1,65 @@
 #include "store/frames.hpp"
 
+#include <fmt/format.h>
+
+#include "base/copy_bytes.hpp"
+#include "base/error.hpp"
+
 namespace tocsin::store {
+namespace {
 
-constexpr std::uint64_t message_size_max = 1 << 28;
+constexpr std::size_t message_size_max = 1 << 28;
 
-Bytes encode_frame(ByteView message, std::uint64_t payload_size) {
-  const StreamFrameHeader header{message.size(), payload_size};
+std::uint64_t own_checksum_of(const FrameHeader& header) {
+  return checksum(bytes_of(header).first(offsetof(FrameHeader, own_checksum)));
+}
+
+}  // namespace
+
+Acknowledgement Acknowledgement::of(std::uint64_t frame_count) {
+  return {frame_count, checksum(bytes_of(frame_count))};
+}
+
+Bytes encode_frame(std::uint64_t number, ByteView message, ByteView payload) {
+  if (message.size() > message_size_max) {
+    throw Error(fmt::format("the index of a checkpoint has {} bytes, and at most {} can be sent",
+                            message.size(), message_size_max));
+  }
+  FrameHeader header{number, static_cast<std::uint32_t>(message.size()),
+                     static_cast<std::uint32_t>(payload.size()), checksum(message),
+                     checksum(payload)};
+  header.own_checksum = own_checksum_of(header);
   Bytes frame(sizeof header + message.size());
   copy_bytes(bytes_of(header), frame.data());
   copy_bytes(message, frame.data() + sizeof header);
   return frame;
 }
 
-bool FrameDecoder::feed(ByteView input, Sink& sink) {
-  while (header_.fill_from(input)) {
-    const auto [message_size, payload_size] = header_.value;
-    if (message_size > message_size_max) {
-      header_ = {};
-      return false;
-    }
-    const ByteView message_piece = take_front(input, message_size - message_.size());
-    message_.insert(message_.end(), message_piece.begin(), message_piece.end());
-
-    const ByteView payload_piece = take_front(input, payload_size - payload_seen_);
-    payload_seen_ += payload_piece.size();
-    if (!payload_piece.empty()) sink.on_payload(payload_piece);
-    if (message_.size() < message_size || payload_seen_ < payload_size) break;
-
-    sink.on_frame(message_);
-    frame_begin_ = offset();
-    header_ = {};
-    message_.clear();
-    payload_seen_ = 0;
+std::span<std::byte> FrameDecoder::space() {
+  if (filled_ < sizeof header_) {
+    return std::as_writable_bytes(std::span(&header_, 1)).subspan(filled_);
   }
-  return true;
+  const std::size_t offset = filled_ - sizeof header_;
+  return offset < frame_.message.size()
+             ? std::span(frame_.message).subspan(offset)
+             : std::span(frame_.payload).subspan(offset - frame_.message.size());
+}
+
+std::optional<FrameDecoder::Frame> FrameDecoder::fill(std::size_t size) {
+  filled_ += size;
+  if (filled_ < sizeof header_) return std::nullopt;
+  if (filled_ == sizeof header_) {
+    is_corrupt_ = header_.own_checksum != own_checksum_of(header_) ||
+                  header_.message_size > message_size_max || header_.payload_size > block_size;
+    if (is_corrupt_) return std::nullopt;
+    frame_ = {header_.number, Bytes(header_.message_size), blocks_->take(header_.payload_size)};
+  }
+  if (filled_ < sizeof header_ + frame_.message.size() + frame_.payload.size()) return std::nullopt;
+
+  filled_ = 0;
+  is_corrupt_ = checksum(frame_.message) != header_.message_checksum ||
+                checksum(frame_.payload) != header_.payload_checksum;
+  return is_corrupt_ ? std::nullopt : std::optional(std::exchange(frame_, {}));
 }
 
 }  // namespace tocsin::store

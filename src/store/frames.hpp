@@ -1,49 +1,60 @@
-// The wire format between two checkpoint servers: frames of a header, a message and a payload.
+// The wire format between two checkpoint servers: numbered frames of a header, a message and a
+// payload one way, and acknowledgements the other. Every part has a checksum, which is compared
+// before the part is used.
 #pragma once
 
 #include <cstdint>
+#include <optional>
+#include <span>
 
-#include "base/stream_input.hpp"
+#include "store/block_pool.hpp"
 
 namespace tocsin::store {
 
-// The number of bytes before some point of the stream.
-using StreamOffset = std::uint64_t;
-
-struct StreamFrameHeader {
-  std::uint64_t message_size;
-  std::uint64_t payload_size;
+struct FrameHeader {
+  std::uint64_t number = 0;
+  std::uint32_t message_size = 0;
+  std::uint32_t payload_size = 0;
+  std::uint64_t message_checksum = 0;
+  std::uint64_t payload_checksum = 0;
+  std::uint64_t own_checksum = 0;  // Of the fields above.
 };
 
-// Returns all of a frame but its payload.
-[[nodiscard]] Bytes encode_frame(ByteView message, std::uint64_t payload_size);
+struct Acknowledgement {
+  std::uint64_t frame_count = 0;
+  std::uint64_t own_checksum = 0;
 
-// Parses a stream that arrives in pieces of any size. Payloads are passed on as they come, since
-// they are large.
+  [[nodiscard]] static Acknowledgement of(std::uint64_t frame_count);
+  [[nodiscard]] bool is_intact() const { return own_checksum == of(frame_count).own_checksum; }
+};
+
+// Returns all of a frame but its payload. Throws Error if the message is too long.
+[[nodiscard]] Bytes encode_frame(std::uint64_t number, ByteView message, ByteView payload);
+
+// Parses the frames of one connection. The caller reads straight into it, which saves a copy.
 class FrameDecoder {
  public:
-  class Sink {
-   public:
-    virtual void on_payload(ByteView piece) = 0;
-    // Called after `on_payload` has delivered all of this frame's payload.
-    virtual void on_frame(ByteView message) = 0;
-
-   protected:
-    ~Sink() = default;
+  struct Frame {
+    std::uint64_t number = 0;
+    Bytes message;
+    Bytes payload;
   };
 
-  // Returns false if the stream is malformed. The decoder then expects that frame again.
-  [[nodiscard]] bool feed(ByteView input, Sink& sink);
-  // Where the next input must begin.
-  [[nodiscard]] StreamOffset offset() const {
-    return frame_begin_ + header_.bytes_read + message_.size() + payload_seen_;
-  }
+  explicit FrameDecoder(BlockPool& blocks) : blocks_(&blocks) {}
+
+  // Where the next bytes of the connection belong. Never empty.
+  [[nodiscard]] std::span<std::byte> space();
+  // That many have been put there. Returns the frame that they complete, if it is intact.
+  [[nodiscard]] std::optional<Frame> fill(std::size_t size);
+  // If so, the rest of the connection cannot be parsed.
+  [[nodiscard]] bool is_corrupt() const { return is_corrupt_; }
 
  private:
-  StreamOffset frame_begin_ = 0;
-  Partial<StreamFrameHeader> header_;
-  Bytes message_;
-  std::uint64_t payload_seen_ = 0;
+  BlockPool* blocks_;
+  FrameHeader header_;
+  Frame frame_;
+  std::size_t filled_ = 0;  // Of the whole frame.
+  bool is_corrupt_ = false;
 };
 
 }  // namespace tocsin::store

@@ -2,14 +2,18 @@
 // between the two. No call blocks.
 #pragma once
 
+#include <functional>
+#include <span>
+#include <string>
+
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/ids.hpp"
-#include "base/inventory.hpp"
 #include "base/log_event.hpp"
 #include "base/time.hpp"
 #include "base/wait_registry.hpp"
-#include "store/version.hpp"
+#include "protocol/checkpoints/inventory.hpp"
+#include "store/requests.hpp"
 
 namespace tocsin::store {
 
@@ -23,6 +27,8 @@ class AgentInterface {
   // is only slow to read does not count.
   virtual void on_link_stalled(NodeId node, Instant since) = 0;
   virtual void log(LogEvent event) = 0;
+  // A line for the user, on standard error.
+  virtual void print(std::string text) = 0;
   [[nodiscard]] virtual WaitRegistry& waits() = 0;
   // The server has run out of a resource and its state is unreliable. The node must leave the job.
   virtual void on_failure(const Error& error) = 0;
@@ -52,6 +58,10 @@ class ServerInterface {
 
   // A SOCK_SEQPACKET socket whose other end is with a local process that asked for the store.
   virtual void adopt_process(ProcessId process, Descriptor socket) = 0;
+  // A request of the agent's own. `on_reply` is called on the server's thread.
+  virtual void submit(Operation operation, std::function<void(Reply)> on_reply) = 0;
+  // Turns on flushing to disk.
+  virtual void use_folder(const std::string& name) = 0;
   // An authenticated, nonblocking TCP connection. `dialled` says whether this end asked for it.
   virtual void adopt_connection(NodeId peer, Descriptor socket, bool dialled) = 0;
   // From now on, nothing that `node` sends may be accepted.
@@ -59,6 +69,8 @@ class ServerInterface {
   [[nodiscard]] virtual Confirmed confirmed() const = 0;
   // Returns a snapshot, so it never blocks. May be called from any thread.
   [[nodiscard]] virtual Inventory inventory() const = 0;
+  // Whether the committed version could not be rebuilt without these nodes and the evicted ones.
+  [[nodiscard]] virtual bool would_lose_version(std::span<const NodeId> lost) const = 0;
   // Whether the program has ever looked for a checkpoint to restore.
   [[nodiscard]] virtual bool is_relied_on() const = 0;
 };

@@ -1,127 +1,92 @@
-// The requests that ranks send to checkpoint servers, and the messages between servers.
+// The messages between checkpoint servers.
 #pragma once
 
 #include <cstdint>
-#include <string>
+#include <functional>
+#include <optional>
 #include <tuple>
 #include <variant>
 #include <vector>
 
-#include "base/ids.hpp"
-#include "store/commit.hpp"
-#include "store/shard.hpp"
-#include "store/watermarks.hpp"
+#include "protocol/checkpoints/progress.hpp"
+#include "store/column.hpp"
+#include "store/requests.hpp"
 
 namespace tocsin::store {
 
-// ---- Requests. Every response but that to ListDisk includes the watermarks.
+// Some bytes on one node, times a weight.
+struct Term {
+  enum class Kind : std::uint8_t { shard, column, parity };
 
-// Answered at once.
-struct GetWatermarks {};
+  NodeId host{};
+  NodeId seat{};  // The same node, unless the seat was read from disk.
+  Kind kind = Kind::shard;
+  std::uint32_t number = 0;  // Of the shard, or of the parity set.
+  std::uint64_t offset = 0;
+  std::uint8_t weight = 1;
 
-// Sent with a shard's descriptor. Answered once the server has the shard.
-struct PutShard {};
-
-// Answered once the watermarks show whether `version` reaches `level`.
-struct Await {
-  Version version;
-  StorageLevel level = StorageLevel::memory;
-  bool is_last = false;  // The program has finished, so a stalled disk is given less time.
-  static auto fields(auto& self) { return std::tie(self.version, self.level, self.is_last); }
+  static auto fields(auto& self) {
+    return std::tie(self.host, self.seat, self.kind, self.number, self.offset, self.weight);
+  }
 };
 
-// Precedes the first PutShard after a restore. Answered once this node holds at most one abandoned
-// version.
-struct Abandon {
-  Rollback rollback;
-  static auto fields(auto& self) { return std::tie(self.rollback); }
+// A sum on its way from node to node. Each adds its term to the frame's payload and sends it on,
+// and the last sends it to the requester.
+struct Chain {
+  NodeId requester{};
+  std::uint64_t task = 0;
+  std::uint64_t offset = 0;  // In the requester's buffer.
+  std::uint32_t size = 0;
+  DecisionId layout;  // For terms that are shards, only its version is set.
+  bool is_encoding = false;
+  std::vector<Term> terms;  // Those that remain, the next one last.
+
+  static auto fields(auto& self) {
+    return std::tie(self.requester, self.task, self.offset, self.size, self.layout,
+                    self.is_encoding, self.terms);
+  }
 };
 
-// Answered with the shards in memory, in `entries`.
-struct ListMemory {};
-
-// Answered with the flushes in the folder, in `flushes`.
-struct ListDisk {};
-
-// Reads each listed shard that has an intact replica in the folder. Answered like ListMemory.
-struct Load {
-  Flush flush;
-  std::vector<std::uint32_t> numbers;
-  static auto fields(auto& self) { return std::tie(self.flush, self.numbers); }
+// To the requester of a chain: that seat's host lacks its term.
+struct BrokenChain {
+  std::uint64_t task = 0;
+  NodeId seat{};
+  static auto fields(auto& self) { return std::tie(self.task, self.seat); }
 };
 
-// Answered with the shard's descriptor, unless neither this node nor any of `sources` has an intact
-// replica.
-struct Fetch {
+// Asks about a shard: in the manifests of that seat, or else among the shards that the node holds.
+struct Describe {
+  std::uint64_t task = 0;
   ShardKey key;
-  std::vector<NodeId> sources;
-  static auto fields(auto& self) { return std::tie(self.key, self.sources); }
+  DecisionId layout;
+  NodeId seat{};
+  static auto fields(auto& self) { return std::tie(self.task, self.key, self.layout, self.seat); }
 };
 
-// Answered once the server has verified its replica, and dropped it if it is damaged.
+struct Description {
+  std::uint64_t task = 0;
+  std::optional<ShardInfo> info;
+  std::uint64_t column_offset = 0;
+  static auto fields(auto& self) { return std::tie(self.task, self.info, self.column_offset); }
+};
+
+// The receiver has supplied wrong bytes of that version, and is to verify what it holds.
 struct Recheck {
-  ShardKey key;
-  static auto fields(auto& self) { return std::tie(self.key); }
+  Version version;
+  static auto fields(auto& self) { return std::tie(self.version); }
 };
 
-// The rank was interrupted, and no longer waits for its earlier requests. There is no response.
-struct StopWaiting {};
-
-struct StoreRequest {
-  std::uint64_t request_id = 0;
-  NodeId node{};  // The server that is to answer. The rank's local server forwards the request.
-  std::string folder;
-  std::variant<GetWatermarks, PutShard, Await, ListMemory, ListDisk, Load, Fetch, Recheck, Abandon,
-               StopWaiting>
-      operation;
-  // As the program named it. Its working directory may differ from the server's.
-  std::string folder_as_given;
-  static auto fields(auto& self) {
-    return std::tie(self.request_id, self.node, self.folder, self.operation, self.folder_as_given);
-  }
+struct ForwardedList {
+  std::uint64_t id = 0;
+  List list;
+  static auto fields(auto& self) { return std::tie(self.id, self.list); }
 };
 
-struct InventoryEntry {
-  ShardKey key;
-  std::vector<BlockRange> block_ranges;
-  static auto fields(auto& self) { return std::tie(self.key, self.block_ranges); }
-};
+using PeerMessage = std::variant<Chain, BrokenChain, Manifest, Describe, Description, Recheck,
+                                 Report, Watermarks, ForwardedList, Response>;
 
-struct FoundFlush {
-  Flush flush;
-  bool committed = false;
-  static auto fields(auto& self) { return std::tie(self.flush, self.committed); }
-};
-
-// A request to an evicted node gets an empty response.
-struct StoreResponse {
-  std::uint64_t request_id = 0;
-  Watermarks watermarks;
-  std::vector<InventoryEntry> entries;
-  std::vector<FoundFlush> flushes;
-  std::string failure_text;   // Why the folder could not be listed or read.
-  bool disk_stalled = false;  // Worth asking again, unless there is `failure_text` too.
-  static auto fields(auto& self) {
-    return std::tie(self.request_id, self.watermarks, self.entries, self.flushes, self.failure_text,
-                    self.disk_stalled);
-  }
-};
-
-// ---- Replication.
-
-struct ReplicationMessage {
-  enum class Kind : std::uint8_t {
-    offer,    // The sender has the shard, and the receiver is one of its holders.
-    request,  // Answered by one of the next two.
-    data,     // The frame's payload is the shard.
-    missing,  // The sender no longer has the shard.
-  };
-  Kind kind = Kind::offer;
-  ShardKey key;
-  static auto fields(auto& self) { return std::tie(self.kind, self.key); }
-};
-
-using PeerMessage =
-    std::variant<ReplicationMessage, CommitReport, Watermarks, StoreRequest, StoreResponse>;
+// Sends to any node, this one included, and never calls back at once. What is for an evicted node
+// is dropped.
+using Sender = std::function<void(NodeId to, PeerMessage message, Bytes payload)>;
 
 }  // namespace tocsin::store

@@ -3,8 +3,9 @@
 #include <cstddef>
 #include <memory>
 
-#include "store/disk_timeouts.hpp"
+#include "protocol/checkpoints/disk_timeouts.hpp"
 #include "store/interfaces.hpp"
+#include "store/settings.hpp"
 
 namespace tocsin::store {
 
@@ -12,6 +13,7 @@ namespace tocsin::store {
 // it ends its threads, except one that is stuck on the disk, and `agent` is not called afterwards.
 [[nodiscard]] std::unique_ptr<ServerInterface> start_server(AgentInterface& agent, NodeId self,
                                                             std::size_t node_count,
-                                                            const DiskTimeouts& timeouts = {});
+                                                            const DiskTimeouts& timeouts = {},
+                                                            const RoomSettings& room = {});
 
 }  // namespace tocsin::store

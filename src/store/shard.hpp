@@ -1,69 +1,38 @@
-// A shard is what one rank saved in one checkpoint. It has one format in memory, on the wire and on
-// disk:
-//
-//   format (8 bytes), size of the index (8), checksum of the index (8), index, blocks
-//
-// The index names the version and has a checksum of each block, so a replica that is damaged,
-// truncated or from another version is detected.
+// A shard is what one process saved in one checkpoint. The store does not look inside it.
 #pragma once
 
 #include <cstdint>
-#include <map>
 #include <memory>
-#include <optional>
-#include <span>
-#include <vector>
 
-#include "base/descriptor.hpp"
-#include "base/ids.hpp"
+#include "base/checksum.hpp"
+#include "base/time.hpp"
 #include "base/wire.hpp"
-#include "store/version.hpp"
+#include "protocol/checkpoints/watermarks.hpp"
+#include "store/buffer.hpp"
 
 namespace tocsin::store {
 
-using BlockId = std::int64_t;
-using BlockMap = std::map<BlockId, std::span<std::byte>>;
+using namespace checkpoints;
 
-// Block ids from `first` to `last`, both included.
-struct BlockRange {
-  BlockId first = 0;
-  BlockId last = 0;
-  static auto fields(auto& self) { return std::tie(self.first, self.last); }
-};
+[[nodiscard]] inline Stamp time_of_day() { return wall_clock_ns(); }
 
-struct SavedBlock {
-  ByteView bytes;
+struct ShardInfo {
+  ShardKey key;
+  std::uint64_t size = 0;
   std::uint64_t checksum = 0;
+  Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
 
-  [[nodiscard]] bool intact() const;
+  static auto fields(auto& self) {
+    return std::tie(self.key, self.size, self.checksum, self.summary);
+  }
 };
 
-// Points into the bytes that it was decoded from.
-struct DecodedShard {
-  ShardKey key;
-  NodeId home{};
-  std::map<BlockId, SavedBlock> blocks;
-};
-
-// Returns a sealed file in memory. Throws Error.
-[[nodiscard]] Descriptor encode_shard(const ShardKey& key, NodeId home, const BlockMap& blocks);
-
-// Checks everything but the contents of the blocks, of which a reader may want only a few.
-[[nodiscard]] std::optional<DecodedShard> decode_shard(ByteView bytes);
-
-// A shard as a checkpoint server holds it.
 struct Shard {
-  ShardKey key;
-  NodeId home{};
-  std::vector<BlockRange> block_ranges;
-  Descriptor file;
+  ShardInfo info;
+  BufferPointer buffer;
+
+  [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
+  [[nodiscard]] bool is_intact() const { return checksum(bytes()) == info.checksum; }
 };
-using ShardPointer = std::shared_ptr<const Shard>;
-
-enum class Verification : std::uint8_t { index, everything };
-
-// Takes a sealed file. Returns null if it is not a valid shard.
-[[nodiscard]] ShardPointer open_shard(Descriptor file, Verification check);
-[[nodiscard]] bool is_intact(const Shard& shard);
 
 }  // namespace tocsin::store

@@ -1,46 +1,57 @@
 // The files of a checkpoint, and the names of its folders.
-#include "base/checksum.hpp"
+#include "base/copy_bytes.hpp"
 #include "input.hpp"
-#include "store/files.hpp"
 #include "store/folder.hpp"
+#include "store/part_format.hpp"
 
 using namespace tocsin;
 using namespace tocsin::store;
 
 namespace {
 
-Bytes contents_of(const Descriptor& file) {
-  const Mapping mapping = map_sealed(file.get());
-  return {mapping.bytes().begin(), mapping.bytes().end()};
-}
+const Flush flush{{.stamp = 1, .label = 0, .shard_count = 1}, 2};
 
 bool passes(const Bytes& contents) {
-  if (const auto shard = decode_shard(contents)) {  // On the heap, where ASan guards both ends.
-    for (const auto& [id, block] : shard->blocks) (void)block.intact();
+  const auto read_at = [&](std::uint64_t offset, std::span<std::byte> bytes) {
+    if (offset > contents.size() || bytes.size() > contents.size() - offset)
+      throw Error("too short");
+    copy_bytes(ByteView(contents).subspan(offset, bytes.size()), bytes.data());
+  };
+  const BufferPool buffers({.memory_max = 1 << 20, .spill_folder = ""});
+  bool is_damaged = false;
+  const PartReader reader{read_at,
+                          buffers,
+                          {},
+                          true,
+                          [](std::uint64_t) {},
+                          [](const Shard&) {},
+                          [&](const std::string&) { is_damaged = true; }};
+  try {
+    const auto seat = reader.read(flush, NodeId{0});
+    if (seat) static_cast<void>(ParitySets(seat->layout).covering(NodeId{0}));
+    return seat && !is_damaged;
+  } catch (const NoRoom&) {
+    return false;
   }
-  Descriptor file = make_memory_file();
-  append(file.get(), contents, "write a shard");
-  return open_shard(std::move(file), Verification::everything) != nullptr;
+}
+
+Bytes join(Bytes head, ByteView rest) {
+  head.insert(head.end(), rest.begin(), rest.end());
+  return head;
 }
 
 // No fuzzer would guess the checksum, so any index is given the right one.
 void try_any_index(fuzz::Input& input) {
-  const ByteView index = input.take(input.below(256));
-  const ByteView blocks = input.take_rest();
-  const std::array<std::uint64_t, 2> numbers{index.size(), checksum(index)};
-  Bytes contents;
-  for (const ByteView piece : {ByteView(std::as_bytes(std::span("TOCSINP1", 8))),
-                               ByteView(std::as_bytes(std::span(numbers))), index, blocks}) {
-    contents.insert(contents.end(), piece.begin(), piece.end());
-  }
-  passes(contents);
+  auto seat = input.draw<Seat>();
+  seat.layout.id.version = flush.version;
+  passes(join(encode_part_head(flush, seat), input.take_rest()));
 }
 
 void try_damage(fuzz::Input& input) {
-  auto blocks = input.draw<std::array<Bytes, 2>>();
-  const auto ids = input.draw<std::array<BlockId, 2>>();
-  Bytes contents = contents_of(encode_shard({.version = {1, 0, 1}}, input.draw<NodeId>(),
-                                            {{ids[0], blocks[0]}, {ids[1], blocks[1]}}));
+  const auto shard = input.draw<Bytes>();
+  const Seat seat{.layout = {.id = {.version = flush.version}},
+                  .manifests = {{.shards = {{{flush.version}, shard.size(), checksum(shard)}}}}};
+  Bytes contents = join(encode_part_head(flush, seat), shard);
   TOCSIN_ASSERT(passes(contents));
   const std::size_t place = input.draw<std::uint16_t>() % contents.size();
   TOCSIN_ASSERT(!passes({contents.begin(), contents.begin() + place}));
@@ -49,8 +60,8 @@ void try_damage(fuzz::Input& input) {
 }
 
 void try_name(const std::string& name) {
-  const std::optional<Flush> flush = parse_flush_name(name);
-  TOCSIN_ASSERT(!flush || name_of(*flush) == name);
+  const std::optional<Flush> parsed = parse_flush_name(name);
+  TOCSIN_ASSERT(!parsed || name_of(*parsed) == name);
 }
 
 }  // namespace

@@ -6,10 +6,9 @@
 
 #include <filesystem>
 
-#include "board/channel.hpp"
 #include "input.hpp"
 #include "sockets.hpp"
-#include "store/files.hpp"
+#include "store/client.hpp"
 #include "store/frames.hpp"
 #include "store/messages.hpp"
 
@@ -22,6 +21,7 @@ struct IdleAgent final : AgentInterface {
   void dial_server(NodeId /*node*/) override {}
   void on_link_stalled(NodeId /*node*/, Instant /*since*/) override {}
   void log(LogEvent /*event*/) override {}
+  void print(std::string /*text*/) override {}
   void on_failure(const Error& error) override { throw error; }
   WaitRegistry& waits() override { return registry; }
 
@@ -35,15 +35,10 @@ void await_input(int socket) {
   }
 }
 
-Bytes draw_frame(fuzz::Input& input) {
+Bytes draw_frame(fuzz::Input& input, std::uint64_t number) {
   const auto message = input.draw<PeerMessage>();
-  Bytes payload = input.draw<Bytes>();
-  if (const auto* copy = std::get_if<ReplicationMessage>(&message); copy && input.draw<bool>()) {
-    const Descriptor shard = encode_shard(copy->key, input.draw<NodeId>(), {{0, payload}});
-    const Mapping mapping = map_sealed(shard.get());
-    payload.assign(mapping.bytes().begin(), mapping.bytes().end());
-  }
-  Bytes frame = encode_frame(wire::encode(message), payload.size());
+  const auto payload = input.draw<Bytes>();
+  Bytes frame = encode_frame(number, wire::encode(message), payload);
   frame.insert(frame.end(), payload.begin(), payload.end());
   return frame;
 }
@@ -52,32 +47,27 @@ void try_server(fuzz::Input input, const std::string& folder) {
   IdleAgent agent;
   const NodeId self = node_at(input.below(2));
   const NodeId peer = node_at(1 - index_of(self));
-  const std::unique_ptr<ServerInterface> server = start_server(agent, self, 2 + input.below(3));
+  const std::unique_ptr<ServerInterface> server = start_server(
+      agent, self, 2 + input.below(3), {}, {.memory_max = 1 << 20, .spill_folder = ""});
   auto [ours, theirs] = board::Channel::make_pair();
-  board::Channel rank(std::move(ours));
+  Client rank(std::move(ours));
   server->adopt_process({self}, std::move(theirs));
-  const auto wait_for_the_disk = [&] {
-    rank.send(wire::encode(StoreRequest{.node = self, .folder = folder, .operation = ListDisk{}}));
-    while (!rank.receive()) await_input(rank.descriptor());
-  };
   // A rank's folder takes precedence over any that a peer names, so the fuzzer writes nowhere else.
-  wait_for_the_disk();
+  rank.call(UseFolder{folder, folder});
+  rank.call(Publish{rank.call(Reserve{100}).response.ticket, {{1, 0, 1}, 0}, 100});
 
   fuzz::RemoteEnd far_end;
   server->adopt_connection(peer, far_end.connect(), false);
-  far_end.write(bytes_of(StreamOffset{0}));
-  for (StreamOffset written = 0; !input.empty();) {
-    const Bytes frame = draw_frame(input);
-    far_end.write(frame);
-    written += frame.size();
-    for (StreamOffset acknowledged = 0; acknowledged != written;) {
-      await_input(far_end.socket());
-      TOCSIN_ASSERT(::recv(far_end.socket(), &acknowledged, sizeof acknowledged, 0) ==
-                    ssize_t{sizeof acknowledged});
-    }
+  for (std::uint64_t number = 0; !input.empty(); ++number) {
+    far_end.write(draw_frame(input, number));
+    Acknowledgement acknowledgement;
+    await_input(far_end.socket());
+    TOCSIN_ASSERT(::recv(far_end.socket(), &acknowledgement, sizeof acknowledgement, 0) ==
+                  ssize_t{sizeof acknowledgement});
+    TOCSIN_ASSERT(acknowledgement.frame_count == number + 1);
     if (input.below(16) == 15) server->on_eviction(NodeId{2});
   }
-  wait_for_the_disk();
+  rank.call(List{self});
 }
 
 }  // namespace

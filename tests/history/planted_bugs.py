@@ -57,10 +57,10 @@ BUGS = {
     "no-majority": ("A minority may evict", [
         ("protocol/membership/quorum.hpp", "return 2 * count > total ||", "return count > 0 ||")]),
     "two-copies": ("A checkpoint has two replicas, not three", [
-        ("store/view.hpp", "replicas_max = 3", "replicas_max = 2")]),
+        ("protocol/checkpoints/layout.cpp", "copy <= std::min(parity_count_max, others)", "copy <= std::min(1UL, others)")]),
     "disk-first": ("A restore prefers the disk to a newer version in memory", [
-        ("recovery/version_discovery.cpp", "  if (!version) version = search_disk(scope);",
-         "  newest_committed_ = 0;\n  if (auto older = search_disk(scope)) version = older;")]),
+        ("recovery/version_discovery.cpp", "if (!version && !server_.folder().empty()) return search_disk(scope);",
+         "if (auto older = search_disk(RestoreScope::any)) return older;")]),
     "same-stamp": ("A version that is saved again after a rollback has the name of the first", [
         ("recovery/checkpoints.cpp", "version{history_.next_stamp++,", "version{static_cast<store::Stamp>(label + 1),"),
         ("recovery/checkpoints.cpp", "Abandon{{history_.next_stamp, history_.restored}}", "Abandon{}")]),

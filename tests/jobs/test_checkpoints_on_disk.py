@@ -38,6 +38,12 @@ def save(run):
     return save_until
 
 
+def damage_all_but_the_index(file):
+    content = file.read_bytes()
+    head = 24 + int.from_bytes(content[8:16], "little")
+    file.write_bytes(content[:head] + bytes(byte ^ 4 for byte in content[head:]))
+
+
 def flip_a_bit(file):
     content = bytearray(file.read_bytes())
     content[len(content) // 2] ^= 4
@@ -116,14 +122,16 @@ def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path)
 def test_damaged_short_and_stale_copies_are_passed_over(save, resume, tmp_path):
     folder = tmp_path / "shared"
     save(10, folder, ranks=6, nodes=3)
-    stale = next(folder.glob("*/part-2.copy-0")).read_bytes()
-    save(20, folder, ranks=6, nodes=3)
+    stale = next(folder.glob("*/part-2")).read_bytes()
+    save(20, folder, ranks=12, nodes=12)
     (newest,) = folder.iterdir()
-    for shard in range(6):
-        flip_a_bit(newest / f"part-{shard}.copy-0")
-    os.truncate(newest / "part-1.copy-1", 100)
-    (newest / "part-2.copy-1").write_bytes(stale)
-    (newest / "part-3.copy-1").unlink()
+    # The copies of a shard are in parts four apart. Every shard keeps one, and most keep no more.
+    for node in (0, 1, 3, 4):
+        damage_all_but_the_index(newest / f"part-{node}")
+    os.truncate(newest / "part-5", 100)
+    (newest / "part-2").write_bytes(stale)
+    (newest / "part-6").unlink()
+    flip_a_bit(newest / "part-7")
     assert resume(folder, ranks=4, nodes=2) == 20
 
 
@@ -132,8 +140,9 @@ def test_an_older_version_is_never_passed_off_as_the_newest(save, resume, tmp_pa
     save(10, folder, ranks=6, nodes=3)
     shutil.copytree(folder, tmp_path / "old")
     save(20, folder, ranks=6, nodes=3)
-    for copy in folder.glob("*/part-4.*"):
-        flip_a_bit(copy)
+    word = ((4 * 1_000_003 + 20) * 1_000_033 * 0x9e3779b97f4a7c15 % 2**64).to_bytes(8, "little")
+    for part in folder.glob("*/part-*"):  # Each has a copy of shard 4, whose first word that is.
+        part.write_bytes(part.read_bytes().replace(word, bytes(8)))
     shutil.copytree(tmp_path / "old", folder, dirs_exist_ok=True)
 
     code, text = resume(folder, ranks=6, nodes=3)

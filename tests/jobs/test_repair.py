@@ -5,6 +5,7 @@ import os
 import random
 import shutil
 import signal
+import subprocess
 import time
 
 import pytest
@@ -130,19 +131,27 @@ def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
     job.wait_until(lambda: confirmed(job), "the checkpoint")
     shards = shards_in_memory(job, 0)
     assert len(shards) == 2
+    # Buffers are reused, so a file's mode guards them. Only root's privilege overrides that.
+    unprivileged = ["setpriv", "--bounding-set", "-dac_override"] if os.geteuid() == 0 else []
     for path in shards:
-        with pytest.raises(PermissionError), open(path, "r+b", buffering=0) as shard:
-            shard.write(b"x")
+        for redirection, is_allowed in ("<", True), ("<>", False), (">>", False):
+            opened = subprocess.run([*unprivileged, "sh", "-c", f"exec 3{redirection}{path}"], capture_output=True)
+            assert (opened.returncode == 0) == is_allowed
+    for record in latest_restore(job).values():
+        rank = record["pid"]
+        assert "tocsin-checkpoint" not in processes.read(rank, "maps")
+        assert "tocsin-checkpoint" not in subprocess.getoutput(f"ls -l /proc/{rank}/fd")
     finish(job, 2)
 
 
 @pytest.mark.parametrize("nodes, result", [(2, 0), (1, ERR_LOST)])
 def test_a_copy_that_goes_bad_in_memory_is_found_out(job, nodes, result):
-    job.start(*checkpoints(last=10, unsealed=1), ranks=4, nodes=nodes)
+    job.start(*checkpoints(last=10), ranks=4, nodes=nodes)
     job.wait_until(lambda: confirmed(job), "the checkpoint")
     for path in shards_in_memory(job, 0):
-        with contextlib.suppress(PermissionError), open(path, "r+b", buffering=0) as shard:
-            shard.seek(-100, os.SEEK_END)
+        os.chmod(path, 0o600)
+        with open(path, "r+b", buffering=0) as shard:
+            shard.seek(1000)
             shard.write(b"rot")
     job.kill_rank(3)
     job.wait_until(lambda: job.events("repair"), "the repair")
@@ -234,14 +243,14 @@ def test_a_partition_leaves_one_job_and_its_checkpoints(job, new_network, tmp_pa
 
 def test_versions_that_crashes_leave_unfinished_do_not_pile_up(run):
     count_shards = 'ls -l /proc/$PPID/fd 2>/dev/null | grep -c tocsin-checkpoint >>held; exec "$@"'
-    deaths = ",".join(["seal:1:20"] * 8)
+    deaths = ",".join(["publish:1:20"] * 8)
     job = run("sh", "-c", count_shards, "wrapper", *checkpoints(steps=30, die=deaths), ranks=4, nodes=3)
     assert job.status == 0 and job.records("done")[0]["recoveries"] == 8
     # Each node has every shard: of the committed version, and of at most three others.
     assert 4 < max(map(int, (job.folder / "held").read_text().split())) <= 4 * 4
 
 
-@pytest.mark.parametrize("death", ["step:1:15", "seal:1:20"], ids=["between checkpoints", "in one"])
+@pytest.mark.parametrize("death", ["step:1:15", "publish:1:20"], ids=["between checkpoints", "in one"])
 def test_a_frozen_spare_does_not_hold_up_a_restore(job, death):
     job.start(*checkpoints(wait=1, hold=12, die=death), ranks=4, nodes=3,
               flags=["--spare-nodes", 1, "--stall-timeout", "never"])

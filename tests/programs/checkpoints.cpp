@@ -9,7 +9,6 @@
 //   policy=shrink
 //   folder=PATH   A % in it stands for the node, which gives each a disk of its own.
 //   older=1       If the newest checkpoint is lost, take an older one.
-//   unsealed=1    Leave this rank's shards writable, for a test that simulates bad memory.
 //   wait=1|2      Wait for each checkpoint to be confirmed in memory, or on disk.
 //   bug=POINT:RANK:STEP         That rank raises SIGILL there every time.
 //   sick=POINT:STEPS:NODE,...   On those nodes, any rank raises SIGILL there once it has made
@@ -17,14 +16,13 @@
 //   signal=NUMBER               What `bug` and `sick` raise in place of SIGILL.
 //   die=POINT:RANK[:STEP],...   Each entry kills once, and none does before the first has.
 //                               The points are the calls of `reach`.
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <mpi.h>
-#include <sys/syscall.h>
 #include <tocsin/recovery.h>
 #include <unistd.h>
 
 #include <csignal>
-#include <cstdarg>
 #include <cstdint>
 #include <cstdio>
 #include <cstdlib>
@@ -43,6 +41,7 @@ int rank = 0;
 int size = 0;
 std::int64_t step = 0;
 std::int64_t own_steps = 0;
+thread_local bool is_saving = false;
 std::map<std::int64_t, std::vector<std::uint64_t>> blocks;
 tocsin_status confirmed{TOCSIN_NO_VERSION, TOCSIN_NO_VERSION};
 
@@ -125,7 +124,9 @@ int save(MPI_Comm comm) {
     for (std::size_t index = 0; index < words.size(); ++index) words[index] = word_at(id, index);
   }
   reach("save");
+  is_saving = true;
   int error = tocsin_checkpoint(comm, step);
+  is_saving = false;
   if (error == MPI_SUCCESS) reach("saved");
   if (error == MPI_SUCCESS && number("wait") != 0) error = tocsin_wait(comm, number("wait"));
   if (error == TOCSIN_ERR_DISK) {
@@ -167,14 +168,10 @@ int run(MPI_Comm comm) {
 
 }  // namespace
 
-extern "C" [[gnu::visibility("default")]] int fcntl(int file, int command, ...) {
-  std::va_list rest;
-  va_start(rest, command);
-  const long argument = va_arg(rest, long);
-  va_end(rest);
-  if (command == F_ADD_SEALS && options.contains("unsealed")) return 0;
-  if (command == F_ADD_SEALS) reach("seal");  // In tocsin_checkpoint, after its allreduce.
-  return static_cast<int>(::syscall(SYS_fcntl, file, command, argument));
+// tocsin_checkpoint closes the buffer after its allreduce and its copy, and then publishes it.
+extern "C" [[gnu::visibility("default")]] int close(int file) {
+  if (is_saving && ::fcntl(file, F_GET_SEALS) == (F_SEAL_SHRINK | F_SEAL_SEAL)) reach("publish");
+  return reinterpret_cast<int (*)(int)>(::dlsym(RTLD_NEXT, "close"))(file);
 }
 
 int main(int argc, char** argv) {

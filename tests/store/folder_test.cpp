@@ -11,6 +11,15 @@ namespace {
 
 namespace fs = std::filesystem;
 
+TEST(FlushName, OnlyOurOwnAreRecognized) {
+  const Flush flush{{.stamp = 99, .label = 7, .shard_count = 4}, 0xabc};
+  EXPECT_EQ(parse_flush_name(name_of(flush)), flush);
+  for (const char* name : {"", "version-7", "version-7.ranks-4.63.abc.bak",
+                           "version-07.ranks-4.63.a", "version-7.ranks-0.63.abc", "results"}) {
+    EXPECT_FALSE(parse_flush_name(name)) << name;
+  }
+}
+
 TEST(Folder, AFlushThatManyNodesRemoveAtOnceGoesWhole) {
   constexpr int node_count = 8;
   const fs::path scratch = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
@@ -49,17 +58,15 @@ TEST(Folder, AChildProcessWouldInheritNoFileOfACheckpoint) {
   std::ptrdiff_t in_process = 0;
   std::ptrdiff_t in_thread = 0;
   PrivateFileTable files;
-  const Folder folder(scratch, files, [&] {
+  const Folder folder(scratch, files, [&](std::uint64_t) {
     in_process += count_open_files("/proc/self/fd");
     in_thread += count_open_files("/proc/thread-self/fd");
   });
 
   const Flush flush{{.stamp = 1000, .label = 1, .shard_count = 1}, 2000};
-  Bytes block(5000);
-  const ShardPointer shard =
-      open_shard(encode_shard({flush.version, 0}, NodeId{0}, {{0, block}}), Verification::index);
-  folder.write(flush, {{shard, 0}}, [] { return false; });
-  EXPECT_NE(folder.read(flush, 0, [](const std::string&) {}), nullptr);
+  folder.write(flush, Seat{}, {}, [] { return false; });
+  Bytes head(8);
+  folder.read_at(flush, NodeId{0}, 0, head);
   EXPECT_GT(in_thread, 0);
   EXPECT_EQ(in_process, 0);
   fs::remove_all(scratch);

@@ -10,10 +10,11 @@
 #include <deque>
 #include <filesystem>
 #include <mutex>
+#include <random>
 
 #include "base/error.hpp"
-#include "board/channel.hpp"
-#include "store/messages.hpp"
+#include "store/client.hpp"
+#include "store/files.hpp"
 #include "store/server.hpp"
 
 namespace tocsin::store {
@@ -22,13 +23,21 @@ class ServerCluster {
  public:
   static constexpr auto hang_limit = 120s;
 
-  ServerCluster(std::size_t count, std::string folder) : folder_(std::move(folder)) {
-    for (std::size_t index = 0; index < count; ++index) {
-      Node& node = nodes_.emplace_back(*this, index);
+  using RoomOf = std::function<RoomSettings(std::size_t index)>;
+
+  // A % in `folder` stands for the node.
+  ServerCluster(std::size_t count, const std::string& folder, const RoomOf& room_of = {}) {
+    for (std::size_t index = 0; index < count; ++index) nodes_.emplace_back(*this, index);
+    const std::lock_guard lock(mutex_);
+    for (Node& node : nodes_) {
       auto [mine, theirs] = board::Channel::make_pair();
       node.rank.emplace(std::move(mine));
-      node.server = start_server(node, node_at(index), count);
-      node.server->adopt_process({.node = node_at(index)}, std::move(theirs));
+      node.server = start_server(node, node_at(node.index), count, {},
+                                 room_of ? room_of(node.index) : RoomSettings{});
+      node.server->adopt_process({.node = node_at(node.index)}, std::move(theirs));
+      std::string own = folder;
+      if (own.ends_with('%')) own.replace(own.size() - 1, 1, std::to_string(node.index));
+      node.server->use_folder(own);
     }
   }
   ~ServerCluster() {
@@ -36,9 +45,7 @@ class ServerCluster {
   }
 
   [[nodiscard]] bool is_up(std::size_t index) const { return nodes_[index].server != nullptr; }
-  [[nodiscard]] Inventory inventory(std::size_t index) const {
-    return nodes_[index].server->inventory();
-  }
+  [[nodiscard]] ServerInterface& server(std::size_t index) const { return *nodes_[index].server; }
 
   void crash(std::size_t index) {
     std::unique_ptr<ServerInterface>
@@ -58,26 +65,38 @@ class ServerCluster {
       ::shutdown(socket.get(), SHUT_RDWR);
   }
 
-  board::ChannelMessage<StoreResponse> ask(std::size_t index,
-                                           decltype(StoreRequest::operation) operation,
-                                           std::span<const int> files = {}) {
-    board::Channel& rank = *nodes_[index].rank;
-    rank.send(wire::encode(StoreRequest{1, node_at(index), folder_, std::move(operation)}), files);
-    for (;;) {
-      if (auto received = rank.receive()) {
-        return {*wire::decode<StoreResponse>(received->message), std::move(received->descriptors)};
-      }
-      pollfd readable{.fd = rank.descriptor(), .events = POLLIN};
+  Reply ask(std::size_t index, Operation operation) {
+    return nodes_[index].rank->call(std::move(operation), [](int socket) {
+      pollfd readable{.fd = socket, .events = POLLIN};
       if (::poll(&readable, 1, hang_limit / 1ms) == 0) throw Error("the server does not answer");
-    }
+    });
   }
-  void keep(std::size_t index, const ShardKey& key, std::size_t size = 5000) {
-    Bytes block(size, static_cast<std::byte>(key.number));
-    const Descriptor file = encode_shard(key, node_at(index), {{key.number, block}});
-    ask(index, PutShard{}, std::array{file.get()});
+  // They differ in every word from those of any other shard.
+  static Bytes contents_of(const ShardKey& key, std::size_t size) {
+    std::vector<std::uint64_t> words(size / 8 + 1);
+    std::uint64_t word = std::mt19937_64(key.version.stamp << 24 | key.number)();
+    for (std::uint64_t& each : words) each = word = word * 6364136223846793005 + 1;
+    const ByteView bytes = std::as_bytes(std::span(words)).first(size);
+    return {bytes.begin(), bytes.end()};
   }
+  // Returns a descriptor that a real writer would have closed, with which to damage the shard.
+  Descriptor keep(std::size_t index, const ShardKey& key, std::size_t size = 5000) {
+    auto [response, file] = ask(index, Reserve{size});
+    if (!file) throw Error(response.failure_text);
+    append(file.get(), contents_of(key, size), "write a shard");
+    ask(index, Publish{response.ticket, key, size});
+    return std::move(file);
+  }
+  // Empty if the server has no such shard to give.
+  std::optional<Bytes> fetch(std::size_t index, const ShardKey& key, bool recheck = false) {
+    const auto [response, file] = ask(index, Fetch{key, recheck});
+    Bytes bytes(response.size);
+    if (!file || !read_at(file.get(), 0, bytes, "read a shard")) return std::nullopt;
+    return bytes;
+  }
+  Watermarks status(std::size_t index) { return ask(index, GetStatus{}).response.status; }
   VersionState await(std::size_t index, const Version& version, StorageLevel level) {
-    return ask(index, Await{version, level}).message.watermarks.state_of(version, level);
+    return ask(index, Await{version, level}).response.status.state_of(version, level);
   }
   [[nodiscard]] bool await_events(const std::string& state, std::size_t count) {
     std::unique_lock lock(mutex_);
@@ -99,6 +118,7 @@ class ServerCluster {
       other->adopt_connection(node_at(index), Descriptor(ends[1]), false);
     }
     void on_link_stalled(NodeId /*peer*/, Instant /*since*/) override {}
+    void print(std::string /*text*/) override {}
     void on_failure(const Error& error) override { throw error; }
     WaitRegistry& waits() override { return registry; }
     void log(LogEvent event) override {
@@ -110,11 +130,10 @@ class ServerCluster {
     ServerCluster& all;
     std::size_t index;
     WaitRegistry registry;
-    std::optional<board::Channel> rank;
+    std::optional<Client> rank;
     std::unique_ptr<ServerInterface> server;
   };
 
-  std::string folder_;
   std::mutex mutex_;
   std::condition_variable logged_;
   std::map<std::string, std::size_t> states_;

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 
 #include <fstream>
@@ -11,88 +12,275 @@ namespace tocsin::store {
 namespace {
 
 namespace fs = std::filesystem;
-using testing::Each;
-using testing::SizeIs;
+using testing::HasSubstr;
+using enum StorageLevel;
+using enum VersionState;
 
-class CheckpointServerTest : public testing::Test {
+enum class Kind : std::uint8_t { copied, coded };
+
+// Each test runs with small shards, which are copied, and with one large one, which has all coded.
+class CheckpointServerTest : public testing::TestWithParam<Kind> {
  protected:
   ~CheckpointServerTest() override { fs::remove_all(scratch_); }
 
   static Version version(std::uint32_t label, std::uint32_t shard_count) {
     return {.stamp = 1000 + label, .label = label, .shard_count = shard_count};
   }
-  // One shard on each node.
-  static void save(ServerCluster& servers, const Version& version, std::size_t size = 5000) {
-    for (std::uint32_t shard = 0; shard < version.shard_count; ++shard) {
-      servers.keep(shard, {version, shard}, size);
-    }
+  static std::size_t size_of(std::uint32_t number) {
+    if (GetParam() == Kind::copied) return number == 2 ? 0 : 5000 + 40'000 * (number % 5);
+    return number == 0 ? 4'200'000 : number * 370'001 % 1'500'000;
   }
-  static std::vector<int> replicas(ServerCluster& servers, std::size_t node_count,
-                                   const Version& version) {
-    std::vector<int> counts(version.shard_count);
-    for (std::size_t node = 0; node < node_count; ++node) {
-      if (!servers.is_up(node)) continue;
-      for (const InventoryEntry& held : servers.ask(node, ListMemory{}).message.entries) {
-        if (held.key.version == version) ++counts[held.key.number];
-      }
+  static std::vector<Descriptor> save(ServerCluster& servers, const Version& version,
+                                      std::uint32_t per_node = 1) {
+    std::vector<Descriptor> files;
+    for (std::uint32_t shard = 0; shard < version.shard_count; ++shard) {
+      files.push_back(servers.keep(shard / per_node, {version, shard}, size_of(shard)));
     }
-    return counts;
+    return files;
+  }
+  static bool is_right(ServerCluster& servers, std::size_t node, const ShardKey& key,
+                       bool recheck = false) {
+    return servers.fetch(node, key, recheck) ==
+           ServerCluster::contents_of(key, size_of(key.number));
+  }
+  static bool has_all(ServerCluster& servers, std::size_t node, const Version& version) {
+    for (std::uint32_t shard = 0; shard < version.shard_count; ++shard) {
+      if (!is_right(servers, node, {version, shard})) return false;
+    }
+    return true;
+  }
+  static void damage(int file, off_t offset) {
+    char byte = 0;
+    ASSERT_EQ(::pread(file, &byte, 1, offset), 1);
+    byte ^= 4;
+    ASSERT_EQ(::pwrite(file, &byte, 1, offset), 1);
+  }
+  [[nodiscard]] Flush flush_to(const std::string& folder, const Version& saved) const {
+    ServerCluster servers(saved.shard_count, folder);
+    save(servers, saved);
+    EXPECT_EQ(servers.await(0, saved, disk), confirmed);
+    return servers.status(0).on_disk;
   }
 
   std::string scratch_ = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
   std::string folder_ = scratch_ + "/made/on/demand";
 };
 
-TEST_F(CheckpointServerTest, AConfirmedVersionHasThreeReplicasAndTheOldOneIsDropped) {
+INSTANTIATE_TEST_SUITE_P(, CheckpointServerTest, testing::Values(Kind::copied, Kind::coded),
+                         [](const auto& test) {
+                           return test.param == Kind::coded ? "Coded" : "Copied";
+                         });
+
+TEST_P(CheckpointServerTest, AConfirmedVersionDisplacesTheOneBefore) {
   ServerCluster servers(12, "");
-  for (std::uint32_t label = 1; label <= 2; ++label) {
+  for (std::uint32_t label = 1; label <= 3; ++label) {
     save(servers, version(label, 12));
-    ASSERT_EQ(servers.await(11, version(label, 12), StorageLevel::memory), VersionState::confirmed);
-    EXPECT_THAT(replicas(servers, 12, version(label, 12)), Each(3));
+    for (std::size_t node = 0; node < 12; ++node) {
+      ASSERT_EQ(servers.await(node, version(label, 12), memory), confirmed);
+    }
   }
-  EXPECT_THAT(replicas(servers, 12, version(1, 12)), Each(0));
+  EXPECT_EQ(servers.status(0).committed.is_coded, GetParam() == Kind::coded);
+  for (std::size_t node = 0; node < 12; ++node) {
+    const auto shards = servers.ask(0, List{node_at(node)}).response.shards;
+    ASSERT_EQ(shards.size(), 1);
+    EXPECT_EQ(shards[0].key.version, version(3, 12));
+  }
+  EXPECT_TRUE(has_all(servers, 5, version(3, 12)));
 }
 
-TEST_F(CheckpointServerTest, AVersionThatLacksAShardDoesNotDisplaceTheOneBefore) {
+TEST_P(CheckpointServerTest, AVersionThatLacksAShardDoesNotDisplaceTheOneBefore) {
   ServerCluster servers(4, folder_);
   save(servers, version(1, 4));
   for (std::uint32_t shard = 0; shard < 3; ++shard) servers.keep(shard, {version(2, 4), shard});
-  ASSERT_EQ(servers.await(0, version(1, 4), StorageLevel::disk), VersionState::confirmed);
-  EXPECT_THAT(replicas(servers, 4, version(1, 4)), Each(3));
-  EXPECT_EQ(servers.ask(0, GetWatermarks{}).message.watermarks.committed, version(1, 4));
-}
-
-TEST_F(CheckpointServerTest, TheInventoryListsTheShardsFromTheCommittedVersionOn) {
-  ServerCluster servers(6, "");
-  EXPECT_EQ(servers.inventory(0), Inventory{});
-  for (std::uint32_t label = 1; label <= 2; ++label) {
-    for (std::uint32_t shard = 0; shard < 12; ++shard) {
-      servers.keep(shard / 2, {version(label, 12), shard});
-    }
-    ASSERT_EQ(servers.await(0, version(label, 12), StorageLevel::memory), VersionState::confirmed);
+  ASSERT_EQ(servers.await(0, version(1, 4), disk), confirmed);
+  for (std::size_t node = 0; node < 4; ++node) {
+    EXPECT_EQ(servers.ask(node, Settle{2000}).response.version, version(1, 4));
+    EXPECT_EQ(servers.ask(node, List{node_at(node)}).response.shards.size(), 1);
   }
-  servers.keep(0, {version(3, 12), 1});
-
-  const Stamp committed = version(2, 12).stamp;
-  const Inventory expected{
-      committed, 12, {{committed, 12, {{0, 1}, {4, 5}, {8, 9}}}, {committed + 1, 12, {{1, 1}}}}};
-  EXPECT_EQ(servers.inventory(0), expected);
+  servers.evict(0);
+  servers.evict(1);
+  EXPECT_TRUE(has_all(servers, 2, version(1, 4)));
 }
 
-TEST_F(CheckpointServerTest, ReplicasAreRebuiltAfterEachLossOfTwoNodes) {
+TEST_P(CheckpointServerTest, TheInventoryTellsWhatALossWouldCost) {
+  ServerCluster servers(6, "");
+  EXPECT_EQ(servers.server(0).inventory(), Inventory{});
+  save(servers, version(1, 12), 2);
+  ASSERT_EQ(servers.await(0, version(1, 12), memory), confirmed);
+  servers.keep(0, {version(2, 12), 1});
+
+  const Inventory inventory = servers.server(0).inventory();
+  EXPECT_EQ(inventory.committed.version(), version(1, 12));
+  EXPECT_EQ(inventory.shards, (ShardRanges{{0, 1}}));
+  EXPECT_FALSE(servers.server(0).would_lose_version(std::array{node_at(1), node_at(3)}));
+  EXPECT_TRUE(servers.server(0).would_lose_version(std::array{node_at(1), node_at(3), node_at(5)}));
+}
+
+// Node 6 is a spare, which holds only parity.
+TEST_P(CheckpointServerTest, EveryPairOfNodesMayBeLost) {
+  for (std::size_t first = 0; first < 7; ++first) {
+    for (std::size_t second = first + 1; second < 7; ++second) {
+      ServerCluster servers(7, "");
+      save(servers, version(1, 12), 2);
+      ASSERT_EQ(servers.await(0, version(1, 12), memory), confirmed);
+      servers.crash(second);
+      servers.evict(first);
+      servers.evict(second);
+      const std::size_t survivor = first > 0 ? 0 : second > 1 ? 1 : 2;
+      EXPECT_TRUE(has_all(servers, survivor, version(1, 12))) << first << " and " << second;
+    }
+  }
+}
+
+TEST_P(CheckpointServerTest, RedundancyIsRebuiltAfterEachLossOfTwoNodes) {
   ServerCluster servers(12, "");
   save(servers, version(1, 12));
-  ASSERT_EQ(servers.await(0, version(1, 12), StorageLevel::memory), VersionState::confirmed);
+  ASSERT_EQ(servers.await(0, version(1, 12), memory), confirmed);
   for (std::size_t round = 0; round < 4; ++round) {
     servers.crash(round + 4);  // It holds some of the same shards as the root, which crashes too.
     servers.evict(round);
     servers.evict(round + 4);
     ASSERT_TRUE(servers.await_events("copied_afresh", round + 1));
-    EXPECT_THAT(replicas(servers, 12, version(1, 12)), Each(3));
+  }
+  servers.crash(9);
+  servers.evict(8);
+  servers.evict(9);
+  EXPECT_TRUE(has_all(servers, 11, version(1, 12)));
+}
+
+TEST_P(CheckpointServerTest, ALossAtAnyMomentOfEncodingLeavesOneWholeVersion) {
+  std::mt19937 random(1);
+  for (std::size_t trial = 0; trial < 12; ++trial) {
+    ServerCluster servers(6, "");
+    save(servers, version(1, 6));
+    ASSERT_EQ(servers.await(0, version(1, 6), memory), confirmed);
+    save(servers, version(2, 6));
+    std::this_thread::sleep_for(random() % 6000 * 1us);
+    const bool was_confirmed = servers.status(5).in_memory.version == version(2, 6);
+    servers.evict(trial % 5);
+    const Response settled = servers.ask(5, Settle{2000}).response;
+    EXPECT_EQ(settled.failure_text, "");
+    EXPECT_GE(settled.version, version(was_confirmed ? 2 : 1, 6));
+    EXPECT_EQ(servers.ask((trial + 1) % 5, Settle{2000}).response.version, settled.version);
+    EXPECT_TRUE(has_all(servers, 5, settled.version));
   }
 }
 
-TEST_F(CheckpointServerTest, BrokenConnectionsLoseNothing) {
+TEST_P(CheckpointServerTest, ASecondLossAtAnyMomentOfARebuildLosesNothing) {
+  std::mt19937 random(1);
+  for (std::size_t trial = 0; trial < 12; ++trial) {
+    ServerCluster servers(6, "");
+    save(servers, version(1, 6));
+    ASSERT_EQ(servers.await(0, version(1, 6), memory), confirmed);
+    servers.evict(0);
+    std::this_thread::sleep_for(random() % 6000 * 1us);
+    servers.evict(1 + trial % 4);
+    EXPECT_TRUE(has_all(servers, 5, version(1, 6)));
+  }
+}
+
+TEST_P(CheckpointServerTest, LosingTooMuchIsAClearError) {
+  ServerCluster servers(6, "");
+  save(servers, version(1, 6));
+  ASSERT_EQ(servers.await(0, version(1, 6), memory), confirmed);
+  for (const std::size_t node : {0, 2, 4}) servers.crash(node);
+  for (const std::size_t node : {0, 2, 4}) servers.evict(node);
+  EXPECT_THAT(servers.ask(1, Settle{2000}).response.failure_text,
+              HasSubstr("checkpoint 1 is lost: 3 of its 6 shards"));
+  EXPECT_THAT(servers.ask(1, Fetch{{version(1, 6), 0}}).response.failure_text,
+              HasSubstr("shard 0 of checkpoint 1 has no good copy"));
+  EXPECT_TRUE(is_right(servers, 1, {version(1, 6), 3}));
+}
+
+TEST_P(CheckpointServerTest, ACorruptShardIsRebuiltEvenBesideALostNode) {
+  ServerCluster servers(6, "");
+  const auto files = save(servers, version(1, 6));
+  ASSERT_EQ(servers.await(0, version(1, 6), memory), confirmed);
+  damage(files[1].get(), 1000);
+  EXPECT_TRUE(is_right(servers, 1, {version(1, 6), 1}, true)) << "on its own node";
+  damage(files[4].get(), 1000);
+  EXPECT_TRUE(is_right(servers, 5, {version(1, 6), 4})) << "on another node";
+  ASSERT_TRUE(servers.await_events("bad_copy", 2));
+
+  ServerCluster others(6, "");
+  const auto other_files = save(others, version(1, 6));
+  ASSERT_EQ(others.await(0, version(1, 6), memory), confirmed);
+  for (off_t offset = 0; offset < std::ssize(ServerCluster::contents_of({}, size_of(3)));
+       offset += 4096) {
+    damage(other_files[3].get(), offset);
+  }
+  others.evict(0);
+  EXPECT_TRUE(has_all(others, 5, version(1, 6)));
+}
+
+TEST_P(CheckpointServerTest, AReaderCannotWriteAndItsBufferIsNotReused) {
+  ServerCluster servers(4, "");
+  save(servers, version(1, 4));
+  ASSERT_EQ(servers.await(0, version(1, 4), memory), confirmed);
+  const auto [response, file] = servers.ask(0, Fetch{{version(1, 4), 0}});
+  EXPECT_LT(::pwrite(file.get(), "x", 1, 0), 0);
+  EXPECT_FALSE(Mapping::shared(file.get(), 4096));
+  for (std::uint32_t label = 2; label <= 5; ++label) {
+    save(servers, version(label, 4));
+    ASSERT_EQ(servers.await(0, version(label, 4), memory), confirmed);
+  }
+  EXPECT_TRUE(is_intact(file.get(), response.size, response.checksum));
+}
+
+TEST_P(CheckpointServerTest, AWriterMayOutgrowItsReservation) {
+  ServerCluster servers(1, "");
+  const ShardKey key{version(1, 1), 0};
+  const auto [response, file] = servers.ask(0, Reserve{10});
+  append(file.get(), ServerCluster::contents_of(key, size_of(0)), "write a shard");
+  EXPECT_EQ(servers.ask(0, Publish{response.ticket, key, size_of(0)}).response.failure_text, "");
+  EXPECT_TRUE(is_right(servers, 0, key));
+}
+
+RoomSettings room_for_one_small_shard() { return {.memory_max = 8192, .spill_folder = ""}; }
+
+TEST_P(CheckpointServerTest, ANodeWithoutRoomForParityIsGoneRound) {
+  ServerCluster servers(6, "", [](std::size_t node) {
+    return node == 5 ? room_for_one_small_shard() : RoomSettings{};
+  });
+  const Version saved = version(1, 6);
+  for (std::uint32_t shard = 0; shard < 6; ++shard) {
+    servers.keep(shard, {saved, shard}, shard == 5 ? 5000 : size_of(shard));
+  }
+  ASSERT_EQ(servers.await(0, saved, memory), confirmed);
+  EXPECT_THAT(servers.status(0).committed.without_parity, testing::ElementsAre(node_at(5)));
+  servers.crash(5);
+  servers.evict(1);
+  servers.evict(5);
+  EXPECT_EQ(servers.fetch(0, {saved, 5}), ServerCluster::contents_of({saved, 5}, 5000));
+  EXPECT_TRUE(is_right(servers, 0, {saved, 1}));
+}
+
+TEST_P(CheckpointServerTest, WithTooFewNodesThatHaveRoomTheVersionFailsAndSaysWhy) {
+  ServerCluster servers(3, "", [](std::size_t node) {
+    return node == 2 ? room_for_one_small_shard() : RoomSettings{};
+  });
+  EXPECT_THAT(servers.ask(2, Reserve{1 << 20}).response.failure_text,
+              HasSubstr("node 2 has no room for 2 MiB more"));
+  save(servers, version(1, 2));
+  ASSERT_EQ(servers.await(0, version(1, 2), memory), failed);
+  EXPECT_THAT(servers.status(0).failure_of(version(1, 2)),
+              HasSubstr("--checkpoint-memory is 8 KiB"));
+}
+
+TEST_P(CheckpointServerTest, WhatDoesNotFitInMemoryGoesToDisk) {
+  ServerCluster servers(5, "", [&](std::size_t) { return RoomSettings{0, scratch_}; });
+  for (std::uint32_t label = 1; label <= 2; ++label) {
+    save(servers, version(label, 5));
+    ASSERT_EQ(servers.await(0, version(label, 5), memory), confirmed);
+  }
+  servers.crash(3);
+  servers.evict(0);
+  servers.evict(3);
+  EXPECT_TRUE(has_all(servers, 1, version(2, 5)));
+  EXPECT_TRUE(fs::is_empty(scratch_)) << "the files have no names";
+}
+
+TEST_P(CheckpointServerTest, BrokenConnectionsLoseNothing) {
   ServerCluster servers(5, "");
   std::jthread resetter([&](const std::stop_token& stop) {
     for (int resets = 0; resets < 300 && !stop.stop_requested(); ++resets) {
@@ -101,57 +289,75 @@ TEST_F(CheckpointServerTest, BrokenConnectionsLoseNothing) {
     }
   });
   for (std::uint32_t label = 1; label <= 20; ++label) {
-    save(servers, version(label, 5), 600'000);
-    ASSERT_EQ(servers.await(4, version(label, 5), StorageLevel::memory), VersionState::confirmed);
+    save(servers, version(label, 5));
+    ASSERT_EQ(servers.await(4, version(label, 5), memory), confirmed);
   }
+  servers.evict(0);
+  EXPECT_TRUE(has_all(servers, 4, version(20, 5)));
 }
 
-TEST_F(CheckpointServerTest, AFlushEndsWhicheverNodeDiesDuringIt) {
+TEST_P(CheckpointServerTest, AFlushEndsWhicheverNodeDiesDuringIt) {
   std::mt19937 random(1);
   for (std::uint32_t label = 1; label <= 20; ++label) {
     ServerCluster servers(10, folder_);
     save(servers, version(label, 10));
-    ASSERT_EQ(servers.await(9, version(label, 10), StorageLevel::memory), VersionState::confirmed);
+    ASSERT_EQ(servers.await(9, version(label, 10), memory), confirmed);
     std::this_thread::sleep_for(random() % 8000 * 1us);
     servers.evict(label % 3);
-    ASSERT_EQ(servers.await(9, version(label, 10), StorageLevel::disk), VersionState::confirmed);
+    ASSERT_EQ(servers.await(9, version(label, 10), disk), confirmed);
 
-    const Flush flush = servers.ask(9, GetWatermarks{}).message.watermarks.on_disk;
-    EXPECT_EQ(std::ranges::distance(fs::directory_iterator(folder_ + "/" + name_of(flush))), 31);
+    // Every node of the layout has a part there, and the commit record is one more.
+    const Watermarks status = servers.status(9);
+    EXPECT_EQ(
+        std::ranges::distance(fs::directory_iterator(folder_ + "/" + name_of(status.on_disk))),
+        10 - status.flushing.layout.view + 1);
   }
 }
 
-TEST_F(CheckpointServerTest, ANewJobReadsPastBadReplicas) {
+TEST_P(CheckpointServerTest, ANewJobReadsPastAnyTwoBadParts) {
+  static_cast<void>(flush_to(folder_, version(1, 6)));
+  const fs::path files = folder_ + "/" + name_of(flush_to(folder_, version(2, 6)));
+  fs::resize_file(files / "part-0", fs::file_size(files / "part-0") / 20);
+  fs::copy_file(files / "part-1", files / "part-4", fs::copy_options::overwrite_existing);
+
+  for (const std::size_t nodes : {1, 4, 9}) {
+    const std::string copy = scratch_ + "/" + std::to_string(nodes);
+    fs::copy(folder_, copy, fs::copy_options::recursive);
+    ServerCluster servers(nodes, copy);
+    ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, version(2, 6));
+    EXPECT_TRUE(has_all(servers, nodes - 1, version(2, 6)));
+    EXPECT_TRUE(servers.await_events("bad_copy", 2));
+    EXPECT_EQ(servers.await(0, version(2, 6), memory), confirmed);
+  }
+}
+
+TEST_P(CheckpointServerTest, ANewJobRebuildsTwoLostDisksFromTheOthers) {
+  static_cast<void>(flush_to(scratch_ + "/disk%", version(1, 6)));
+  fs::remove_all(scratch_ + "/disk0");
+  fs::remove_all(scratch_ + "/disk2");
+  fs::copy(scratch_ + "/disk1", scratch_ + "/fewer1", fs::copy_options::recursive);
   {
-    ServerCluster servers(3, folder_);
-    for (std::uint32_t label = 1; label <= 2; ++label) {
-      save(servers, version(label, 3));
-      ASSERT_EQ(servers.await(0, version(label, 3), StorageLevel::disk), VersionState::confirmed);
-    }
+    ServerCluster servers(6, scratch_ + "/disk%");
+    EXPECT_FALSE(servers.ask(0, Settle{2000}).response.version);
+    ASSERT_EQ(servers.ask(3, LoadFromDisk{1}).response.version, version(1, 6));
+    EXPECT_TRUE(has_all(servers, 5, version(1, 6)));
+    EXPECT_EQ(servers.await(0, version(1, 6), memory), confirmed);
   }
-  ServerCluster servers(1, folder_);
-  const auto flushes = servers.ask(0, ListDisk{}).message.flushes;
-  ASSERT_THAT(flushes, SizeIs(1));
-  EXPECT_TRUE(flushes[0].committed);
-
-  const fs::path files = folder_ + "/" + name_of(flushes[0].flush);
-  fs::resize_file(files / "part-1.copy-0", 100);
-  fs::copy_file(files / "part-0.copy-0", files / "part-1.copy-1",
-                fs::copy_options::overwrite_existing);
-  EXPECT_THAT(servers.ask(0, Load{flushes[0].flush, {0, 1, 2}}).message.entries, SizeIs(3));
-  EXPECT_TRUE(servers.await_events("bad_copy", 2));
+  ServerCluster servers(6, scratch_ + "/fewer%");
+  EXPECT_THAT(servers.ask(0, LoadFromDisk{1}).response.failure_text,
+              HasSubstr("checkpoint 1 is lost"));
 }
 
-TEST_F(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) {
+TEST_P(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) {
   std::ofstream(scratch_ + "/made") << "a file, in the way";
-  ServerCluster servers(3, folder_);
-  save(servers, version(1, 3));
-  EXPECT_EQ(servers.await(1, version(1, 3), StorageLevel::disk), VersionState::failed);
-  EXPECT_EQ(servers.await(1, version(1, 3), StorageLevel::memory), VersionState::confirmed);
+  ServerCluster servers(4, folder_);
+  save(servers, version(1, 4));
+  EXPECT_EQ(servers.await(1, version(1, 4), disk), failed);
+  EXPECT_EQ(servers.await(1, version(1, 4), memory), confirmed);
 
   fs::remove(scratch_ + "/made");
-  save(servers, version(2, 3));
-  EXPECT_EQ(servers.await(1, version(2, 3), StorageLevel::disk), VersionState::confirmed);
+  save(servers, version(2, 4));
+  EXPECT_EQ(servers.await(1, version(2, 4), disk), confirmed);
 }
 
 }  // namespace

@@ -46,7 +46,7 @@ class ViewConsensus {
   void on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated);
 
   void set_path_reports(std::vector<PathReport> paths) { health_.paths = std::move(paths); }
-  void set_inventory(Inventory inventory) { health_.inventory = std::move(inventory); }
+  void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
   void leave();
 
   // Returns what there is to send.

@@ -1,45 +1,36 @@
 #include "protocol/paths/checkpoint_guard.hpp"
 
-#include <algorithm>
-#include <cstdint>
-#include <map>
-#include <utility>
-
 namespace tocsin::protocol {
-namespace {
 
-// Whether the remaining nodes hold every shard of the committed version, or of a newer one.
-bool can_restore(const HealthReports& reports, const std::set<NodeId>& left_out) {
-  std::uint64_t confirmed = 0;
-  for (const auto& [node, report] : reports) {
-    confirmed = std::max(confirmed, report.inventory.committed);
-  }
-  if (confirmed == 0) return true;
-
-  std::map<std::uint64_t, Inventory::Entry> versions;
-  for (const auto& [node, report] : reports) {
-    if (left_out.contains(node)) continue;
-    for (const Inventory::Entry& entry : report.inventory.versions) {
-      if (entry.version < confirmed) continue;
-      Inventory::Entry& merged = versions[entry.version];
-      merged.shard_count = entry.shard_count;
-      merged.shards = unite(std::move(merged.shards), entry.shards);
-    }
-  }
-  return std::ranges::any_of(versions, [](const auto& version) {
-    return covers(version.second.shards, version.second.shard_count);
-  });
-}
-
-}  // namespace
+using namespace checkpoints;
 
 bool might_lose_checkpoint(const HealthReports& reports, std::set<NodeId> also_evicted,
                            NodeId node) {
+  Layout committed;
+  for (const auto& [reporter, report] : reports) {
+    const Layout& known = report.inventory.committed;
+    if (known > committed && known.is_valid()) committed = known;
+  }
+  const ParitySets sets(committed);
+
   // A node that is known to hold nothing cannot take the last copy with it.
   const auto own = reports.find(node);
-  if (own != reports.end() && own->second.inventory.versions.empty()) return false;
+  if (own != reports.end() && own->second.inventory.shards.empty() &&
+      committed.owners.shards_of(node).empty() && sets.held_by(node).empty()) {
+    return false;
+  }
+
   also_evicted.insert(node);
-  return !can_restore(reports, also_evicted);
+  const auto remains = [&](NodeId other) {
+    return reports.contains(other) && !also_evicted.contains(other);
+  };
+  ShardRanges lost = sets.lost_shards(remains);
+  for (const auto& [reporter, report] : reports) {
+    if (remains(reporter) && report.inventory.committed.version() == committed.version()) {
+      lost = subtract(lost, report.inventory.shards);
+    }
+  }
+  return !lost.empty();
 }
 
 }  // namespace tocsin::protocol

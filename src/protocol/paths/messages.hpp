@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
-#include "base/inventory.hpp"
+#include "protocol/checkpoints/inventory.hpp"
 
 namespace tocsin::protocol {
 
@@ -85,7 +85,7 @@ struct PathReport {
 // One node's input to the decision to evict a node whose heartbeats still arrive.
 struct HealthReport {
   std::vector<PathReport> paths;  // Empty unless some are being tested.
-  Inventory inventory;
+  checkpoints::Inventory inventory;
 
   [[nodiscard]] bool has_bad_path() const {
     return std::ranges::any_of(paths, &PathReport::is_bad);

@@ -26,8 +26,8 @@ int injected_signal(const Options& options) {
   return signal;
 }
 
-// Moves a block to memory that cannot be read, so that the signal comes in the middle of the copy,
-// as it does on a node that has bad memory or none left.
+// Moves a block to memory whose last byte cannot be read, so that the signal comes in the middle of
+// the copy, as it does on a node that has bad memory or none left.
 void die_in_checkpoint(MPI_Comm comm, std::int64_t version, int id, int signal) {
   static int chosen;
   chosen = signal;
@@ -35,8 +35,12 @@ void die_in_checkpoint(MPI_Comm comm, std::int64_t version, int id, int signal) 
     std::signal(chosen, SIG_DFL);
     std::raise(chosen);
   });
-  void* memory = mmap(nullptr, size_of(id), PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-  tocsin_protect(id, memory, size_of(id));
+  constexpr int page = 4096;
+  const int readable = (size_of(id) / page + 1) * page;
+  auto* memory = static_cast<char*>(
+      mmap(nullptr, readable + page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+  mprotect(memory, readable, PROT_READ);
+  tocsin_protect(id, memory + readable + 1 - size_of(id), size_of(id));
   tocsin_checkpoint(comm, version);
   std::raise(signal);  // The call failed before the copy.
 }

@@ -27,11 +27,16 @@ class BadPort : public Scenario {
  protected:
   void block_tcp(NodeId node) { cluster.network().cut_off({node}, 1, {Kind::tcp}); }
 
-  // Of a committed version with two shards.
-  void hold(NodeId node, const ShardRanges& shards) {
-    cluster.machine(node).submit([shards](Node& self, Instant) {
-      self.set_inventory(
-          {.committed = 7, .versions = {{.version = 7, .shard_count = 2, .shards = shards}}});
+  // Of a committed version with two shards, whose owner and whose copies were on nodes that are
+  // gone.
+  void hold(NodeId node, const checkpoints::ShardRanges& shards) {
+    const std::size_t gone = std::ranges::size(cluster.machines());
+    const checkpoints::Layout layout{
+        .id = {.stamp = 1, .version = {.stamp = 7, .shard_count = 2}},
+        .node_count = static_cast<std::uint16_t>(3 * gone + 3),
+        .owners = checkpoints::Directory(checkpoints::ShardsByNode{{node_at(gone), {{0, 1}}}})};
+    cluster.machine(node).submit([layout, shards](Node& self, Instant) {
+      self.set_inventory({layout, shards});
     });
   }
 

@@ -1,0 +1,81 @@
+#include "protocol/checkpoints/adoption.hpp"
+
+#include <algorithm>
+#include <map>
+#include <set>
+
+namespace tocsin::checkpoints {
+namespace {
+
+// The number of shards on each live node that has room for more.
+using Loads = std::map<NodeId, std::uint64_t>;
+
+Loads loads_of(const RootStep& step, const Version& version) {
+  Loads loads;
+  for (const NodeId node : step.view.live()) loads.emplace_hint(loads.end(), node, 0);
+  for (const Holding& holding : step.job.held) {
+    if (holding.version != version) continue;
+    if (holding.refusal.empty()) {
+      loads[holding.node] = count_of(holding.shards);
+    } else {
+      loads.erase(holding.node);
+    }
+  }
+  return loads;
+}
+
+// A column goes where its ranks are likely to run next, so that their restore finds it there: to
+// its owner if that lives, else to the first spare, and else shard by shard to the least loaded.
+ShardsByNode choose_heirs(const Layout& layout, const ShardRanges& missing, const Loads& loads,
+                          bool is_of_this_job) {
+  std::set<std::pair<std::uint64_t, NodeId>> by_load;
+  for (const auto& [node, load] : loads) by_load.emplace(load, node);
+  ShardsByNode heirs;
+  const auto give = [&](const ShardRanges& shards) {
+    auto least = by_load.extract(by_load.begin());
+    auto& [load, node] = least.value();
+    heirs[node] = unite(std::move(heirs[node]), shards);
+    load += count_of(shards);
+    by_load.insert(std::move(least));
+  };
+  for (const auto& [owner, column] : layout.owners.by_node()) {
+    const ShardRanges shards = subtract(column, subtract(column, missing));
+    if (shards.empty()) continue;
+    if (is_of_this_job && loads.contains(owner)) {
+      heirs[owner] = unite(std::move(heirs[owner]), shards);
+    } else if (by_load.begin()->first == 0) {
+      give(shards);
+    } else {
+      for (const std::uint32_t number : numbers_in(shards)) give({{number, number}});
+    }
+  }
+  return heirs;
+}
+
+}  // namespace
+
+bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source) {
+  const Version& version = layout.version();
+  const ShardRanges missing =
+      subtract(all_shards(version.shard_count), step.job.shards_held(version));
+  if (missing.empty()) return true;
+  const Loads loads = loads_of(step, version);
+  if (loads.empty()) return false;
+
+  Adoption& adoption = step.watermarks.adoption;
+  const DecisionId newest = std::max(adoption.id, step.watermarks.loading.id);
+  if (adoption.id == newest && adoption.id.version == version &&
+      adoption.id.view == step.view.number() && adoption.source == source) {
+    if (step.job.failed_adoption == adoption.id) return false;
+    ShardRanges unassigned = missing;
+    for (const auto& [heir, shards] : adoption.heirs.by_node()) {
+      if (loads.contains(heir)) unassigned = subtract(unassigned, shards);
+    }
+    if (unassigned.empty()) return true;
+  }
+  adoption = {step.next_id(newest, version),
+              Directory(choose_heirs(layout, missing, loads, !source.layout.id)), source};
+  return true;
+}
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,13 @@
+// Chooses the nodes that rebuild the shards which no live node holds. They begin at the eviction,
+// and do not wait for the program to restore.
+#pragma once
+
+#include "protocol/checkpoints/root.hpp"
+
+namespace tocsin::checkpoints {
+
+// Sees to it that each missing shard of `layout` has an heir. `source` is empty for the committed
+// layout. Returns false if some shard cannot be rebuilt, or no node has room for it.
+bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source = {});
+
+}  // namespace tocsin::checkpoints

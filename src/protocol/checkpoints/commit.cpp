@@ -1,0 +1,64 @@
+#include "protocol/checkpoints/commit.hpp"
+
+#include "protocol/checkpoints/adoption.hpp"
+#include "protocol/checkpoints/memory_coordinator.hpp"
+
+namespace tocsin::checkpoints {
+
+void CommitProtocol::on_report(NodeId from, Report report) {
+  merge(std::exchange(report.watermarks, {}));
+  reports_[from] = std::move(report);
+}
+
+CommitProtocol::Effects CommitProtocol::step(Instant now, Stamp time_of_day, Progress own) {
+  Effects out;
+  // The servers of a job that takes no checkpoints never connect.
+  if (watermarks_ == Watermarks{} && own.held.empty() && reports_.empty()) return out;
+  // Nodes that have no rank learn from this that their reports are needed.
+  watermarks_.is_in_use = true;
+
+  own.committed = watermarks_.committed.id;
+  own.rollback = watermarks_.rollback.next;
+  Progress progress = subtree(std::move(own));
+  if (const auto parent = view_.parent(self_)) {
+    Report report{view_.number(), watermarks_, std::move(progress)};
+    if (report != last_report_) out.report.emplace(*parent, last_report_ = std::move(report));
+  } else if (progress.node_count == view_.live().size()) {
+    const Watermarks before = watermarks_;
+    RootStep root{now, time_of_day, view_, progress, watermarks_};
+    decide(root);
+    // A root without children gets no report to trigger the next step.
+    if (watermarks_ != before) root.wake_at(now);
+    out.events = std::move(root.events);
+    out.step_again = root.step_again;
+    out.work_of_job = progress.work;
+  }
+
+  if (view_.number() != last_sent_.first || watermarks_ != last_sent_.second) {
+    last_sent_ = {view_.number(), watermarks_};
+    out.send_watermarks_to = view_.children(self_);
+  }
+  return out;
+}
+
+Progress CommitProtocol::subtree(Progress own) const {
+  for (const NodeId child : view_.children(self_)) {
+    const auto found = reports_.find(child);
+    if (found != reports_.end() && found->second.view == view_.number()) {
+      own.add(found->second.progress);
+    }
+  }
+  return own;
+}
+
+void CommitProtocol::decide(RootStep& step) {
+  coordinate_memory(step);
+  if (watermarks_.is_searching()) {
+    searches_.step(step);
+  } else {
+    adopt_missing_shards(step, watermarks_.committed);
+  }
+  flushes_.step(step);
+}
+
+}  // namespace tocsin::checkpoints

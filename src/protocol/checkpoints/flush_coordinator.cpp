@@ -1,0 +1,130 @@
+#include "protocol/checkpoints/flush_coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+#include "protocol/checkpoints/memory_coordinator.hpp"
+
+namespace tocsin::checkpoints {
+namespace {
+
+// A pause follows each flush, and versions are skipped, so that even a slow disk is mostly idle.
+constexpr int pause_per_flush_time = 20;
+constexpr Duration pause_max = 60s;
+
+// A large checkpoint makes every disk slow. So a disk is left out only when it has taken this many
+// times as long as the others needed to cover every shard.
+constexpr int straggler_factor = 3;
+
+std::string name_disks(const std::vector<SlowDisk>& disks) {
+  const auto first = index_of(std::ranges::min(disks, {}, &SlowDisk::node).node);
+  if (disks.size() == 1) return fmt::format("the disk of node {}", first);
+  return fmt::format("the disks of node {} and {} more", first, disks.size() - 1);
+}
+
+}  // namespace
+
+void FlushCoordinator::step(RootStep& step) {
+  const std::vector<SlowDisk>& slow_disks = step.job.flush.slow_disks;
+  if (std::exchange(slow_disks_, slow_disks) != slow_disks) slow_disks_since_ = step.now;
+  if (began_) continue_flush(step);
+  if (!began_) begin_flush(step);
+}
+
+void FlushCoordinator::continue_flush(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  const FlushProgress& job = step.job.flush;
+  const auto [flush, layout] = watermarks.flushing;
+  if (layout.view != step.view.number()) return began_.reset();
+  if (job.flush != flush) return;
+
+  Duration taken = step.now - *began_;
+  if (!job.failure.empty()) {
+    // Nodes remove the folder only once they see this, so the errors that the removal causes cannot
+    // replace the original one.
+    watermarks.merge({.flush_failure = {flush, job.failure}});
+  } else if (!may_advance(step)) {
+    give_up_if_stalled(step);
+  } else if (job.stage == FlushStage::recorded) {
+    watermarks.on_disk = flush;
+    std::string cause = "every node has synced its file";
+    if (!job.slow_disks.empty()) {
+      cause = fmt::format("{} took too long, and the others have every shard",
+                          name_disks(job.slow_disks));
+      watermarks.degraded = {flush, cause};
+      taken = *time_to_cover_;
+    }
+    step.log(flush.version, "on_disk", std::move(cause));
+  } else {
+    watermarks.written = flush;
+  }
+
+  if (watermarks.flush_failure.flush == flush) {
+    step.log(flush.version, "failed", watermarks.flush_failure.reason);
+  } else if (watermarks.on_disk != flush) {
+    return;
+  }
+  pause_until_ = step.now + std::min(pause_max, taken * pause_per_flush_time);
+  began_.reset();
+}
+
+bool FlushCoordinator::may_advance(RootStep& step) {
+  const FlushProgress& job = step.job.flush;
+  const std::set<NodeId> written(job.written.begin(), job.written.end());
+  const bool is_covered = sets_->can_restore([&](NodeId node) { return written.contains(node); });
+  time_to_cover_ =
+      is_covered ? std::optional(time_to_cover_.value_or(step.now - *began_)) : std::nullopt;
+  if (job.stage == FlushStage::begun || !is_covered) return false;
+  if (job.slow_disks.empty()) return true;
+
+  const Instant deadline = *began_ + *time_to_cover_ * straggler_factor;
+  if (step.now < deadline) step.wake_at(deadline);
+  return step.now >= deadline;
+}
+
+// A disk that is slow but makes progress is waited for without limit.
+void FlushCoordinator::give_up_if_stalled(RootStep& step) {
+  const FlushProgress& job = step.job.flush;
+  if (job.stage == FlushStage::begun || time_to_cover_ || job.slow_disks.empty() ||
+      !std::ranges::all_of(job.slow_disks, &SlowDisk::is_stalled)) {
+    return;
+  }
+  const bool is_last = step.watermarks.last >= job.flush.version;
+  const Instant deadline = slow_disks_since_ + (is_last ? timeouts_.at_end() : timeouts_.outage);
+  if (step.now < deadline) return step.wake_at(deadline);
+  step.watermarks.merge(
+      {.flush_failure = {job.flush,
+                         fmt::format("{} did not answer for {} s", name_disks(job.slow_disks),
+                                     (step.now - slow_disks_since_ + timeouts_.slow) / 1s)}});
+}
+
+void FlushCoordinator::begin_flush(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  const Layout& layout = watermarks.committed;
+  const Version& version = layout.version();
+  const bool was_tried =
+      version <= std::max(watermarks.on_disk, watermarks.flush_failure.flush).version;
+  if (was_tried || watermarks.folder.empty()) return;
+  if (step.now < pause_until_ && watermarks.flush_requested < version) {
+    return step.wake_at(pause_until_);
+  }
+  if (!is_fully_redundant(step)) {
+    // What was lost with a node cannot be made again, so the flush cannot begin. Fail it, since a
+    // rank is waiting.
+    if (watermarks.memory_failure.flush.version >= version &&
+        watermarks.flush_requested == version) {
+      watermarks.merge({.flush_failure = {{version}, watermarks.memory_failure.reason}});
+    }
+    return;
+  }
+  watermarks.flushing = {{version, std::max(step.time_of_day, watermarks.flushing.flush.begun + 1)},
+                         layout.id};
+  began_ = step.now;
+  sets_.emplace(layout);
+  time_to_cover_.reset();
+}
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,36 @@
+#pragma once
+
+#include <optional>
+#include <vector>
+
+#include "protocol/checkpoints/disk_timeouts.hpp"
+#include "protocol/checkpoints/root.hpp"
+
+namespace tocsin::checkpoints {
+
+// The root's decisions about writing the committed version to disk. A flush needs every node except
+// those whose disks are slow. It can complete without them once every shard can be read or rebuilt
+// from what the others have written.
+class FlushCoordinator {
+ public:
+  explicit FlushCoordinator(const DiskTimeouts& timeouts) : timeouts_(timeouts) {}
+
+  void step(RootStep& step);
+
+ private:
+  void continue_flush(RootStep& step);
+  [[nodiscard]] bool may_advance(RootStep& step);
+  void give_up_if_stalled(RootStep& step);
+  void begin_flush(RootStep& step);
+
+  DiskTimeouts timeouts_;
+  std::optional<Instant> began_;
+  std::optional<ParitySets> sets_;  // Of the layout that is being flushed.
+  // How long this flush took to get enough onto the disks to restore every shard.
+  std::optional<Duration> time_to_cover_;
+  Instant pause_until_{};
+  std::vector<SlowDisk> slow_disks_;
+  Instant slow_disks_since_{};
+};
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,89 @@
+// Where the shards of a version lie, and where their redundancy does. Every node computes both from
+// a few words that the root has decided.
+//
+// Each shard has one owner. An owner's shards, end to end, are its column. A column is dealt in
+// blocks into lanes. A parity set is lanes of different nodes, and two more nodes that hold their P
+// and Q parity, as in RAID 6, so that any two of its nodes may be lost.
+//
+//   Layout   Parity sets                                              Redundancy
+//   coded    Nodes form groups of 10 to 19, or one smaller group.     2 / (group - 2)
+//            Each pair of neighbours in a group holds the parity of
+//            one lane of every other member.
+//   copied   Each column is a set of one lane, whose parity is two    2
+//            copies of it.
+//
+// A group takes every n-th node, and copies lie a third of the job apart, so that the nodes of one
+// rack share as few sets as they can.
+#pragma once
+
+#include <cstdint>
+#include <functional>
+#include <tuple>
+#include <vector>
+
+#include "protocol/checkpoints/directory.hpp"
+#include "protocol/checkpoints/version.hpp"
+
+namespace tocsin::checkpoints {
+
+inline constexpr std::size_t parity_count_max = 2;
+// A smaller group would be copies under another name.
+inline constexpr std::size_t coded_nodes_min = parity_count_max + 2;
+
+struct Layout {
+  DecisionId id;
+  std::uint16_t node_count = 0;
+  std::vector<NodeId> without_parity;  // Evicted nodes, and those that lack the memory. Sorted.
+  bool is_coded = false;
+  Directory owners;
+
+  [[nodiscard]] const Version& version() const { return id.version; }
+  // For one that came from a file or from another node.
+  [[nodiscard]] bool is_valid() const;
+
+  friend auto operator<=>(const Layout&, const Layout&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners);
+  }
+};
+
+// Blocks `index`, `index + count`, `index + 2 * count` and so on, of a node's column.
+struct Lane {
+  NodeId owner{};
+  std::uint32_t index = 0;
+  std::uint32_t count = 1;
+};
+
+struct ParitySet {
+  std::uint32_t number = 0;     // Tells it from the other sets whose parity a node holds.
+  std::vector<Lane> lanes;      // In the order of the ring, starting after the holders.
+  std::vector<NodeId> holders;  // Of P, and then of Q. Fewer in a job of one or two nodes.
+};
+
+using NodePredicate = std::function<bool(NodeId)>;
+
+// The parity sets of a layout.
+class ParitySets {
+ public:
+  explicit ParitySets(const Layout& layout);
+
+  // One for each lane of the owner's column, in order.
+  [[nodiscard]] std::vector<ParitySet> covering(NodeId owner) const;
+  [[nodiscard]] std::vector<ParitySet> held_by(NodeId holder) const;
+  // The shards that are neither on a node that `remains`, nor can be rebuilt from those.
+  [[nodiscard]] ShardRanges lost_shards(const NodePredicate& remains) const;
+  [[nodiscard]] bool can_restore(const NodePredicate& remains) const;
+
+ private:
+  [[nodiscard]] bool has_column(NodeId owner, const NodePredicate& remains) const;
+  [[nodiscard]] ParitySet copies_of(NodeId owner) const;
+  [[nodiscard]] std::vector<ParitySet> group_of(NodeId member) const;
+  [[nodiscard]] bool can_hold_parity(NodeId node) const;
+
+  std::size_t node_count_;
+  bool is_coded_;
+  ShardsByNode columns_;
+  std::vector<NodeId> holders_;  // The nodes that can hold parity. Sorted.
+};
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,132 @@
+#include "protocol/checkpoints/memory_coordinator.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <set>
+#include <utility>
+
+namespace tocsin::checkpoints {
+namespace {
+
+bool is_complete(const Progress& job, const Version& version) {
+  return job.shards_held(version) == all_shards(version.shard_count);
+}
+
+bool is_in_place(const RootStep& step, const Layout& layout) {
+  return layout.id && layout.id.view == step.view.number() && step.job.encoded == layout.id &&
+         choose_owners(step.job, layout.version(), layout.owners) == layout.owners;
+}
+
+void commit(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  const Layout& layout = watermarks.encoding;
+  if (layout.id == watermarks.committed.id || !is_in_place(step, layout)) return;
+  // A node that does not know of this rollback may still drop the version because of an earlier
+  // one.
+  const bool predates_rollback = layout.version().stamp < watermarks.rollback.next;
+  if (predates_rollback && !watermarks.is_rollback_settled()) return;
+  if (!watermarks.is_abandoned(layout.version())) watermarks.committed = layout;
+}
+
+void confirm(RootStep& step) {
+  const DecisionId& known_to_all = step.job.committed;
+  if (known_to_all <= step.watermarks.in_memory) return;
+  if (std::exchange(step.watermarks.in_memory, known_to_all).version == known_to_all.version) {
+    step.log(known_to_all.version, "copied_afresh", "what was lost with a node has been rebuilt");
+  } else {
+    step.log(known_to_all.version, "in_memory", "every shard has its copies or its parity");
+  }
+}
+
+// Returns false if too few nodes have room for the version's parity.
+bool lay_out(RootStep& step, const Version& version) {
+  Watermarks& watermarks = step.watermarks;
+  const Layout& previous =
+      watermarks.encoding.version() == version ? watermarks.encoding : watermarks.committed;
+  Layout layout{.id = watermarks.encoding.id,
+                .node_count = static_cast<std::uint16_t>(step.view.node_count()),
+                .without_parity = step.view.evicted(),
+                .owners = choose_owners(step.job, version, previous.owners)};
+  std::uint64_t bytes_max = 0;
+  const Holding* refusing = nullptr;
+  for (const Holding& holding : step.job.held) {
+    if (holding.version != version) continue;
+    bytes_max = std::max(bytes_max, holding.bytes);
+    if (holding.refusal.empty()) continue;
+    refusing = &holding;
+    layout.without_parity.push_back(holding.node);
+  }
+  std::ranges::sort(layout.without_parity);
+  if (layout.id.version == version && layout.id.view == step.view.number()) {
+    layout.is_coded = watermarks.encoding.is_coded;
+    if (layout == watermarks.encoding) return true;
+  }
+
+  const std::size_t holders = layout.node_count - layout.without_parity.size();
+  if (refusing != nullptr && holders < std::min(parity_count_max + 1, step.view.live().size())) {
+    if (watermarks.memory_failure.flush.version < version) {
+      watermarks.memory_failure = {{version}, refusing->refusal};
+      step.log(version, "failed", refusing->refusal);
+    }
+    return false;
+  }
+  layout.id = step.next_id(layout.id, version);
+  layout.is_coded = bytes_max > copied_bytes_max;
+  if (!layout.is_valid()) layout.is_coded = false;  // Too few nodes can hold parity.
+  if (refusing != nullptr) {
+    step.log(version, "rerouted",
+             fmt::format("other nodes take its share, since {}", refusing->refusal));
+  }
+  watermarks.encoding = std::move(layout);
+  return true;
+}
+
+}  // namespace
+
+Directory choose_owners(const Progress& job, const Version& version, const Directory& preferred) {
+  ShardsByNode owners;
+  ShardRanges owned;
+  const ShardsByNode wishes = preferred.by_node();
+  for (const Holding& holding : job.held) {
+    const auto wish = wishes.find(holding.node);
+    if (holding.version != version || wish == wishes.end()) continue;
+    const ShardRanges& kept = owners[holding.node] =
+        subtract(wish->second, subtract(wish->second, holding.shards));
+    owned.insert(owned.end(), kept.begin(), kept.end());
+  }
+  owned = unite(std::move(owned), {});
+  for (const Holding& holding : job.held) {
+    if (holding.version != version) continue;
+    const ShardRanges unowned = subtract(holding.shards, owned);
+    if (unowned.empty()) continue;
+    owned = unite(std::move(owned), unowned);
+    owners[holding.node] = unite(std::move(owners[holding.node]), unowned);
+  }
+  return Directory(owners);
+}
+
+bool is_fully_redundant(const RootStep& step) {
+  const Layout& committed = step.watermarks.committed;
+  return committed.id && committed.id.view == step.view.number() &&
+         choose_owners(step.job, committed.version(), committed.owners) == committed.owners;
+}
+
+void coordinate_memory(RootStep& step) {
+  Watermarks& watermarks = step.watermarks;
+  if (step.job.rollback == watermarks.rollback.next)
+    watermarks.rollback_settled = step.job.rollback;
+  confirm(step);
+  commit(step);
+
+  std::set<Version, std::greater<>> versions;
+  for (const Holding& holding : step.job.held) versions.insert(holding.version);
+  for (const Version& version : versions) {
+    if (version < watermarks.committed.version()) return;
+    if (watermarks.is_abandoned(version) || !is_complete(step.job, version)) continue;
+    if (version == watermarks.committed.version() && is_fully_redundant(step)) return;
+    if (lay_out(step, version)) return;
+  }
+}
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,27 @@
+// The root's decisions about versions in memory. One rule protects a new version, restores the
+// redundancy that a lost node took with it, and protects a version that was read from disk: the
+// newest version whose shards are all on live nodes gets a layout for the present view.
+#pragma once
+
+#include <cstdint>
+
+#include "protocol/checkpoints/root.hpp"
+
+namespace tocsin::checkpoints {
+
+// While no node holds more than this, a version is copied. Coding would save little memory, and a
+// lost node's shards would pass through a whole group instead of coming from one node.
+inline constexpr std::uint64_t copied_bytes_max = 4 << 20;
+
+// Commits and confirms layouts, and issues new ones.
+void coordinate_memory(RootStep& step);
+
+// Gives each shard of `version` to one of the nodes that hold it; to the same as `preferred` does,
+// where it can.
+[[nodiscard]] Directory choose_owners(const Progress& job, const Version& version,
+                                      const Directory& preferred = {});
+
+// Whether the committed layout spans the present view, with all its shards and parity in place.
+[[nodiscard]] bool is_fully_redundant(const RootStep& step);
+
+}  // namespace tocsin::checkpoints

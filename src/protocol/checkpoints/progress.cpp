@@ -1,0 +1,76 @@
+#include "protocol/checkpoints/progress.hpp"
+
+#include <algorithm>
+#include <utility>
+
+namespace tocsin::checkpoints {
+namespace {
+
+template <typename Item>
+void concatenate(std::vector<Item>& items, const std::vector<Item>& more) {
+  items.insert(items.end(), more.begin(), more.end());
+}
+
+bool is_within(const ShardRanges& ranges, std::uint32_t limit) {
+  std::uint64_t next = 0;
+  return std::ranges::all_of(ranges, [&](ShardRange range) {
+    return range.first >= std::exchange(next, range.last + std::uint64_t{2}) &&
+           range.first <= range.last && range.last < limit;
+  });
+}
+
+}  // namespace
+
+void FlushProgress::add(const FlushProgress& other) {
+  concatenate(slow_disks, other.slow_disks);
+  if (flush != other.flush) {
+    stage = FlushStage::begun;
+    return;
+  }
+  stage = std::min(stage, other.stage);
+  concatenate(written, other.written);
+  if (failure.empty()) failure = other.failure;
+}
+
+void FlushProgress::exempt(const SlowDisk& disk) {
+  slow_disks = {disk};
+  stage = FlushStage::recorded;
+  written.clear();
+}
+
+void Progress::add(const Progress& other) {
+  node_count += other.node_count;
+  concatenate(held, other.held);
+  encoded = std::min(encoded, other.encoded);
+  committed = std::min(committed, other.committed);
+  rollback = std::min(rollback, other.rollback);
+  failed_adoption = std::max(failed_adoption, other.failed_adoption);
+  flush.add(other.flush);
+  concatenate(disks, other.disks);
+  loaded_layout = std::max(loaded_layout, other.loaded_layout);
+  work += other.work;
+}
+
+ShardRanges Progress::shards_held(const Version& version) const {
+  ShardRanges shards;
+  for (const Holding& holding : held) {
+    if (holding.version == version) concatenate(shards, holding.shards);
+  }
+  return unite(std::move(shards), {});
+}
+
+bool Report::is_valid() const {
+  const auto is_valid_holding = [](const Holding& holding) {
+    return holding.version.shard_count <= shard_count_max &&
+           is_within(holding.shards, holding.version.shard_count);
+  };
+  const auto is_valid_disk = [](const DiskReport& disk) {
+    return std::ranges::all_of(
+        disk.flushes, [](const FoundFlush& found) { return is_within(found.seats, UINT16_MAX); });
+  };
+  return watermarks.is_valid() && progress.loaded_layout.is_valid() &&
+         std::ranges::all_of(progress.held, is_valid_holding) &&
+         std::ranges::all_of(progress.disks, is_valid_disk);
+}
+
+}  // namespace tocsin::checkpoints

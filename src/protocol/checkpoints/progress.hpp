@@ -1,0 +1,130 @@
+// What a node reports to its parent: its own progress, added to that of its subtree.
+#pragma once
+
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/checkpoints/watermarks.hpp"
+
+namespace tocsin::checkpoints {
+
+// The shards of one version that one node holds.
+struct Holding {
+  Version version;
+  NodeId node{};
+  ShardRanges shards;
+  std::uint64_t bytes = 0;
+  std::string refusal;  // If set, why the node can take no more of this version.
+
+  friend bool operator==(const Holding&, const Holding&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.node, self.shards, self.bytes, self.refusal);
+  }
+};
+
+enum class FlushStage : std::uint8_t { begun, written, recorded };
+
+struct SlowDisk {
+  NodeId node{};
+  bool is_stalled = false;
+
+  friend bool operator==(const SlowDisk&, const SlowDisk&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.is_stalled); }
+};
+
+struct FlushProgress {
+  Flush flush;
+  FlushStage stage = FlushStage::begun;  // The minimum over the nodes.
+  std::vector<NodeId> written;           // The nodes whose files are synced.
+  std::string failure;                   // The first error of any of the nodes in this flush.
+  std::vector<SlowDisk> slow_disks;      // These nodes count for neither `stage` nor `written`.
+
+  void add(const FlushProgress& other);
+  // Marks one node's own progress as that of a slow disk, which the flush need not wait for.
+  void exempt(const SlowDisk& disk);
+
+  friend bool operator==(const FlushProgress&, const FlushProgress&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.flush, self.stage, self.written, self.failure, self.slow_disks);
+  }
+};
+
+struct FoundFlush {
+  Flush flush;
+  bool is_committed = false;
+  ShardRanges seats;  // The indices of the nodes whose files are there.
+
+  friend bool operator==(const FoundFlush&, const FoundFlush&) = default;
+  static auto fields(auto& self) { return std::tie(self.flush, self.is_committed, self.seats); }
+};
+
+// One node's part in a search of the disks.
+struct DiskReport {
+  NodeId node{};
+  Stamp listed = 0;  // The search for which it has listed its folder, or failed to.
+  std::vector<FoundFlush> flushes;
+  DecisionId loaded;          // The newest order that it has carried out.
+  std::vector<NodeId> seats;  // Those of that order whose index it could read.
+  std::string failure;        // Why it could not list or load, or has given up on a stall.
+  bool is_stalled = false;
+
+  friend bool operator==(const DiskReport&, const DiskReport&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.node, self.listed, self.flushes, self.loaded, self.seats, self.failure,
+                    self.is_stalled);
+  }
+};
+
+// The bytes that remain to be moved, for showing progress.
+struct Work {
+  std::uint64_t to_encode = 0;
+  std::uint64_t to_write = 0;
+  std::uint64_t to_restore = 0;  // From other nodes or from disk.
+
+  Work& operator+=(const Work& other) {
+    return *this = {to_encode + other.to_encode, to_write + other.to_write,
+                    to_restore + other.to_restore};
+  }
+  friend bool operator==(const Work&, const Work&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.to_encode, self.to_write, self.to_restore);
+  }
+};
+
+struct Progress {
+  std::uint32_t node_count = 1;
+  std::vector<Holding> held;
+  DecisionId encoded;          // The newest layout whose parity is complete; the minimum.
+  DecisionId committed;        // The minimum over the nodes.
+  Stamp rollback = 0;          // The minimum over the nodes.
+  DecisionId failed_adoption;  // One whose heir could not rebuild a shard; the maximum.
+  FlushProgress flush;
+  std::vector<DiskReport> disks;  // Only during a search.
+  Layout loaded_layout;           // That of the flush which is being read.
+  Work work;
+
+  void add(const Progress& other);
+  [[nodiscard]] ShardRanges shards_held(const Version& version) const;
+
+  friend bool operator==(const Progress&, const Progress&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
+                    self.failed_adoption, self.flush, self.disks, self.loaded_layout, self.work);
+  }
+};
+
+struct Report {
+  std::uint32_t view = 0;
+  Watermarks watermarks;
+  Progress progress;
+
+  // For one that came from another node.
+  [[nodiscard]] bool is_valid() const;
+
+  friend bool operator==(const Report&, const Report&) = default;
+  static auto fields(auto& self) { return std::tie(self.view, self.watermarks, self.progress); }
+};
+
+}  // namespace tocsin::checkpoints

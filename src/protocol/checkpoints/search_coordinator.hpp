@@ -1,0 +1,40 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+#include <string>
+
+#include "protocol/checkpoints/root.hpp"
+
+namespace tocsin::checkpoints {
+
+// The root's decisions in a search of the disks, which brings the newest version there into memory.
+//
+// Every node lists its folder. The root then takes the flushes from the newest down, and has each
+// seat read by one node that can see its file. So nobody needs to know whether the file system is
+// shared. If shards are missing after that, the nodes read their parity too, and heirs rebuild
+// them.
+class SearchCoordinator {
+ public:
+  void step(RootStep& step);
+
+ private:
+  enum class Outcome : std::uint8_t { pending, loaded, failed };
+
+  // What the root has tried, in one search and one view.
+  struct Attempts {
+    std::pair<Stamp, std::uint32_t> search_and_view;
+    DecisionId order;
+    std::map<Flush, std::set<NodeId>> failed;  // With the nodes that took part.
+    std::optional<std::uint32_t> lost_shards;  // Of the first flush that failed.
+    std::string failure;
+  };
+
+  [[nodiscard]] Outcome load(RootStep& step, const Flush& flush);
+  void order(RootStep& step, const Flush& flush, bool with_parity, std::vector<HostedSeat> seats);
+
+  Attempts attempts_;
+};
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/checkpoints/layout.hpp"
+
+namespace tocsin::checkpoints {
+
+enum class StorageLevel : std::uint8_t { memory, disk };
+
+enum class VersionState : std::uint8_t {
+  open,
+  confirmed,
+  failed,
+  superseded,  // A newer version is committed, or this one is abandoned. It will not be confirmed.
+};
+
+// A restore, which abandons every uncommitted version other than the restored one.
+struct Rollback {
+  Stamp next = 0;  // The first stamp of the versions saved after the restore.
+  Version restored;
+
+  friend auto operator<=>(const Rollback&, const Rollback&) = default;
+  static auto fields(auto& self) { return std::tie(self.next, self.restored); }
+};
+
+// A node's part in a layout is called its seat. A seat that is read back from disk may be hosted by
+// any node of the job that reads it.
+struct HostedSeat {
+  NodeId seat{};
+  NodeId host{};
+
+  friend auto operator<=>(const HostedSeat&, const HostedSeat&) = default;
+  static auto fields(auto& self) { return std::tie(self.seat, self.host); }
+};
+
+// A layout on disk, and the nodes that have read its seats.
+struct LoadedLayout {
+  Layout layout;
+  std::vector<HostedSeat> seats;
+
+  friend auto operator<=>(const LoadedLayout&, const LoadedLayout&) = default;
+  static auto fields(auto& self) { return std::tie(self.layout, self.seats); }
+};
+
+// Tells nodes to rebuild the shards that no live node holds.
+struct Adoption {
+  DecisionId id;
+  Directory heirs;
+  LoadedLayout source;  // Empty if the parity is that of the committed layout.
+
+  friend auto operator<=>(const Adoption&, const Adoption&) = default;
+  static auto fields(auto& self) { return std::tie(self.id, self.heirs, self.source); }
+};
+
+struct StartedFlush {
+  Flush flush;
+  DecisionId layout;  // The flush is abandoned if the view changes from this one's.
+
+  friend auto operator<=>(const StartedFlush&, const StartedFlush&) = default;
+  static auto fields(auto& self) { return std::tie(self.flush, self.layout); }
+};
+
+struct VersionFailure {
+  Flush flush;  // `begun` is 0 for a failure in memory.
+  std::string reason;
+
+  friend auto operator<=>(const VersionFailure&, const VersionFailure&) = default;
+  static auto fields(auto& self) { return std::tie(self.flush, self.reason); }
+};
+
+// A request to bring the newest version on the nodes' disks into memory.
+struct Search {
+  Stamp id = 0;
+  bool accepts_older = false;  // Than the newest that is known to have been committed.
+
+  friend auto operator<=>(const Search&, const Search&) = default;
+  static auto fields(auto& self) { return std::tie(self.id, self.accepts_older); }
+};
+
+// Tells nodes to read seats of a flush.
+struct LoadOrder {
+  DecisionId id;
+  Flush flush;
+  bool with_parity = false;
+  std::vector<HostedSeat> seats;
+
+  friend auto operator<=>(const LoadOrder&, const LoadOrder&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.flush, self.with_parity, self.seats);
+  }
+};
+
+struct SearchResult {
+  Stamp search = 0;
+  Version version;    // Empty if none could be loaded.
+  Directory holders;  // Of that version's shards, in memory.
+  Version lost;       // If none could: the newest that was ever committed, if there is one.
+  std::uint32_t lost_shards = 0;
+  std::string failure;     // A disk that may hold a newer version has failed, or memory ran out.
+  Stamp newest_stamp = 0;  // Of any version that was seen.
+
+  friend auto operator<=>(const SearchResult&, const SearchResult&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
+                    self.failure, self.newest_stamp);
+  }
+};
+
+// The progress of the job's checkpoints. Each watermark only advances, and records a fact that
+// stays true, so any two sets can be merged by taking maxima, whoever sent them and however late.
+struct Watermarks {
+  bool is_in_use = false;  // Some node has saved or searched.
+  Layout encoding;         // Nodes are to compute their parity in this layout.
+  // All its parity was computed. Older versions must not be restored.
+  Layout committed;
+  // Every node knew that this layout was committed. The program may be told, and older ones
+  // dropped.
+  DecisionId in_memory;
+  VersionFailure memory_failure;  // Too few nodes have room for its parity.
+  Adoption adoption;
+  Rollback rollback;
+  // Every node knew of that rollback. Its abandoned versions may be dropped.
+  Stamp rollback_settled = 0;
+
+  std::string folder;       // For nodes that have no rank to name the folder.
+  Version flush_requested;  // A rank is waiting for it to reach the disk.
+  Version last;             // The program has finished, and this is its last.
+  StartedFlush flushing;
+  Flush written;  // Enough of it was on disk. Nodes may add the commit record.
+  Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
+  VersionFailure degraded;       // It is on disk, but without the files of some nodes.
+  VersionFailure flush_failure;  // The root has aborted that flush.
+
+  Search search;
+  LoadOrder loading;
+  SearchResult search_result;
+
+  friend bool operator==(const Watermarks&, const Watermarks&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
+                    self.memory_failure, self.adoption, self.rollback, self.rollback_settled,
+                    self.folder, self.flush_requested, self.last, self.flushing, self.written,
+                    self.on_disk, self.degraded, self.flush_failure, self.search, self.loading,
+                    self.search_result);
+  }
+
+  // Such a version is not to be committed.
+  [[nodiscard]] bool is_abandoned(const Version& version) const;
+  [[nodiscard]] bool is_rollback_settled() const { return rollback_settled == rollback.next; }
+  [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
+  // Whether a node may drop its parity in this layout, which nobody will ask for any more.
+  [[nodiscard]] bool is_obsolete(const DecisionId& layout) const;
+
+  [[nodiscard]] VersionState state_of(const Version& version, StorageLevel level) const;
+  // The reason, for a version whose state is `failed`.
+  [[nodiscard]] const std::string& failure_of(const Version& version) const;
+
+  // For those that came from another node.
+  [[nodiscard]] bool is_valid() const;
+  void merge(const Watermarks& other);
+};
+
+}  // namespace tocsin::checkpoints

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+#include <span>
+
+#include "base/descriptor.hpp"
+#include "base/mapping.hpp"
+
+namespace tocsin::store {
+
+// A file without a name, in memory or on the node's own disk, that holds a shard or a parity. It is
+// mapped for as long as it lives, and all its pages are allocated, so no access to it can fail.
+//
+// Buffers are reused, so they cannot be sealed. Instead, the process that wrote one has given up
+// its descriptor before anyone reads; a reader gets a descriptor that cannot write, of a file whose
+// mode forbids opening another; and a buffer that any other process may still have open is never
+// reused.
+class Buffer {
+ public:
+  // It has no bytes until `follow_file`.
+  Buffer(Descriptor file, bool is_on_disk) : file_(std::move(file)), is_on_disk_(is_on_disk) {}
+
+  [[nodiscard]] std::span<std::byte> bytes() const { return mapping_.bytes(); }
+  [[nodiscard]] bool is_on_disk() const { return is_on_disk_; }
+  [[nodiscard]] bool is_reusable() const { return !is_lent_; }
+
+  // Both throw Error.
+  [[nodiscard]] Descriptor lend_for_writing();
+  [[nodiscard]] Descriptor lend_for_reading();
+  // The writer has closed its descriptor.
+  void take_back() { is_lent_ = false; }
+  // Maps the whole file, which a writer may have extended. Returns false if that fails.
+  [[nodiscard]] bool follow_file();
+
+ private:
+  Descriptor file_;
+  Mapping mapping_;
+  bool is_on_disk_;
+  std::atomic<bool> is_lent_ = false;
+};
+
+// The last one to go returns the buffer to its pool. That may happen on any thread.
+using BufferPointer = std::shared_ptr<Buffer>;
+
+}  // namespace tocsin::store

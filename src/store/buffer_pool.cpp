@@ -1,0 +1,189 @@
+#include "store/buffer_pool.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+#include <cstring>
+#include <map>
+#include <mutex>
+#include <vector>
+
+#include "store/files.hpp"
+#include "store/spare_memory.hpp"
+#include "store/spill_folder.hpp"
+#include "store/wording.hpp"
+
+namespace tocsin::store {
+namespace {
+
+constexpr std::uint64_t page_size = 4096;
+// Memory is allocated in steps of this size, and what is spare is read again before each, since
+// ranks and other agents allocate at the same time. A pool of this size is always allowed.
+constexpr std::uint64_t allocation_step = 16 << 20;
+constexpr int age_max = 2;
+constexpr std::uint64_t size_max = std::uint64_t{1} << 47;  // The address space of a process.
+
+// The slack lets a buffer be reused for a shard that has grown a little.
+std::uint64_t capacity_for(std::uint64_t size) {
+  return (size + size / 128 + page_size) / page_size * page_size;
+}
+
+bool allocate(int file, std::uint64_t offset, std::uint64_t size) {
+  int result = 0;
+  do {
+    result = ::fallocate(file, 0, static_cast<off_t>(offset), static_cast<off_t>(size));
+  } while (result < 0 && errno == EINTR);
+  return result == 0;
+}
+
+void map(Buffer& buffer) {
+  if (!buffer.follow_file())
+    throw NoRoom(fmt::format("{} (see `ulimit -v`)", std::strerror(errno)));
+}
+
+std::unique_ptr<Buffer> make_buffer(Descriptor file, bool is_on_disk) {
+  ::fchmod(file.get(), S_IRUSR);
+  auto buffer = std::make_unique<Buffer>(std::move(file), is_on_disk);
+  map(*buffer);
+  return buffer;
+}
+
+}  // namespace
+
+struct BufferPool::State {
+  struct Free {
+    std::unique_ptr<Buffer> buffer;
+    int age = 0;
+  };
+
+  std::unique_ptr<Buffer> reuse(std::uint64_t size);
+  std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
+  std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
+  std::unique_ptr<Buffer> make_on_disk(std::uint64_t capacity) const;
+  bool free_older_than(int age);
+  void give_back(std::unique_ptr<Buffer> buffer);
+
+  const RoomSettings settings;
+  std::mutex mutex;
+  std::multimap<std::uint64_t, Free> free;  // By capacity.
+  std::atomic<std::uint64_t> memory_used = 0;
+};
+
+BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
+
+BufferPointer BufferPool::take(std::uint64_t size, std::uint64_t headroom) const {
+  if (size > size_max) throw NoRoom("has no room for " + describe_size(size));
+  std::unique_ptr<Buffer> buffer = state_->reuse(size);
+  if (!buffer) buffer = state_->make(capacity_for(size), headroom);
+  return {buffer.release(),
+          [state = state_](Buffer* used) { state->give_back(std::unique_ptr<Buffer>(used)); }};
+}
+
+void BufferPool::account_for_growth(Buffer& buffer) const {
+  const std::uint64_t before = buffer.bytes().size();
+  map(buffer);
+  if (!buffer.is_on_disk()) state_->memory_used += buffer.bytes().size() - before;
+}
+
+void BufferPool::age() const {
+  state_->free_older_than(age_max - 1);
+  const std::lock_guard lock(state_->mutex);
+  for (auto& [capacity, entry] : state_->free) ++entry.age;
+}
+
+std::unique_ptr<Buffer> BufferPool::State::reuse(std::uint64_t size) {
+  const std::lock_guard lock(mutex);
+  const auto best = free.lower_bound(size);
+  if (best == free.end() || best->first > capacity_for(size + size / 4)) return nullptr;
+  return std::move(free.extract(best).mapped().buffer);
+}
+
+std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uint64_t headroom) {
+  {
+    // A shard that has outgrown its buffer would otherwise raise the peak by a whole version.
+    const std::lock_guard lock(mutex);
+    const auto larger = free.lower_bound(capacity);
+    if (larger != free.begin() && std::prev(larger)->first > capacity / 2) {
+      memory_used -= free.extract(std::prev(larger)).key();
+    }
+  }
+  std::string memory_problem;
+  do {
+    try {
+      return make_in_memory(capacity, headroom);
+    } catch (const NoRoom& problem) {
+      memory_problem = problem.what();
+    }
+  } while (free_older_than(-1));
+  try {
+    return make_on_disk(capacity);
+  } catch (const NoRoom& disk_problem) {
+    if (headroom > 0) return make(capacity, 0);
+    throw NoRoom(fmt::format(
+        "has no room for {} more, beside the {} that it holds. In memory: {}. "
+        "On disk: {}",
+        describe_size(capacity), describe_size(memory_used), memory_problem, disk_problem.what()));
+  }
+}
+
+std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity,
+                                                          std::uint64_t headroom) {
+  if (capacity > settings.memory_max - std::min(settings.memory_max, memory_used.load())) {
+    throw NoRoom("--checkpoint-memory is " + describe_size(settings.memory_max));
+  }
+  Descriptor file = make_memory_file();
+  for (std::uint64_t offset = 0; offset < capacity; offset += allocation_step) {
+    if (memory_used + capacity > allocation_step) {
+      const auto spare = static_cast<std::uint64_t>(std::max<std::int64_t>(spare_memory(), 0));
+      if (spare < capacity - offset + headroom) {
+        throw NoRoom(fmt::format("only {} can be spared", describe_size(spare + offset)));
+      }
+    }
+    if (!allocate(file.get(), offset, std::min(allocation_step, capacity - offset))) {
+      throw NoRoom(fmt::format("{} (see `ulimit -f`)", std::strerror(errno)));
+    }
+  }
+  checked(::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL), "seal a checkpoint");
+  auto buffer = make_buffer(std::move(file), false);
+  memory_used += capacity;
+  return buffer;
+}
+
+std::unique_ptr<Buffer> BufferPool::State::make_on_disk(std::uint64_t capacity) const {
+  const std::string folder =
+      settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
+  if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
+  Descriptor file(::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  if (!file || !allocate(file.get(), 0, capacity)) {
+    throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
+  }
+  return make_buffer(std::move(file), true);
+}
+
+// Returns whether any memory was freed.
+bool BufferPool::State::free_older_than(int age) {
+  const std::lock_guard lock(mutex);
+  const std::uint64_t before = memory_used;
+  std::erase_if(free, [&](const auto& entry) {
+    if (entry.second.age <= age) return false;
+    memory_used -= entry.first;
+    return true;
+  });
+  return memory_used < before;
+}
+
+void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {
+  const std::uint64_t capacity = buffer->bytes().size();
+  const std::lock_guard lock(mutex);
+  // The old contents of a buffer on disk would be read in, only to be overwritten.
+  if (buffer->is_on_disk()) return;
+  if (buffer->is_reusable()) {
+    free.emplace(capacity, Free{std::move(buffer)});
+  } else {
+    memory_used -= capacity;
+  }
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,52 @@
+// The geometry of columns and lanes, which protocol/checkpoints/layout.hpp introduces.
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <vector>
+
+#include "store/shard.hpp"
+
+namespace tocsin::store {
+
+// The unit of striping and of transfer. It stays in the cache between a socket and the arithmetic.
+inline constexpr std::uint64_t block_size = 128 << 10;
+
+// The shards of one column, in order. Every node that holds parity of the column keeps a copy.
+struct Manifest {
+  DecisionId layout;
+  NodeId owner{};
+  std::vector<ShardInfo> shards;
+
+  [[nodiscard]] std::uint64_t column_size() const {
+    std::uint64_t size = 0;
+    for (const ShardInfo& shard : shards) size += shard.size;
+    return size;
+  }
+  static auto fields(auto& self) { return std::tie(self.layout, self.owner, self.shards); }
+};
+
+[[nodiscard]] inline std::uint64_t lane_size(const Lane& lane, std::uint64_t column_size) {
+  const std::uint64_t round = lane.count * block_size;
+  const std::uint64_t rest = column_size % round;
+  return column_size / round * block_size +
+         std::min(block_size, rest - std::min(rest, lane.index * block_size));
+}
+
+[[nodiscard]] inline std::uint64_t offset_in_column(const Lane& lane, std::uint64_t lane_offset) {
+  return (lane_offset / block_size * lane.count + lane.index) * block_size +
+         lane_offset % block_size;
+}
+
+struct LanePosition {
+  std::size_t lane = 0;
+  std::uint64_t offset = 0;
+};
+
+[[nodiscard]] inline LanePosition position_in_lanes(std::size_t lane_count,
+                                                    std::uint64_t column_offset) {
+  const std::uint64_t block = column_offset / block_size;
+  return {block % lane_count, block / lane_count * block_size + column_offset % block_size};
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,185 @@
+#include "store/holdings.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "store/erasure_code.hpp"
+
+namespace tocsin::store {
+namespace {
+
+// What lies beyond the end of `source` counts as zeros.
+void add_from(ByteView source, std::uint64_t offset, std::uint8_t weight,
+              std::span<std::byte> sum) {
+  if (offset >= source.size()) return;
+  multiply_add(sum, weight, source.subspan(offset, std::min(sum.size(), source.size() - offset)));
+}
+
+}  // namespace
+
+const Manifest* Seat::manifest_of(NodeId owner) const {
+  const auto found = std::ranges::find(manifests, owner, &Manifest::owner);
+  return found == manifests.end() ? nullptr : &*found;
+}
+
+void Holdings::add(Shard shard) {
+  const ShardKey key = shard.info.key;
+  shards_.try_emplace(key, std::move(shard));
+}
+
+void Holdings::add_loaded(Seat seat) {
+  const std::pair key(seat.layout.id, seat.node);
+  loaded_seats_[key] = std::move(seat);
+}
+
+const Shard* Holdings::find(const ShardKey& key) const {
+  const auto found = shards_.find(key);
+  return found == shards_.end() ? nullptr : &found->second;
+}
+
+const Seat* Holdings::find(const DecisionId& layout, NodeId seat) const {
+  const auto loaded = loaded_seats_.find({layout, seat});
+  if (loaded != loaded_seats_.end()) return &loaded->second;
+  const auto own = seats_.find(layout);
+  return own != seats_.end() && seat == self_ ? &own->second : nullptr;
+}
+
+Seat& Holdings::own_seat(const DecisionId& layout) {
+  return seats_.try_emplace(layout, Seat{.node = self_}).first->second;
+}
+
+bool Holdings::drop_if_damaged(const ShardKey& key) {
+  const Shard* shard = find(key);
+  return shard != nullptr && !shard->is_intact() && shards_.erase(key) > 0;
+}
+
+void Holdings::drop_obsolete(const Watermarks& watermarks) {
+  const auto drop_versions = [this](const auto& is_dropped) {
+    std::erase_if(shards_, [&](const auto& entry) { return is_dropped(entry.first.version); });
+    std::erase_if(refusals_, [&](const auto& entry) { return is_dropped(entry.first); });
+  };
+  // Only once for each confirmation, because the program may load an older version afterwards.
+  if (std::exchange(oldest_, watermarks.in_memory.version) != watermarks.in_memory.version) {
+    drop_versions([this](const Version& version) { return version < oldest_; });
+  }
+  // A rollback that is still spreading may keep a version that the one before it abandoned.
+  if (watermarks.is_rollback_settled() &&
+      std::exchange(last_rollback_, watermarks.rollback.next) != watermarks.rollback.next) {
+    drop_versions([&](const Version& version) { return watermarks.is_abandoned(version); });
+  }
+  std::erase_if(seats_, [&](const auto& entry) { return watermarks.is_obsolete(entry.first); });
+  if (!watermarks.is_searching()) loaded_seats_.clear();
+}
+
+void Holdings::refuse(const Version& version, const std::string& reason) {
+  refusals_.try_emplace(version, fmt::format("node {} {}", index_of(self_), reason));
+}
+
+bool Holdings::add_term(const DecisionId& layout, const Term& term,
+                        std::span<std::byte> sum) const {
+  if (term.kind == Term::Kind::shard) {
+    const Shard* shard = find({layout.version, term.number});
+    if (shard != nullptr) add_from(shard->bytes(), term.offset, term.weight, sum);
+    return shard != nullptr;
+  }
+  const Seat* seat = find(layout, term.seat);
+  if (seat == nullptr) return false;
+  if (term.kind == Term::Kind::column) {
+    const Manifest* manifest = seat->manifest_of(term.seat);
+    return manifest != nullptr && add_column(*manifest, term, sum);
+  }
+  const auto parity = std::ranges::find(seat->parity, term.number, &Parity::set);
+  if (parity != seat->parity.end()) add_from(parity->bytes(), term.offset, term.weight, sum);
+  return parity != seat->parity.end();
+}
+
+bool Holdings::add_column(const Manifest& manifest, const Term& term,
+                          std::span<std::byte> sum) const {
+  std::uint64_t offset = term.offset;
+  for (const ShardInfo& info : manifest.shards) {
+    if (sum.empty()) break;
+    if (offset >= info.size) {
+      offset -= info.size;
+      continue;
+    }
+    const Shard* shard = find(info.key);
+    if (shard == nullptr) return false;
+    add_from(shard->bytes(), offset, term.weight, sum);
+    sum = sum.subspan(std::min(sum.size(), info.size - std::exchange(offset, 0)));
+  }
+  return true;
+}
+
+Description Holdings::describe(const Describe& question) const {
+  Description answer{.task = question.task};
+  if (!question.layout) {
+    if (const Shard* shard = find(question.key)) answer.info = shard->info;
+  } else if (const Seat* seat = find(question.layout, question.seat)) {
+    for (const Manifest& manifest : seat->manifests) {
+      std::uint64_t offset = 0;
+      for (const ShardInfo& info : manifest.shards) {
+        if (info.key == question.key) return {question.task, info, offset};
+        offset += info.size;
+      }
+    }
+  }
+  return answer;
+}
+
+std::vector<Holding> Holdings::report() const {
+  std::map<Version, Holding> by_version;
+  for (const auto& [key, shard] : shards_) {
+    Holding& holding = by_version[key.version];
+    append(holding.shards, {key.number, key.number});
+    holding.bytes += shard.info.size;
+  }
+  for (const auto& [version, reason] : refusals_) by_version[version].refusal = reason;
+  std::vector<Holding> held;
+  for (auto& [version, holding] : by_version) {
+    holding.version = version;
+    holding.node = self_;
+    held.push_back(std::move(holding));
+  }
+  return held;
+}
+
+ShardRanges Holdings::shards_of(const Version& version) const {
+  ShardRanges numbers;
+  for (const auto& [key, shard] : shards_) {
+    if (key.version == version) append(numbers, {key.number, key.number});
+  }
+  return numbers;
+}
+
+std::vector<ShardInfo> Holdings::list() const {
+  std::vector<ShardInfo> infos;
+  infos.reserve(shards_.size());
+  for (const auto& [key, shard] : shards_) infos.push_back(shard.info);
+  return infos;
+}
+
+std::vector<ShardInfo> Holdings::list_in_manifests(const DecisionId& layout,
+                                                   const ShardRanges& numbers) const {
+  std::vector<ShardInfo> infos;
+  const Seat* seat = find(layout, self_);
+  if (seat == nullptr) return infos;
+  for (const Manifest& manifest : seat->manifests) {
+    std::ranges::copy_if(manifest.shards, std::back_inserter(infos),
+                         [&](const ShardInfo& info) { return contains(numbers, info.key.number); });
+  }
+  return infos;
+}
+
+std::uint64_t Holdings::bytes_of(const Version& version) const {
+  std::uint64_t bytes = 0;
+  for (const auto& [key, shard] : shards_) bytes += key.version == version ? shard.info.size : 0;
+  return bytes;
+}
+
+bool Holdings::has_abandoned(const Watermarks& watermarks) const {
+  return std::ranges::any_of(
+      shards_, [&](const auto& entry) { return watermarks.is_abandoned(entry.first.version); });
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <functional>
+
+#include "base/event_loop.hpp"
+#include "store/frames.hpp"
+#include "store/messages.hpp"
+
+namespace tocsin::store {
+
+// Receives what one other checkpoint server's OutboundStream sends. A corrupted frame ends the
+// connection, and the sender repeats the frame on the next.
+class InboundStream {
+ public:
+  struct Handlers {
+    std::function<void(PeerMessage message, Bytes payload)> on_message;
+    std::function<void()> on_corruption;
+  };
+
+  InboundStream(EventLoop& loop, BlockPool& blocks, Handlers handlers)
+      : loop_(loop), blocks_(blocks), handlers_(std::move(handlers)), decoder_(blocks) {}
+  InboundStream(const InboundStream&) = delete;
+  InboundStream& operator=(const InboundStream&) = delete;
+
+  void adopt(Descriptor socket);
+
+ private:
+  // Returns false if the connection is unusable.
+  [[nodiscard]] bool receive();
+  void deliver(FrameDecoder::Frame frame);
+
+  EventLoop& loop_;
+  BlockPool& blocks_;
+  Handlers handlers_;
+  IoWatcher socket_;
+  FrameDecoder decoder_;
+  std::uint64_t frames_delivered_ = 0;
+};
+
+}  // namespace tocsin::store

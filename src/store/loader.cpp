@@ -1,0 +1,103 @@
+#include "store/loader.hpp"
+
+#include "store/part_format.hpp"
+
+namespace tocsin::store {
+
+void Loader::advance() {
+  const Watermarks& watermarks = context_.watermarks();
+  const bool is_new_order = std::exchange(order_, watermarks.loading.id) != watermarks.loading.id;
+  if (!watermarks.is_searching()) return;
+  if (std::exchange(search_, watermarks.search.id) != watermarks.search.id) list(search_);
+  if (is_new_order) load(watermarks.loading);
+}
+
+void Loader::report(Progress& progress) const {
+  if (!context_.watermarks().is_searching()) return;
+  DiskReport& report = progress.disks.emplace_back(report_);
+  report.is_stalled = disk_.slowness() && disk_.slowness()->is_stalled;
+  if (report.is_stalled) report.failure = disk_.outage();
+  progress.loaded_layout = layout_;
+}
+
+void Loader::list(Stamp search) {
+  report_.flushes.clear();
+  report_.failure.clear();
+  if (!disk_.has_folder()) {
+    report_.listed = search;
+    return;
+  }
+  disk_.cancel(list_task_);
+  const auto found = std::make_shared<std::vector<FoundFlush>>();
+  list_task_ = disk_.run(
+      "look for checkpoints in", [found](Disk::Access& access) { *found = access.folder.list(); },
+      [this, search, found](const std::string& failure) {
+        report_.listed = search;
+        report_.flushes = std::move(*found);
+        report_.failure = failure;
+      });
+}
+
+void Loader::load(const LoadOrder& order) {
+  disk_.cancel(load_task_);
+  report_.seats.clear();
+  layout_ = {};
+  std::vector<NodeId> seats;
+  for (const auto& [seat, host] : order.seats) {
+    if (host == context_.self) seats.push_back(seat);
+  }
+  if (seats.empty()) return;
+
+  // The task may outlive this object, so it uses `this` only in callbacks that it posts.
+  auto task = [this, id = order.id, flush = order.flush, with_parity = order.with_parity, seats,
+               buffers = context_.buffers,
+               held = context_.holdings.shards_of(order.flush.version)](Disk::Access& access) {
+    const DiskThread::Context& thread = access.thread;
+    for (const NodeId node : seats) {
+      const PartReader reader{
+          .read_at =
+              [&](std::uint64_t offset, std::span<std::byte> bytes) {
+                if (thread.stop_requested()) throw Error("the job is over");
+                access.folder.read_at(flush, node, offset, bytes);
+              },
+          .buffers = buffers,
+          .skipped = held,
+          .with_parity = with_parity,
+          .on_size =
+              [&](std::uint64_t size) { access.bytes_left = static_cast<std::int64_t>(size); },
+          .on_shard =
+              [&](Shard shard) {
+                thread.post([this, shard = std::move(shard)] { context_.holdings.add(shard); });
+              },
+          .on_damage =
+              [&](const std::string& problem) {
+                const std::string cause =
+                    access.folder.path_of(flush, node).string() + ": " + problem;
+                thread.post([this, flush, cause] { context_.log_bad_copy(flush.version, cause); });
+              }};
+      try {
+        if (auto seat = reader.read(flush, node)) {
+          thread.post([this, id, seat = std::move(*seat)] { on_seat(id, seat); });
+        }
+      } catch (const NoRoom& problem) {
+        const std::string reason = problem.what();
+        return thread.post(
+            [this, flush, reason] { context_.holdings.refuse(flush.version, reason); });
+      }
+    }
+  };
+  load_task_ = disk_.run("read a checkpoint from", std::move(task),
+                         [this, id = order.id](const std::string& failure) {
+                           report_.loaded = id;
+                           if (!failure.empty()) report_.failure = failure;
+                         });
+}
+
+void Loader::on_seat(const DecisionId& order, Seat seat) {
+  if (order != order_) return;
+  report_.seats.push_back(seat.node);
+  layout_ = seat.layout;
+  context_.holdings.add_loaded(std::move(seat));
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,34 @@
+#pragma once
+
+#include "store/disk.hpp"
+
+namespace tocsin::store {
+
+// Does this node's part in a search of the disks: lists its folder, and reads the seats that the
+// root gives it into the holdings.
+class Loader {
+ public:
+  Loader(const ServerContext& context, Disk& disk)
+      : context_(context), disk_(disk), report_{context.self} {}
+
+  // Starts what the watermarks require.
+  void advance();
+  // Fills in the fields that concern a search.
+  void report(Progress& progress) const;
+
+ private:
+  void list(Stamp search);
+  void load(const LoadOrder& order);
+  void on_seat(const DecisionId& order, Seat seat);
+
+  const ServerContext& context_;
+  Disk& disk_;
+  DiskReport report_;
+  Layout layout_;
+  Stamp search_ = 0;
+  DecisionId order_;
+  Disk::TaskId list_task_ = 0;
+  Disk::TaskId load_task_ = 0;
+};
+
+}  // namespace tocsin::store

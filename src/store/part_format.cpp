@@ -1,0 +1,115 @@
+#include "store/part_format.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <bit>
+
+#include "base/copy_bytes.hpp"
+
+namespace tocsin::store {
+namespace {
+
+constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '2'};
+constexpr std::uint64_t index_size_max = 1 << 30;
+
+static_assert(std::endian::native == std::endian::little);
+struct PartHeader {
+  std::array<char, 8> format;
+  std::uint64_t index_size;
+  std::uint64_t index_checksum;
+};
+
+struct PartIndex {
+  Flush flush;
+  Seat seat;
+  static auto fields(auto& self) { return std::tie(self.flush, self.seat); }
+};
+
+bool describes(const PartIndex& index, const Flush& flush, NodeId node) {
+  const Manifest* own = index.seat.manifest_of(node);
+  return index.flush == flush && index.seat.node == node && own != nullptr &&
+         index.seat.layout.version() == flush.version && index.seat.layout.is_valid() &&
+         std::ranges::all_of(own->shards, [&](const ShardInfo& info) {
+           return info.key.version == flush.version && info.key.number < flush.version.shard_count;
+         });
+}
+
+// Returns the seat, and the offset of its first shard.
+std::pair<Seat, std::uint64_t> read_head(const PartReader& reader, const Flush& flush,
+                                         NodeId node) {
+  PartHeader header{};
+  reader.read_at(0, std::as_writable_bytes(std::span(&header, 1)));
+  if (header.format != format) throw Error("it is damaged, or from another version of Tocsin");
+  if (header.index_size > index_size_max) throw Error("its index is damaged");
+  // The last byte first, so that a damaged size allocates nothing.
+  std::array<std::byte, 1> last{};
+  reader.read_at(sizeof header + header.index_size - 1, last);
+  Bytes encoded(header.index_size);
+  reader.read_at(sizeof header, encoded);
+  auto index =
+      checksum(encoded) == header.index_checksum ? wire::decode<PartIndex>(encoded) : std::nullopt;
+  if (!index) throw Error("its index is damaged");
+  if (!describes(*index, flush, node)) throw Error("it belongs to another checkpoint");
+  return {std::move(index->seat), sizeof header + encoded.size()};
+}
+
+}  // namespace
+
+Bytes encode_part_head(const Flush& flush, const Seat& seat) {
+  const Bytes index = wire::encode(PartIndex{flush, seat});
+  if (index.size() > index_size_max) throw Error("the index of the checkpoint is over 1 GiB");
+  const PartHeader header{format, index.size(), checksum(index)};
+  Bytes head(sizeof header + index.size());
+  copy_bytes(bytes_of(header), head.data());
+  copy_bytes(index, head.data() + sizeof header);
+  return head;
+}
+
+std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
+  Seat seat;
+  std::uint64_t offset = 0;
+  try {
+    std::tie(seat, offset) = read_head(*this, flush, node);
+  } catch (const Error& error) {
+    on_damage(error.what());
+    return std::nullopt;
+  }
+  if (!with_parity) seat.parity.clear();
+  const Manifest& own = *seat.manifest_of(node);
+  std::uint64_t wanted = 0;
+  for (const ShardInfo& info : own.shards)
+    wanted += contains(skipped, info.key.number) ? 0 : info.size;
+  for (const Parity& parity : seat.parity) wanted += parity.size;
+  on_size(wanted);
+
+  // The processes that will read the shards may not have their own memory yet.
+  const auto read_piece = [&](std::uint64_t size, std::uint64_t expected, const std::string& name) {
+    BufferPointer buffer = buffers.take(size, own.column_size());
+    try {
+      read_at(offset, buffer->bytes().first(size));
+      if (checksum(buffer->bytes().first(size)) == expected) return buffer;
+      on_damage(name + " is damaged");
+    } catch (const Error& error) {
+      on_damage(fmt::format("{}: {}", name, error.what()));
+    }
+    return BufferPointer();
+  };
+  for (const ShardInfo& info : own.shards) {
+    if (!contains(skipped, info.key.number)) {
+      Shard shard{info,
+                  read_piece(info.size, info.checksum, fmt::format("shard {}", info.key.number))};
+      if (shard.buffer) on_shard(std::move(shard));
+    }
+    offset += info.size;
+  }
+  for (Parity& parity : seat.parity) {
+    parity.buffer = read_piece(parity.size, parity.checksum, fmt::format("parity {}", parity.set));
+    offset += parity.size;
+  }
+  std::erase_if(seat.parity, [](const Parity& parity) { return !parity.buffer; });
+  return seat;
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,37 @@
+// The format of one node's file in a flush:
+//
+//   format (8 bytes), size of the index (8), checksum of the index (8), index, shards, parity
+//
+// The index names the flush and the seat, and has a checksum of each shard and each parity. So a
+// part that is damaged, truncated or from another version is detected, and what is intact in it is
+// used.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+
+#include "store/buffer_pool.hpp"
+#include "store/holdings.hpp"
+
+namespace tocsin::store {
+
+// Returns all that precedes the shards.
+[[nodiscard]] Bytes encode_part_head(const Flush& flush, const Seat& seat);
+
+struct PartReader {
+  // Fills the bytes from that offset of the file, or throws Error.
+  std::function<void(std::uint64_t offset, std::span<std::byte> bytes)> read_at;
+  const BufferPool& buffers;
+  ShardRanges skipped;  // Shards that the node has already.
+  bool with_parity = false;
+  std::function<void(std::uint64_t bytes)> on_size;  // How much is going to be read.
+  std::function<void(Shard shard)> on_shard;
+  std::function<void(std::string problem)> on_damage;
+
+  // Returns the seat, with the parity that is intact; or nothing, if the index is not. Throws
+  // NoRoom.
+  [[nodiscard]] std::optional<Seat> read(const Flush& flush, NodeId node) const;
+};
+
+}  // namespace tocsin::store

@@ -1,0 +1,47 @@
+#pragma once
+
+#include <deque>
+#include <functional>
+#include <map>
+
+#include "protocol/checkpoints/view.hpp"
+#include "store/inbound_stream.hpp"
+#include "store/outbound_stream.hpp"
+
+namespace tocsin::store {
+
+// The streams between this checkpoint server and the others, each made on first use.
+class Peers {
+ public:
+  using Receiver = std::function<void(NodeId from, PeerMessage message, Bytes payload)>;
+
+  Peers(NodeId self, const View& view, EventLoop& loop, AgentInterface& agent, BlockPool& blocks,
+        Receiver receiver);
+
+  // As Sender. A Report or Watermarks replaces the last one, if that is still waiting.
+  void send(NodeId to, PeerMessage message, Bytes payload);
+  // Withdraws what is waiting to be sent for the encoding of obsolete layouts.
+  void withdraw_obsolete(const Watermarks& watermarks);
+
+  void adopt_connection(NodeId peer, Descriptor socket, bool dialled);
+  void on_eviction(NodeId node);
+
+ private:
+  OutboundStream& outbound(NodeId peer);
+  void deliver_to_self();
+  void log_corruption(NodeId peer);
+
+  NodeId self_;
+  const View& view_;
+  EventLoop& loop_;
+  AgentInterface& agent_;
+  BlockPool& blocks_;
+  Receiver receiver_;
+  std::map<NodeId, OutboundStream> outbound_;
+  std::map<NodeId, InboundStream> inbound_;
+  std::map<NodeId, std::uint64_t> corrupted_frames_;
+  std::deque<std::pair<PeerMessage, Bytes>> to_self_;
+  Timer self_timer_{loop_, [this] { deliver_to_self(); }};
+};
+
+}  // namespace tocsin::store

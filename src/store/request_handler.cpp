@@ -1,0 +1,231 @@
+#include "store/request_handler.hpp"
+
+#include <fmt/format.h>
+
+#include "base/overloaded.hpp"
+#include "store/client.hpp"
+#include "store/wording.hpp"
+
+namespace tocsin::store {
+namespace {
+
+std::string describe_loss(const Version& version, std::uint64_t shards, std::string_view where) {
+  return fmt::format("checkpoint {} is lost: {} of its {} shards have no good copy {}",
+                     version.label, shards, version.shard_count, where);
+}
+
+}  // namespace
+
+void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
+  if (const auto* request = std::get_if<Reserve>(&operation)) {
+    respond(responder, reserve(requester, request->size));
+  } else if (auto* shard = std::get_if<Publish>(&operation)) {
+    respond(responder, publish(std::move(*shard)));
+  } else if (std::holds_alternative<StopWaiting>(operation)) {
+    waiting_.remove_if([&](const Pending& pending) { return pending.requester == requester; });
+  } else if (const auto* listing = std::get_if<List>(&operation);
+             listing != nullptr && listing->node != context_.self) {
+    if (!context_.view.is_live(listing->node)) return responder({});
+    context_.send(listing->node, ForwardedList{++last_id_, *listing}, {});
+    forwarded_.emplace(last_id_, Pending{requester, std::move(operation), std::move(responder)});
+  } else {
+    begin(operation);
+    waiting_.push_back({requester, std::move(operation), std::move(responder)});
+  }
+}
+
+void RequestHandler::advance() {
+  waiting_.remove_if([this](const Pending& pending) {
+    auto reply = answer(pending.operation);
+    if (reply) respond(pending.respond, std::move(*reply));
+    return reply.has_value();
+  });
+}
+
+void RequestHandler::on_close(ProcessId process) {
+  waiting_.remove_if([&](const Pending& pending) { return pending.requester == process; });
+  std::erase_if(reservations_,
+                [&](const auto& entry) { return entry.second.requester == process; });
+}
+
+void RequestHandler::on_forwarded(NodeId from, const ForwardedList& request) {
+  is_relied_on_ = true;
+  Response response = list(request.list);
+  response.request_id = request.id;
+  response.status = context_.watermarks();
+  context_.send(from, std::move(response), {});
+}
+
+void RequestHandler::on_response(Response response) {
+  if (auto entry = forwarded_.extract(response.request_id)) {
+    entry.mapped().respond({std::move(response)});
+  }
+}
+
+void RequestHandler::on_eviction(NodeId node) {
+  std::erase_if(forwarded_, [&](const auto& entry) {
+    const bool is_void = std::get<List>(entry.second.operation).node == node;
+    if (is_void) entry.second.respond({});
+    return is_void;
+  });
+}
+
+void RequestHandler::recheck(const Version& version) {
+  for (const std::uint32_t number : numbers_in(context_.holdings.shards_of(version))) {
+    recheck({version, number});
+  }
+}
+
+void RequestHandler::recheck(const ShardKey& key) {
+  if (!context_.holdings.drop_if_damaged(key)) return;
+  context_.log_bad_copy(key.version, fmt::format("shard {} is damaged in memory", key.number));
+}
+
+Reply RequestHandler::reserve(Requester requester, std::uint64_t size) {
+  try {
+    const BufferPointer buffer = context_.buffers.take(size);
+    Reply reply{{.ticket = ++last_id_}, buffer->lend_for_writing()};
+    reservations_.emplace(last_id_, Reservation{requester, buffer});
+    return reply;
+  } catch (const NoRoom& problem) {
+    return {
+        {.failure_text = fmt::format(
+             "node {} {}. Checkpoints need up to 2.5 times what a node's ranks save (6 times in "
+             "a job of under four nodes), and one rank saves {}. Give --checkpoint-spill a "
+             "folder on the node's own disk, raise --checkpoint-memory, or use more nodes",
+             index_of(context_.self), problem.what(), describe_size(size))}};
+  }
+}
+
+Reply RequestHandler::publish(Publish request) {
+  const auto entry = reservations_.extract(request.ticket);
+  const Version& version = request.key.version;
+  try {
+    if (entry && request.size > entry.mapped().buffer->bytes().size()) {
+      context_.buffers.account_for_growth(*entry.mapped().buffer);
+    }
+  } catch (const NoRoom& problem) {
+    return {{.failure_text = fmt::format("node {} cannot map a shard: {}", index_of(context_.self),
+                                         problem.what())}};
+  }
+  if (version.shard_count > shard_count_max) {
+    return {{.failure_text = fmt::format("a checkpoint has at most {} shards", shard_count_max)}};
+  }
+  if (!entry || request.size > entry.mapped().buffer->bytes().size() || !version ||
+      version.stamp > INT64_MAX || request.key.number >= version.shard_count) {
+    return {{.failure_text = "the shard does not match its reservation or its version"}};
+  }
+  Shard shard{{request.key, request.size, 0, std::move(request.summary)}, entry.mapped().buffer};
+  shard.buffer->take_back();
+  shard.info.checksum = checksum(shard.bytes());
+  // A process that was killed for a rollback may have its last request read after the rollback.
+  if (!context_.watermarks().is_abandoned(version)) context_.holdings.add(std::move(shard));
+  return {};
+}
+
+Response RequestHandler::list(const List& request) const {
+  if (request.absent.empty()) return {.shards = context_.holdings.list(), .lost = lost_shards()};
+  return {.shards = context_.holdings.list_in_manifests(context_.watermarks().committed.id,
+                                                        request.absent)};
+}
+
+void RequestHandler::begin(const Operation& operation) {
+  CommitProtocol& commit = context_.commit;
+  const Overloaded visitor{
+      [&](const UseFolder& request) {
+        // Other nodes may have other working directories. A node that has no rank yet must pick the
+        // folder that its ranks will use, so a name relative to this node's directory stays
+        // relative.
+        disk_.use_folder(
+            resolve_folder(request.as_given) == request.path ? request.as_given : request.path,
+            true);
+      },
+      [&](const Release& request) { reservations_.erase(request.ticket); },
+      [&](const Await& request) {
+        if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});
+        if (request.is_last) commit.merge({.last = request.version});
+      },
+      [&](const Abandon& request) { commit.merge({.rollback = request.rollback}); },
+      [&](const Settle& request) {
+        is_relied_on_ = true;
+        commit.merge({.rollback = {request.next}});
+      },
+      [&](const List&) { is_relied_on_ = true; },
+      [&](const LoadFromDisk& request) {
+        commit.merge({.search = {request.search, request.accepts_older}});
+      },
+      [&](const Fetch& request) {
+        if (request.recheck) recheck(request.key);
+        fetcher_.fetch(request.key, request.holders);
+      },
+      [](const auto&) {}};
+  std::visit(visitor, operation);
+}
+
+std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
+  const Watermarks& watermarks = context_.watermarks();
+  const auto status_if = [](bool is_ready) {
+    return is_ready ? std::optional(Reply{}) : std::nullopt;
+  };
+  const Overloaded visitor{
+      [&](const Await& request) {
+        return status_if(watermarks.state_of(request.version, request.level) != VersionState::open);
+      },
+      [&](const Abandon& request) {
+        return status_if(watermarks.rollback_settled >= request.rollback.next ||
+                         !context_.holdings.has_abandoned(watermarks));
+      },
+      [&](const Settle& request) { return answer_settle(request); },
+      [&](const List& request) { return std::optional(Reply{list(request)}); },
+      [&](const LoadFromDisk& request) { return answer_load(request); },
+      [&](const Fetch& request) { return answer_fetch(request); },
+      [&](const auto&) { return status_if(true); }};
+  return std::visit(visitor, operation);
+}
+
+std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const {
+  const Watermarks& watermarks = context_.watermarks();
+  if (watermarks.rollback_settled < request.next) return std::nullopt;
+  Response response{.version = watermarks.committed.version(), .lost = lost_shards()};
+  if (!response.lost.empty()) {
+    response.failure_text =
+        describe_loss(response.version, count_of(response.lost), "in the memory of a live node");
+  }
+  return Reply{std::move(response)};
+}
+
+std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) const {
+  const SearchResult& result = context_.watermarks().search_result;
+  if (result.search < request.search) return std::nullopt;
+  Response response{.failure_text = result.failure, .version = result.version};
+  if (result.lost && result.failure.empty()) {
+    response.failure_text =
+        describe_loss(result.lost, result.lost_shards, "in the memory of a live node, or on disk");
+  }
+  return Reply{std::move(response)};
+}
+
+std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
+  if (const Shard* shard = context_.holdings.find(request.key)) {
+    return Reply{{.size = shard->info.size, .checksum = shard->info.checksum},
+                 shard->buffer->lend_for_reading()};
+  }
+  if (fetcher_.is_fetching(request.key)) return std::nullopt;
+  return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
+}
+
+// Some of them may have been rebuilt elsewhere before their parity was lost.
+ShardRanges RequestHandler::lost_shards() const {
+  const Layout& committed = context_.watermarks().committed;
+  const ShardRanges failed = fetcher_.lost_shards(committed.version());
+  if (committed.id.view == context_.view.number()) return failed;
+  return unite(ParitySets(committed).lost_shards(std::bind_front(&View::is_live, &context_.view)),
+               failed);
+}
+
+void RequestHandler::respond(const Responder& responder, Reply reply) const {
+  reply.response.status = context_.watermarks();
+  responder(std::move(reply));
+}
+
+}  // namespace tocsin::store

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <atomic>
+#include <list>
+#include <map>
+#include <optional>
+
+#include "store/disk.hpp"
+#include "store/fetcher.hpp"
+
+namespace tocsin::store {
+
+// Carries out the requests of store/requests.hpp, and keeps those that cannot be answered yet.
+class RequestHandler {
+ public:
+  // Empty for the agent.
+  using Requester = std::optional<ProcessId>;
+  using Responder = std::function<void(Reply)>;
+
+  RequestHandler(const ServerContext& context, Fetcher& fetcher, Disk& disk)
+      : context_(context), fetcher_(fetcher), disk_(disk) {}
+
+  void handle(Requester requester, Operation operation, Responder respond);
+  // Answers those that can now be answered. Call it after any change.
+  void advance();
+  void on_close(ProcessId process);
+
+  void on_forwarded(NodeId from, const ForwardedList& request);
+  void on_response(Response response);
+  void on_eviction(NodeId node);
+  // Drops this node's damaged shards of that version.
+  void recheck(const Version& version);
+
+  // May be called from any thread.
+  [[nodiscard]] bool is_relied_on() const { return is_relied_on_; }
+
+ private:
+  struct Pending {
+    Requester requester;
+    Operation operation;
+    Responder respond;
+  };
+  struct Reservation {
+    Requester requester;
+    BufferPointer buffer;
+  };
+
+  [[nodiscard]] Reply reserve(Requester requester, std::uint64_t size);
+  [[nodiscard]] Reply publish(Publish request);
+  [[nodiscard]] Response list(const List& request) const;
+  void begin(const Operation& operation);
+  void recheck(const ShardKey& key);
+
+  // These are empty while the request has to wait.
+  [[nodiscard]] std::optional<Reply> answer(const Operation& operation) const;
+  [[nodiscard]] std::optional<Reply> answer_settle(const Settle& request) const;
+  [[nodiscard]] std::optional<Reply> answer_load(const LoadFromDisk& request) const;
+  [[nodiscard]] std::optional<Reply> answer_fetch(const Fetch& request) const;
+  [[nodiscard]] ShardRanges lost_shards() const;
+  void respond(const Responder& responder, Reply reply) const;
+
+  const ServerContext& context_;
+  Fetcher& fetcher_;
+  Disk& disk_;
+  std::list<Pending> waiting_;
+  std::map<std::uint64_t, Pending> forwarded_;
+  std::map<std::uint64_t, Reservation> reservations_;
+  std::uint64_t last_id_ = 0;
+  std::atomic<bool> is_relied_on_ = false;
+};
+
+}  // namespace tocsin::store

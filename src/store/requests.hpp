@@ -1,0 +1,136 @@
+// What a process, or the agent, may ask of its node's checkpoint server.
+//
+// To save:     Reserve, write the bytes, Publish. Await the version before reserving for the next.
+// To restore:  Settle, or else List, to choose a version; LoadFromDisk if there is none; Fetch.
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <variant>
+#include <vector>
+
+#include "store/shard.hpp"
+
+namespace tocsin::store {
+
+// Turns on flushing to disk.
+struct UseFolder {
+  std::string path;      // Absolute.
+  std::string as_given;  // As the program named it. Its directory may differ from the server's.
+  static auto fields(auto& self) { return std::tie(self.path, self.as_given); }
+};
+
+struct GetStatus {};
+
+// Answered with `ticket` and a writable file of at least that size, which holds old contents; or
+// with `failure_text` if the node has no room.
+struct Reserve {
+  std::uint64_t size = 0;
+  static auto fields(auto& self) { return std::tie(self.size); }
+};
+
+// The first `size` bytes of the reserved file become a shard. The writer must have unmapped and
+// closed the file. It may have extended it a little, since no room was checked for that. Answered
+// with `failure_text` if the shard was not taken.
+struct Publish {
+  std::uint64_t ticket = 0;
+  ShardKey key;
+  std::uint64_t size = 0;
+  Bytes summary;  // See ShardInfo.
+  static auto fields(auto& self) {
+    return std::tie(self.ticket, self.key, self.size, self.summary);
+  }
+};
+
+// Gives up a reservation. Closing the socket does that too.
+struct Release {
+  std::uint64_t ticket = 0;
+  static auto fields(auto& self) { return std::tie(self.ticket); }
+};
+
+// Answered once the status shows whether `version` reaches `level`.
+struct Await {
+  Version version;
+  StorageLevel level = StorageLevel::memory;
+  bool is_last = false;  // The program has finished, so a stalled disk is given less time.
+  static auto fields(auto& self) { return std::tie(self.version, self.level, self.is_last); }
+};
+
+// Precedes the first Reserve after a restore that List chose. Answered once this node holds no
+// abandoned version.
+struct Abandon {
+  Rollback rollback;
+  static auto fields(auto& self) { return std::tie(self.rollback); }
+};
+
+// Abandons every uncommitted version, all of whose stamps must be below `next`. Answered, once
+// every node knows that, with the committed `version`, and with `failure_text` too if it is lost.
+// That version stays the committed one until a newer is saved, so all nodes get the same answer.
+struct Settle {
+  Stamp next = 0;
+  static auto fields(auto& self) { return std::tie(self.next); }
+};
+
+// Answered with `shards` and `lost`, by that node. An evicted node's response is empty.
+struct List {
+  NodeId node{};
+  // If any, `shards` is what the node knows of these shards of the committed version, and not what
+  // it holds.
+  ShardRanges absent;
+  static auto fields(auto& self) { return std::tie(self.node, self.absent); }
+};
+
+// Answered with `version` once the newest on the nodes' disks is in memory, or else with
+// `failure_text` if there was one. `status.search_result` has the details.
+struct LoadFromDisk {
+  Stamp search = 0;  // The nodes that give the same stamp share one search.
+  bool accepts_older = false;
+  static auto fields(auto& self) { return std::tie(self.search, self.accepts_older); }
+};
+
+// Answered with `size`, `checksum` and a read-only file, or with `failure_text`. The reader
+// compares the checksum, and asks again with `recheck` if it differs.
+struct Fetch {
+  ShardKey key;
+  bool recheck = false;
+  std::vector<NodeId> holders;  // Needed only for a version that has no layout yet.
+  static auto fields(auto& self) { return std::tie(self.key, self.recheck, self.holders); }
+};
+
+// The process was interrupted, and no longer waits for its earlier requests. There is no response.
+struct StopWaiting {};
+
+using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
+                               Settle, List, LoadFromDisk, Fetch, StopWaiting>;
+
+struct Request {
+  std::uint64_t id = 0;
+  Operation operation;
+  static auto fields(auto& self) { return std::tie(self.id, self.operation); }
+};
+
+struct Response {
+  std::uint64_t request_id = 0;
+  Watermarks status;
+  std::string failure_text;
+  std::uint64_t ticket = 0;
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;
+  Version version;
+  std::vector<ShardInfo> shards;
+  ShardRanges lost;  // The shards of the committed version that cannot be rebuilt.
+
+  static auto fields(auto& self) {
+    return std::tie(self.request_id, self.status, self.failure_text, self.ticket, self.size,
+                    self.checksum, self.version, self.shards, self.lost);
+  }
+};
+
+struct Reply {
+  Response response;
+  Descriptor file;
+};
+
+}  // namespace tocsin::store

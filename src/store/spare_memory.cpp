@@ -1,0 +1,82 @@
+#include "store/spare_memory.hpp"
+
+#include <algorithm>
+#include <fstream>
+#include <limits>
+#include <optional>
+#include <string>
+
+namespace tocsin::store {
+namespace {
+
+namespace fs = std::filesystem;
+
+// The margin is for ranks that grow, and for the kernel's socket buffers and page tables.
+constexpr std::int64_t margin_divisor = 8;
+constexpr std::int64_t margin_max = std::int64_t{4} << 30;
+
+std::int64_t less_margin(std::int64_t available, std::int64_t limit) {
+  return available - std::min(limit / margin_divisor, margin_max);
+}
+
+// Empty if the file is missing, or says "max".
+std::optional<std::int64_t> read_number(const fs::path& path) {
+  std::int64_t number = 0;
+  return std::ifstream(path) >> number ? std::optional(number) : std::nullopt;
+}
+
+std::int64_t read_field(const fs::path& path, const std::string& name) {
+  std::ifstream file(path);
+  std::int64_t number = 0;
+  for (std::string key; file >> key >> number && key != name; number = 0) {
+    file.ignore(std::numeric_limits<std::streamsize>::max(), '\n');
+  }
+  return number;
+}
+
+struct CgroupFiles {
+  const char* mount;
+  const char* limit;
+  const char* usage;
+  const char* stat_prefix;
+};
+constexpr CgroupFiles cgroup_v1{"sys/fs/cgroup/memory", "memory.limit_in_bytes",
+                                "memory.usage_in_bytes", "total_"};
+constexpr CgroupFiles cgroup_v2{"sys/fs/cgroup", "memory.max", "memory.current", ""};
+
+std::int64_t spare_in_cgroup(const fs::path& root, const CgroupFiles& files, fs::path group) {
+  std::int64_t spare = INT64_MAX;
+  for (;; group = group.parent_path()) {
+    const fs::path folder = root / files.mount / group.relative_path();
+    const auto limit = read_number(folder / files.limit);
+    const auto usage = read_number(folder / files.usage);
+    if (limit && usage) {
+      // The kernel reclaims the page cache before it kills.
+      const std::string prefix = files.stat_prefix;
+      const std::int64_t cache = read_field(folder / "memory.stat", prefix + "active_file") +
+                                 read_field(folder / "memory.stat", prefix + "inactive_file");
+      spare = std::min(spare, less_margin(*limit - std::max(*usage - cache, 0L), *limit));
+    }
+    if (!group.has_relative_path()) return spare;
+  }
+}
+
+}  // namespace
+
+std::int64_t spare_memory(const fs::path& root) {
+  const fs::path machine = root / "proc/meminfo";
+  std::int64_t spare = less_margin(read_field(machine, "MemAvailable:") << 10,
+                                   read_field(machine, "MemTotal:") << 10);
+  // Each line is "number:controllers:path". Version 2 names no controller.
+  std::ifstream groups(root / "proc/self/cgroup");
+  for (std::string number, controllers, path; std::getline(groups, number, ':') &&
+                                              std::getline(groups, controllers, ':') &&
+                                              std::getline(groups, path);) {
+    if (!controllers.empty() && controllers.find("memory") == std::string::npos) continue;
+    spare =
+        std::min(spare, spare_in_cgroup(root, controllers.empty() ? cgroup_v2 : cgroup_v1, path));
+  }
+  return spare;
+}
+
+}  // namespace tocsin::store

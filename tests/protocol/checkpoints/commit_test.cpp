@@ -1,0 +1,132 @@
+#include "protocol/checkpoints/commit.hpp"
+
+#include <gtest/gtest.h>
+
+#include <array>
+
+namespace tocsin::checkpoints {
+namespace {
+
+using enum FlushStage;
+
+// Node 0 is the root, and the test reports for the others. Each of the first two owns a shard.
+template <std::size_t node_count>
+class CommitProtocolOf : public testing::Test {
+ protected:
+  static constexpr Version version{.stamp = 1000, .label = 1, .shard_count = 2};
+  using Nodes = std::array<Progress, node_count>;
+
+  void commit() {
+    for (int round = 0; round < 3; ++round) step(0s, {});
+    ASSERT_EQ(watermarks().committed.version(), version);
+  }
+  void begin_flush() {
+    commit_.merge({.folder = "checkpoints"});
+    commit();
+    ASSERT_TRUE(watermarks().flushing.flush);
+  }
+  // It fills in that each node holds its shard, and has done its part of the encoding.
+  void step(Duration time, Nodes nodes) {
+    for (std::uint32_t index = 0; index < node_count; ++index) {
+      Progress& node = nodes[index];
+      if (index < 2) node.held.push_back({version, node_at(index), {{index, index}}});
+      node.encoded = watermarks().encoding.id;
+      node.committed = watermarks().committed.id;
+      if (!node.flush.written.empty()) node.flush.written = {node_at(index)};
+      if (index > 0) commit_.on_report(node_at(index), {view_.number(), {}, node});
+    }
+    (void)commit_.step(Instant{} + time, 2000, nodes[0]);
+  }
+  [[nodiscard]] const Watermarks& watermarks() const { return commit_.watermarks(); }
+
+  [[nodiscard]] Progress at(FlushStage stage) const {
+    return {.flush = {watermarks().flushing.flush, stage, std::vector<NodeId>(stage != begun)}};
+  }
+  [[nodiscard]] Progress slow(std::size_t node, bool is_stalled = false) const {
+    Progress progress = at(begun);
+    progress.flush.exempt({node_at(node), is_stalled});
+    return progress;
+  }
+
+  View view_{node_count};
+  CommitProtocol commit_{NodeId{0}, view_};
+};
+using CommitProtocolOfThree = CommitProtocolOf<3>;
+using CommitProtocolOfFour = CommitProtocolOf<4>;
+
+// This happens after an eviction, if too few of the remaining nodes have room for parity.
+TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWhoseRedundancyCannotBeMadeAgain) {
+  commit();
+  view_.evict(NodeId{3});
+  commit_.merge({.folder = "checkpoints", .flush_requested = version});
+  const Progress full{.held = {{.version = version, .node = NodeId{2}, .refusal = "no memory"}}};
+  step(1s, {Progress{}, Progress{}, full});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::failed);
+  EXPECT_EQ(watermarks().flush_failure.reason, "no memory");
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::memory), VersionState::confirmed);
+}
+
+TEST_F(CommitProtocolOfThree, TheCauseOfAFailedFlushOutlastsItsConsequences) {
+  begin_flush();
+  Progress cause = at(begun);
+  cause.flush.failure = "node 1: no space";
+  Progress consequence = at(begun);
+  consequence.flush.failure = "node 2: no folder";
+  step(1s, {at(begun), cause, at(begun)});
+  step(2s, {consequence, cause, consequence});
+  EXPECT_EQ(watermarks().flush_failure.reason, cause.flush.failure);
+}
+
+TEST_F(CommitProtocolOfThree, ASlowDiskIsLeftOutOnlyWhenItIsFarBehindTheOthers) {
+  begin_flush();
+  step(10s, {slow(0), slow(1), slow(2)});
+  step(60s, {at(written), slow(1), slow(2)});
+  step(179s, {at(written), at(written), slow(2)});
+  EXPECT_FALSE(watermarks().written);
+
+  step(180s, {at(written), at(written), slow(2)});
+  EXPECT_TRUE(watermarks().written);
+  step(181s, {at(recorded), at(written), slow(2)});
+  EXPECT_FALSE(watermarks().on_disk);
+  step(182s, {at(recorded), at(recorded), slow(2)});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::confirmed);
+  EXPECT_EQ(watermarks().degraded.flush, watermarks().on_disk);
+}
+
+// Shard 0 is on nodes 0, 1 and 2.
+TEST_F(CommitProtocolOfFour, AShardThatIsOnNoDiskIsWaitedForWhileAnyMakesProgress) {
+  begin_flush();
+  for (const Duration time : {10s, 3600s}) {
+    step(time, {slow(0, true), slow(1), slow(2, true), at(written)});
+  }
+  for (const Duration time : {4000s, 4299s}) {
+    step(time, {slow(0, true), slow(1, true), slow(2, true), at(written)});
+  }
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::open);
+
+  step(4300s, {slow(0, true), slow(1, true), slow(2, true), at(written)});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::failed);
+  EXPECT_FALSE(watermarks().written);
+}
+
+TEST_F(CommitProtocolOfThree, AVersionThatARollbackAbandonedIsNotCommitted) {
+  const auto knows = [](Stamp rollback) { return Progress{.rollback = rollback}; };
+  step(0s, {});
+  commit_.merge({.rollback = {.next = 1500}});
+  step(0s, {knows(0), knows(1500), knows(0)});
+  EXPECT_EQ(watermarks().rollback_settled, 0);
+  step(1s, {knows(0), knows(1500), knows(1500)});
+  EXPECT_EQ(watermarks().rollback_settled, 1500);
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::memory), VersionState::superseded);
+  EXPECT_FALSE(watermarks().committed.id);
+
+  // A later rollback keeps it, but node 2 does not know that yet, and may still drop it.
+  commit_.merge({.rollback = {1600, version}});
+  step(2s, {knows(0), knows(1600), knows(1500)});
+  EXPECT_FALSE(watermarks().committed.id);
+  step(3s, {knows(0), knows(1600), knows(1600)});
+  EXPECT_EQ(watermarks().committed.version(), version);
+}
+
+}  // namespace
+}  // namespace tocsin::checkpoints

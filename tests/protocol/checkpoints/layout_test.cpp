@@ -1,0 +1,111 @@
+#include "protocol/checkpoints/layout.hpp"
+
+#include <gmock/gmock.h>
+
+#include <random>
+
+#include "base/wire.hpp"
+
+namespace tocsin::checkpoints {
+namespace {
+
+// Each of the first `owner_count` nodes has eight shards.
+Layout layout_of(std::size_t node_count, std::size_t owner_count, bool is_coded) {
+  ShardsByNode shards;
+  for (std::uint32_t index = 0; index < owner_count; ++index) {
+    shards[node_at(index)] = {{8 * index, 8 * index + 7}};
+  }
+  return {.id = {.stamp = 1, .version = {1, 1, static_cast<std::uint32_t>(8 * owner_count)}},
+          .node_count = static_cast<std::uint16_t>(node_count),
+          .is_coded = is_coded,
+          .owners = Directory(shards)};
+}
+
+TEST(Layout, AnyTwoNodesMayBeLostWhicheverHaveNoRoomForParity) {
+  std::mt19937 random(1);
+  for (std::size_t node_count = 3; node_count <= 42; ++node_count) {
+    for (const bool is_coded : {false, true}) {
+      Layout layout = layout_of(node_count, node_count - random() % 3, is_coded);
+      for (std::size_t index = 4; index < node_count; ++index) {
+        if (random() % 8 == 0) layout.without_parity.push_back(node_at(index));
+      }
+      ASSERT_EQ(layout.is_valid(), !is_coded || node_count >= 4);
+      if (!layout.is_valid()) continue;
+      const ParitySets sets(layout);
+      for (std::size_t first = 0; first < node_count; ++first) {
+        for (std::size_t second = 0; second < first; ++second) {
+          ASSERT_TRUE(sets.can_restore(
+              [&](NodeId node) { return node != node_at(first) && node != node_at(second); }));
+        }
+      }
+    }
+  }
+}
+
+TEST(Layout, OwnersAndHoldersComputeTheSameSets) {
+  for (const bool is_coded : {false, true}) {
+    Layout layout = layout_of(33, 30, is_coded);
+    layout.without_parity = {node_at(4), node_at(31)};
+    const ParitySets sets(layout);
+    for (std::size_t index = 0; index < 30; ++index) {
+      const std::vector<ParitySet> lanes = sets.covering(node_at(index));
+      for (std::size_t lane = 0; lane < lanes.size(); ++lane) {
+        ASSERT_EQ(lanes[lane].holders.size(), 2);
+        for (const NodeId holder : lanes[lane].holders) {
+          const std::vector<ParitySet> held = sets.held_by(holder);
+          const auto same = std::ranges::find(held, lanes[lane].number, &ParitySet::number);
+          ASSERT_NE(same, held.end());
+          const auto own = std::ranges::find(same->lanes, node_at(index), &Lane::owner);
+          ASSERT_NE(own, same->lanes.end());
+          EXPECT_EQ(std::pair(own->index, own->count),
+                    (std::pair<std::uint32_t, std::uint32_t>(lane, lanes.size())));
+        }
+      }
+    }
+  }
+}
+
+TEST(Layout, AnyHalfOfTheNodesInARowHasACopyOfEverything) {
+  for (std::size_t node_count = 1; node_count <= 64; ++node_count) {
+    EXPECT_TRUE(ParitySets(layout_of(node_count, node_count, false)).can_restore([&](NodeId node) {
+      return index_of(node) < (node_count + 1) / 2;
+    }));
+  }
+}
+
+TEST(Layout, ACodedVersionOutlivesAnyRackOfUpToASixthOfALargeJob) {
+  const ParitySets sets(layout_of(512, 512, true));
+  for (std::size_t first = 0; first < 512; first += 61) {
+    EXPECT_TRUE(sets.can_restore([&](NodeId node) { return index_of(node) - first >= 512 / 6; }));
+  }
+}
+
+TEST(Layout, TakesAFewWordsWhateverTheSizeOfTheJob) {
+  const Layout layout = layout_of(12'500, 12'498, true);
+  EXPECT_LT(wire::encode(layout).size(), 32);
+  EXPECT_EQ(layout.owners.node_of(99'983), node_at(12'497));
+  EXPECT_EQ(layout.owners.node_of(99'984), std::nullopt);
+}
+
+TEST(ShardRanges, SubtractionAgreesWithSets) {
+  std::mt19937 random(1);
+  const auto draw = [&] {
+    ShardRanges ranges;
+    for (std::uint32_t number = 0; number < 20; ++number) {
+      if (random() % 2 == 0) append(ranges, {number, number});
+    }
+    return ranges;
+  };
+  for (int trial = 0; trial < 1000; ++trial) {
+    const ShardRanges from = draw();
+    const ShardRanges removed = draw();
+    ShardRanges expected;
+    for (const std::uint32_t number : numbers_in(from)) {
+      if (!contains(removed, number)) append(expected, {number, number});
+    }
+    ASSERT_EQ(subtract(from, removed), expected);
+  }
+}
+
+}  // namespace
+}  // namespace tocsin::checkpoints

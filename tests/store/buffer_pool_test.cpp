@@ -1,0 +1,76 @@
+#include "store/buffer_pool.hpp"
+
+#include <gmock/gmock.h>
+
+#include <filesystem>
+#include <fstream>
+
+#include "store/spare_memory.hpp"
+
+namespace tocsin::store {
+namespace {
+
+namespace fs = std::filesystem;
+constexpr std::int64_t mebibyte = 1 << 20;
+
+// Marks the buffer, and returns whether it was marked before.
+bool was_used(const BufferPointer& buffer) {
+  return std::exchange(buffer->bytes()[0], std::byte{1}) == std::byte{1};
+}
+
+TEST(BufferPool, ABufferIsReusedUntilTwoVersionsHaveHadNoUseForIt) {
+  const BufferPool pool;
+  EXPECT_FALSE(was_used(pool.take(mebibyte)));
+  pool.age();
+  pool.age();
+  EXPECT_TRUE(was_used(pool.take(mebibyte + 1000)));
+  EXPECT_FALSE(was_used(pool.take(mebibyte / 2)));
+  for (int version = 0; version < 3; ++version) pool.age();
+  EXPECT_FALSE(was_used(pool.take(mebibyte)));
+}
+
+TEST(BufferPool, OneThatAWriterNeverGaveBackIsNotReused) {
+  const BufferPool pool;
+  {
+    const BufferPointer buffer = pool.take(mebibyte);
+    was_used(buffer);
+    static_cast<void>(buffer->lend_for_writing());
+  }
+  EXPECT_FALSE(was_used(pool.take(mebibyte)));
+}
+
+TEST(BufferPool, FreeBuffersMakeWayBeforeTheLimitIsReached) {
+  const BufferPool pool({.memory_max = 5 * mebibyte, .spill_folder = ""});
+  static_cast<void>(pool.take(4 * mebibyte));
+  const BufferPointer first = pool.take(2 * mebibyte);
+  const BufferPointer second = pool.take(2 * mebibyte);
+  EXPECT_THAT([&] { return pool.take(2 * mebibyte); },
+              testing::ThrowsMessage<NoRoom>(testing::HasSubstr("--checkpoint-memory is 5 MiB")));
+}
+
+TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
+  const fs::path root = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
+  const auto write = [&](const std::string& name, const auto& text) {
+    fs::create_directories((root / name).parent_path());
+    std::ofstream(root / name) << text;
+  };
+  write("proc/meminfo", "MemTotal: 8388608 kB\nMemFree: 1 kB\nMemAvailable: 4194304 kB\n");
+  EXPECT_EQ(spare_memory(root), (4096 - 1024) * mebibyte);
+
+  write("proc/self/cgroup", "0::/job/step\n");
+  write("sys/fs/cgroup/job/step/memory.max", "max");
+  write("sys/fs/cgroup/job/step/memory.current", 1);
+  write("sys/fs/cgroup/job/memory.max", 800 * mebibyte);
+  write("sys/fs/cgroup/job/memory.current", 500 * mebibyte);
+  write("sys/fs/cgroup/job/memory.stat", "shmem 99\ninactive_file 1048576\nactive_file 2097152\n");
+  EXPECT_EQ(spare_memory(root), (800 - 497 - 100) * mebibyte);
+
+  write("proc/self/cgroup", "5:cpu:/other\n4:memory:/job\n");
+  write("sys/fs/cgroup/memory/job/memory.limit_in_bytes", 80 * mebibyte);
+  write("sys/fs/cgroup/memory/job/memory.usage_in_bytes", 75 * mebibyte);
+  EXPECT_EQ(spare_memory(root), -5 * mebibyte);
+  fs::remove_all(root);
+}
+
+}  // namespace
+}  // namespace tocsin::store

@@ -1,0 +1,75 @@
+#include "store/part_format.hpp"
+
+#include <gtest/gtest.h>
+
+#include "base/copy_bytes.hpp"
+
+namespace tocsin::store {
+namespace {
+
+// A part with one shard and one parity.
+class PartFormatTest : public testing::Test {
+ protected:
+  PartFormatTest() {
+    const Bytes shard(50, std::byte{1});
+    const Bytes parity(30, std::byte{2});
+    const Seat seat{{.id = {.stamp = 1, .version = flush_.version}, .node_count = 3},
+                    node_,
+                    {{.owner = node_, .shards = {{{flush_.version, 0}, 50, checksum(shard)}}}},
+                    {{7, 30, checksum(parity)}}};
+    part_ = encode_part_head(flush_, seat);
+    part_.insert(part_.end(), shard.begin(), shard.end());
+    part_.insert(part_.end(), parity.begin(), parity.end());
+  }
+
+  // Returns the number of pieces that were accepted.
+  [[nodiscard]] std::size_t read(ByteView part, const Flush& flush, NodeId node) const {
+    std::size_t pieces = 0;
+    bool is_damaged = false;
+    const auto read_at = [&](std::uint64_t offset, std::span<std::byte> bytes) {
+      if (offset + bytes.size() > part.size()) throw Error("it is truncated");
+      copy_bytes(part.subspan(offset, bytes.size()), bytes.data());
+    };
+    const auto seat = PartReader{
+        read_at,
+        buffers_,
+        {},
+        true,
+        [](std::uint64_t) {},
+        [&](const Shard&) { ++pieces; },
+        [&](const std::string&) {
+          is_damaged = true;
+        }}.read(flush, node);
+    pieces += seat ? seat->parity.size() : 0;
+    EXPECT_EQ(is_damaged, pieces < 2);
+    return pieces;
+  }
+
+  Flush flush_{{.stamp = 1000, .label = 1, .shard_count = 1}, 2000};
+  NodeId node_{2};
+  BufferPool buffers_;
+  Bytes part_;
+};
+
+TEST_F(PartFormatTest, EveryFlippedBitIsNoticedAndCostsOnlyItsPiece) {
+  ASSERT_EQ(read(part_, flush_, node_), 2);
+  for (std::size_t bit = 0; bit < 8 * part_.size(); ++bit) {
+    Bytes damaged = part_;
+    damaged[bit / 8] ^= std::byte{1} << bit % 8;
+    ASSERT_EQ(read(damaged, flush_, node_), bit / 8 < part_.size() - 80 ? 0 : 1) << bit;
+  }
+}
+
+TEST_F(PartFormatTest, EveryTruncationIsNoticed) {
+  for (std::size_t size = 0; size < part_.size(); ++size) {
+    ASSERT_LT(read(ByteView(part_).first(size), flush_, node_), 2);
+  }
+}
+
+TEST_F(PartFormatTest, APartOfAnotherFlushOrNodeIsRefused) {
+  EXPECT_EQ(read(part_, {flush_.version, 2001}, node_), 0);
+  EXPECT_EQ(read(part_, flush_, NodeId{1}), 0);
+}
+
+}  // namespace
+}  // namespace tocsin::store
