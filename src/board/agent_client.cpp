@@ -86,10 +86,13 @@ void AgentClient::reattach(Descriptor channel) {
   // The handler of fatal signals knows the channel by its number.
   checked(::dup3(channel.get(), channel_.descriptor(), O_CLOEXEC), "attach to the agent again");
   ChannelMessage<AgentReply> first = receive_startup_info(channel_);
-  auto& startup_info = std::get<StartupInfo>(first.message);
-  // A program may group its ranks by processor name, and some may have asked before the checkpoint.
-  startup_info.node_name = startup_info_.node_name;
-  startup_info_ = std::move(startup_info);
+  // The rest describes the logical process. Even the host's name stays, since a program may group
+  // its ranks by processor name, and some of them may have asked before the checkpoint.
+  const auto& here = std::get<StartupInfo>(first.message);
+  startup_info_.fabric_host = here.fabric_host;
+  startup_info_.generation = here.generation;
+  startup_info_.slot_stride = here.slot_stride;
+  startup_info_.slot_offset = here.slot_offset;
   board_.replace(std::move(first.descriptors[0]), std::move(first.descriptors[2]));
   doorbell_ = std::move(first.descriptors[1]);
   slot_ = &slot_of(startup_info_.self);

@@ -32,9 +32,10 @@ inline constexpr const char* input_variable = "TOCSIN_INPUT";
 struct CheckpointMessage {
   enum class Kind : std::uint8_t {
     // Orders.
-    park,     // `number` is how many milliseconds to wait for an obstacle to pass.
-    save,     // `number` is how much of the agent's feed of standard input has been read.
-    restore,  // A second descriptor is the node's new file for shared regions.
+    park,  // `number` is how many milliseconds to wait for an obstacle to pass.
+    save,  // `number` is how much of the agent's feed of standard input has been read.
+    // `number` is the image's size. A second descriptor is the node's new file for shared regions.
+    restore,
     renew,
     resume,
     // Reports. Those after `restored` have a text, which follows the words "rank N ".
@@ -44,11 +45,13 @@ struct CheckpointMessage {
     restored,   // `number` is that of the order to save.
     postponed,  // It cannot be saved now. `number` changes as the program makes MPI calls.
     refused,    // The process can never be saved, or its image cannot be restored anywhere.
+    damaged,    // Its image does not match the checksum. It awaits another order to restore.
     unfit,      // Its image cannot be restored on this host.
   };
 
   Kind kind = Kind::resume;
   std::uint64_t number = 0;
+  std::uint64_t checksum = 0;  // Of the image to restore.
   std::array<char, 1024> characters{};
 
   [[nodiscard]] static CheckpointMessage with_text(Kind kind, std::string_view text);

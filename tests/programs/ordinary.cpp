@@ -185,6 +185,30 @@ void runs_commands() {
   });
 }
 
+// A family of N processes spawns two more once the file `grow.N` exists.
+void spawns() {
+  MPI_Comm family = MPI_COMM_WORLD;
+  MPI_Comm relatives = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&relatives);
+  if (relatives != MPI_COMM_NULL) MPI_Intercomm_merge(relatives, 1, &family);
+  for (int orders = 0; orders >= 0; usleep(500)) {
+    const int size = scenario::size_of(family);
+    int rank_sum = scenario::rank_in(family);
+    MPI_Allreduce(MPI_IN_PLACE, &rank_sum, 1, MPI_INT, MPI_SUM, family);
+    CHECK_EQ(rank_sum, size * (size - 1) / 2);
+    const bool grows = access(("grow." + std::to_string(size)).c_str(), F_OK) == 0;
+    orders = grows ? 1 : access("stop", F_OK) == 0 ? -1 : 0;
+    MPI_Bcast(&orders, 1, MPI_INT, 0, family);
+    if (orders != 1) continue;
+    std::array<char*, 2> arguments{const_cast<char*>("spawns"), nullptr};
+    MPI_Comm_spawn(program_invocation_name, arguments.data(), 2, MPI_INFO_NULL, 0, family,
+                   &relatives, MPI_ERRCODES_IGNORE);
+    MPI_Intercomm_merge(relatives, 0, &family);
+    if (scenario::rank_in(family) == 0) std::printf("grown size=%d\n", size + 2);
+  }
+  std::printf("member rank=%d\n", scenario::rank_in(family));
+}
+
 void lingers() {
   run_steps([](long) {});
   if (world_rank != 1) return;
@@ -225,7 +249,7 @@ int main(int argc, char** argv) {
   return scenario::run_scenario(
       argc, argv,
       {SCENARIO(messages), SCENARIO(files), SCENARIO(computes_after_sending), SCENARIO(threads),
-       SCENARIO(runs_commands), SCENARIO(lingers), SCENARIO(finalizes_early),
+       SCENARIO(runs_commands), SCENARIO(spawns), SCENARIO(lingers), SCENARIO(finalizes_early),
        SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
        SCENARIO(shrinks)});
 }

@@ -70,8 +70,8 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
-void LocalProcesses::start_ranks(std::vector<std::string> variables) {
-  variables_ = std::move(variables);
+void LocalProcesses::start_ranks(const std::vector<std::string>& variables,
+                                 std::span<const ProcessId> spawned) {
   if (terminated_) return;
   const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
@@ -86,6 +86,11 @@ void LocalProcesses::start_ranks(std::vector<std::string> variables) {
     for (const std::uint32_t rank : ranks) {
       enqueue(placement_.first_process(rank, attempt_), rank, {}, command, nullptr);
     }
+    for (const ProcessId name : spawned) {
+      const ProcessId id = names_.for_agents(name);
+      if (id.node == context_.settings.self) enqueue(id, {}, {}, command, nullptr);
+    }
+    for (Start& start : unstarted_) start.variables = variables;
   } catch (const Error& error) {
     on_start_failure_(error.what());
   }
@@ -94,8 +99,8 @@ void LocalProcesses::start_ranks(std::vector<std::string> variables) {
 }
 
 void LocalProcesses::spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done) {
-  enqueue(next_spawned_id(), request.rank, parent, command_for(request, context_.settings.command),
-          std::move(on_done));
+  enqueue(next_spawned_id(request.node), request.rank, parent,
+          command_for(request, context_.settings.command), std::move(on_done));
   check_files();
   update_oversubscribed();
 }
@@ -147,13 +152,14 @@ void LocalProcesses::start_next() {
   executing_.emplace(child, std::move(start));
 }
 
-ProcessId LocalProcesses::next_spawned_id() const {
+ProcessId LocalProcesses::next_spawned_id(NodeId node) const {
   if (processes_.size() == board::Board::slot_count) {
     throw Error(fmt::format("a node holds {} processes at most", board::Board::slot_count));
   }
   ProcessId id{context_.settings.self, attempt_, next_serial_};
   // Slots are reused as late as possible: a peer may still be ringing a dead process's doorbell.
-  while (processes_.contains(board::Board::slot_of(id))) ++id.serial;
+  while (processes_.contains(board::Board::slot_of(id)) || names_.for_ranks(id).node != node)
+    ++id.serial;
   return id;
 }
 
@@ -169,7 +175,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
       .world = world_,
       .initial_world = initial_world_,
-      .parent = parent,
+      .parent = parent ? std::optional(names_.for_ranks(*parent)) : std::nullopt,
       .node_name = context_.name_of(settings.self),
       .fabric_host = settings.fabric_host,
       .checksums = settings.checksums,
@@ -184,14 +190,16 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .first->second;
 }
 
-std::vector<std::string> LocalProcesses::variables_of(const Process& process, int channel) const {
+std::vector<std::string> LocalProcesses::variables_of(const Start& start) const {
+  const Process& process = *start.process;
   const std::optional<std::uint32_t> rank = process.rank();
   // A replacement takes over whatever the dead rank had chosen by this number, such as a GPU.
   const protocol::Placement::Block* block = rank ? placement_.block_of_rank(*rank) : nullptr;
   const std::uint32_t local_rank =
       block != nullptr ? *rank - block->first_rank : process.id().serial;
   std::vector<std::string> variables{
-      fmt::format("{}={}", board::channel_variable, channel_broker_.locator_for(channel)),
+      fmt::format("{}={}", board::channel_variable,
+                  channel_broker_.locator_for(start.channel.get())),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
       fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
@@ -201,7 +209,8 @@ std::vector<std::string> LocalProcesses::variables_of(const Process& process, in
   if (rank == 0 && input_feed_) {
     variables.push_back(fmt::format("{}={}", board::input_variable, input_feed_->inode()));
   }
-  variables.insert(variables.end(), variables_.begin(), variables_.end());
+  if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
+  variables.insert(variables.end(), start.variables.begin(), start.variables.end());
   return variables;
 }
 
@@ -219,8 +228,8 @@ Descriptor LocalProcesses::open_input(const Process& process) {
 void LocalProcesses::execute(Start& start) {
   Process& process = *start.process;
   const Descriptor input = open_input(process);
-  AsyncExec::Request request = program_.make_request(*start.plan, std::move(start.command),
-                                                     variables_of(process, start.channel.get()));
+  AsyncExec::Request request =
+      program_.make_request(*start.plan, std::move(start.command), variables_of(start));
   Pipe output = resources_.forward_output ? make_pipe() : Pipe();
   Pipe errors = resources_.forward_output ? make_pipe() : Pipe();
   request.streams = {.input = input.get(),

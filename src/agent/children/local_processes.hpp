@@ -29,8 +29,10 @@ class LocalProcesses {
                  std::function<void(const std::string& error)> on_start_failure);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
-  // responsive. `variables` are NAME=VALUE, and add to the ranks' environment.
-  void start_ranks(std::vector<std::string> variables = {});
+  // responsive. `variables` are NAME=VALUE, and add to the environment of these alone. For a
+  // restore, `spawned` has the logical ids of further processes, of which this host starts its own.
+  void start_ranks(const std::vector<std::string>& variables = {},
+                   std::span<const ProcessId> spawned = {});
   // Either throws Error, or calls `on_done` later.
   void spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done);
 
@@ -73,9 +75,10 @@ class LocalProcesses {
     SpawnHandler on_done;           // Empty for the attempt's first ranks.
     std::optional<StartPlan> plan;  // Once the files have been checked.
     std::unique_ptr<AsyncExec> exec;
+    std::vector<std::string> variables;
   };
 
-  [[nodiscard]] ProcessId next_spawned_id() const;
+  [[nodiscard]] ProcessId next_spawned_id(NodeId node) const;
   Process& add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
                std::optional<ProcessId> parent, const std::vector<std::string>& command);
   void enqueue(ProcessId id, std::optional<std::uint32_t> rank, std::optional<ProcessId> parent,
@@ -89,7 +92,7 @@ class LocalProcesses {
   void renew_start_timeout();
   void on_start_timeout();
   void fail(Start& start, const std::string& error);
-  [[nodiscard]] std::vector<std::string> variables_of(const Process& process, int channel) const;
+  [[nodiscard]] std::vector<std::string> variables_of(const Start& start) const;
   [[nodiscard]] int channel_of_descendant(pid_t pid) const;
   [[nodiscard]] const cpu_set_t* take_share(ProcessId process);
   void update_oversubscribed();
@@ -114,7 +117,6 @@ class LocalProcesses {
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
   std::uint32_t next_serial_ = 0;
-  std::vector<std::string> variables_;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;
   bool is_checking_ = false;

@@ -19,6 +19,13 @@ class ProcessNames {
   [[nodiscard]] ProcessId for_agents(ProcessId from_a_rank) const {
     return are_logical_ ? placement_.physical(from_a_rank, generation_) : from_a_rank;
   }
+  // The host of a node that a rank names. A protected process can be spawned only into a logical
+  // node that has ranks, since only those move to another host when theirs is lost.
+  [[nodiscard]] std::optional<NodeId> host_for_spawn(NodeId node) const {
+    if (!are_logical_) return node;
+    if (index_of(node) >= placement_.blocks().size()) return std::nullopt;
+    return placement_.host_of(node);
+  }
 
  private:
   const protocol::Placement& placement_;

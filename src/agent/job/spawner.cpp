@@ -14,13 +14,15 @@ constexpr int startup_failures_max = 16;
 }  // namespace
 
 void Spawner::request(ProcessId parent, board::Spawn request) {
-  const NodeId node = request.node;
-  if (index_of(node) >= context_.settings.nodes.size() || context_.node.is_evicted(node)) {
+  const std::optional<NodeId> host = local_processes_.names().host_for_spawn(request.node);
+  if (!host || index_of(*host) >= context_.settings.nodes.size() ||
+      context_.node.is_evicted(*host)) {
     return on_done({parent, {.request_id = request.request_id}});
   }
+  ++request_count_;
   spawn_requested_ = true;
-  pending_.emplace(std::pair(parent, request.request_id), node);
-  context_.node.send(node, wire::encode(AgentMessage{SpawnRequest{parent, std::move(request)}}));
+  pending_.emplace(std::pair(parent, request.request_id), *host);
+  context_.node.send(*host, wire::encode(AgentMessage{SpawnRequest{parent, std::move(request)}}));
 }
 
 void Spawner::on_spawn_request(const SpawnRequest& wanted) {
@@ -52,7 +54,9 @@ void Spawner::reply(ProcessId parent, std::uint64_t request_id, std::optional<Pr
 
 void Spawner::on_done(const SpawnReply& done) {
   pending_.erase({done.parent, done.reply.request_id});
-  if (Process* parent = local_processes_.find(done.parent)) parent->send(done.reply);
+  board::Spawned reply = done.reply;
+  if (reply.process) reply.process = local_processes_.names().for_ranks(*reply.process);
+  if (Process* parent = local_processes_.find(done.parent)) parent->send(reply);
 }
 
 void Spawner::on_exit_record(const ExitRecord& record) {

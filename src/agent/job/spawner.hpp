@@ -33,6 +33,8 @@ class Spawner {
   [[nodiscard]] bool is_waiting() const { return !pending_.empty(); }
   // Whether a local process has asked for a spawn since the last call.
   [[nodiscard]] bool take_spawn_requested() { return std::exchange(spawn_requested_, false); }
+  // How many spawns the local processes have asked for.
+  [[nodiscard]] std::uint64_t request_count() const { return request_count_; }
 
  private:
   void reply(ProcessId parent, std::uint64_t request_id, std::optional<ProcessId> process,
@@ -43,6 +45,7 @@ class Spawner {
   HostHealth& host_health_;
   std::uint16_t attempt_;
   std::map<std::pair<ProcessId, std::uint64_t>, NodeId> pending_;  // By parent and request id.
+  std::uint64_t request_count_ = 0;
   bool spawn_requested_ = false;
   int startup_failures_ = 0;  // Since a spawned process last completed MPI_Init.
 };

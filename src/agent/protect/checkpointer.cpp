@@ -22,35 +22,37 @@ Duration processor_time() {
 
 }  // namespace
 
-Checkpointer::Checkpointer(const AgentContext& context, Services services, std::uint32_t label,
-                           ConfirmationHandler on_confirmed)
-    : context_(context),
+Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& interval,
+                           std::uint32_t label, ConfirmationHandler on_confirmed)
+    : context_(services.context),
       services_(services),
+      interval_(interval),
       on_confirmed_(std::move(on_confirmed)),
       label_(label),
-      timer_(context.loop, [this] { begin(); }) {
-  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
+      timer_(context_.loop, [this] { begin(); }) {
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
     voters_.push_back({node_at(index), services.attempt.number(), voter_serial});
   }
-  timer_.start(services.interval.get());
+  timer_.start(interval.get());
 }
 
 void Checkpointer::begin() {
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) return;
   if (!is_ready()) return timer_.start(readiness_interval);
-  snapshot_.emplace(context_, services_.attempt, services_.store, services_.files,
-                    services_.channels);
-  snapshot_->reserve(std::bind_front(&Checkpointer::on_reserved, this));
+  snapshot_.emplace(services_).reserve(std::bind_front(&Checkpointer::on_reserved, this));
 }
 
 bool Checkpointer::is_ready() const {
-  if (snapshot_ && snapshot_->awaits_reports()) return false;
-  const auto& processes = services_.attempt.local_processes().processes();
-  return processes.size() ==
-             services_.attempt.placement().ranks_on(context_.settings.self).size() &&
-         std::ranges::all_of(processes | std::views::values, [this](const Process& process) {
-           return services_.channels.is_open(process.id());
-         });
+  Attempt& attempt = services_.attempt;
+  if ((snapshot_ && snapshot_->awaits_reports()) || attempt.spawner().is_waiting()) return false;
+  const auto processes = attempt.local_processes().processes() | std::views::values;
+  const auto is_rank = [](const Process& process) { return process.rank().has_value(); };
+  const auto is_open = [this](const Process& process) {
+    return services_.channels.is_open(process.id());
+  };
+  return std::ranges::count_if(processes, is_rank) ==
+             std::ssize(attempt.placement().ranks_on(context_.settings.self)) &&
+         std::ranges::all_of(processes, is_open);
 }
 
 // A process that MPI_Finalize has let go may exit at any time. The last checkpoint then covers it.
@@ -60,22 +62,35 @@ bool Checkpointer::is_past_finalize() const {
 
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle) return note(*obstacle);
-  vote(true);
+  vote({.notes = {wire::encode(snapshot_->spawned())}});
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
   if (decided.process.attempt != services_.attempt.number()) return;
-  const bool lost_ranks = std::ranges::any_of(decided.decision.dead, [this](ProcessId voter) {
-    return services_.attempt.placement().has_ranks(voter.node);
-  });
-  if (round_++ % 2 == 1) {
-    pause_ = Clock::now() - parked_at_;
-    snapshot_->resume();
-    return decided.decision.flags != 0 && !lost_ranks ? on_all_saved() : postpone();
+  // A rollback is about to follow.
+  if (std::ranges::any_of(decided.decision.dead, [this](ProcessId voter) {
+        return services_.attempt.placement().has_ranks(voter.node);
+      })) {
+    return;
   }
+  if (round_++ % 2 == 0) return on_all_ready(decided.decision);
+  pause_ = Clock::now() - parked_at_;
+  snapshot_->resume();
+  decided.decision.flags != 0 ? on_all_saved() : postpone();
+}
+
+void Checkpointer::on_all_ready(const Decision& decision) {
   ++label_;
   parked_at_ = Clock::now();
-  if (lost_ranks || is_past_finalize()) return vote(false);
+  const std::set<std::string>& executables = services_.code.executables();
+  roster_ = {context_.settings.rank_count, {}, {executables.begin(), executables.end()}};
+  for (const Bytes& note : decision.notes) {
+    const auto spawned = wire::decode<std::vector<ProcessId>>(note);
+    if (spawned) roster_.spawned.insert(roster_.spawned.end(), spawned->begin(), spawned->end());
+  }
+  std::ranges::sort(roster_.spawned);
+
+  if (is_past_finalize()) return vote({.flags = 0});
   snapshot_->save(stamp_of(services_.attempt.number(), label_),
                   std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_saved, this));
@@ -87,17 +102,17 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   } else {
     obstacles_.clear();
   }
-  vote(!obstacle && !is_past_finalize());
+  vote({.flags = !obstacle && !is_past_finalize() && snapshot_->is_complete() ? 1U : 0U});
 }
 
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
   processor_time_before_ = processor_time();
   const store::Version version{stamp_of(services_.attempt.number(), label_), label_,
-                               context_.settings.rank_count};
-  snapshot_->publish(version, [this, version](const std::optional<Obstacle>& obstacle) {
+                               roster_.shard_count()};
+  snapshot_->publish(version, roster_, [this, version](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
-    services_.store.await(version, lifetime_,
+    services_.store.await(version, store::StorageLevel::memory, lifetime_,
                           std::bind_front(&Checkpointer::on_confirmed, this, version));
   });
 }
@@ -107,18 +122,19 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   // The store's work takes cores from the ranks, each of which loses its share.
   const std::size_t ranks = services_.attempt.local_processes().processes().size();
   const Duration work = processor_time() - processor_time_before_;
-  services_.interval.on_measured(pause_ + work / std::max<std::size_t>(ranks, 1));
-  timer_.start(parked_at_ + pause_ + services_.interval.get());
+  interval_.on_measured(pause_ + work / std::max<std::size_t>(ranks, 1));
+  timer_.start(parked_at_ + pause_ + interval_.get());
 
   if (context_.first_live_node() == context_.settings.self) {
     context_.log.record({"checkpoint",
                          "every rank was parked and saved",
                          {{"version", version.label},
-                          {"ranks", version.shard_count},
+                          {"ranks", roster_.rank_count},
                           {"state", "saved"},
+                          {"parked_ns", wall_clock_ns() - (Clock::now() - parked_at_) / 1ns},
                           {"microseconds", pause_ / 1us},
                           {"node_bytes", static_cast<std::int64_t>(snapshot_->bytes())},
-                          {"interval_ms", services_.interval.get() / 1ms}}});
+                          {"interval_ms", interval_.get() / 1ms}}});
   }
   on_confirmed_(version, parked_at_);
 }
@@ -141,11 +157,10 @@ void Checkpointer::on_place_regions(Process& process, const board::PlaceRegions&
   if (snapshot_) process.send(snapshot_->place(process.id(), request));
 }
 
-void Checkpointer::vote(bool yes) {
+void Checkpointer::vote(const Vote& vote) {
   const Generation generation = services_.attempt.number();
   context_.node.agree({context_.settings.self, generation, voter_serial},
-                      {.group = checkpoint_group(generation), .sequence = round_}, voters_,
-                      {.flags = yes ? 1U : 0U});
+                      {.group = checkpoint_group(generation), .sequence = round_}, voters_, vote);
 }
 
 }  // namespace tocsin::agent

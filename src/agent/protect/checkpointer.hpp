@@ -15,7 +15,7 @@ namespace tocsin::agent {
 //
 //   wait     until the interval has passed and every process here is between MPI_Init and its end
 //   reserve  buffers for the images
-//   agree    so that all hosts park at once, and none while another still reserves
+//   agree    so that all hosts park at once, and all know which processes have been spawned
 //   save     park the processes, write their images, cut the files
 //   agree    on whether every host has saved. No process runs until then, so the cut is consistent
 //   resume   and publish the images. The store confirms the version while the program runs
@@ -24,18 +24,11 @@ namespace tocsin::agent {
 // A fault destroys this object, whatever it is doing.
 class Checkpointer {
  public:
-  struct Services {
-    Attempt& attempt;
-    ImageStore& store;
-    FileRollback& files;
-    const CheckpointChannels& channels;
-    CheckpointInterval& interval;
-  };
   // Gets the version, and the time at which its processes were parked.
   using ConfirmationHandler = std::function<void(const store::Version&, Instant taken)>;
 
   // `label` is that of the checkpoint which this generation began from.
-  Checkpointer(const AgentContext& context, Services services, std::uint32_t label,
+  Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint32_t label,
                ConfirmationHandler on_confirmed);
 
   void on_decided(const protocol::Decided& decided);
@@ -50,19 +43,22 @@ class Checkpointer {
   [[nodiscard]] bool is_past_finalize() const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_saved(const std::optional<Obstacle>& obstacle);
+  void on_all_ready(const Decision& decision);
   void on_all_saved();
   void on_confirmed(const store::Version& version, const std::string& error);
   void postpone();
   void note(const Obstacle& obstacle);
-  void vote(bool yes);
+  void vote(const Vote& vote);
 
   const AgentContext& context_;
-  Services services_;
+  ProtectServices services_;
+  CheckpointInterval& interval_;
   ConfirmationHandler on_confirmed_;
   std::vector<ProcessId> voters_;
   std::uint64_t round_ = 0;  // Even for the agreement that begins a checkpoint, odd for its end.
   std::uint32_t label_;
   std::optional<HostSnapshot> snapshot_;
+  Roster roster_;
   Timer timer_;
 
   Instant parked_at_;

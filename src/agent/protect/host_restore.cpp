@@ -6,28 +6,62 @@
 #include <array>
 #include <ranges>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
+namespace {
 
 using board::CheckpointMessage;
 using Kind = CheckpointMessage::Kind;
 
+std::optional<Roster> read_roster(const ImageStore::Shard& shard) {
+  const Mapping contents = Mapping::read_only(shard.file.get(), shard.size);
+  if (checksum(contents.bytes()) != shard.checksum) return std::nullopt;
+  return wire::decode<Roster>(contents.bytes());
+}
+
+}  // namespace
+
 void HostRestore::prepare(Handler done) {
-  for (const Process& process : attempt_.local_processes().processes() | std::views::values) {
-    parts_[process.id()].rank = *process.rank();
-  }
+  if (!placement().has_ranks(services_.context.settings.self)) return done({});
   done_ = std::move(done);
-  unfinished_ = 2 * parts_.size() + 1;
-  for (Part& part : parts_ | std::views::values) {
-    store_.fetch({version_, part.rank}, lifetime_,
-                 [this, &part](ImageStore::Image image, const std::string& error) {
-                   if (!error.empty()) return fail({PhaseResult::Kind::fatal, error});
-                   part.image = std::move(image);
-                   count_down();
-                 });
+  fetch_roster(false);
+}
+
+void HostRestore::fetch_roster(bool recheck) {
+  const Roster world{services_.context.settings.rank_count};
+  services_.store.fetch(
+      {version_, world.own_shard()}, recheck, lifetime_,
+      [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
+        if (!error.empty()) return fail({PhaseResult::Kind::fatal, error});
+        if (const std::optional<Roster> roster = read_roster(shard)) return start(*roster);
+        if (!recheck) return fetch_roster(true);
+        fail({PhaseResult::Kind::fatal, "the checkpoint's list of processes is damaged"});
+      });
+}
+
+void HostRestore::start(const Roster& roster) {
+  LocalProcesses& processes = services_.attempt.local_processes();
+  processes.start_ranks(
+      {fmt::format("{}={}", board::restore_variable, fmt::join(roster.executables, "\n"))},
+      roster.spawned);
+  unfinished_ = 2 * processes.processes().size();  // Each is to be held, and to have its image.
+  for (const Process& process : processes.processes() | std::views::values) {
+    parts_[process.id()].shard_number = roster.shard_of(process.id(), placement());
+    fetch_image(process.id(), [this] { count_down(); });
   }
-  count_down();
+}
+
+void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
+  Part& part = parts_.at(process);
+  services_.store.fetch(
+      {version_, part.shard_number}, part.was_damaged, lifetime_,
+      [this, &part, next = std::move(next)](ImageStore::Shard image, const std::string& error) {
+        if (!error.empty()) return fail({PhaseResult::Kind::fatal, error});
+        part.image = std::move(image);
+        next();
+      });
 }
 
 void HostRestore::on_held() { count_down(); }
@@ -35,33 +69,38 @@ void HostRestore::on_held() { count_down(); }
 void HostRestore::restore(Handler done) {
   done_ = std::move(done);
   unfinished_ = parts_.size() + 1;
-  std::map<NodeId, Descriptor> regions;  // By logical node.
-  for (auto& [id, part] : parts_) {
-    Descriptor& file = regions[attempt_.placement().logical(id).node];
-    if (!file) {
-      file.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
-    }
-    channels_.send(id, {Kind::restore}, std::array{part.image.file.get(), file.get()});
-    part.image = {};
-  }
+  for (const ProcessId process : parts_ | std::views::keys) send_image(process);
   count_down();
+}
+
+void HostRestore::send_image(ProcessId process) {
+  Descriptor& regions = regions_[placement().logical(process).node];
+  if (!regions) {
+    regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
+  }
+  const ImageStore::Shard image = std::move(parts_.at(process).image);
+  services_.channels.send(process, {Kind::restore, image.size, image.checksum},
+                          std::array{image.file.get(), regions.get()});
 }
 
 void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) {
   if (report.kind == Kind::shared) {
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);
   } else if (report.kind == Kind::restored) {
-    if (parts_.at(process).rank == 0) rewind_input(report.number);
+    if (placement().rank_of(process) == 0) rewind_input(report.number);
     count_down();
+  } else if (report.kind == Kind::damaged && !std::exchange(parts_.at(process).was_damaged, true)) {
+    fetch_image(process, [this, process] { send_image(process); });
   } else {
-    const std::string text =
-        fmt::format("rank {} cannot be restored: {}", parts_.at(process).rank, report.text());
-    fail({report.kind == Kind::unfit ? PhaseResult::Kind::unfit : PhaseResult::Kind::fatal, text});
+    fail({report.kind == Kind::refused ? PhaseResult::Kind::fatal : PhaseResult::Kind::unfit,
+          fmt::format("{} cannot be restored: {}", name_process(process, placement()),
+                      report.text())});
   }
 }
 
 void HostRestore::rewind_input(std::uint64_t position) {
-  if (InputFeed* input = attempt_.local_processes().input_feed()) return input->seek(position);
+  InputFeed* input = services_.attempt.local_processes().input_feed();
+  if (input != nullptr) return input->seek(position);
   if (position == 0) return;
   fail({PhaseResult::Kind::unfit,
         "rank 0 cannot be restored: it was reading standard input, which this host was not given"});
@@ -70,7 +109,8 @@ void HostRestore::rewind_input(std::uint64_t position) {
 void HostRestore::resume() { send_to_all(Kind::resume); }
 
 void HostRestore::send_to_all(Kind order) const {
-  for (const ProcessId process : parts_ | std::views::keys) channels_.send(process, {order});
+  for (const ProcessId process : parts_ | std::views::keys)
+    services_.channels.send(process, {order});
 }
 
 void HostRestore::count_down() {

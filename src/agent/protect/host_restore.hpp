@@ -3,11 +3,9 @@
 #include <functional>
 #include <map>
 
-#include "agent/job/attempt.hpp"
 #include "agent/job/rollback.hpp"
-#include "agent/protect/checkpoint_channels.hpp"
-#include "agent/protect/image_store.hpp"
-#include "base/lifetime.hpp"
+#include "agent/protect/roster.hpp"
+#include "agent/protect/services.hpp"
 
 namespace tocsin::agent {
 
@@ -19,11 +17,10 @@ class HostRestore {
  public:
   using Handler = std::function<void(PhaseResult)>;
 
-  HostRestore(Attempt& attempt, ImageStore& store, const CheckpointChannels& channels,
-              store::Version version)
-      : attempt_(attempt), store_(store), channels_(channels), version_(version) {}
+  HostRestore(const ProtectServices& services, store::Version version)
+      : services_(services), version_(version) {}
 
-  // For processes that have just been started: waits until all are held, and fetches their images.
+  // Starts the processes, waits until all are held, and fetches their images meanwhile.
   void prepare(Handler done);
   // Turns them into the saved processes, which stay parked.
   void restore(Handler done);
@@ -34,20 +31,27 @@ class HostRestore {
 
  private:
   struct Part {
-    std::uint32_t rank = 0;
-    ImageStore::Image image;
+    std::uint32_t shard_number = 0;
+    ImageStore::Shard image;
+    bool was_damaged = false;
   };
 
+  void fetch_roster(bool recheck);
+  void start(const Roster& roster);
+  void fetch_image(ProcessId process, std::function<void()> next);
+  void send_image(ProcessId process);
   void rewind_input(std::uint64_t position);
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();
   void fail(PhaseResult result);
+  [[nodiscard]] const protocol::Placement& placement() const {
+    return services_.attempt.placement();
+  }
 
-  Attempt& attempt_;
-  ImageStore& store_;
-  const CheckpointChannels& channels_;
+  ProtectServices services_;
   store::Version version_;
   std::map<ProcessId, Part> parts_;
+  std::map<NodeId, Descriptor> regions_;  // A file for the shared regions of each logical node.
 
   Handler done_;                // Of the step that is under way.
   std::size_t unfinished_ = 0;  // How many things that step still waits for.

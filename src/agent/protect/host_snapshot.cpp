@@ -16,36 +16,25 @@ using Kind = CheckpointMessage::Kind;
 
 // A process may be unable to park until another runs, if MPI has called the program back.
 constexpr Duration parking_max = 5s;
-// What an image holds besides the process's private memory, such as its share of the rings.
-constexpr std::uint64_t image_overhead = 4 << 20;
 
 }  // namespace
 
-HostSnapshot::HostSnapshot(const AgentContext& context, Attempt& attempt, ImageStore& store,
-                           FileRollback& files, const CheckpointChannels& channels)
-    : context_(context),
-      attempt_(attempt),
-      store_(store),
-      files_(files),
-      channels_(channels),
-      parking_timeout_(context.loop, [this] { on_parking_timeout(); }) {
-  for (const Process& process : attempt.local_processes().processes() | std::views::values) {
-    parts_[process.id()].rank = *process.rank();
+HostSnapshot::HostSnapshot(const ProtectServices& services)
+    : services_(services),
+      parking_timeout_(services.context.loop, [this] { on_parking_timeout(); }) {
+  for (const auto& [slot, process] : services.attempt.local_processes().processes()) {
+    parts_[process.id()].memory = private_memory(process.pid());
   }
 }
 
 void HostSnapshot::reserve(Handler done) {
-  done_ = std::move(done);
-  unfinished_ = parts_.size() + 1;
+  begin_step(parts_.size() + 1, std::move(done));
   for (auto& [id, part] : parts_) {
-    const Process* process = attempt_.local_processes().find(id);
-    const std::uint64_t size = process != nullptr ? private_memory(process->pid()) : 0;
-    store_.reserve(
-        size + image_overhead, lifetime_,
+    services_.store.reserve(
+        services_.sizes.predict(placement().logical(id), part.memory), lifetime_,
         [this, &buffer = part.buffer](ImageStore::Buffer reserved, const std::string& error) {
-          if (!error.empty()) return count_down(Obstacle{false, error});
           buffer = std::move(reserved);
-          count_down();
+          count_down_or_fail(error);
         });
   }
   count_down();
@@ -53,21 +42,20 @@ void HostSnapshot::reserve(Handler done) {
 
 void HostSnapshot::save(std::uint64_t stamp, Duration patience, Handler done) {
   stamp_ = stamp;
-  done_ = std::move(done);
-  unfinished_ = parts_.size() + 1;  // The images, and the cut.
+  begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
   // Otherwise one end of a new link could be saved with its memory, and the other without.
-  attempt_.hold_new_links();
+  services_.attempt.hold_new_links();
   for (auto& [id, part] : parts_) {
     part.stage = Stage::parking;
-    channels_.send(id, {Kind::park, static_cast<std::uint64_t>(patience / 1ms)},
-                   std::array{part.buffer.file.get()});
+    services_.channels.send(id, {Kind::park, static_cast<std::uint64_t>(patience / 1ms)},
+                            std::array{part.buffer.file.get()});
   }
   parking_timeout_.start(patience + parking_max);
   if (parts_.empty()) on_all_parked();
 }
 
 board::RegionsPlaced HostSnapshot::place(ProcessId process, const board::PlaceRegions& request) {
-  RegionLayout& layout = layouts_[attempt_.placement().logical(process).node];
+  RegionLayout& layout = layouts_[placement().logical(process).node];
   board::RegionsPlaced placed;
   for (const board::RegionId& region : request.regions) {
     placed.places.push_back(layout.place(region, process));
@@ -79,15 +67,17 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
   Part& part = parts_.at(process);
   if (has_resumed_) {
     part.stage = Stage::running;
-    return channels_.send(process, {Kind::resume});
+    return services_.channels.send(process, {Kind::resume});
   }
   part.stage = report.kind == Kind::saved ? Stage::saved : Stage::parked;
   if (report.kind == Kind::saved) {
     part.size = report.number;
+    services_.sizes.record(placement().logical(process), part.memory, part.size);
     count_down();
   } else if (report.kind != Kind::parked) {
     count_down(Obstacle{report.kind == Kind::postponed,
-                        fmt::format("rank {} {}", part.rank, report.text()), report.number});
+                        fmt::format("{} {}", name_process(process, placement()), report.text()),
+                        report.number});
   } else if (done_ && all_at(Stage::parked)) {
     on_all_parked();
   }
@@ -97,23 +87,21 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
 void HostSnapshot::on_all_parked() {
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
-  const InputFeed* input = attempt_.local_processes().input_feed();
+  const InputFeed* input = services_.attempt.local_processes().input_feed();
   const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
     part.stage = Stage::saving;
-    channels_.send(id, {Kind::save, part.rank == 0 ? position : 0});
+    services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0});
   }
-  files_.cut(stamp_, lifetime_, [this](const std::string& error) {
-    count_down(error.empty() ? std::nullopt : std::optional(Obstacle{false, error}));
-  });
+  services_.files.cut(stamp_, lifetime_, std::bind_front(&HostSnapshot::count_down_or_fail, this));
 }
 
 void HostSnapshot::on_parking_timeout() {
-  for (const Part& part : parts_ | std::views::values) {
+  for (const auto& [id, part] : parts_) {
     if (part.stage != Stage::parking) continue;
-    return count_down(Obstacle{
-        true, fmt::format("rank {} is stopped, or stays in a function that MPI has called back",
-                          part.rank)});
+    return count_down(
+        Obstacle{true, name_process(id, placement()) +
+                           " is stopped, or stays in a function that MPI called back"});
   }
 }
 
@@ -123,24 +111,51 @@ void HostSnapshot::resume() {
   for (auto& [id, part] : parts_) {
     if (part.stage != Stage::parked && part.stage != Stage::saved) continue;
     part.stage = Stage::running;
-    channels_.send(id, {Kind::resume});
+    services_.channels.send(id, {Kind::resume});
   }
-  attempt_.release_new_links();
+  services_.attempt.release_new_links();
 }
 
-void HostSnapshot::publish(const store::Version& version, Handler done) {
-  files_.sync(lifetime_, [this, version, done = std::move(done)](const std::string& error) {
-    if (!error.empty()) return done(Obstacle{false, error});
-    for (Part& part : parts_ | std::views::values) {
-      store_.publish(std::move(part.buffer), {version, part.rank}, part.size);
+void HostSnapshot::publish(const store::Version& version, const Roster& roster, Handler done) {
+  const bool has_roster = placement().block_of_rank(0)->host == services_.context.settings.self;
+  begin_step(parts_.size() + (has_roster ? 2 : 1), std::move(done));
+  if (has_roster) publish_roster(version, roster);
+  services_.files.sync(lifetime_, [=, this](const std::string& error) {
+    if (!error.empty()) return count_down_or_fail(error);
+    for (auto& [id, part] : parts_) {
+      services_.store.publish(std::move(part.buffer), {version, roster.shard_of(id, placement())},
+                              part.size, lifetime_,
+                              std::bind_front(&HostSnapshot::count_down_or_fail, this));
     }
-    done({});
+    count_down();
   });
+}
+
+void HostSnapshot::publish_roster(const store::Version& version, const Roster& roster) {
+  const Bytes bytes = wire::encode(roster);
+  const store::ShardKey key{version, roster.own_shard()};
+  const auto on_reserved = [=, this](ImageStore::Buffer buffer, const std::string& error) {
+    if (!error.empty()) return count_down_or_fail(error);
+    if (::pwrite(buffer.file.get(), bytes.data(), bytes.size(), 0) != std::ssize(bytes))
+      return count_down_or_fail("there is no room for the list of its processes");
+    services_.store.publish(std::move(buffer), key, bytes.size(), lifetime_,
+                            std::bind_front(&HostSnapshot::count_down_or_fail, this));
+  };
+  services_.store.reserve(bytes.size(), lifetime_, on_reserved);
+}
+
+void HostSnapshot::begin_step(std::size_t unfinished, Handler done) {
+  unfinished_ = unfinished;
+  done_ = std::move(done);
 }
 
 // The first obstacle ends the step.
 void HostSnapshot::count_down(const std::optional<Obstacle>& obstacle) {
   if (done_ && (obstacle || --unfinished_ == 0)) std::exchange(done_, nullptr)(obstacle);
+}
+
+void HostSnapshot::count_down_or_fail(const std::string& error) {
+  count_down(error.empty() ? std::nullopt : std::optional(Obstacle{false, error}));
 }
 
 bool HostSnapshot::all_at(Stage stage) const {
@@ -149,6 +164,19 @@ bool HostSnapshot::all_at(Stage stage) const {
 }
 
 bool HostSnapshot::awaits_reports() const { return !all_at(Stage::running); }
+
+std::vector<ProcessId> HostSnapshot::spawned() const {
+  std::vector<ProcessId> spawned;
+  for (const ProcessId id : parts_ | std::views::keys) {
+    if (!placement().rank_of(id)) spawned.push_back(placement().logical(id));
+  }
+  return spawned;
+}
+
+bool HostSnapshot::is_complete() const {
+  return services_.attempt.local_processes().processes().size() == parts_.size() &&
+         services_.attempt.spawner().request_count() == spawn_request_count_;
+}
 
 std::uint64_t HostSnapshot::bytes() const {
   std::uint64_t bytes = 0;

@@ -2,16 +2,11 @@
 
 #include <functional>
 #include <map>
-#include <set>
-#include <string>
 
-#include "agent/job/attempt.hpp"
-#include "agent/protect/checkpoint_channels.hpp"
-#include "agent/protect/file_rollback.hpp"
-#include "agent/protect/image_store.hpp"
 #include "agent/protect/obstacle.hpp"
 #include "agent/protect/region_layout.hpp"
-#include "base/lifetime.hpp"
+#include "agent/protect/roster.hpp"
+#include "agent/protect/services.hpp"
 
 namespace tocsin::agent {
 
@@ -21,8 +16,7 @@ class HostSnapshot {
  public:
   using Handler = std::function<void(const std::optional<Obstacle>&)>;
 
-  HostSnapshot(const AgentContext& context, Attempt& attempt, ImageStore& store,
-               FileRollback& files, const CheckpointChannels& channels);
+  explicit HostSnapshot(const ProtectServices& services);
   HostSnapshot(const HostSnapshot&) = delete;
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
@@ -31,35 +25,42 @@ class HostSnapshot {
   // A process waits up to `patience` for an obstacle to pass.
   void save(std::uint64_t stamp, Duration patience, Handler done);
   void resume();
-  // Once every host has saved: hands the images to the store.
-  void publish(const store::Version& version, Handler done);
+  // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
+  void publish(const store::Version& version, const Roster& roster, Handler done);
 
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   [[nodiscard]] board::RegionsPlaced place(ProcessId process, const board::PlaceRegions& request);
 
   // Whether a process has yet to answer an order, which it may do long after the others resumed.
   [[nodiscard]] bool awaits_reports() const;
+  // The logical ids of the spawned processes that it covers.
+  [[nodiscard]] std::vector<ProcessId> spawned() const;
+  // False if a process has been spawned, here or from here, since this object was made.
+  [[nodiscard]] bool is_complete() const;
   [[nodiscard]] std::uint64_t bytes() const;
 
  private:
   enum class Stage : std::uint8_t { running, parking, parked, saving, saved };
   struct Part {
-    std::uint32_t rank = 0;
     Stage stage = Stage::running;
     ImageStore::Buffer buffer;
-    std::uint64_t size = 0;
+    std::uint64_t memory = 0;  // The process's, when the buffer was reserved.
+    std::uint64_t size = 0;    // Of the image.
   };
 
   void on_all_parked();
   void on_parking_timeout();
+  void publish_roster(const store::Version& version, const Roster& roster);
+  void begin_step(std::size_t unfinished, Handler done);
   void count_down(const std::optional<Obstacle>& obstacle = {});
+  void count_down_or_fail(const std::string& error);
   [[nodiscard]] bool all_at(Stage stage) const;
+  [[nodiscard]] const protocol::Placement& placement() const {
+    return services_.attempt.placement();
+  }
 
-  const AgentContext& context_;
-  Attempt& attempt_;
-  ImageStore& store_;
-  FileRollback& files_;
-  const CheckpointChannels& channels_;
+  ProtectServices services_;
+  std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
   std::uint64_t stamp_ = 0;

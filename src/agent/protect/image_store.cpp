@@ -1,44 +1,59 @@
 #include "agent/protect/image_store.hpp"
 
-#include <sys/mman.h>
-
 namespace tocsin::agent {
 
-void ImageStore::reserve(std::uint64_t /*size*/, const Lifetime& caller,
+using store::Reply;
+
+void ImageStore::reserve(std::uint64_t size, const Lifetime& caller,
                          std::function<void(Buffer, const std::string&)> done) {
-  loop_.post(caller.guard([done = std::move(done)] {
-    done({Descriptor(::memfd_create("tocsin-image", MFD_CLOEXEC))}, "");
-  }));
+  submit(store::Reserve{size}, [this, done = caller.guard(std::move(done))](Reply& reply) {
+    if (!reply.file) return done(Buffer(), reply.response.failure_text);
+    done(Buffer{std::move(reply.file), {this, Releaser{reply.response.ticket}}}, "");
+  });
 }
 
-// Every host has published a version before any can publish the next.
-void ImageStore::publish(Buffer buffer, const store::ShardKey& key, std::uint64_t /*size*/) {
-  if (key.version != newest_) {
-    std::erase_if(held_, [this](const auto& entry) { return entry.first.version < committed_; });
-    if (newest_) committed_ = newest_;
-    newest_ = key.version;
-  }
-  held_[key] = std::move(buffer.file);
+void ImageStore::publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
+                         const Lifetime& caller, Handler done) {
+  const std::uint64_t ticket = buffer.reservation.get_deleter().ticket;
+  std::ignore = buffer.reservation.release();
+  buffer.file.reset();
+  submit(store::Publish{ticket, key, size}, [done = caller.guard(std::move(done))](Reply& reply) {
+    done(reply.response.failure_text);
+  });
 }
 
-void ImageStore::await(const store::Version& /*version*/, const Lifetime& caller,
-                       std::function<void(const std::string&)> done) {
-  loop_.post(caller.guard([done = std::move(done)] { done(""); }));
+void ImageStore::await(const store::Version& version, store::StorageLevel level,
+                       const Lifetime& caller, Handler done) {
+  submit(store::Await{version, level}, [=, done = caller.guard(std::move(done))](Reply& reply) {
+    const store::Watermarks& status = reply.response.status;
+    const store::VersionState state = status.state_of(version, level);
+    if (state == store::VersionState::confirmed) done("");
+    if (state == store::VersionState::failed) done(status.failure_of(version));
+  });
 }
 
-void ImageStore::settle(store::Stamp /*next*/, const Lifetime& caller,
-                        std::function<void(const store::Version&, const std::string&)> done) {
-  if (newest_) committed_ = std::exchange(newest_, {});
-  loop_.post(caller.guard([done = std::move(done), this] { done(committed_, ""); }));
+void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandler done) {
+  submit(store::Settle{next}, [done = caller.guard(std::move(done))](Reply& reply) {
+    done(reply.response.version, reply.response.failure_text);
+  });
 }
 
-void ImageStore::fetch(const store::ShardKey& key, const Lifetime& caller,
-                       std::function<void(Image, const std::string&)> done) {
-  committed_ = key.version;
-  loop_.post(caller.guard([key, done = std::move(done), this] {
-    if (!held_.contains(key)) return done({}, "the checkpoint was lost with a node");
-    done({Descriptor(::dup(held_[key].get()))}, "");
-  }));
+void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
+                       std::function<void(Shard, const std::string&)> done) {
+  submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {
+    const store::Response& response = reply.response;
+    done(Shard{std::move(reply.file), response.size, response.checksum}, response.failure_text);
+  });
+}
+
+// The server outlives this object, and replies on a thread of its own.
+void ImageStore::submit(store::Operation operation, std::function<void(Reply&)> done) {
+  auto on_loop = lifetime_.guard([done = std::move(done)](Reply& reply) {
+    if (done) done(reply);
+  });
+  host_.server().submit(std::move(operation), [&loop = loop_, on_loop](Reply reply) {
+    loop.post([on_loop, held = std::make_shared<Reply>(std::move(reply))] { on_loop(*held); });
+  });
 }
 
 }  // namespace tocsin::agent

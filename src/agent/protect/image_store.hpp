@@ -1,7 +1,6 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <memory>
 #include <string>
 
@@ -10,38 +9,48 @@
 
 namespace tocsin::agent {
 
-// Keeps the images of this host's processes in its own memory, each as one shard. A handler
-// is called later, on the agent's thread, unless its `caller` is gone. Its error is empty on
-// success.
+// The checkpoint server, as a protected job uses it. A handler is called later, on the agent's
+// thread, unless its `caller` is gone. Its error is empty on success.
 class ImageStore {
  public:
+  struct Releaser {
+    std::uint64_t ticket;
+    void operator()(ImageStore* store) const { store->submit(store::Release{ticket}); }
+  };
+  // A file to write one shard into. Destroying it gives it back.
   struct Buffer {
     Descriptor file;
+    std::unique_ptr<ImageStore, Releaser> reservation;
   };
-  struct Image {
+  struct Shard {
     Descriptor file;
     std::uint64_t size = 0;
     std::uint64_t checksum = 0;
   };
+  using Handler = std::function<void(const std::string& error)>;
+  using VersionHandler = std::function<void(const store::Version&, const std::string& error)>;
 
-  ImageStore(EventLoop& loop, CheckpointServerHost&) : loop_(loop) {}
+  ImageStore(EventLoop& loop, CheckpointServerHost& host) : loop_(loop), host_(host) {}
 
   void reserve(std::uint64_t size, const Lifetime& caller,
                std::function<void(Buffer, const std::string& error)> done);
-  void publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size);
-  void await(const store::Version& version, const Lifetime& caller,
-             std::function<void(const std::string& error)> done);
+  void publish(Buffer buffer, const store::ShardKey& key, std::uint64_t size,
+               const Lifetime& caller, Handler done);
+  // The handler is not called for a version that a rollback abandons.
+  void await(const store::Version& version, store::StorageLevel level, const Lifetime& caller,
+             Handler done);
   // Abandons what is not committed, on every host, and gives the newest version that is.
-  void settle(store::Stamp next, const Lifetime& caller,
-              std::function<void(const store::Version&, const std::string& error)> done);
-  void fetch(const store::ShardKey& key, const Lifetime& caller,
-             std::function<void(Image, const std::string& error)> done);
+  void settle(store::Stamp next, const Lifetime& caller, VersionHandler done);
+  // `recheck` says that an earlier fetch gave a damaged copy.
+  void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
+             std::function<void(Shard, const std::string& error)> done);
 
  private:
+  void submit(store::Operation operation, std::function<void(store::Reply&)> done = nullptr);
+
   EventLoop& loop_;
-  std::map<store::ShardKey, Descriptor> held_;
-  store::Version committed_;
-  store::Version newest_;
+  CheckpointServerHost& host_;
+  Lifetime lifetime_;
 };
 
 }  // namespace tocsin::agent

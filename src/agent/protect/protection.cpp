@@ -25,15 +25,15 @@ FileRollback::Handler finishing(const PhaseHandler& done) {
 
 // Nothing is revoked under protection, so an id need never be reclaimed. Made from what the image
 // holds, it stays unique across rollbacks, and the agents keep no state that belongs in a version.
-std::optional<ContextId> context_id_for(std::uint32_t rank, std::uint64_t request_id) {
-  if (request_id >= std::numeric_limits<std::uint32_t>::max()) return std::nullopt;
-  return ContextId{first_dynamic_context_id + rank, static_cast<std::uint32_t>(request_id + 1)};
-}
-
-std::string protect_setting() { return fmt::format("{}=1", board::protect_variable); }
-
-std::string restore_setting(const CodeRegistry& code) {
-  return fmt::format("{}={}", board::restore_variable, fmt::join(code.executables(), "\n"));
+std::optional<ContextId> context_id_for(ProcessId process, const protocol::Placement& placement,
+                                        std::uint64_t request_id) {
+  const ProcessId logical = placement.logical(process);
+  const std::size_t node_count = placement.blocks().size();
+  const std::size_t id =
+      first_dynamic_context_id + logical.serial * node_count + index_of(logical.node);
+  if (id >= context_id_limit(node_count) || request_id >= std::numeric_limits<std::uint32_t>::max())
+    return std::nullopt;
+  return ContextId{static_cast<std::uint32_t>(id), static_cast<std::uint32_t>(request_id + 1)};
 }
 
 }  // namespace
@@ -53,9 +53,11 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   // An undo that was cut short must end before the next generation's wrappers run.
   files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
     // If that version is lost, fetching it says so.
-    store_.settle(
-        stamp_of(ended + 1, 0), lifetime_,
-        [done](const store::Version& version, const std::string&) { done(version.stamp); });
+    store_.settle(stamp_of(ended + 1, 0), lifetime_,
+                  [this, done](const store::Version& version, const std::string&) {
+                    settled_ = version;
+                    done(version.stamp);
+                  });
   });
 }
 
@@ -73,36 +75,36 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   current_.reset(
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
-  files_.quiesce(plan.version, current_->lifetime, unless_failed(done, [this, plan, done] {
-                   plan.version == 0 ? done({}) : start_held(plan, done);
+  const std::uint64_t stamp = plan.version;
+  if (stamp != settled_.stamp) {
+    return done({PhaseResult::Kind::fatal, "the nodes disagree on the newest checkpoint"});
+  }
+  const auto on_held = [this, stamp, done](const PhaseResult& result) {
+    if (result.kind != PhaseResult::Kind::ok) return done(result);
+    files_.quiesce(stamp, current_->lifetime, finishing(done));  // For what the wrappers wrote.
+  };
+  files_.quiesce(stamp, current_->lifetime, unless_failed(done, [=, this] {
+                   stamp == 0 ? done({})
+                              : current_->restore.emplace(services(), settled_).prepare(on_held);
                  }));
 }
 
-void Protection::start_held(const protocol::Plan& plan, const PhaseHandler& done) {
-  Attempt& attempt = current_->attempt;
-  attempt.local_processes().start_ranks({protect_setting(), restore_setting(program_.code())});
-  const store::Version version{plan.version, label_of(plan.version), context_.settings.rank_count};
-  current_->restore.emplace(attempt, store_, current_->channels, version)
-      .prepare([this, version, done](const PhaseResult& result) {
-        if (result.kind != PhaseResult::Kind::ok) return done(result);
-        // Once more, for what the wrappers have written.
-        files_.quiesce(version.stamp, current_->lifetime, finishing(done));
-      });
+ProtectServices Protection::services() {
+  return {context_, current_->attempt, current_->channels, program_.code(), store_, files_, sizes_};
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   if (current_->restore) {
     current_->restore->resume();
   } else {
-    attempt.local_processes().start_ranks({protect_setting()});
+    attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
-  current_->checkpointer.emplace(
-      context_, Checkpointer::Services{attempt, store_, files_, current_->channels, interval_},
-      label_of(plan.version), [this](const store::Version& version, Instant taken) {
-        files_.forget_before(version.stamp);
-        on_confirmed(taken);
-      });
+  current_->checkpointer.emplace(services(), interval_, label_of(plan.version),
+                                 [this](const store::Version& version, Instant taken) {
+                                   files_.forget_before(version.stamp);
+                                   on_confirmed(taken);
+                                 });
   if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
   if (frozen_at_ && plan.version != 0) log_resumption(plan);
   frozen_at_.reset();
@@ -149,16 +151,13 @@ bool Protection::on_request(Process& process, board::AgentRequest& request,
         if (current_->checkpointer) current_->checkpointer->on_place_regions(process, regions);
       },
       [&](const board::AllocateContextId& wanted) {
-        process.send(board::ContextIdAllocated{wanted.request_id,
-                                               context_id_for(*process.rank(), wanted.request_id)});
+        process.send(board::ContextIdAllocated{
+            wanted.request_id,
+            context_id_for(process.id(), current_->attempt.placement(), wanted.request_id)});
       },
-      [](const board::CreationBegan&) {},
-      [](const board::CreationEnded&) {},
-      [](const board::ReleaseContextId&) {},
       [&](const board::Revoke&) { refuse(process, "MPIX_Comm_revoke"); },
       [&](const board::Agree&) { refuse(process, "MPIX_Comm_agree or MPIX_Comm_shrink"); },
       [&](const board::OpenStore&) { refuse(process, "the functions of tocsin/recovery.h"); },
-      [&](const board::Spawn&) { refuse(process, "MPI_Comm_spawn"); },
       [&](const auto&) { is_handled = false; },
   };
   std::visit(handle, std::as_const(request));
@@ -185,9 +184,9 @@ void Protection::on_report(ProcessId process, const board::CheckpointMessage& re
 
 void Protection::refuse(const Process& process, std::string_view what) {
   current_->attempt.attribution().stop(
-      {1, fmt::format("rank {} has called {}, which --protect does not allow\n"
+      {1, fmt::format("{} has called {}, which --protect does not allow\n"
                       "A program that recovers by itself should run without --protect.",
-                      *process.rank(), what)});
+                      name_process(process.id(), current_->attempt.placement()), what)});
 }
 
 }  // namespace tocsin::agent

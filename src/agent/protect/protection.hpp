@@ -38,7 +38,6 @@ class Protection final : public Rollback {
   };
 
   void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
-  void start_held(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
@@ -46,15 +45,18 @@ class Protection final : public Rollback {
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_confirmed(Instant taken);
   void refuse(const Process& process, std::string_view what);
+  [[nodiscard]] ProtectServices services();
   void log_resumption(const protocol::Plan& plan) const;
 
   const AgentContext& context_;
   Program& program_;
   ImageStore store_;
   FileRollback files_;
+  ImageSizes sizes_;
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
   bool has_begun_ = false;
+  store::Version settled_;  // What the store gave at the last freeze.
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.

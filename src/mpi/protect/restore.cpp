@@ -7,7 +7,9 @@
 #include <filesystem>
 #include <sstream>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
+#include "base/mapping.hpp"
 #include "board/channel.hpp"
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
@@ -31,6 +33,11 @@ bool is_one_of(const char* executables) {
   return false;
 }
 
+bool is_intact(const board::CheckpointChannel::Received& order) {
+  const Mapping image = Mapping::read_only(order.descriptors[0].get(), order.message.number);
+  return checksum(image.bytes()) == order.message.checksum;
+}
+
 [[noreturn]] void become_image(const char* locator) {
   // The agent's first reply stays in the channel, for the restored process to read.
   board::Channel channel(board::claim_channel(locator));
@@ -41,7 +48,12 @@ bool is_one_of(const char* executables) {
   agent_end.reset();
   while (channel.has_backlog()) channel.flush();
 
-  if (const auto order = orders.receive()) {
+  // The agent kills a process that has failed. An exit would count as one more fault.
+  while (const auto order = orders.receive()) {
+    if (!is_intact(*order)) {
+      orders.send(CheckpointMessage::with_text(Kind::damaged, "its image arrives here damaged"));
+      continue;
+    }
     std::array<int, passed_count> passed{};
     passed[passed_channel] = channel.descriptor();
     passed[passed_checkpoint_channel] = orders.descriptor();
@@ -53,8 +65,6 @@ bool is_one_of(const char* executables) {
     } catch (const Error& error) {
       orders.send(CheckpointMessage::with_text(Kind::refused, error.what()));
     }
-    // An exit now would count as one more fault. The agent kills the process instead.
-    std::ignore = orders.receive();
   }
   ::_exit(EXIT_FAILURE);
 }

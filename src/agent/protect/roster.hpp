@@ -1,0 +1,44 @@
+#pragma once
+
+#include <algorithm>
+#include <cstdint>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "protocol/recovery/placement.hpp"
+
+namespace tocsin::agent {
+
+// Says which processes a checkpoint holds, and is itself one of its shards. The world's ranks come
+// first, each under its own number, then the roster, and then the processes that were spawned.
+struct Roster {
+  std::uint32_t rank_count = 0;
+  std::vector<ProcessId> spawned;        // Logical ids, sorted.
+  std::vector<std::string> executables;  // The paths of those that the processes run.
+
+  [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
+  [[nodiscard]] std::uint32_t shard_count() const {
+    return own_shard() + 1 + static_cast<std::uint32_t>(spawned.size());
+  }
+  // `process` is a physical id.
+  [[nodiscard]] std::uint32_t shard_of(ProcessId process,
+                                       const protocol::Placement& placement) const {
+    if (const auto rank = placement.rank_of(process)) return *rank;
+    const auto found = std::ranges::lower_bound(spawned, placement.logical(process));
+    return own_shard() + 1 + static_cast<std::uint32_t>(found - spawned.begin());
+  }
+
+  static auto fields(auto& self) {
+    return std::tie(self.rank_count, self.spawned, self.executables);
+  }
+};
+
+// "rank 3", for a message. `process` is a physical id.
+[[nodiscard]] inline std::string name_process(ProcessId process,
+                                              const protocol::Placement& placement) {
+  const auto rank = placement.rank_of(process);
+  return rank ? "rank " + std::to_string(*rank) : "a spawned process";
+}
+
+}  // namespace tocsin::agent

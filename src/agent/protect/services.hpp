@@ -1,0 +1,22 @@
+#pragma once
+
+#include "agent/job/attempt.hpp"
+#include "agent/protect/checkpoint_channels.hpp"
+#include "agent/protect/file_rollback.hpp"
+#include "agent/protect/image_sizes.hpp"
+#include "agent/protect/image_store.hpp"
+
+namespace tocsin::agent {
+
+// What the checkpoints and the restore of one generation work with. All of it outlives them.
+struct ProtectServices {
+  const AgentContext& context;
+  Attempt& attempt;
+  const CheckpointChannels& channels;
+  const CodeRegistry& code;
+  ImageStore& store;
+  FileRollback& files;
+  ImageSizes& sizes;
+};
+
+}  // namespace tocsin::agent
