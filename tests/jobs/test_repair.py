@@ -122,8 +122,12 @@ def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
 
 
 def shards_in_memory(job, node):
-    descriptors = os.scandir(f"/proc/{job.agent_pid(node)}/fd")
-    return [entry.path for entry in descriptors if "memfd:tocsin-checkpoint" in os.readlink(entry)]
+    shards = []
+    for entry in os.scandir(f"/proc/{job.agent_pid(node)}/fd"):
+        with contextlib.suppress(FileNotFoundError):  # The agent has closed it since the listing.
+            if "memfd:tocsin-checkpoint" in os.readlink(entry):
+                shards.append(entry.path)
+    return shards
 
 
 def test_a_checkpoint_in_memory_cannot_be_overwritten(job):
