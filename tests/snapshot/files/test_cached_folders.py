@@ -1,0 +1,106 @@
+"""Nodes that share a folder, and each cache it for themselves."""
+
+import contextlib
+import random
+import signal
+
+import operations
+import pytest
+from harness import processes
+from nodes import Cluster, Node, Refused, tree, wait_until
+from shared_folder import Mount
+
+
+@pytest.fixture
+def server(tmp_path):
+    (tmp_path / "server").mkdir()
+    return tmp_path / "server"
+
+
+@pytest.fixture
+def cluster(server, folder):
+    with contextlib.ExitStack() as stack:
+        mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
+        nodes = [stack.enter_context(contextlib.closing(Node(folder, host, enter=mount.enter)))
+                 for host, mount in enumerate(mounts)]
+        for node, mount in zip(nodes, mounts):
+            node.mount = mount
+        yield Cluster(nodes)
+
+
+def test_a_cut_flushes_what_a_node_has_cached(cluster, server):
+    cluster[0].worker()("held[0] = os.open('out', os.O_WRONLY | os.O_CREAT); os.write(held[0], b'saved')")
+    cluster.cut(1)
+    assert (server / "out").read_text() == "saved"
+
+
+def test_one_nodes_old_bytes_are_anothers_new_ones(cluster, server):
+    (server / "data").write_text("0000")
+    workers = [node.worker() for node in cluster.nodes]
+    for worker in workers:
+        worker("file = os.open('data', os.O_RDWR); os.read(file, 4)")
+    workers[0]("os.pwrite(file, b'11111', 0)")
+    cluster.cut(1)
+    for turn, node in enumerate([1, 0, 1]):
+        workers[node](f"os.pwrite(file, b'{turn + 2}' * 9, {turn}); os.fsync(file)")
+    cluster.roll_back(1)
+    assert (server / "data").read_text() == "11111"
+
+
+def test_a_node_sees_what_another_has_undone(cluster, server):
+    (server / "removed").write_text("old")
+    (server / "grown").write_text("old")
+    cluster[1].shell("rm removed; test ! -e removed; echo more >> grown; echo new > made")
+    cluster.quiesce(0)
+    request = cluster.undo_request(0)
+    for node in cluster.nodes:
+        node.request("undo", **request)
+    cluster.all("refresh")
+    view = cluster[1].mount.view
+    assert [(view / name).exists() and (view / name).stat().st_size for name in ("removed", "grown", "made")] == [3, 3, False]
+
+
+def test_what_a_frozen_node_flushes_when_it_wakes_changes_nothing(cluster, server):
+    (server / "data").write_text("old")
+    frozen = cluster[1]
+    writer = frozen.worker()
+    writer("file = os.open('data', os.O_WRONLY); os.write(file, b'late and longer')")
+    frozen.signal(signal.SIGSTOP)
+    wait_until(lambda: processes.state(frozen.tracer) == "T")
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(0)
+    frozen.signal(signal.SIGCONT)
+    writer("os.fsync(file)")
+    assert (server / "data").read_text() == "old"
+
+
+def test_somebody_elses_append_is_named(cluster, server, folder):
+    cluster[0].worker()("file = os.open('out', os.O_WRONLY | os.O_CREAT); os.write(file, b'ours'); os.fsync(file)")
+    with (server / "out").open("a") as file:
+        file.write("theirs")
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/out,"):
+        cluster.roll_back(0)
+
+
+@pytest.mark.parametrize("first_seed", range(2))
+def test_random_operations_are_undone(cluster, server, first_seed, request):
+    """Nodes take turns, and close their files and look at the folders between turns, as NFS asks of them."""
+    operations.populate(server)
+    trees, version = {0: tree(server)}, 0
+    for seed in range(first_seed, 200 if request.config.getoption("--full") else 8, 2):
+        dice = random.Random(seed)
+        for node in dice.choices(cluster.nodes, k=3):
+            worker = node.worker()
+            worker(operations.SETUP + "[None for _ in os.walk('.')]")
+            for _ in range(15):
+                worker(operations.draw(dice, networked=True))
+                if dice.random() < 0.03:
+                    version += 1
+                    cluster.cut(version)
+                    trees[version] = tree(server)
+            node.kill_children()
+            wait_until(lambda: not list(server.rglob(".fuse_hidden*")))
+        target = dice.choice(list(trees)[-3:])
+        cluster.roll_back(target)
+        trees = {kept: state for kept, state in trees.items() if kept <= target}
+        assert tree(server) == trees[target], f"seed {seed}"
