@@ -113,8 +113,8 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
 
 // While the job may go on elsewhere, the others need this node's undo records.
 void NodeAgent::close_watcher() {
-  if (shutdown_ || ends_whole_job_)
-    watcher_->request(snapshot::files::Finish{}, [](const auto&) {});
+  using namespace snapshot::files;
+  watcher_->request(shutdown_ ? Request(Finish{}) : Leave{}, [](const Answer&) {});
   watcher_->close(was_signalled_ || !shutdown_ ? exit_deadline : WaitRegistry::long_wait);
 }
 
@@ -342,7 +342,7 @@ void NodeAgent::on_supervisor_gone() {
   supervisor_.reset();
   const bool job_goes_on = context_.settings.sigterm_leaves;
   // A job on one machine dies with its supervisor, so there is no other node to notify.
-  if (!job_goes_on) protocols_stopped_ = ends_whole_job_ = true;
+  if (!job_goes_on) protocols_stopped_ = true;
   leave({128 + SIGKILL,
          job_goes_on ? describe_self() + " lost its mpiexec, and has left the job" : ""});
   exit_deadline_.start(job_goes_on ? leave_timeout(context_.settings) : exit_deadline);

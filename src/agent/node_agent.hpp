@@ -90,7 +90,6 @@ class NodeAgent {
   WaitReporter wait_reporter_;
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
-  bool ends_whole_job_ = false;  // By departing.
   bool was_signalled_ = false;
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;

@@ -24,12 +24,13 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
       std::move(handlers));
 }
 
-void FileRollback::cut(std::uint64_t version, const Lifetime& caller, Handler done) {
-  ask(files::Cut{version},
-      [this, version, done = caller.guard(std::move(done))](const files::Answer& answer) {
-        if (answer.error.empty()) announce_manifest(version, answer.manifest);
-        done(answer.error);
-      });
+void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
+                       std::function<void(const files::Answer&)> done) {
+  ask(cut, [this, version = cut.version,
+            done = caller.guard(std::move(done))](const files::Answer& answer) {
+    if (answer.error.empty()) announce_manifest(version, answer.manifest);
+    done(answer);
+  });
 }
 
 // Every host learns where this one writes, since any may have to take over its ranks.

@@ -24,7 +24,8 @@ class FileRollback {
 
   explicit FileRollback(const AgentContext& context) : context_(context) {}
 
-  void cut(std::uint64_t version, const Lifetime& caller, Handler done);
+  void cut(const snapshot::files::Cut& cut, const Lifetime& caller,
+           std::function<void(const snapshot::files::Answer&)> done);
   // Since the tracer answers in order, this also waits for any undo that is under way.
   void sync(const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);

@@ -93,7 +93,15 @@ void HostSnapshot::on_all_parked() {
     part.stage = Stage::saving;
     services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0});
   }
-  services_.files.cut(stamp_, lifetime_, std::bind_front(&HostSnapshot::count_down_or_fail, this));
+  snapshot::files::Cut cut{stamp_};
+  for (const Process& process :
+       services_.attempt.local_processes().processes() | std::views::values) {
+    cut.ranks.push_back(process.pid());
+  }
+  services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
+    answer.obstacle.empty() ? count_down_or_fail(answer.error)
+                            : count_down(Obstacle{true, answer.obstacle});
+  });
 }
 
 void HostSnapshot::on_parking_timeout() {

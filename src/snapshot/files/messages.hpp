@@ -35,11 +35,12 @@ struct LostHost {
 };
 
 // Changes from now on come after `version`. No rank may run until every node has answered. The
-// answer has a manifest.
+// answer has a manifest, and may have an obstacle.
 struct Cut {
   std::uint64_t version = 0;
+  std::vector<int> ranks;  // The pids of the processes that are being saved.
 
-  static auto fields(auto& self) { return std::tie(self.version); }
+  static auto fields(auto& self) { return std::tie(self.version, self.ranks); }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -61,7 +62,7 @@ struct Undo {
   std::uint64_t version = 0;
   std::uint64_t round = 0;       // The same on every node, and new for each undo of a job.
   std::vector<LostHost> lost;    // Every host that the job has lost so far.
-  std::vector<Bytes> manifests;  // From that version's cut, of the nodes whose ranks now run here.
+  std::vector<Bytes> manifests;  // Of the hosts whose ranks now run here.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests);
@@ -78,17 +79,23 @@ struct Forget {
   static auto fields(auto& self) { return std::tie(self.version); }
 };
 
+// This node is leaving a job that may go on.
+struct Leave {};
+
 // There will be no more rollbacks, so the journal is removed.
 struct Finish {};
 
-using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Forget, Finish>;
+using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Forget, Leave, Finish>;
 
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
-  Bytes manifest;  // Where this node has written. It belongs in the version.
+  Bytes manifest;        // Where this node has written.
+  std::string obstacle;  // Why the version must not be used, though a later one may be.
 
-  static auto fields(auto& self) { return std::tie(self.error, self.warnings, self.manifest); }
+  static auto fields(auto& self) {
+    return std::tie(self.error, self.warnings, self.manifest, self.obstacle);
+  }
 };
 
 // A process has begun a call that could not be undone. It is held there until it is killed.

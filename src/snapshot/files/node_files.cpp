@@ -57,7 +57,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   journals_.start_logs(cut.version);
   inputs_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped);
-  return {.answer = {.manifest = outputs_.manifest(journals_.home().writer())}};
+  return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
+                     .obstacle = tracer_.companions().find(cut.ranks)}};
 }
 
 // What a process has open or mapped, it can use in the new version with no call that is trapped.
@@ -115,6 +116,11 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
   }
   if (folders.empty()) return {};
   return {.rest = [folders] { std::ranges::for_each(folders, remove_folder); }};
+}
+
+NodeFiles::Work NodeFiles::on(const Leave&) {
+  journals_.leave();
+  return {};
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {

@@ -33,6 +33,7 @@ class NodeFiles {
   Work on(const Undo& request);
   Work on(const Refresh& refresh);
   Work on(const Forget& forget);
+  Work on(const Leave& leave);
   Work on(const Finish& finish);
 
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped);

@@ -77,8 +77,6 @@ class TracerProcess {
   void end_idle_bursts() {
     try {
       files_->contents().end_idle_bursts(Clock::now());
-    } catch (const Fenced&) {
-      // The agent is about to learn this for itself.
     } catch (const Error& error) {
       send(Refusal{0, error.what()});
     }

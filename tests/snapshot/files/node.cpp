@@ -33,12 +33,13 @@ Undo parse_undo(const json& line) {
 
 Request parse_request(const json& line) {
   const std::string verb = line["verb"];
-  if (verb == "cut") return Cut{line["version"]};
+  if (verb == "cut") return Cut{line["version"], line.value("ranks", std::vector<int>())};
   if (verb == "sync") return Sync{};
   if (verb == "quiesce") return Quiesce{line["version"]};
   if (verb == "undo") return parse_undo(line);
   if (verb == "refresh") return Refresh{};
   if (verb == "forget") return Forget{line["version"]};
+  if (verb == "leave") return Leave{};
   return Finish{};
 }
 
@@ -80,7 +81,8 @@ class Node {
       emit({{"answer",
              {{"error", answer.error},
               {"warnings", answer.warnings},
-              {"manifest", answer.manifest}}}});
+              {"manifest", answer.manifest},
+              {"obstacle", answer.obstacle}}}});
     });
   }
 

@@ -70,8 +70,7 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
         for worker, statements in zip(later, ["os.write(file, b'new')", "os.unlink('idle')", "open('data', 'w')"]):
             worker.send(statements)
         frozen.signal(signal.SIGCONT)
-        wait_until(lambda: all(processes.state(worker.pid) == "t" for worker in later))
-        frozen.request("sync")
+        wait_until(lambda: len(frozen.refusals) >= len(later))
         assert os.fstat(original.fileno()).st_nlink == 0
     frozen.kill()
     assert tree(folder, times=True) == before
@@ -89,9 +88,17 @@ def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folde
     cluster.all("finish")
     frozen.signal(signal.SIGCONT)
     worker.send("open('late', 'w')")
-    wait_until(lambda: processes.state(worker.pid) == "t" and processes.read(worker.pid, "syscall").startswith("257"))
-    frozen.request("sync")
+    assert "fenced" in wait_until(lambda: frozen.refusals)[0]
     assert os.listdir(folder) == []
+
+
+def test_the_last_node_to_leave_removes_the_journal(new_cluster, folder):
+    cluster = new_cluster(2)
+    cluster[0].shell("echo > out")
+    cluster[0].request("leave")
+    assert (folder / JOURNAL / "0").exists()
+    cluster[1].request("leave")
+    assert os.listdir(folder) == ["out"]
 
 
 @pytest.mark.parametrize("seed", range(2))

@@ -115,6 +115,31 @@ def test_a_change_that_could_not_be_undone_is_refused_by_name(new_cluster, state
     assert named in wait_until(lambda: node.refusals)[0]
 
 
+def test_a_change_that_only_a_container_sees_is_refused(new_cluster, folder):
+    (folder / "private").mkdir()
+    contain = "unshare --mount sh -ec 'mount -t tmpfs none private; {}'"
+    if subprocess.run(contain.format("true"), shell=True, cwd=folder).returncode != 0:
+        pytest.skip("no mount namespace can be made here")
+    (node,) = new_cluster(ignored=["/run"]).nodes
+    node.shell(contain.format("echo seen by both > shared"))
+    with pytest.raises(Refused, match=f"{folder}/private/inner, .* container"):
+        node.shell(contain.format("mkdir private/inner"))
+
+
+@pytest.mark.parametrize("buffer_size", [48, 32768])
+def test_a_program_does_not_see_the_journal(new_cluster, folder, buffer_size):
+    for name in "abcd":
+        (folder / name).touch()
+    names = new_cluster()[0].worker()(
+        f"buffer, folder, result = ctypes.create_string_buffer({buffer_size}), os.open('.', os.O_RDONLY), []\n"
+        f"while size := libc.syscall(217, folder, buffer, {buffer_size}):\n"
+        "    entries = buffer.raw[:size]\n"
+        "    while entries:\n"
+        "        result.append(entries[19:entries.index(0, 19)].decode())\n"
+        "        entries = entries[int.from_bytes(entries[16:18], 'little'):]")
+    assert sorted(names) == [".", "..", *"abcd"]
+
+
 def test_ignored_files_stay_as_they_are(new_cluster, folder):
     (folder / "logs").mkdir()
     cluster = new_cluster(ignored=["logs/"])

@@ -82,12 +82,9 @@ void Journal::commit() { log_ ? commit(*log_) : check_fence(); }
 // reads the fence. So either its records are undone, or its changes never happen.
 void Journal::commit(LogWriter& log) const {
   log.commit();
-  try {
-    check_fence();
-  } catch (const Fenced&) {
-    log.retract();
-    throw;
-  }
+  if (!is_fenced(writer_)) return;
+  log.retract();
+  check_fence();
 }
 
 // Writing at a file's end never shortens it, so a tick that starts after another has ended gives a
@@ -128,11 +125,16 @@ std::optional<std::string> Journal::keep(int handle, std::uint64_t inode) {
 }
 
 void Journal::check_fence() const {
-  const std::string path = fence_path(folder_, writer_);
+  if (!is_fenced(writer_)) return;
+  throw Error(fmt::format("this node has been fenced, or somebody has removed {}", folder_));
+}
+
+bool Journal::is_fenced(const std::string& writer) const {
+  const std::string path = fence_path(folder_, writer);
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   const std::optional<Status> status = file ? status_of(file.get()) : std::nullopt;
   if (!status && errno != ENOENT && errno != ESTALE) throw_system_error("read " + path);
-  if (!status || status->stamp.size > 0) throw Fenced();
+  return !status || status->stamp.size > 0;
 }
 
 void Journal::fence(const std::string& writer) const {

@@ -10,12 +10,6 @@ namespace tocsin::snapshot::files {
 [[nodiscard]] std::string job_name(JobId job);
 [[nodiscard]] std::string writer_name(JobId job, NodeId host);
 
-// This node has been evicted, or the job is over. It must change no more files.
-class Fenced : public Error {
- public:
-  Fenced() : Error("this node is no longer part of the job") {}
-};
-
 // A hidden folder with the undo records of one file system. It is on that file system, so a record
 // outlives a node, or a loss of power, exactly when its file does, and every node that can change
 // the file can read the record. Its members throw Error.
@@ -45,13 +39,14 @@ class Journal {
   void start_log(std::uint64_t version);
   // Read the old state first: that makes the record's time a true one.
   void append(Entry entry, std::uint64_t call = 0);
-  // After this the recorded changes may go ahead. Throws Fenced.
+  // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
   // Gives the file behind `handle` a name in the journal, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
 
   void check_fence() const;
+  [[nodiscard]] bool is_fenced(const std::string& writer) const;
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
   void fence(const std::string& writer) const;
 

@@ -18,9 +18,18 @@ bool is_kernel_interface(const std::string& path) {
          (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
 }
 
+// The rest of a path that starts with /proc/TID/root.
+std::optional<std::string> path_behind_root(const std::string& path) {
+  constexpr std::string_view proc = "/proc/";
+  constexpr std::string_view root = "/root/";
+  const std::size_t slash = path.starts_with(proc) ? path.find('/', proc.size()) : path.npos;
+  if (slash == path.npos || path.compare(slash, root.size(), root) != 0) return std::nullopt;
+  return path.substr(slash + root.size() - 1);
+}
+
 }  // namespace
 
-std::string journal_name(JobId job) { return ".tocsin-undo-" + job_name(job); }
+std::string journal_name(JobId job) { return std::string(journal_prefix) + job_name(job); }
 
 Journals::Journals(const Settings& settings)
     : writer_(writer_name(settings.job, settings.host)),
@@ -59,6 +68,10 @@ bool Journals::is_ignored(const std::string& path) const {
 }
 
 Journal* Journals::journal_for(const std::string& path) {
+  if (const auto inner = path_behind_root(path); inner && !is_ignored(*inner)) {
+    throw Error(fmt::format(
+        "it is changing {}, which is not there for mpiexec, as if in a container", *inner));
+  }
   if (is_ignored(path)) return nullptr;
   for (const std::string& folder : by_folder_ | std::views::keys) {
     if (!is_at_or_under(path, folder)) continue;
@@ -119,6 +132,16 @@ void Journals::open_listed() {
 void Journals::start_logs(std::uint64_t version) {
   version_ = version;
   for (Journal& journal : by_folder_ | std::views::values) journal.start_log(version);
+}
+
+void Journals::leave() {
+  start_logs(version_);
+  home_->fence(writer_);
+  const std::vector<std::string> writers = home_->writers();
+  const auto is_fenced = [this](const std::string& writer) { return home_->is_fenced(writer); };
+  if (durable_ || !std::ranges::all_of(writers, is_fenced)) return;
+  // If no other node has seen the home journal, the job may go on, and need the other journals.
+  writers.size() > 1 ? remove_all() : remove_folder(home_->folder());
 }
 
 void Journals::remove_all() {

@@ -24,6 +24,8 @@ class Journals {
   // Opens those in the home journal's list that this host can see.
   void open_listed();
   void start_logs(std::uint64_t version);
+  // Fences this node. The last to leave removes the journals, unless they are durable.
+  void leave();
   void remove_all();
 
  private:
@@ -41,6 +43,7 @@ class Journals {
   Journal* home_;
 };
 
+inline constexpr std::string_view journal_prefix = ".tocsin-undo-";
 // The name of a job's journal, in whichever folder holds it.
 [[nodiscard]] std::string journal_name(JobId job);
 

@@ -212,6 +212,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_fremovexattr, DECODE(set_extended_attribute(t, descriptor(t)))},
     {removexattrat, DECODE(set_extended_attribute(t, file_at(t, t.integer(2)), 3))},
 
+    {SYS_getdents64, [](const Tracee&) { return Decoded(); }},  // See listings.hpp.
     {SYS_io_submit, submit},
     {io_uring_setup, refuse_io_uring},
 });

@@ -19,14 +19,19 @@ constexpr int links_max = 40;  // As in the kernel.
 constexpr auto own_names = std::to_array<std::pair<std::string_view, std::string_view>>(
     {{"/proc/self", ""}, {"/proc/thread-self", ""}, {"/dev/fd", "/fd"}});
 
-// The folder's path on this host, with no link in it.
-std::optional<std::string> real_folder(const std::string& folder) {
+// The folder's path, with no link in it. If only the thread sees it there, as in a container, the
+// path leads through the thread's root.
+std::optional<std::string> real_folder(pid_t thread, const std::string& folder) {
   const Descriptor handle(::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   if (!handle && (errno == EMFILE || errno == ENFILE)) throw_system_error("open " + folder);
   if (!handle) return std::nullopt;
   std::optional<std::string> path = read_link(path_through(handle.get()));
   if (!path) throw_system_error("find the name of " + folder);
-  return path;
+  const std::optional<Status> opened = cached_status_of(handle.get());
+  const std::optional<Status> named = cached_status_of(*path);
+  if (opened && named && opened->id == named->id) return path;
+  if (!opened || opened->links == 0) return std::nullopt;
+  return fmt::format("/proc/{}/root{}", thread, *path);
 }
 
 std::string read_proc(pid_t thread, std::string_view file) {
@@ -87,8 +92,8 @@ std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLin
     std::string outside = from_outside(folder, path);
     while (outside.ends_with('/')) outside.pop_back();
     const std::string name = outside.substr(outside.rfind('/') + 1);
-    if (name == "." || name == ".." || path == "/") return real_folder(outside);
-    const std::optional<std::string> parent = real_folder(parent_of(outside));
+    if (name == "." || name == ".." || path == "/") return real_folder(thread_, outside);
+    const std::optional<std::string> parent = real_folder(thread_, parent_of(outside));
     if (!parent) return std::nullopt;
 
     std::string entry = join(*parent, name);
@@ -110,5 +115,7 @@ Tracee::Position Tracee::position_of(int number) const {
 std::string proc_field(pid_t thread, std::string_view file, std::string_view name) {
   return field_of(read_proc(thread, file), name);
 }
+
+pid_t process_of(pid_t thread) { return std::atoi(proc_field(thread, "status", "Tgid").c_str()); }
 
 }  // namespace tocsin::snapshot::files

@@ -50,5 +50,6 @@ class Tracee {
 
 // The value of the line `name:` of /proc/THREAD/FILE, or empty.
 [[nodiscard]] std::string proc_field(pid_t thread, std::string_view file, std::string_view name);
+[[nodiscard]] pid_t process_of(pid_t thread);
 
 }  // namespace tocsin::snapshot::files

@@ -9,6 +9,7 @@
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
+#include "snapshot/files/tracing/listings.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::files {
@@ -24,6 +25,8 @@ constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
 // These fail only if the thread has been killed, which `poll` then learns.
 void resume(pid_t thread, long signal = 0) { ::ptrace(PTRACE_CONT, thread, nullptr, signal); }
 
+void resume_until_return(pid_t thread) { ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr); }
+
 std::optional<user_regs_struct> registers_of(pid_t thread) {
   user_regs_struct registers{};
   if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) != 0) return std::nullopt;
@@ -35,8 +38,6 @@ std::optional<unsigned long> event_data_of(pid_t thread) {
   if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
   return data;
 }
-
-pid_t process_of(pid_t thread) { return std::atoi(proc_field(thread, "status", "Tgid").c_str()); }
 
 bool is_ignored(pid_t thread, int signal) {
   const auto is_in = [&](std::string_view set) {
@@ -83,6 +84,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     // If another thread than the first called execve, it has taken over the first one's id.
     on_gone(thread);
     processes_.insert(thread);
+    companions_.on_executed(thread);
   }
   resume(thread);
 }
@@ -100,6 +102,7 @@ void Tracer::on_trap(pid_t thread) {
         std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
     // The process may have added a filter of its own.
     if (watched == calls.end()) return resume(thread);
+    if (watched->number == SYS_getdents64) return resume_until_return(thread);
 
     const std::optional<change::Change> change =
         watched->decode(Tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}));
@@ -111,13 +114,19 @@ void Tracer::on_trap(pid_t thread) {
       handlers_.on_opened(open->file);
     }
     if (call.is_empty()) return resume(thread);
+    if (const auto* write = std::get_if<change::Write>(&*change))
+      companions_.on_write(thread, write->file);
     calls_.emplace(thread, std::move(call));
-    ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr);
+    resume_until_return(thread);
   });
 }
 
 void Tracer::on_call_returned(pid_t thread) {
   const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (registers && registers->orig_rax == SYS_getdents64 &&
+      !attempt(thread, [&] { hide_journals(thread, *registers); })) {
+    return;
+  }
   if (complete_call(thread, registers && static_cast<long>(registers->rax) < 0)) resume(thread);
 }
 
@@ -162,6 +171,7 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
 void Tracer::on_gone(pid_t thread) {
   std::erase(waiting_, thread);
   processes_.erase(thread);
+  companions_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, false);
 }
@@ -170,8 +180,6 @@ bool Tracer::attempt(pid_t thread, const std::function<void()>& action) const {
   try {
     action();
     return true;
-  } catch (const Fenced&) {
-    // The agent is about to learn this for itself.
   } catch (const Error& error) {
     handlers_.on_refusal({thread, error.what()});
   }

@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/tracing/companions.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -33,6 +34,7 @@ class Tracer {
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
+  [[nodiscard]] const Companions& companions() const { return companions_; }
 
  private:
   void on_stop(pid_t thread, int signal, int event);
@@ -48,6 +50,7 @@ class Tracer {
   Recorder& recorder_;
   Handlers handlers_;
   std::set<pid_t> processes_;
+  Companions companions_;
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, until another's call by path has returned.

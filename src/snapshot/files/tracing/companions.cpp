@@ -1,0 +1,40 @@
+#include "snapshot/files/tracing/companions.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "snapshot/files/file_system.hpp"
+#include "snapshot/files/tracing/tracee.hpp"
+
+namespace tocsin::snapshot::files {
+
+void Companions::on_write(pid_t thread, const std::string& file) {
+  Write& write = last_writes_[thread];
+  write.time = ++time_;
+  write.file = file;
+}
+
+void Companions::on_gone(pid_t thread) {
+  executions_.erase(thread);
+  last_writes_.erase(thread);
+}
+
+std::string Companions::find(std::span<const pid_t> ranks) const {
+  const auto is_rank = [&](pid_t process) { return std::ranges::count(ranks, process) > 0; };
+  for (const auto& [thread, write] : last_writes_) {
+    if (is_rank(thread) || is_rank(process_of(thread))) continue;
+    // The agent starts each rank's command in a process group of its own.
+    const auto rank = std::ranges::find(ranks, ::getpgid(thread), ::getpgid);
+    const auto started = rank == ranks.end() ? executions_.end() : executions_.find(*rank);
+    if (started != executions_.end() && write.time < started->second) continue;
+    return fmt::format(
+        "the process `{}` writes {} while the ranks run, and a rollback could not take it back\n"
+        "  Redirect the program's output straight to that file, or name it with --protect-ignore.",
+        proc_field(thread, "status", "Name"), read_link(write.file).value_or("a file"));
+  }
+  return "";
+}
+
+}  // namespace tocsin::snapshot::files
