@@ -82,6 +82,10 @@ std::string describe(const Event& event) {
           [](const LeaseExtended&) { return std::string("lease extended"); },
           [](const ProbeWanted& wanted) { return "probes " + describe(wanted.node); },
           [](const TcpTestWanted& wanted) { return "tests TCP to " + describe(wanted.node); },
+          [](const TrafficHeld& held) {
+            return std::string(held.until == Instant() ? "releases its traffic"
+                                                       : "holds back its traffic");
+          },
           [](const OutageTimedOut& outage) {
             return "gives up on its link to " + describe(outage.peer);
           },

@@ -168,6 +168,9 @@ void Machine::act_on(const Event& event) {
   std::visit(Overloaded{
                  [&](const Revoked& update) { mark_revoked(update.group); },
                  [&](const LeaseExtended& lease) { lease_until_ = lease.until - clock_offset_; },
+                 [&](const TrafficHeld& held) {
+                   traffic_held_until_ = std::max(held.until - clock_offset_, cluster_.now());
+                 },
                  [&](const ProbeWanted& wanted) {
                    cluster_.network().probe(id(), wanted.node, [this, wanted](ProbeResult result) {
                      submit([wanted, result](Node& node, Instant now) {

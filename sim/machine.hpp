@@ -58,6 +58,8 @@ class Machine final : public SimulatedNetwork::Port {
     return state_ == State::running || state_ == State::paused;
   }
   [[nodiscard]] Instant lease_until() const { return lease_until_; }
+  // Until when the node's data has been held back, or is going to be.
+  [[nodiscard]] Instant traffic_held_until() const { return traffic_held_until_; }
 
   // How long the protocols report having waited for the network.
   [[nodiscard]] Duration network_wait_length() const;
@@ -119,6 +121,7 @@ class Machine final : public SimulatedNetwork::Port {
   std::uint32_t alarms_set_ = 0;
 
   Instant lease_until_;
+  Instant traffic_held_until_;
   std::map<std::uint32_t, std::uint32_t> revoked_epochs_;
   std::vector<Record> history_;
 };

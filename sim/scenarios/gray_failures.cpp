@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "sim/faults.hpp"
+#include "sim/scenarios/full_port.hpp"
 #include "sim/scenarios/ring_workload.hpp"
 
 namespace tocsin::sim {
@@ -59,6 +60,36 @@ Inject flapping_port(double loss, Kind kind = Kind::all) {
       });
     }
   };
+}
+
+Inject full_ports(double overflow) {
+  return [=](Cluster& cluster, const Nodes& victims) {
+    for (const NodeId node : victims) {
+      fill_port(cluster, node, {overflow, cluster.random().up_to(2s), fault_length});
+    }
+  };
+}
+
+// The port has been full for a while when it goes bad, and may just have been found to be sound.
+Inject full_and_bad_port(double loss, Kind kind = Kind::all) {
+  return [=](Cluster& cluster, const Nodes& victims) {
+    const Duration before = cluster.random().up_to(20s);
+    const Overload overload{0.25, cluster.random().up_to(2s), before + fault_length};
+    fill_port(cluster, victims[0], overload);
+    cluster.run_for(before);
+    cluster.network().cut_off(victims, loss, {kind});
+  };
+}
+
+void full_port_and_tolerated_loss(Cluster& cluster, const Nodes& victims) {
+  full_ports(0.25)(cluster, victims);
+  bad_ports(0.1)(cluster, victims);
+}
+
+// The bad pair is one that the ring does not use. It keeps every hold running to its full length.
+void full_port_and_unused_bad_pair(Cluster& cluster, const Nodes& victims) {
+  full_port_and_tolerated_loss(cluster, {victims[0]});
+  bad_pair(0.4)(cluster, {victims[1], victims[3]});
 }
 
 void tcp_and_loss(Cluster& cluster, const Nodes& victims) {
@@ -131,6 +162,13 @@ std::span<const GrayFailure> gray_failures() {
       {"port-flapping", 1, nobody, flapping_port(1)},
       {"port-flapping-loss", 1, nobody, flapping_port(0.6)},
       {"port-flapping-tcp", 1, at_most_victims, flapping_port(1, Kind::tcp)},
+      {"full-port", 1, nobody, full_ports(0.25)},
+      {"full-port-60", 1, nobody, full_ports(0.6)},
+      {"full-port-loss-10", 1, nobody, full_port_and_tolerated_loss},
+      {"full-port-unused-pair", 4, nobody, full_port_and_unused_bad_pair, 6},
+      {"full-ports", 2, nobody, full_ports(0.25)},
+      {"full-port-loss-25", 1, the_victims, full_and_bad_port(0.25), 4},
+      {"full-port-large", 1, the_victims, full_and_bad_port(1, Kind::large), 4},
       {"pair-all", 2, one_of_the_pair, bad_pair(1)},
       {"pair-tcp", 2, one_of_the_pair, bad_pair(1, Kind::tcp)},
       {"pair-large", 2, one_of_the_pair, bad_pair(1, Kind::large)},
@@ -158,14 +196,14 @@ GrayFailureOutcome run_gray_failure(const Options& options, const GrayFailure& f
   cluster.run_for(2s + cluster.random().up_to(5s));
 
   GrayFailureOutcome outcome;
+  const Nodes victims = choose_victims(cluster, fault.victim_count);
+  fault.inject(cluster, victims);
   const Instant start = cluster.now();
   cluster.observe([&](NodeId, const protocol::Event& event) {
     if (std::holds_alternative<protocol::ViewChanged>(event)) {
       outcome.last_eviction = cluster.now() - start;
     }
   });
-  const Nodes victims = choose_victims(cluster, fault.victim_count);
-  fault.inject(cluster, victims);
   const std::size_t required = fault.cost == the_victims       ? victims.size()
                                : fault.cost == one_of_the_pair ? 1
                                                                : 0;

@@ -30,6 +30,11 @@ void RingWorkload::step(NodeId node) {
   const NodeId peer = successor_of(node);
   if (peer != link.peer || peer == node) link = {peer, cluster_.now()};
   if (peer == node || !machine.is_running()) return;
+  // A link with nothing on its way waits for a hold to end, and has not stalled.
+  if (cluster_.now() < machine.traffic_held_until() && stall_of(node) < report_after) {
+    link.last_delivery = cluster_.now();
+    return;
+  }
   cluster_.network().exchange(node, peer, redial_after, [this, &link, peer](bool is_intact) {
     if (is_intact && link.peer == peer) link.last_delivery = cluster_.now();
   });

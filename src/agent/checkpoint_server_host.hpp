@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <vector>
@@ -22,6 +23,7 @@ class CheckpointServerHost final : store::AgentInterface {
   // Starts the server on first use.
   store::ServerInterface& server();
   void on_eviction(NodeId node);
+  void hold_traffic(Instant until) { traffic_held_until_ = until; }
   [[nodiscard]] store::Confirmed confirmed() const {
     return server_ ? server_->confirmed() : store::Confirmed{};
   }
@@ -35,6 +37,7 @@ class CheckpointServerHost final : store::AgentInterface {
  private:
   void dial_server(NodeId node) override;
   void on_link_stalled(NodeId node, Instant since) override;
+  [[nodiscard]] Instant traffic_held_until() const override { return traffic_held_until_; }
   void log(LogEvent event) override;
   void print(std::string text) override;
   WaitRegistry& waits() override { return context_.waits; }
@@ -43,6 +46,7 @@ class CheckpointServerHost final : store::AgentInterface {
   const AgentContext& context_;
   ConnectionManager& connections_;
   std::function<void(const Error&)> leave_;
+  std::atomic<Instant> traffic_held_until_;
   std::vector<NodeId> evicted_;  // In the order of the views.
   std::unique_ptr<store::ServerInterface> server_;
 };

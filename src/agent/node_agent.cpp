@@ -190,6 +190,7 @@ void NodeAgent::act_on(const protocol::Event& event) {
           [&](const protocol::LeaseExtended& lease) { job_.on_lease(lease.until); },
           [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
           [&](const protocol::TcpTestWanted& wanted) { tcp_tester_.test(wanted.node); },
+          [&](const protocol::TrafficHeld& held) { hold_traffic(held.until); },
           [&](const protocol::OutageTimedOut& outage) { on_outage(outage.peer); },
           [&](const protocol::DrainWanted&) {
             job_.attempt().local_processes().drain();
@@ -291,6 +292,11 @@ void NodeAgent::conclude(const JobResult& result) {
 void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
   protocols_stopped_ = true;
   leave({fenced_status, describe_self() + " " + in_words(exit)});
+}
+
+void NodeAgent::hold_traffic(Instant until) {
+  job_.hold_traffic(until);
+  checkpoint_server_.hold_traffic(until);
 }
 
 void NodeAgent::on_outage(NodeId peer) {

@@ -42,6 +42,7 @@ class NodeAgent {
   void on_view(const protocol::ViewChanged& change);
   void on_probe_result(NodeId node, protocol::ProbeResult result);
   void on_must_exit(const protocol::MustExit& exit);
+  void hold_traffic(Instant until);
   void on_outage(NodeId peer);
   void on_signal(int signal);
   void on_supervisor_gone();

@@ -48,6 +48,12 @@ void log_event(const AgentContext& context, const protocol::Placement& placement
                 change.suspected ? "it has not been heard from" : "it was heard from again",
                 {{"subject", number(index_of(change.node))}}});
       },
+      [&](const protocol::TrafficHeld& held) {
+        const bool is_held = held.until != Instant();
+        record({is_held ? "hold" : "hold_ended",
+                is_held ? "a port loses packets, and is tested without the job's traffic"
+                        : "the port was only full"});
+      },
       [&](const protocol::Decided& decided) {
         if (decided.key.group == agents_group || is_checkpoint_group(decided.key.group)) return;
         LogEvent line = agreement_event(decided);

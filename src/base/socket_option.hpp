@@ -6,6 +6,9 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 
+#include <algorithm>
+#include <cstdint>
+
 #include "base/time.hpp"
 
 namespace tocsin {
@@ -34,6 +37,19 @@ inline bool shorten_retransmission_timeout(int socket) {
   socklen_t size = sizeof info;
   ::getsockopt(socket, IPPROTO_TCP, TCP_INFO, &info, &size);
   return info;
+}
+
+// Lets the kernel queue no more unsent bytes than the connection now sends in 200 ms. Otherwise
+// each of the connections that share a full port keeps megabytes, and after the job has stopped
+// sending, the port stays full for many seconds. Call it now and then while the socket is in use.
+inline void limit_unsent_bytes(int socket) {
+  constexpr std::uint64_t bytes_min = 32 << 10;
+  constexpr std::uint64_t bytes_max = 1 << 30;
+  const tcp_info info = tcp_info_of(socket);
+  const std::uint64_t window = std::uint64_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const std::uint64_t bytes = window * (200ms / 1us) / std::max(info.tcpi_rtt, 1U);
+  set_option(socket, IPPROTO_TCP, TCP_NOTSENT_LOWAT,
+             static_cast<int>(std::clamp(bytes, bytes_min, bytes_max)));
 }
 
 }  // namespace tocsin

@@ -66,6 +66,14 @@ class Board {
   [[nodiscard]] Instant lease() const { return shared_->lease.load(std::memory_order_relaxed); }
   void set_lease(Instant until) { shared_->lease.store(until, std::memory_order_relaxed); }
 
+  // Until this time, processes must send nothing to other nodes: the agents are testing a port.
+  [[nodiscard]] Instant traffic_held_until() const {
+    return shared_->traffic_held_until.load(std::memory_order_relaxed);
+  }
+  void hold_traffic(Instant until) {
+    shared_->traffic_held_until.store(until, std::memory_order_relaxed);
+  }
+
   // Whether the job has more processes on this machine than cores, which makes spinning harmful.
   [[nodiscard]] bool oversubscribed() const {
     return shared_->oversubscribed.load(std::memory_order_relaxed);
@@ -90,6 +98,7 @@ class Board {
     std::atomic<std::uint32_t> slots_opened;
     std::atomic<bool> oversubscribed;
     std::atomic<Instant> lease;
+    std::atomic<Instant> traffic_held_until;
     std::atomic<ContextId> last_revoke;
     WakeupState wakeup_state;
     std::array<ProcessSlot, slot_count> slots;

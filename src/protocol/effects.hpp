@@ -94,6 +94,12 @@ struct TcpTestWanted {
   NodeId node{};
 };
 
+// Until then, the node's ranks and its checkpoint server must give the network no more data (see
+// paths/traffic_hold.hpp). A time in the past ends a hold early.
+struct TrafficHeld {
+  Instant until;
+};
+
 // A data link to a live node has been stalled for the outage timeout, and no node could be evicted
 // for it. End the job.
 struct OutageTimedOut {
@@ -119,9 +125,9 @@ struct MustExit {
   EvictionCause cause = EvictionCause::silent;  // Why it was evicted, if it was.
 };
 
-using Event =
-    std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged, LeaseExtended,
-                 ProbeWanted, TcpTestWanted, OutageTimedOut, DrainWanted, Decided, MustExit>;
+using Event = std::variant<Revoked, Died, Announced, Received, ViewChanged, SuspicionChanged,
+                           LeaseExtended, ProbeWanted, TcpTestWanted, TrafficHeld, OutageTimedOut,
+                           DrainWanted, Decided, MustExit>;
 
 // The network condition that this node is waiting on, for reporting long waits.
 struct NetworkWait {

@@ -99,6 +99,8 @@ void OutboundStream::dial() {
 void OutboundStream::transmit() {
   fill_window();
   if (!socket_) return dial();
+  // `check_progress` resumes the stream after a hold.
+  if (Clock::now() < agent_.traffic_held_until()) return socket_.set_events(EPOLLIN);
   while (written_ < framed_) {
     const Frame& frame = *std::ranges::upper_bound(unacknowledged_, written_, {}, &Frame::end);
     const std::uint64_t done = written_ - frame.begin;
@@ -158,6 +160,9 @@ void OutboundStream::check_progress() {
   const bool is_waiting = !unacknowledged_.empty();
   if (socket_) set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, is_waiting ? 1 : 0);
   if (is_waiting) progress_timer_.start(check_interval);
+  if (!socket_) return;
+  limit_unsent_bytes(socket_.get());
+  transmit();
 }
 
 // Only bytes that have never arrived before count as progress. A handshake, which is small, can

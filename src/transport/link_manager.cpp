@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 #include <optional>
+#include <utility>
 
 #include "base/coarse_clock.hpp"
 #include "transport/fabric/endpoint.hpp"
@@ -92,6 +93,7 @@ class NativeLinkManager final : public LinkManager {
     const Instant now = coarse_now();
     if (now >= next_tick_) {
       next_tick_ = now + tick_interval;
+      any |= follow_traffic_hold(now);
       for (TcpLink& link : tcp_links_) link.on_tick(now);
       if (fabric_) fabric_->on_tick();
     }
@@ -174,6 +176,14 @@ class NativeLinkManager final : public LinkManager {
     poller_.add_eventfd(agent_client_.board().broadcast_descriptor());
   }
 
+  // Returns whether a hold has just ended, so that links which refused frames have room again.
+  bool follow_traffic_hold(Instant now) {
+    const bool was_held = std::exchange(is_held_, now < agent_client_.board().traffic_held_until());
+    for (TcpLink& link : tcp_links_) link.hold(is_held_);
+    if (fabric_) fabric_->hold(is_held_);
+    return was_held && !is_held_;
+  }
+
   std::unique_ptr<Link> make_tcp_link(ProcessId peer, Inbox& inbox,
                                       const Duration* time_lost_on_fabric = nullptr) {
     const auto dial = [this, peer](std::uint32_t number) {
@@ -203,6 +213,7 @@ class NativeLinkManager final : public LinkManager {
   Poller poller_;
   std::optional<Fabric> fabric_;
   Instant next_tick_;
+  bool is_held_ = false;
   Duration sleep_max_{};
   Sleep way_to_sleep_ = Sleep::on_futex;
 };

@@ -20,6 +20,7 @@ namespace {
 struct IdleAgent final : AgentInterface {
   void dial_server(NodeId /*node*/) override {}
   void on_link_stalled(NodeId /*node*/, Instant /*since*/) override {}
+  [[nodiscard]] Instant traffic_held_until() const override { return {}; }
   void log(LogEvent /*event*/) override {}
   void print(std::string /*text*/) override {}
   void on_failure(const Error& error) override { throw error; }

@@ -121,6 +121,7 @@ class ServerCluster {
     void print(std::string /*text*/) override {}
     void on_failure(const Error& error) override { throw error; }
     WaitRegistry& waits() override { return registry; }
+    [[nodiscard]] Instant traffic_held_until() const override { return {}; }
     void log(LogEvent event) override {
       const std::lock_guard lock(all.mutex_);
       ++all.states_[std::get<std::string>(event.details.at(1).value)];

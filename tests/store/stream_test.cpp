@@ -117,6 +117,7 @@ class StreamTest : public testing::Test, public AgentInterface {
     });
   }
   void on_link_stalled(NodeId /*node*/, Instant /*since*/) override { ++stall_reports_; }
+  [[nodiscard]] Instant traffic_held_until() const override { return {}; }
   void log(LogEvent /*event*/) override {}
   void print(std::string /*text*/) override {}
   void on_failure(const Error& error) override { throw error; }

@@ -103,6 +103,7 @@ void Job::replace_attempt() {
   const std::string crash = attempt_->attribution().crash();
   attempt_ = std::make_unique<Attempt>(context_, services_, recovery_, attempt_.get());
   attempt_->on_lease(lease_);
+  hold_traffic(traffic_held_until_);
   for (const protocol::Eviction& eviction : evictions_) attempt_->on_eviction(eviction);
   const auto replay = Overloaded{
       [&](ContextId group) { attempt_->on_revoked(group); },

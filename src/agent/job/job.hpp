@@ -26,6 +26,9 @@ class Job final : protocol::Recovery::Host {
   void on_decided(const protocol::Decided& decided);
   void on_eviction(const protocol::Eviction& eviction);
   void on_lease(Instant until) { attempt_->on_lease(lease_ = until); }
+  void hold_traffic(Instant until) {
+    attempt_->local_processes().board().hold_traffic(traffic_held_until_ = until);
+  }
   void on_spawn_request(const SpawnRequest& request);
 
   [[nodiscard]] Attempt& attempt() { return *attempt_; }
@@ -53,6 +56,7 @@ class Job final : protocol::Recovery::Host {
   // What a new Attempt must be told, besides the facts that the protocols keep.
   std::vector<protocol::Eviction> evictions_;
   Instant lease_;
+  Instant traffic_held_until_;
   std::vector<SpawnRequest> early_spawns_;  // From hosts that have had the next Plan already.
 };
 

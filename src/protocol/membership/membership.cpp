@@ -126,6 +126,10 @@ void Membership::run_detector(Instant now) {
 }
 
 void Membership::run_path_monitor(Instant now) {
+  TrafficHold& hold = paths_.hold();
+  if (hold.obey(now, consensus_.take_hold_order())) host_.report(TrafficHeld{hold.until()});
+  consensus_.set_holding(hold.phase(now) == HoldPhase::holding);
+
   PathMonitor::Effects effects;
   if (paths_.advance(now, effects)) consensus_.set_path_reports(paths_.reports(now));
   for (const auto& [to, ping] : effects.pings) {

@@ -82,9 +82,11 @@ struct Prepare {
   ProposerState state = ProposerState::preparing;
   bool has_your_promise = false;
   std::uint32_t no_quorum_milliseconds = 0;
+  HoldOrder hold = HoldOrder::none;
 
   static auto fields(auto& self) {
-    return std::tie(self.ballot, self.state, self.has_your_promise, self.no_quorum_milliseconds);
+    return std::tie(self.ballot, self.state, self.has_your_promise, self.no_quorum_milliseconds,
+                    self.hold);
   }
 };
 

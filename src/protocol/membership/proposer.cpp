@@ -172,17 +172,26 @@ std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
       suspicion_reports_.size() == members.size() || now - phase_began_ > phase_timeout;
   if (!all_have_reported || now < next_blame_ || quorum_loss_.is_recent(now)) return {};
   next_blame_ = now + resend_all_interval;
+  hold_order_ = has_bad_path() ? HoldOrder::none : HoldOrder::end;
   return place_blame(health_, members, [this](const std::vector<Eviction>& chosen, NodeId node) {
+    if (may_be_only_full(health_, node)) {
+      hold_order_ = HoldOrder::begin;
+      return false;
+    }
     std::set<NodeId> others;
     for (const Eviction& eviction : chosen) others.insert(eviction.node);
     return chosen.size() < blamed_per_view_max && !might_lose_checkpoint(health_, others, node);
   });
 }
 
+bool Proposer::has_bad_path() const {
+  return std::ranges::any_of(health_ | std::views::values, &HealthReport::has_bad_path);
+}
+
 bool Proposer::is_idle() const {
   return std::ranges::none_of(suspicion_reports_ | std::views::values,
                               &SuspicionReport::needs_proposer) &&
-         std::ranges::none_of(health_ | std::views::values, &HealthReport::has_bad_path);
+         !has_bad_path();
 }
 
 void Proposer::propose(Instant now, ViewChange change) {
@@ -226,7 +235,8 @@ Prepare Proposer::prepare_for(Instant now, NodeId node) const {
   return {.ballot = ballot_,
           .state = state_,
           .has_your_promise = suspicion_reports_.contains(node),
-          .no_quorum_milliseconds = static_cast<std::uint32_t>(without_quorum_for.count())};
+          .no_quorum_milliseconds = static_cast<std::uint32_t>(without_quorum_for.count()),
+          .hold = hold_order_};
 }
 
 }  // namespace tocsin::protocol::paxos

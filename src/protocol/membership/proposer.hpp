@@ -69,6 +69,7 @@ class Proposer {
   void recheck_crashed(Instant now);
   [[nodiscard]] EvictionDecision evaluate_suspicions(Instant now, Outbox& out);
   [[nodiscard]] std::vector<Eviction> blame_bad_paths(Instant now);
+  [[nodiscard]] bool has_bad_path() const;
   [[nodiscard]] bool is_idle() const;
   void propose(Instant now, ViewChange change);
   void abandon(Instant now, Outbox& out);
@@ -92,6 +93,7 @@ class Proposer {
   std::set<NodeId> rechecked_;
   HealthReports health_;
   Instant next_blame_;
+  HoldOrder hold_order_ = HoldOrder::none;
   std::map<NodeId, LastPromise> last_promises_;
   std::optional<Proposal> highest_accepted_;
 

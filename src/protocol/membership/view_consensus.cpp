@@ -156,6 +156,7 @@ void ViewConsensus::handle(Instant now, NodeId from, const PaxosBody& body) {
 }
 
 void ViewConsensus::on_prepare(Instant now, const Prepare& prepare) {
+  if (prepare.ballot >= state_->acceptor.promised) hold_order_ = prepare.hold;
   if (prepare.state == ProposerState::abandoned) {
     if (prepare.ballot == state_->acceptor.promised) state_->defer_until = now;
     return;
@@ -237,7 +238,7 @@ void ViewConsensus::send_promise() {
 bool ViewConsensus::has_pending_change() const {
   return !quorum_.leave_notices().empty() ||
          (!isolated_ && (suspicion_report_.needs_proposer() || health_.has_bad_path() ||
-                         state_->acceptor.accepted));
+                         is_holding_ || state_->acceptor.accepted));
 }
 
 void ViewConsensus::request_proposal(Instant now) {

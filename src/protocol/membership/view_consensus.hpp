@@ -46,6 +46,8 @@ class ViewConsensus {
   void on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated);
 
   void set_path_reports(std::vector<PathReport> paths) { health_.paths = std::move(paths); }
+  // A node that holds back its traffic needs a proposer, to end that as soon as possible.
+  void set_holding(bool is_holding) { is_holding_ = is_holding; }
   void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
   void leave();
 
@@ -53,6 +55,8 @@ class ViewConsensus {
   [[nodiscard]] std::vector<std::pair<NodeId, PaxosMessage>> advance(Instant now);
   [[nodiscard]] Instant next_deadline() const;
 
+  // What the proposer has last said about the job's traffic, if anything since the last call.
+  [[nodiscard]] HoldOrder take_hold_order() { return std::exchange(hold_order_, HoldOrder::none); }
   // Empty if it has not changed since the last call.
   [[nodiscard]] std::optional<SavedAcceptorState> take_new_saved_state();
 
@@ -112,6 +116,8 @@ class ViewConsensus {
 
   SuspicionReport suspicion_report_;
   HealthReport health_;
+  HoldOrder hold_order_ = HoldOrder::none;
+  bool is_holding_ = false;
   bool isolated_ = false;
   std::optional<LeaveNotice> own_leave_notice_;
   bool is_being_evicted_ = false;  // The next view evicts this node.

@@ -190,4 +190,20 @@ std::vector<Eviction> place_blame(const HealthReports& reports, const std::vecto
   return {};
 }
 
+bool may_be_only_full(const HealthReports& reports, NodeId accused) {
+  std::set<NodeId> bad;  // Both by the other end of the path.
+  std::set<NodeId> bad_when_idle;
+  bool loses_packets = false;
+  for (const auto& [reporter, report] : reports) {
+    for (const PathReport& path : report.paths) {
+      if (!path.is_bad() || (reporter != accused && path.peer != accused)) continue;
+      const NodeId other = reporter == accused ? path.peer : reporter;
+      bad.insert(other);
+      if (path.was_bad_when_idle) bad_when_idle.insert(other);
+      loses_packets |= path.loss.mean > 0;
+    }
+  }
+  return loses_packets && 2 * bad_when_idle.size() <= bad.size();
+}
+
 }  // namespace tocsin::protocol

@@ -32,4 +32,8 @@ using EvictionCheck = std::function<bool(const std::vector<Eviction>& chosen, No
                                                 const std::vector<NodeId>& members,
                                                 const EvictionCheck& may_evict);
 
+// Whether the job's own traffic could explain what `accused` is blamed for: its bad paths lose
+// packets, and no majority of them has stayed bad through a hold (traffic_hold.hpp).
+[[nodiscard]] bool may_be_only_full(const HealthReports& reports, NodeId accused);
+
 }  // namespace tocsin::protocol

@@ -10,7 +10,7 @@ namespace {
 // A train is counted only after this long, since jitter spreads it out.
 constexpr Duration train_spread_max = 400ms;
 
-constexpr int samples_per_third_min = 3 * LossProbe::train_length_max;
+constexpr int samples_per_third_min = 48;
 
 }  // namespace
 
@@ -25,10 +25,14 @@ void LossMeter::on_probe(Instant now, const LossProbe& probe) {
 
 LossRate LossMeter::rate(Instant now) const {
   int sustained = has_clean_interval(now) ? 0 : 100;
-  for (int third = 0; third < 3; ++third) {
-    const Count part = count(now, third, third + 1);
+  const Duration third = window_ / 3;
+  const auto include_third_until = [&](Instant end) {
+    const Count part = last_third(end);
     sustained = std::min(sustained, part.sent < samples_per_third_min ? 0 : part.percent());
-  }
+  };
+  for (const Instant end : {now, now - third, now - 2 * third}) include_third_until(end);
+  // The idle time at the end of a hold would otherwise be split between two thirds as they move on.
+  if (last_held_ >= now - 2 * third) include_third_until(last_held_);
   return {static_cast<std::uint8_t>(total(now).percent()), static_cast<std::uint8_t>(sustained)};
 }
 
@@ -45,12 +49,11 @@ bool LossMeter::has_clean_interval(Instant now) const {
   return false;
 }
 
-LossMeter::Count LossMeter::count(Instant now, int first_third, int end_third) const {
-  const Instant start = now - train_spread_max - window_;
+LossMeter::Count LossMeter::count(Instant end, Duration length) const {
+  const Instant start = end - train_spread_max - length;
   Count sum;
   for (const auto& [round, train] : trains_) {
-    const Duration offset = train.first_arrival - start;
-    if (3 * offset < first_third * window_ || 3 * offset >= end_third * window_) continue;
+    if (train.first_arrival < start || train.first_arrival >= start + length) continue;
     sum.sent += train.length;
     sum.lost += train.length - static_cast<int>(train.arrived.count());
   }

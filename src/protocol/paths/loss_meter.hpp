@@ -24,10 +24,13 @@ class LossMeter {
   explicit LossMeter(Duration window) : window_(window) {}
 
   void on_probe(Instant now, const LossProbe& probe);
+  // Both ends are holding back the job's traffic (traffic_hold.hpp).
+  void on_traffic_held(Instant now) { last_held_ = now; }
 
-  // Both cover the window that ends now.
-  [[nodiscard]] Count total(Instant now) const { return count(now, 0, 3); }
+  // These cover the window that ends now.
+  [[nodiscard]] Count total(Instant now) const { return count(now, window_); }
   [[nodiscard]] LossRate rate(Instant now) const;
+  [[nodiscard]] Count last_third(Instant now) const { return count(now, window_ / 3); }
 
  private:
   struct Train {
@@ -37,9 +40,10 @@ class LossMeter {
   };
 
   [[nodiscard]] bool has_clean_interval(Instant now) const;
-  [[nodiscard]] Count count(Instant now, int first_third, int end_third) const;
+  [[nodiscard]] Count count(Instant end, Duration length) const;
 
   Duration window_;
+  Instant last_held_ = Instant::min();
   std::map<std::uint64_t, Train> trains_;  // By round.
 };
 

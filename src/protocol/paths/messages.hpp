@@ -24,13 +24,22 @@ struct LossRate {
   static auto fields(auto& self) { return std::tie(self.mean, self.sustained); }
 };
 
+// The proposer's order to hold back the job's traffic, and what a node has done (traffic_hold.hpp).
+enum class HoldOrder : std::uint8_t { none, begin, end };
+enum class HoldPhase : std::uint8_t {
+  none,  // There has been no hold, or the last one was ended early.
+  holding,
+  completed,  // The last hold ran its full length.
+};
+
 // Rounds are numbered by the sender's clock. An echo of a recent one proves a round trip.
 struct RoundStamp {
   std::uint64_t round = 0;
   std::uint64_t echo = 0;  // The latest round heard from the receiver, or 0.
   LossRate loss;           // Of the receiver's probes.
+  HoldPhase hold = HoldPhase::none;
 
-  static auto fields(auto& self) { return std::tie(self.round, self.echo, self.loss); }
+  static auto fields(auto& self) { return std::tie(self.round, self.echo, self.loss, self.hold); }
 };
 
 // Sent once in each round of a test. It travels on the control link, so it can be relayed.
@@ -44,7 +53,7 @@ struct PathPing {
 
 // One datagram of a train that is sent back to back, and never resent or relayed.
 struct LossProbe {
-  static constexpr std::uint8_t train_length_max = 16;
+  static constexpr std::uint8_t train_length_max = 32;
 
   RoundStamp stamp;
   std::uint8_t index = 0;
@@ -73,12 +82,14 @@ struct PathReport {
   LossRate loss;                  // In the worse direction.
   bool has_stalled_link = false;  // Ranks use this path: their link stalled within the last window.
   bool corrupts = false;          // The path is broken because most TCP tests come back corrupt.
+  bool was_bad_when_idle = false;  // It stayed bad while the job's traffic was held back.
 
   [[nodiscard]] bool is_bad() const {
     return state == PathState::broken || loss.sustained >= lossy_percent;
   }
   static auto fields(auto& self) {
-    return std::tie(self.peer, self.state, self.loss, self.has_stalled_link, self.corrupts);
+    return std::tie(self.peer, self.state, self.loss, self.has_stalled_link, self.corrupts,
+                    self.was_bad_when_idle);
   }
 };
 

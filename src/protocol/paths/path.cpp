@@ -16,6 +16,7 @@ constexpr Duration answer_gap_max = 3 * timing::path_round + 50ms;
 
 // Just enough probes to notice that loss has begun.
 constexpr std::uint8_t short_train_length = 2;
+constexpr std::uint8_t usual_train_length = 16;
 
 // Time for a data link to reconnect twice, since a new connection may take a working route.
 constexpr Duration stuck_link_min = 10s;
@@ -23,7 +24,7 @@ constexpr Duration stuck_link_min = 10s;
 constexpr int stalling_percent_min = 5;
 
 constexpr Duration early_judgment_after = 2s;
-constexpr int early_samples_min = 2 * LossProbe::train_length_max;
+constexpr int early_samples_min = 32;
 constexpr int good_percent_max = 13;
 
 // The loss must exceed the tolerated 10% by six standard deviations, so that a network with that
@@ -53,6 +54,7 @@ void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
   peer_round_ = stamp.round;
   outbound_ = stamp.loss;
   if (loss(now).mean >= stalling_percent_min) last_loss_ = now;
+  follow_hold(now, stamp.hold);
   last_heard_ = now;
 
   const bool is_answer = stamp.echo > echoed_round_ && stamp.echo >= first_round_ &&
@@ -61,6 +63,18 @@ void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
   echoed_round_ = stamp.echo;
   if (!is_answering(now)) answering_since_ = now;
   last_answer_ = now;
+}
+
+void Path::follow_hold(Instant now, HoldPhase peer_hold) {
+  peer_hold_ = peer_hold;
+  const bool is_blocked = tcp_failing_for(now) >= window_;
+  if (own_hold_ == HoldPhase::holding && peer_hold_ == HoldPhase::holding) {
+    inbound_.on_traffic_held(now);
+    was_bad_in_hold_ =
+        is_blocked || inbound_.last_third(now).percent() >= PathReport::lossy_percent;
+  } else if (!is_blocked && loss(now).mean <= good_percent_max) {
+    was_bad_in_hold_ = false;
+  }
 }
 
 void Path::on_tcp_test_ended(Instant now, bool is_intact) {
@@ -77,7 +91,7 @@ void Path::on_link_stalled(Instant now, Instant since) {
 }
 
 RoundStamp Path::stamp(Instant now, std::uint64_t round) const {
-  return {round, peer_round_, inbound_.rate(now)};
+  return {round, peer_round_, inbound_.rate(now), own_hold_};
 }
 
 std::uint8_t Path::train_length(Instant now) const {
@@ -85,7 +99,9 @@ std::uint8_t Path::train_length(Instant now) const {
   if (last_heard_ < now - early_judgment_after) return 0;
   const LossMeter::Count count = inbound_.total(now);
   const bool is_lossless = count.sent >= 8 && count.lost == 0 && outbound_.mean == 0;
-  return is_lossless ? short_train_length : LossProbe::train_length_max;
+  if (is_lossless) return short_train_length;
+  // The verdict of a hold rests on a third of a window alone.
+  return own_hold_ == HoldPhase::holding ? LossProbe::train_length_max : usual_train_length;
 }
 
 bool Path::take_tcp_test(Instant now) {
@@ -134,6 +150,9 @@ PathReport Path::report(Instant now, NodeId peer) const {
   const Duration failing_for = tcp_failing_for(now);
   const Corruption corruption = corruption_.level(now);
   report.corrupts = corruption == Corruption::lasting;
+  // An end that has missed the order to stop completes its hold alone, which proves nothing.
+  const bool was_held = own_hold_ == HoldPhase::completed && peer_hold_ == HoldPhase::completed;
+  report.was_bad_when_idle = (was_held && was_bad_in_hold_) || report.corrupts;
   if (failing_for >= window_ || is_stuck || report.corrupts) {
     report.state = PathState::broken;
   } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||

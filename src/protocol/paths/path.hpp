@@ -21,6 +21,7 @@ class Path {
   void on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp);
   void on_probe(Instant now, std::uint64_t round, const LossProbe& probe);
   void on_tcp_test_ended(Instant now, bool is_intact);
+  void set_hold_phase(HoldPhase phase) { own_hold_ = phase; }
   // A data link on this path has delivered nothing since then.
   void on_link_stalled(Instant now, Instant since);
 
@@ -38,6 +39,7 @@ class Path {
   [[nodiscard]] PathReport report(Instant now, NodeId peer) const;
 
  private:
+  void follow_hold(Instant now, HoldPhase peer_hold);
   [[nodiscard]] LossRate loss(Instant now) const;
   [[nodiscard]] bool is_testing_tcp(Instant now) const;
   [[nodiscard]] Duration tcp_failing_for(Instant now) const;
@@ -56,6 +58,11 @@ class Path {
   LossMeter inbound_;
   LossRate outbound_;  // As the peer has measured it.
   Instant last_loss_ = Instant::min();
+
+  HoldPhase own_hold_ = HoldPhase::none;
+  HoldPhase peer_hold_ = HoldPhase::none;
+  // At the last moment when both ends held back their traffic. It is reset when the path recovers.
+  bool was_bad_in_hold_ = false;
 
   Instant testing_tcp_since_;
   Instant last_tcp_test_ = Instant::min();

@@ -29,6 +29,7 @@ PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Insta
       window_(timing::path_window(settings)),
       start_(now),
       next_round_(now),
+      hold_(settings),
       loss_test_allowed_(now),
       next_background_test_(now + timing::background_test_interval(settings)),
       background_tests_begun_(index_of(settings.self)) {}
@@ -195,6 +196,7 @@ std::uint8_t PathMonitor::survey_hops(Instant now) const {
 
 void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
                         Effects& out) const {
+  test.path.set_hold_phase(hold_.phase(now));
   const RoundStamp stamp = test.path.stamp(now, round_at(now));
   out.pings.emplace_back(peer, PathPing{stamp, test.is_active, hops});
   const std::uint8_t length = test.path.train_length(now);

@@ -12,6 +12,7 @@
 #include "protocol/paths/messages.hpp"
 #include "protocol/paths/path.hpp"
 #include "protocol/paths/stalled_links.hpp"
+#include "protocol/paths/traffic_hold.hpp"
 #include "protocol/settings.hpp"
 
 namespace tocsin::protocol {
@@ -54,6 +55,7 @@ class PathMonitor {
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] std::vector<PathReport> reports(Instant now) const;
+  [[nodiscard]] TrafficHold& hold() { return hold_; }
   [[nodiscard]] const StalledLinks& stalled_links() const { return stalled_links_; }
   // Since when most of the paths under test have looked bad, if a link has stalled in that time.
   // Under heavy loss the job all but stops, though no single link stays stalled for long.
@@ -97,6 +99,7 @@ class PathMonitor {
   std::map<NodeId, Test> tests_;
   std::map<NodeId, Backoff> backoffs_;
   StalledLinks stalled_links_;
+  TrafficHold hold_;
   std::optional<Instant> degraded_since_;
   Instant last_stall_ = Instant::min();
   Instant loss_test_allowed_;

@@ -23,6 +23,16 @@ inline constexpr Duration stall_report_lifetime = 2500ms;
   return std::max<Duration>(4s, 2 * settings.pause_tolerance + 2s);
 }
 
+// How long the job's traffic is held back at most (traffic_hold.hpp). What the kernels have already
+// taken gets 2 s to drain. A third of a window on an idle network then clears a sound port, and the
+// reports of that need 1 s more. A port that loses nothing when idle is cleared within a second.
+[[nodiscard]] inline Duration hold_length(const Settings& settings) {
+  return 3s + path_window(settings) / 3;
+}
+
+// Time for the results of a hold to reach the proposer, and for the job to get on a little.
+inline constexpr Duration hold_gap_min = 2s;
+
 // How often a node tests TCP to one neighbor when nothing is known to be wrong.
 [[nodiscard]] inline Duration background_test_interval(const Settings& settings) {
   return settings.pause_tolerance + 2s;

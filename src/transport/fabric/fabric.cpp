@@ -19,6 +19,7 @@ constexpr int polls_per_drain_max = 1 << 16;
 }  // namespace
 
 bool Fabric::poll(Instant now) {
+  if (is_held_) return false;
   bool any = datagrams_->poll(*this);
   for (auto next = active_links_.begin(); next != active_links_.end();)
     any |= (next++)->send_pending(now);
@@ -32,6 +33,7 @@ bool Fabric::drain() {
 }
 
 void Fabric::on_tick() {
+  if (is_held_) return;
   for (const auto& [number, registration] : links_) registration.link->on_tick();
 }
 
@@ -47,6 +49,7 @@ bool Fabric::resend() {
 }
 
 Duration Fabric::prepare_to_sleep() {
+  if (is_held_) return Duration::max();
   if (!datagrams_->prepare_to_sleep()) return 0s;
   const bool must_retry = std::ranges::any_of(active_links_, &FabricLink::is_blocked_on_fabric);
   return must_retry || datagrams_->descriptor() < 0 ? nap : Duration::max();

@@ -25,6 +25,10 @@ class Fabric final : private Datagrams::Handler {
   bool poll(Instant now);
   // Call a few times a second.
   void on_tick();
+  // While it is held, the links give the provider no data, and the provider is not polled. So it
+  // stops sending what it has already taken, which for many links is more than a hold can drain.
+  void hold(bool is_held) { is_held_ = is_held; }
+  [[nodiscard]] bool is_held() const { return is_held_; }
   // Returns how long the process may sleep on the descriptor of `datagrams`.
   [[nodiscard]] Duration prepare_to_sleep();
 
@@ -60,6 +64,7 @@ class Fabric final : private Datagrams::Handler {
   std::unordered_map<std::uint64_t, Registration> links_;
   std::uint64_t links_made_ = 0;
   IntrusiveList<FabricLink> active_links_;
+  bool is_held_ = false;
 };
 
 }  // namespace tocsin::transport

@@ -84,7 +84,7 @@ bool FabricLink::post() {
   for (; !queue_.all_sent(); queue_.mark_sent()) {
     SentPacket& packet = queue_[queue_.sent()];
     if (on_fabric_) {
-      if (!send_by_fabric(packet.bytes, queue_.sent())) break;
+      if (fabric_.is_held() || !send_by_fabric(packet.bytes, queue_.sent())) break;
     } else if (!packet.socket_position) {
       if (!socket_->send({}, packet.bytes)) break;
       packet.socket_position = socket_->send_position();

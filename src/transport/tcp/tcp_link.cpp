@@ -71,7 +71,7 @@ std::size_t TcpLink::send_zero_copy(const FrameHeader& header, ByteView payload)
 
 bool TcpLink::has_room(std::size_t window) {
   if (highest_opened_ == 0) dial();
-  return socket_ >= 0 && writer_.queue().all_sent() && writer_.queue().cost() < window;
+  return socket_ >= 0 && !is_held_ && writer_.queue().all_sent() && writer_.queue().cost() < window;
 }
 
 void TcpLink::push(RecordKind kind, const FrameHeader& header, ByteView payload) {
@@ -98,6 +98,7 @@ void TcpLink::check_progress(Instant now) {
   if (refusals_ > refusals_max) {
     stall_.on_silence(now);
   } else if (socket_ >= 0 && !settled_) {
+    limit_unsent_bytes(socket_);
     settled_ = send_queue_size(socket_) == 0;
     if (settled_) stall_.on_progress();
     if (!settled_ && is_silent(socket_)) stall_.on_silence(now);

@@ -68,6 +68,8 @@ class TcpLink final : public Link,
 
   // Call a few times a second: replaces a broken or silent connection, and sends overdue acks.
   void on_tick(Instant now);
+  // While it is held, the link takes no frames.
+  void hold(bool is_held) { is_held_ = is_held; }
 
   // These are for checkpoints, as in LinkManager. A restore is like the loss of every connection.
   void list_descriptors(std::vector<int>& descriptors) const;
@@ -109,6 +111,7 @@ class TcpLink final : public Link,
   std::uint32_t highest_dialled_ = 0;
 
   RecordWriter writer_;
+  bool is_held_ = false;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.
   StallClock stall_;
   TrickleDetector trickle_;

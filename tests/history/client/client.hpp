@@ -30,7 +30,10 @@ struct Options {
   int largest = 64 << 20;
   int checkpoint_every = 4;
   int blocks = 1021;
+  int block_scale = 1;
   int die_every = 0;
+  std::string bulk_collective;
+  int bulk_bytes = 0;
   bool shrink = false;
   bool float_sums = false;
   bool default_revokes = false;
@@ -77,6 +80,8 @@ void exchange_messages(Client& client, Random random, const std::function<void()
 void run_collective(Client& client, const Group& group, Random random);
 // Enough short allreduces in a row that a node's ranks switch to shared-memory reduction.
 void run_short_sums(Client& client, const Group& group, Random random);
+// The collective that --bulk names, with --bulk-bytes in each block.
+void run_bulk_collective(Client& client, const Group& group, Random random);
 void run_float_sums(Client& client, const Group& group, Random random);
 void run_barrier(Client& client, const Group& group);
 // Returns the union of all ranks' vote flags, or all bits set if the agreement reports a death.

@@ -78,15 +78,16 @@ std::int64_t weigh(const Buffer& buffer, int blocks, int count) {
   return sum;
 }
 
-void run(const Collective& collective, Client& client, const Group& group, int largest,
-         Random random) {
-  const int blocks_in = collective.sends_blocks ? group.size : 1;
-  const int blocks_out = collective.receives_blocks ? group.size : 1;
-  const int bytes = std::min(largest, random.one_in(6) ? 512 << 10 : 4 << 10);
-  const int count = 1 + random.up_to(bytes / 8 / std::max(blocks_in, blocks_out));
-  const int root = random.below(group.size);
-  const int value = random.fork(group.rank).value();
+const Collective& collective_named(std::string_view name) {
+  return *std::ranges::find(collectives, name, &Collective::name);
+}
 
+// `count` is the number of words in a block.
+void call_and_record(const Collective& collective, Client& client, const Group& group, int count,
+                     int root, int value) {
+  const bool has_result = !collective.only_root_receives || group.rank == root;
+  const int blocks_in = collective.sends_blocks ? group.size : 1;
+  const int blocks_out = collective.receives_blocks && has_result ? group.size : 1;
   Buffer in(8 * count * blocks_in), out(8 * count * blocks_out);
   for (int block = 0; block < blocks_in; ++block) {
     in.fill(value * (block + 1), 8 * count, block * count);
@@ -94,12 +95,20 @@ void run(const Collective& collective, Client& client, const Group& group, int l
   client.log.write(collective.name, group.slot, value, root);
   const Outcome outcome =
       outcome_of(collective.call({in.data(), out.data(), count, root, group.comm}));
-  const bool has_result = !collective.only_root_receives || group.rank == root;
   client.log.write("=", outcome,
                    outcome == success && has_result ? weigh(out, blocks_out, count) : 0);
   client.retire(std::move(in), outcome);
   client.retire(std::move(out), outcome);
   client.note(group, outcome);
+}
+
+void run(const Collective& collective, Client& client, const Group& group, int largest,
+         Random random) {
+  const int blocks = collective.sends_blocks || collective.receives_blocks ? group.size : 1;
+  const int bytes = std::min(largest, random.one_in(6) ? 512 << 10 : 4 << 10);
+  const int count = 1 + random.up_to(bytes / 8 / blocks);
+  const int root = random.below(group.size);
+  call_and_record(collective, client, group, count, root, random.fork(group.rank).value());
 }
 
 }  // namespace
@@ -111,9 +120,14 @@ void run_collective(Client& client, const Group& group, Random random) {
 }
 
 void run_short_sums(Client& client, const Group& group, Random random) {
-  const Collective& allreduce =
-      *std::ranges::find(collectives, std::string_view("allreduce"), &Collective::name);
+  const Collective& allreduce = collective_named("allreduce");
   for (int sum = 0; sum < 24; ++sum) run(allreduce, client, group, 256, random.fork(sum));
+}
+
+// The root is always rank 0, as when a model collects its output.
+void run_bulk_collective(Client& client, const Group& group, Random random) {
+  call_and_record(collective_named(client.options.bulk_collective), client, group,
+                  client.options.bulk_bytes / 8, 0, random.fork(group.rank).value());
 }
 
 void run_barrier(Client& client, const Group& group) {

@@ -13,7 +13,8 @@
 namespace history {
 namespace {
 
-enum VoteFlag { fault = 1, stop = 2 };
+// `agree` sets the bits in between at random.
+enum VoteFlag { fault = 1, stop = 2, bulk = 1 << 20 };
 
 // A kernel timer kills the process at an arbitrary point: in a copy, an agreement or a repair.
 void die_after(Client& client, int microseconds) {
@@ -116,12 +117,14 @@ int run_era(Client& client, MPI_Comm comm, int era) {
     client.awaits_priority_drop = random.fork(3).one_in(8);
     if (code == MPI_SUCCESS) code = save_sometimes(client, state, round, random.fork(0));
     run_round(client, random.fork(1));
+    if (vote_flags & bulk) run_bulk_collective(client, all, random.fork(4));
     client.inspect_retired(32);
     const std::int64_t confirmed = state.observe();
 
     if (client.saw_fault) client.acknowledge_deaths(all);
     const bool stopping = std::filesystem::exists(options.records + "/stop");
-    vote_flags = (client.saw_fault ? fault : 0) | (stopping ? stop : 0);
+    const bool is_loaded = std::filesystem::exists(options.records + "/bulk");
+    vote_flags = (client.saw_fault ? fault : 0) | (stopping ? stop : 0) | (is_loaded ? bulk : 0);
     vote_flags = agree(client, all, vote_flags, random.fork(2));
     if (vote_flags & fault) break;
     if (all.rank == 0) Log(options.records + "/progress").write("round", era, all.size, confirmed);

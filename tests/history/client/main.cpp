@@ -36,6 +36,11 @@ void describe(CLI::App& app, Options& options) {
   app.add_option("--checkpoint-dir", options.checkpoint_folder, "Also keep checkpoints here");
   app.add_option("--blocks", options.blocks, "Blocks in a checkpoint: at least one for each rank")
       ->check(CLI::Range(1, 4096));
+  app.add_option("--block-scale", options.block_scale, "Makes every block this many times larger");
+  app.add_option("--bulk", options.bulk_collective,
+                 "A collective that each round adds while a file named bulk is among the records")
+      ->check(CLI::IsMember({"gather", "scatter", "alltoall"}));
+  app.add_option("--bulk-bytes", options.bulk_bytes, "What it moves from one rank to another");
   app.add_option("--die-every", options.die_every,
                  "A rank kills itself in about one of this many rounds; 0 for never");
   app.add_flag("--shrink", options.shrink, "Go on without the dead, in place of replacing them");

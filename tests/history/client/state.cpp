@@ -9,11 +9,6 @@
 namespace history {
 namespace {
 
-int size_of(int id) {
-  Random random(id);
-  return 8 + random.up_to(random.one_in(8) ? 128 << 10 : 2 << 10);
-}
-
 std::int64_t label(std::int64_t era, std::int64_t version, int id) {
   return era << 32 | version << 12 | id;
 }
@@ -28,7 +23,7 @@ int injected_signal(const Options& options) {
 
 // Moves a block to memory whose last byte cannot be read, so that the signal comes in the middle of
 // the copy, as it does on a node that has bad memory or none left.
-void die_in_checkpoint(MPI_Comm comm, std::int64_t version, int id, int signal) {
+void die_in_checkpoint(MPI_Comm comm, std::int64_t version, int id, int size, int signal) {
   static int chosen;
   chosen = signal;
   std::signal(SIGSEGV, [](int) {
@@ -36,11 +31,11 @@ void die_in_checkpoint(MPI_Comm comm, std::int64_t version, int id, int signal) 
     std::raise(chosen);
   });
   constexpr int page = 4096;
-  const int readable = (size_of(id) / page + 1) * page;
+  const int readable = (size / page + 1) * page;
   auto* memory = static_cast<char*>(
       mmap(nullptr, readable + page, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
   mprotect(memory, readable, PROT_READ);
-  tocsin_protect(id, memory + readable + 1 - size_of(id), size_of(id));
+  tocsin_protect(id, memory + readable + 1 - size, size);
   tocsin_checkpoint(comm, version);
   std::raise(signal);  // The call failed before the copy.
 }
@@ -54,6 +49,11 @@ State::State(Client& client, int era) : client_(client), era_(era) {
   for (int id = (all.rank + era / 4) % all.size; id < client.options.blocks; id += all.size) {
     tocsin_protect(id, blocks_.emplace(id, size_of(id)).first->second.data(), size_of(id));
   }
+}
+
+int State::size_of(int id) const {
+  Random random(id);
+  return client_.options.block_scale * (8 + random.up_to(random.one_in(8) ? 128 << 10 : 2 << 10));
 }
 
 int State::restore() {
@@ -81,7 +81,8 @@ int State::save() {
   client_.log.write("checkpoint", 0, version_);
   if (const int signal = injected_signal(client_.options); signal != 0) {
     client_.log.write("doomed");
-    die_in_checkpoint(client_.groups[0].comm, version_, blocks_.begin()->first, signal);
+    const int id = blocks_.begin()->first;
+    die_in_checkpoint(client_.groups[0].comm, version_, id, size_of(id), signal);
   }
   const int code = tocsin_checkpoint(client_.groups[0].comm, version_);
   for (auto& [id, block] : blocks_) block.poison();

@@ -22,6 +22,7 @@ class State {
   std::int64_t observe();
 
  private:
+  [[nodiscard]] int size_of(int id) const;
   [[nodiscard]] std::int64_t era_of_contents() const;
   int conclude(int code, std::int64_t version = 0, std::int64_t era = 0);
 

@@ -5,6 +5,7 @@ from functools import partial
 from typing import Callable
 
 from . import host_faults as host
+from . import loads
 from . import network_faults as net
 from .program import can_stall_opens
 
@@ -18,6 +19,7 @@ class Fault:
     needs: Callable = lambda injector: True
     is_last: bool = False  # The job may be over afterwards.
     outlasts_timeout: bool = False  # It is the only fault of a job that has a short --outage-timeout.
+    load: Callable = None  # Draws a `Load` for the job, which then has no other kind of fault.
 
     def is_possible(self, injector):
         return len(set(injector.cluster.live) - injector.unusable) >= self.fewest_nodes and self.needs(injector)
@@ -79,6 +81,10 @@ FAULTS = {fault.name: fault for fault in [
     Fault("outage: network", net.lasting_outage, fewest_nodes=3, outlasts_timeout=True),
     Fault("outage: holder of the last copy", net.lasting_outage_of_last_copy, fewest_nodes=5,
           needs=net.holders_of_some_shard, outlasts_timeout=True),
+    Fault("load: gather", loads.full_ports, fewest_nodes=4, load=loads.gather),
+    Fault("load: all-to-all", loads.full_ports, fewest_nodes=4, load=loads.all_to_all),
+    Fault("load: checkpoints", loads.full_ports, fewest_nodes=4, load=loads.checkpoints),
+    Fault("full port: heavy loss", loads.full_and_lossy_port, fewest_nodes=4, load=loads.gather),
     Fault("disk: frozen", host.frozen_disks, 2, 1, has_disks),
     Fault("disk: all frozen", partial(host.frozen_disks, are_all=True), 1, 1, has_disks),
     Fault("disk: frozen at the end", partial(host.frozen_disks, ends_job=True), 2, 1, has_disks, is_last=True),

@@ -10,9 +10,9 @@ from .waits import LONG_WAIT, SLACK
 
 
 class Injector:
-    def __init__(self, cluster, program, rng, pause_tolerance, mtu):
+    def __init__(self, cluster, program, rng, pause_tolerance, mtu, load=None):
         self.cluster, self.network, self.program, self.rng = cluster, cluster.network, program, rng
-        self.pause_tolerance, self.mtu = pause_tolerance, mtu
+        self.pause_tolerance, self.mtu, self.load = pause_tolerance, mtu, load
         self.eviction_limit = 5 * pause_tolerance + 15
         self.unusable = set()  # Live nodes on which ranks have kept dying.
         self.faults, self.totals = Counter(), Counter()

@@ -28,6 +28,7 @@ class Memory:
     def __init__(self, cluster):
         self._cluster = cluster
         self._first_sizes = {}
+        self.for_load = 0  # Further growth that the job's own buffers and checkpoints explain.
         self._pending_connections = Counter()  # By node, the most pending connections that it has had reason to hold.
         self.peaks = {}  # The largest share of each bound that any process has used.
 
@@ -49,7 +50,7 @@ class Memory:
         with contextlib.suppress(OSError, ValueError):
             self._check(pid, f"{name} descriptors", processes.descriptor_count(pid), most_descriptors)
             size = 0 if SANITIZED else held_bytes(pid, with_files=name == "agent")
-            self._check(pid, f"{name} growth", size - self._first_sizes.setdefault(pid, size), growth)
+            self._check(pid, f"{name} growth", size - self._first_sizes.setdefault(pid, size), growth + self.for_load)
 
     def _check(self, pid, measure, amount, bound):
         self.peaks[measure] = max(self.peaks.get(measure, 0), amount / bound)

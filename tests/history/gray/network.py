@@ -5,7 +5,7 @@ import json
 import re
 
 from harness import Network
-from harness.network import execute
+from harness.network import ROUTER_ADDRESS, execute
 
 TCP, UDP, EVERYTHING = "ip protocol tcp", "ip protocol udp", ""
 
@@ -60,6 +60,24 @@ class GrayNetwork(Network):
         for namespace, device in ((self._router, f"port{node}"), (self._hosts[node], "eth0")):
             self._tc(namespace, f"qdisc add dev {device} root tbf rate {kilobits}kbit burst 12k latency 200ms")
             self._throttled.append((namespace, device))
+
+    def use_congestion_control(self, name):
+        """Call it before the job starts. It also ends segmentation offload, so that queues count real packets."""
+        for host in self._hosts:
+            self._ip(host, f"route change 198.18.0.0/16 via {ROUTER_ADDRESS} congctl {name}",
+                     "link set eth0 gso_max_segs 1")
+
+    def shorten_queue(self, node, megabits, packets):
+        """Gives the switch port that feeds a node a rate and a drop-tail queue, until `heal`."""
+        device = f"port{node}"
+        self._tc(self._router, f"qdisc add dev {device} root handle 1: tbf rate {megabits}mbit burst 32k latency 1s")
+        self._tc(self._router, f"qdisc add dev {device} parent 1:1 pfifo limit {packets}")
+        self._throttled.append((self._router, device))
+
+    def overflow_percent(self, node):
+        """The share of the packets for a node that its queue has dropped."""
+        queue = json.loads(self._tc(self._router, f"-json -stats qdisc show dev port{node}"))[-1]
+        return 100 * queue["drops"] / max(1, queue["drops"] + queue["packets"])
 
     def packets_throttled(self):
         return sum(json.loads(self._tc(namespace, f"-json -stats qdisc show dev {device}"))[0]["overlimits"]

@@ -15,6 +15,7 @@ from .faults import FAULTS
 from .file_server import FileServer
 from .host_faults import ENDED_BY_CHANGED_PROGRAM
 from .injector import Injector
+from .loads import Load
 from .network import GrayNetwork
 from .network_faults import ENDED_BY_OUTAGE, OUTAGE_TIMEOUT
 from .program import Program
@@ -112,10 +113,25 @@ class Plan:
     pause_tolerance: int
     flags: list
     arguments: list
+    load: Load = None
+
+
+def draw_load_plan(rng, seed, settings):
+    """A hostile load has a job of its own, with many ranks and no other fault."""
+    fault = FAULTS[rng.choice(settings.kinds)]
+    nodes = settings.nodes or rng.choice([4, 6, 8, 8])
+    load = fault.load(rng, nodes)
+    tolerance = DEFAULT_PAUSE_TOLERANCE if settings.default_timeouts else SCALED_PAUSE_TOLERANCE
+    arguments = ["--seed", seed, "--blocks", 61, "--largest", 1 << 12, "--checkpoint-every", 1,
+                 "--round-ms", settings.round_ms, *load.arguments]
+    return Plan([fault], nodes, load.ranks, 1500, "nothing", tolerance, ["--pause-tolerance", f"{tolerance}s"],
+                arguments, load)
 
 
 def draw_plan(rng, seed, settings):
-    chosen = [FAULTS[kind] for kind in settings.kinds]
+    chosen = [FAULTS[kind] for kind in settings.kinds if not FAULTS[kind].load]
+    if not chosen:
+        return draw_load_plan(rng, seed, settings)
     outages = [fault for fault in chosen if fault.outlasts_timeout]
     is_outage = outages == chosen or (outages and not settings.default_timeouts and rng.random() < 0.05)
     faults = [rng.choice(outages)] if is_outage else [fault for fault in chosen if fault not in outages]
@@ -177,7 +193,10 @@ def run_gray_trial(folder, seed, settings):
         program = Program(folder / HOME / "program")
         command = Command(plan.flags, plan.arguments, sorted(os.sched_getaffinity(0)), program.executable)
         cluster = GrayCluster(folder, plan.nodes, network, command)
-        injector = Injector(cluster, program, rng, plan.pause_tolerance, plan.mtu)
+        injector = Injector(cluster, program, rng, plan.pause_tolerance, plan.mtu, plan.load)
+        if plan.load:
+            network.use_congestion_control(plan.load.congestion_control)
+            cluster.memory.for_load = plan.load.memory
         injector.note(f"start {plan.nodes} nodes, {plan.ranks} ranks, MTU {plan.mtu}, served: {plan.served}",
                       *plan.flags, *plan.arguments)
         try:
@@ -188,7 +207,7 @@ def run_gray_trial(folder, seed, settings):
             cluster.start(plan.ranks)
             cluster.wait_for_checkpoint()
             cluster.watch_memory()
-            run_faults(injector, plan.faults, settings.faults)
+            run_faults(injector, plan.faults, 1 if plan.load else settings.faults)
             is_complete = finish(cluster)
         except TrialOver:
             pass

@@ -1,5 +1,6 @@
 """Promise 16: a wait of 10 s is reported once, on standard error, in the event log and in the status."""
 
+import contextlib
 import time
 
 LONG_WAIT = 10
@@ -13,7 +14,17 @@ class Waits:
         self._cluster = cluster
         self.events = []
         self._line_counts = []  # The time, and how many lines standard error had by then.
+        self._forbidden = None  # Unless the job is under load.
         self.begin_fault()
+
+    @contextlib.contextmanager
+    def under_load(self, forbidden=()):
+        """A call that moves much data may be long without waiting. Reports of the `forbidden` kinds are false."""
+        self._forbidden = forbidden
+        try:
+            yield
+        finally:
+            self._forbidden = None
 
     def begin_fault(self):
         """Reports about earlier faults do not count for waits from now on.
@@ -29,6 +40,8 @@ class Waits:
             self._line_counts.append((time.time(), self._count_lines()))
 
     def add(self, event):
+        if event["for"] in (self._forbidden or ()):
+            self._cluster.report("no false wait", str(event))
         for earlier in self.events:
             is_same = (earlier["node"], earlier["cause"]) == (event["node"], event["cause"])
             if is_same and event["time_ns"] - earlier["time_ns"] < (LONG_WAIT - 1) * 1e9:
@@ -40,7 +53,7 @@ class Waits:
         report it.
         """
         seconds = time.time() - since
-        if seconds < LONG_WAIT:
+        if seconds < LONG_WAIT or self._forbidden is not None:
             return
 
         def logged(first):

@@ -1,0 +1,46 @@
+#include "sim/scenarios/full_port.hpp"
+
+#include <algorithm>
+#include <optional>
+
+#include "sim/faults.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+constexpr Duration update_interval = 50ms;
+
+struct FullPort {
+  Cluster& cluster;
+  NodeId node{};
+  Overload overload;
+  Instant end;
+  Instant drained_at;
+  std::optional<SimulatedNetwork::CutId> overflow;
+
+  // Each call schedules the next, on a copy.
+  void operator()() {
+    if (overflow) cluster.network().heal(*std::exchange(overflow, {}));
+    const Instant now = cluster.now();
+    if (now >= end) return;
+    if (cluster.checker().is_evicted(node)) {
+      node = node_at((index_of(node) + 1) % cluster.options().nodes);
+    }
+    const auto is_sending = [&](const Machine& machine) {
+      return machine.id() != node && machine.is_running() && machine.traffic_held_until() <= now;
+    };
+    if (std::ranges::any_of(cluster.machines(), is_sending)) drained_at = now + overload.drain_time;
+    if (now <= drained_at) {
+      overflow = cluster.network().cut_one_way(all_but(cluster, {node}), {node}, overload.loss);
+    }
+    cluster.scheduler().after(update_interval, *this);
+  }
+};
+
+}  // namespace
+
+void fill_port(Cluster& cluster, NodeId node, const Overload& overload) {
+  FullPort{cluster, node, overload, cluster.now() + overload.length}();
+}
+
+}  // namespace tocsin::sim
