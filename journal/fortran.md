@@ -27,3 +27,10 @@ The common blocks and the predefined attribute keys are MPICH's, so its `mpif.h`
   Open MPI it found us for C and Open MPI for C++, until we shipped `mpiCC` too.
 - By default Meson asks pkg-config for Open MPI before it looks at `PATH`. Where Open MPI's development
   files are installed, a project needs `method: 'config-tool'`.
+
+## Binaries that were built with MPICH's `mpi_f08`
+
+ADCIRC, built for Debian's MPICH, read its mesh and then died for want of `mpi_allreduce_f08ts_`. MPICH's module passes array descriptors,
+and leaves handle constants and `==` to the library. Those symbols are now generated too, as a thin layer over our own functions.
+A section with gaps is copied for a blocking call, which suits every datatype and reduction. A nonblocking send or receive gets a datatype
+made for it. Nonblocking collectives would need the copy to outlive the call, so they end the job with a message instead.

@@ -3,7 +3,7 @@
 set(generated ${PROJECT_BINARY_DIR}/generated/fortran)
 file(GLOB sources CONFIGURE_DEPENDS *.cpp *.f90)
 add_library(mpifort SHARED ${sources} ${generated}/entry_points.cpp
-                           ${generated}/mpi_handles.f90)
+                           ${generated}/mpich_f08.cpp ${generated}/mpi_handles.f90)
 target_include_directories(mpifort PRIVATE ${PROJECT_SOURCE_DIR}/src ${generated})
 target_link_libraries(mpifort PUBLIC mpi)
 target_link_options(mpifort PRIVATE LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exports.map

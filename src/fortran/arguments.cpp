@@ -9,6 +9,15 @@ alignas(64) CharacterSentinels mpiprivc_;
 alignas(64) int mpifcmb5_;
 alignas(64) int mpifcmb9_;
 
+int mpich_bottom;
+int mpich_in_place;
+MPI_Status mpich_status_ignore;
+MPI_Status mpich_statuses_ignore;
+int mpich_errcodes_ignore;
+int mpich_unweighted;
+int mpich_weights_empty;
+char mpich_argv_null;
+
 namespace tocsin::fortran {
 namespace {
 
@@ -23,9 +32,11 @@ namespace {
 }  // namespace
 
 int* to_array(int* array) {
-  if (array == &mpifcmb5_) return MPI_UNWEIGHTED;
-  if (array == &mpifcmb9_) return MPI_WEIGHTS_EMPTY;
-  return array == &mpipriv2_.errcodes_ignore ? MPI_ERRCODES_IGNORE : array;
+  if (array == &mpifcmb5_ || array == &mpich_unweighted) return MPI_UNWEIGHTED;
+  if (array == &mpifcmb9_ || array == &mpich_weights_empty) return MPI_WEIGHTS_EMPTY;
+  return array == &mpipriv2_.errcodes_ignore || array == &mpich_errcodes_ignore
+             ? MPI_ERRCODES_IGNORE
+             : array;
 }
 
 void count_from_one(int* indices, int count, int error) {

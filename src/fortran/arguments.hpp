@@ -34,6 +34,16 @@ extern struct CharacterSentinels {
 } mpiprivc_;
 extern int mpifcmb5_;  // MPI_UNWEIGHTED.
 extern int mpifcmb9_;  // MPI_WEIGHTS_EMPTY.
+
+// The same sentinels, in a program that was built with MPICH's mpi_f08.
+extern int mpich_bottom asm("MPIR_F08_MPI_BOTTOM");
+extern int mpich_in_place asm("MPIR_F08_MPI_IN_PLACE");
+extern MPI_Status mpich_status_ignore asm("MPIR_F08_MPI_STATUS_IGNORE_OBJ");
+extern MPI_Status mpich_statuses_ignore asm("MPIR_F08_MPI_STATUSES_IGNORE_OBJ");
+extern int mpich_errcodes_ignore asm("__mpi_f08_link_constants_MOD_mpi_errcodes_ignore");
+extern int mpich_unweighted asm("__mpi_f08_link_constants_MOD_mpi_unweighted");
+extern int mpich_weights_empty asm("__mpi_f08_link_constants_MOD_mpi_weights_empty");
+extern char mpich_argv_null asm("__mpi_f08_link_constants_MOD_mpi_argv_null");
 }
 
 namespace tocsin::fortran {
@@ -53,12 +63,13 @@ int call_back(auto* callback, auto*... arguments) {
 }
 
 inline void* to_buffer(void* buffer) {
-  if (buffer == &mpipriv1_.in_place) return MPI_IN_PLACE;
-  return buffer == &mpipriv1_.bottom ? MPI_BOTTOM : buffer;
+  if (buffer == &mpipriv1_.in_place || buffer == &mpich_in_place) return MPI_IN_PLACE;
+  return buffer == &mpipriv1_.bottom || buffer == &mpich_bottom ? MPI_BOTTOM : buffer;
 }
 
 inline MPI_Status* to_status(MPI_Status* status) {
-  const bool ignored = status == &mpipriv1_.status_ignore || status == &mpipriv2_.statuses_ignore;
+  const bool ignored = status == &mpipriv1_.status_ignore || status == &mpipriv2_.statuses_ignore ||
+                       status == &mpich_status_ignore || status == &mpich_statuses_ignore;
   return ignored ? MPI_STATUS_IGNORE : status;
 }
 

@@ -149,6 +149,15 @@ void mpi_null_copy_fn_(int*, int*, void*, void*, void*, int* flag, int* ierror) 
 }
 void mpi_null_delete_fn_(int*, int*, void*, void*, int* ierror) { *ierror = MPI_SUCCESS; }
 
+// A program that was built with MPICH's mpi_f08 has these names for them.
+#define TOCSIN_MPICH_CALLBACKS(owner)                                                          \
+  TOCSIN_FORTRAN_ALIAS(__mpi_f08_callbacks_MOD_mpi_##owner##_dup_fn, mpi_comm_dup_fn_);        \
+  TOCSIN_FORTRAN_ALIAS(__mpi_f08_callbacks_MOD_mpi_##owner##_null_copy_fn, mpi_null_copy_fn_); \
+  TOCSIN_FORTRAN_ALIAS(__mpi_f08_callbacks_MOD_mpi_##owner##_null_delete_fn, mpi_null_delete_fn_)
+TOCSIN_MPICH_CALLBACKS(comm);
+TOCSIN_MPICH_CALLBACKS(type);
+TOCSIN_MPICH_CALLBACKS(win);
+
 TOCSIN_FORTRAN_ALIAS(mpi_type_dup_fn_, mpi_comm_dup_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_win_dup_fn_, mpi_comm_dup_fn_);
 TOCSIN_FORTRAN_ALIAS(mpi_comm_null_copy_fn_, mpi_null_copy_fn_);

@@ -61,6 +61,7 @@ TOCSIN_FORTRAN_ALIAS(mpi_buffer_detach_, pmpi_buffer_detach_);
 
 // An opaque call is enough to make the compiler assume that the buffer has changed.
 void mpi_f_sync_reg_(void* /*buffer*/) {}
+TOCSIN_FORTRAN_ALIAS(mpi_f_sync_reg_f08ts_, mpi_f_sync_reg_);
 }
 
 }  // namespace tocsin::fortran

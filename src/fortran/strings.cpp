@@ -29,7 +29,7 @@ OutputString::~OutputString() {
 }
 
 Arguments::Arguments(const char* strings, std::size_t length) {
-  for (; strings != &mpiprivc_.argv_null; strings += length) {
+  for (; strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
     std::string argument = trimmed(strings, length);
     if (argument.empty()) break;
     strings_.push_back(std::move(argument));

@@ -34,8 +34,9 @@ def test_attributes_pass_between_fortran_and_c(run, tmp_path):
 
 
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
-def test_a_fortran_binary_of_mpichs_runs_as_it_is(run, tmp_path):
-    job = run(compiled("mpifort.mpich", "include_file.f", tmp_path), ranks=4, nodes=2)
+@pytest.mark.parametrize("name", ["include_file.f", "array_sections.f90"])
+def test_a_fortran_binary_of_mpichs_runs_as_it_is(run, tmp_path, name):
+    job = run(compiled("mpifort.mpich", name, tmp_path), ranks=4, nodes=2)
     assert (job.status, job.stdout) == (0, "passed\n" * 4)
 
 

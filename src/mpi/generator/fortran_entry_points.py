@@ -77,12 +77,16 @@ def aliases(call):
     return [f"TOCSIN_FORTRAN_ALIAS({name}, {defined});" for name in names if name != defined]
 
 
-def entry_point(call):
-    arguments = {p.name: argument(call, p) for p in fortran_parameters(call)}
-    formals = [f"{each.c} {name}" for name, each in arguments.items()]
+def formal_parameters(call):
+    formals = [f"{argument(call, p).c} {p.name}" for p in fortran_parameters(call)]
     formals += ["int* ierror"] * has_ierror(call)
     formals += [f"std::size_t {p.name}_length" for p in call.parameters
                 if p.kind_name in ("string", "arguments")]
+    return formals
+
+
+def entry_point(call):
+    arguments = {p.name: argument(call, p) for p in fortran_parameters(call)}
     actuals = [arguments[p.name].expression if p.name in arguments else "nullptr"
                for p in call.parameters]
     invocation = f"PMPI_{call.name}({', '.join(actuals)});"
@@ -93,7 +97,7 @@ def entry_point(call):
     else:
         body = [f"return {invocation}" if call.returns else invocation]
     returns = call.returns.c if call.returns else "void"
-    opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formals)}) {{"
+    opening = f"{returns} pmpi_{call.name.lower()}_({', '.join(formal_parameters(call))}) {{"
     return "\n".join([opening, *(f"  {line}" for line in body), "}", *aliases(call)]) + "\n"
 
 

@@ -80,12 +80,14 @@ def interfaces_text(chapters, f08):
     return NOTICE + "\n".join(lines) + "\n"
 
 
+def handle_types():
+    return sorted({kind.c for kind in KINDS.values() if kind.f08 == f"type({kind.c})"} - {"MPI_Status"})
+
+
 def handles_module():
     """The handle types of mpi_f08, with == and /=, which derived types lack by default."""
-    types = sorted({kind.f08[5:-1] for kind in KINDS.values() if kind.c == (kind.f08 or "")[5:-1]})
-    types.remove("MPI_Status")
     declarations, bodies = [], []
-    for name in types:
+    for name in handle_types():
         declarations += [f"type, bind(C) :: {name}", "  integer :: MPI_VAL", "end type"]
         for symbol, word in (("==", "equal"), ("/=", "unequal")):
             function = f"{name}_{word}"

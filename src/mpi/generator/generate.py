@@ -7,6 +7,7 @@ import c_header
 import entry_points
 import fortran_entry_points
 import fortran_interfaces
+import mpich_f08
 import support_page
 import table
 
@@ -36,6 +37,7 @@ def main(source_root, build_root):
     generated = build_root / "generated/fortran"
     write(build_root / "include/mpif.h", fortran_interfaces.include_file(template, constants, chapters))
     write(generated / "entry_points.cpp", fortran_entry_points.source(chapters))
+    write(generated / "mpich_f08.cpp", mpich_f08.source(chapters, constants))
     write(generated / "mpi_handles.f90", fortran_interfaces.handles_module())
     for suffix, f08 in (("", False), ("_f08", True)):
         write(generated / f"constants{suffix}.inc", fortran_interfaces.constants_text(constants, f08))

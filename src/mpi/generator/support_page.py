@@ -30,6 +30,8 @@ job is killed before `MPI_File_close`. A nonblocking call does its work before i
 `mpif.h`, `use mpi` and `use mpi_f08` have every call below that is not marked \\*, and
 `use tocsin_recovery` has [repair and checkpoints](recovery.md). They work with [other compilers](installing.md#other-compilers) too.
 `MPI_SUBARRAYS_SUPPORTED` is false, so give nonblocking calls contiguous arrays.
+A binary that was built with MPICH's `mpi_f08` runs too. There an array section with gaps works in blocking calls
+and in nonblocking sends and receives; in any other call it ends the job with a message.
 
 ## There
 

@@ -1,0 +1,98 @@
+#include "fortran/array_section.hpp"
+
+#include <algorithm>
+#include <cstdio>
+#include <cstring>
+#include <span>
+
+namespace tocsin::fortran {
+namespace {
+
+using Dimensions = std::span<const ArrayDescriptor::Dimension>;
+
+Dimensions dimensions_of(const ArrayDescriptor& array) {
+  return {array.dimensions, static_cast<std::size_t>(array.rank)};
+}
+
+// The last extent of an assumed-size array is negative, and such an array has no gaps.
+bool has_gaps(const ArrayDescriptor& array) {
+  bool found = false;
+  auto dense_stride = static_cast<std::ptrdiff_t>(array.element_size);
+  for (const auto& [stride, lower, upper] : dimensions_of(array)) {
+    if (upper < lower) return false;
+    found = found || (upper > lower && stride * array.span != dense_stride);
+    dense_stride *= upper - lower + 1;
+  }
+  return found;
+}
+
+// Calls `visit` with each element's distance from the first, in Fortran's order.
+template <typename Visit>
+void each_element(const ArrayDescriptor& array, Dimensions dimensions, std::ptrdiff_t at,
+                  const Visit& visit) {
+  if (dimensions.empty()) return visit(at);
+  const auto& [stride, lower, upper] = dimensions.back();
+  for (std::ptrdiff_t index = lower; index <= upper; ++index, at += stride * array.span) {
+    each_element(array, dimensions.first(dimensions.size() - 1), at, visit);
+  }
+}
+
+void refuse(const char* what) {
+  std::fprintf(stderr, "tocsin: an array section with gaps was passed %s. Copy it first.\n", what);
+  PMPI_Abort(MPI_COMM_WORLD, MPI_ERR_BUFFER);
+}
+
+}  // namespace
+
+PackedSection::PackedSection(const ArrayDescriptor& array, bool is_written)
+    : array_(array), is_written_(is_written) {
+  if (!has_gaps(array)) return;
+  each_element(array, dimensions_of(array), 0, [&](std::ptrdiff_t at) {
+    packed_.insert(packed_.end(), array.base + at, array.base + at + array.element_size);
+  });
+}
+
+PackedSection::~PackedSection() {
+  if (packed_.empty() || !is_written_) return;
+  const std::byte* next = packed_.data();
+  each_element(array_, dimensions_of(array_), 0, [&](std::ptrdiff_t at) {
+    std::memcpy(array_.base + at, next, array_.element_size);
+    next += array_.element_size;
+  });
+}
+
+TypedSection::TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype datatype)
+    : count_(count), datatype_(datatype) {
+  if (count <= 0 || !has_gaps(array)) return;
+  int size = 0;
+  MPI_Aint lower = 0;
+  MPI_Aint extent = 0;
+  PMPI_Type_size(datatype, &size);
+  PMPI_Type_get_extent(datatype, &lower, &extent);
+  if (lower != 0 || extent != size) refuse("to a nonblocking call, with a datatype that has gaps");
+
+  std::vector<MPI_Aint> places;
+  std::vector<int> lengths;
+  auto left = static_cast<std::size_t>(count) * size;
+  each_element(array, dimensions_of(array), 0, [&](std::ptrdiff_t at) {
+    if (left == 0) return;
+    places.push_back(at);
+    left -= lengths.emplace_back(std::min(left, array.element_size));
+  });
+  PMPI_Type_create_hindexed(static_cast<int>(places.size()), lengths.data(), places.data(),
+                            MPI_BYTE, &datatype_);
+  PMPI_Type_commit(&datatype_);
+  count_ = 1;
+  owns_datatype_ = true;
+}
+
+TypedSection::~TypedSection() {
+  if (owns_datatype_) PMPI_Type_free(&datatype_);
+}
+
+void* without_gaps(const ArrayDescriptor& array) {
+  if (has_gaps(array)) refuse("to a nonblocking collective, one-sided or file call");
+  return array.base;
+}
+
+}  // namespace tocsin::fortran
