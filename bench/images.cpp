@@ -13,6 +13,7 @@
 #include <thread>
 #include <vector>
 
+#include "base/inode.hpp"
 #include "snapshot/image/image.hpp"
 
 namespace {
@@ -70,10 +71,11 @@ void time_round(const std::vector<char>& state) {
 }  // namespace
 
 int main(int count, char** arguments) {
+  image::note_start(
+      std::array{inode_of(STDIN_FILENO), inode_of(STDOUT_FILENO), inode_of(STDERR_FILENO)});
   if (::fcntl(image_file, F_GETFD) >= 0) restore();
   if (count < 3) return EXIT_FAILURE;
   if (count > 3) ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
-  image::note_start();
   for (const int number : {image_file, time_file}) {
     const int file = ::memfd_create("images", 0);
     ::dup2(file, number);

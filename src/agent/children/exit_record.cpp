@@ -11,7 +11,7 @@ namespace tocsin::agent {
 int ExitRecord::signal() const {
   if (!status) return 0;
   // A shell reports a child's fatal signal as 128 plus its number.
-  const bool passed_on = wrapped && status->code > 128 && status->code < 128 + NSIG;
+  const bool passed_on = is_status_a_wrappers() && status->code > 128 && status->code < 128 + NSIG;
   return passed_on ? status->code - 128 : status->signal;
 }
 
@@ -24,7 +24,7 @@ ExitRecord::Kind ExitRecord::kind() const {
 
 bool ExitRecord::is_own_exit() const {
   // A wrapper's status of 0 may hide a kill.
-  return status && signal() == 0 && !stalled && !(wrapped && status->code == 0);
+  return status && signal() == 0 && !stalled && !(is_status_a_wrappers() && status->code == 0);
 }
 
 std::uint8_t ExitRecord::job_status() const {
@@ -35,7 +35,8 @@ std::string ExitRecord::cause() const {
   if (stalled) return "stayed stopped for longer than --stall-timeout, and was killed";
   if (outlived_channel) return "closed its connection to mpiexec, as exec does, and was killed";
   if (signal() != 0) return "was killed by " + signal_name(signal());
-  if (!status || (wrapped && status->code == 0)) return "ended without calling MPI_Finalize";
+  if (!status || (is_status_a_wrappers() && status->code == 0))
+    return "ended without calling MPI_Finalize";
   const char* when = stage == Stage::started     ? " before MPI_Init"
                      : stage == Stage::finalized ? ""
                                                  : " without calling MPI_Finalize";

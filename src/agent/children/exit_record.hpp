@@ -26,10 +26,11 @@ struct ExitRecord {
   pid_t pid = 0;
   std::int64_t time_ns = 0;
   Stage stage = Stage::started;
-  bool stalled = false;              // It stayed stopped for too long, so the agent killed it.
-  bool outlived_channel = false;     // It closed its channel but kept running, and was killed.
-  bool wrapped = false;              // `status` is that of a wrapper script.
-  std::optional<ExitStatus> status;  // Empty if the agent could not learn it.
+  bool stalled = false;                 // It stayed stopped for too long, so the agent killed it.
+  bool outlived_channel = false;        // It closed its channel but kept running, and was killed.
+  bool wrapped = false;                 // It was started by a wrapper script.
+  bool is_status_the_programs = false;  // Although it was wrapped.
+  std::optional<ExitStatus> status;     // Empty if the agent could not learn it.
 
   [[nodiscard]] Kind kind() const;
   // Whether the program is known to have exited by its own choice.
@@ -40,6 +41,7 @@ struct ExitRecord {
   [[nodiscard]] std::string cause() const;
 
  private:
+  [[nodiscard]] bool is_status_a_wrappers() const { return wrapped && !is_status_the_programs; }
   [[nodiscard]] int signal() const;
 };
 

@@ -2,7 +2,6 @@
 
 #include <fmt/format.h>
 #include <sys/ioctl.h>
-#include <sys/stat.h>
 
 #include <vector>
 
@@ -20,12 +19,6 @@ std::size_t unread_size(int pipe) {
 InputFeed::InputFeed(EventLoop& loop, const InputSpool& spool)
     : loop_(loop), spool_(spool), reading_(make_pipe().reading) {
   seek(0);
-}
-
-ino_t InputFeed::inode() const {
-  struct stat status {};
-  checked(::fstat(reading_end(), &status), "examine rank 0's standard input");
-  return status.st_ino;
 }
 
 std::uint64_t InputFeed::position() const { return fed_ - unread_size(reading_end()); }

@@ -14,8 +14,6 @@ class InputFeed {
   InputFeed(EventLoop& loop, const InputSpool& spool);
 
   [[nodiscard]] int reading_end() const { return reading_.get(); }
-  // By which the rank can tell this pipe from one that a wrapper has made.
-  [[nodiscard]] ino_t inode() const;
   // Whether the input has ended, and all of it has gone into the pipe.
   [[nodiscard]] bool has_ended() const { return !writing_; }
 

@@ -9,6 +9,7 @@
 #include "agent/job/wording.hpp"
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "base/inode.hpp"
 #include "base/pipe.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
@@ -190,7 +191,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .first->second;
 }
 
-std::vector<std::string> LocalProcesses::variables_of(const Start& start) const {
+std::vector<std::string> LocalProcesses::variables_of(const Start& start,
+                                                      const AsyncExec::Streams& streams) const {
   const Process& process = *start.process;
   const std::optional<std::uint32_t> rank = process.rank();
   // A replacement takes over whatever the dead rank had chosen by this number, such as a GPU.
@@ -198,18 +200,18 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
   const std::uint32_t local_rank =
       block != nullptr ? *rank - block->first_rank : process.id().serial;
   std::vector<std::string> variables{
-      fmt::format("{}={}", board::channel_variable,
-                  channel_broker_.locator_for(start.channel.get())),
+      fmt::format("{}={}", board::channel_variable, channel_broker_.locator_for(streams.channel)),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
       fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
-  if (rank == 0 && input_feed_) {
-    variables.push_back(fmt::format("{}={}", board::input_variable, input_feed_->inode()));
+  if (context_.settings.protect) {
+    variables.push_back(fmt::format("{}={} {} {}", board::streams_variable, inode_of(streams.input),
+                                    inode_of(streams.output), inode_of(streams.errors)));
+    variables.push_back(fmt::format("{}=1", board::protect_variable));
   }
-  if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
   variables.insert(variables.end(), start.variables.begin(), start.variables.end());
   return variables;
 }
@@ -228,14 +230,15 @@ Descriptor LocalProcesses::open_input(const Process& process) {
 void LocalProcesses::execute(Start& start) {
   Process& process = *start.process;
   const Descriptor input = open_input(process);
-  AsyncExec::Request request =
-      program_.make_request(*start.plan, std::move(start.command), variables_of(start));
   Pipe output = resources_.forward_output ? make_pipe() : Pipe();
   Pipe errors = resources_.forward_output ? make_pipe() : Pipe();
-  request.streams = {.input = input.get(),
-                     .output = output.writing.get(),
-                     .errors = errors.writing.get(),
-                     .channel = start.channel.get()};
+  const AsyncExec::Streams streams{.input = input.get(),
+                                   .output = output.writing.get(),
+                                   .errors = errors.writing.get(),
+                                   .channel = start.channel.get()};
+  AsyncExec::Request request =
+      program_.make_request(*start.plan, std::move(start.command), variables_of(start, streams));
+  request.streams = streams;
   if (const cpu_set_t* share = take_share(process.id())) request.cores = *share;
   if (context_.watcher != nullptr) request.enlistment = context_.watcher->enlistment();
 

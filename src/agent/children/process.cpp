@@ -1,6 +1,7 @@
 #include "agent/children/process.hpp"
 
 #include <fmt/format.h>
+#include <sys/wait.h>
 
 #include <array>
 #include <csignal>
@@ -8,6 +9,7 @@
 #include "agent/limits.hpp"
 #include "base/overloaded.hpp"
 #include "board/wakeups.hpp"
+#include "snapshot/files/watcher.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -84,6 +86,7 @@ void Process::on_child_reaped(ExitStatus status) {
   stall_detector_.stop();
   wrapper_grace_.stop();
   if (!exit_record_.status) exit_record_.status = status;
+  see_past_wrapper();
   if (status.as_number() != 0 && !dumping_core_) group_.kill();
 
   if (has_ended()) {
@@ -95,6 +98,23 @@ void Process::on_child_reaped(ExitStatus status) {
   } else {
     end();
   }
+}
+
+// A script may turn a kill into an error of its own, or an error into success. Under --protect that
+// decides whether the job is rolled back, and the tracer has seen how the program really ended.
+void Process::see_past_wrapper() {
+  if (!exit_record_.wrapped || context_.watcher == nullptr) return;
+  const std::optional<int> status = context_.watcher->wait_status_of(exit_record_.pid);
+  if (!status) return;
+  if (WIFEXITED(*status)) {
+    if (stage() == Stage::finalized) return;  // The script may yet fail, or forgive an error.
+    exit_record_.status = ExitStatus{.code = WEXITSTATUS(*status)};
+  } else if (WTERMSIG(*status) != SIGTERM) {  // A wrapper such as timeout(1) sends that on purpose.
+    exit_record_.status = ExitStatus{.signal = WTERMSIG(*status)};
+  } else {
+    return;
+  }
+  exit_record_.is_status_the_programs = true;
 }
 
 void Process::send(const board::AgentReply& reply, std::span<const int> descriptors) {

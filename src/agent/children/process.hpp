@@ -93,6 +93,7 @@ class Process {
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
   void on_liveness_lock_released();
+  void see_past_wrapper();
   void start_wrapper_grace();
   void end();
   void kill_if_still_running();

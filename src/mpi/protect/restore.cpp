@@ -38,6 +38,14 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
   return checksum(image.bytes()) == order.message.checksum;
 }
 
+std::array<ino_t, 3> streams_of_agent() {
+  const char* variable = std::getenv(board::streams_variable);
+  std::istringstream numbers(variable != nullptr ? variable : "");
+  std::array<ino_t, 3> inodes{};
+  for (ino_t& inode : inodes) numbers >> inode;
+  return inodes;
+}
+
 [[noreturn]] void become_image(const char* locator) {
   // The agent's first reply stays in the channel, for the restored process to read.
   board::Channel channel(board::claim_channel(locator));
@@ -71,8 +79,7 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
 
 [[gnu::constructor]] void on_library_loaded() {
   if (std::getenv(board::protect_variable) == nullptr) return;
-  const char* input = std::getenv(board::input_variable);
-  image::note_start(input != nullptr ? std::strtoull(input, nullptr, 10) : 0);
+  image::note_start(streams_of_agent());
   const char* executables = std::getenv(board::restore_variable);
   if (executables != nullptr && is_one_of(executables)) restore_if_asked();
 }

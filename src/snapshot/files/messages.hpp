@@ -114,6 +114,14 @@ struct JobControl {
   static auto fields(auto& self) { return std::tie(self.pid, self.stopped); }
 };
 
-using Report = std::variant<Answer, Refusal, JobControl>;
+// A process has ended. Its parent may be a wrapper script, which need not pass on how.
+struct Exit {
+  int pid = 0;
+  int wait_status = 0;
+
+  static auto fields(auto& self) { return std::tie(self.pid, self.wait_status); }
+};
+
+using Report = std::variant<Answer, Refusal, JobControl, Exit>;
 
 }  // namespace tocsin::snapshot::files

@@ -40,6 +40,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
       tracer_(recorder_,
               {.on_refusal = report,
                .on_job_control = report,
+               .on_exit = report,
                .on_opened = [this](const std::string& path) { inputs_.on_opened(path); }}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {

@@ -5,6 +5,7 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <future>
 
 #include "base/overloaded.hpp"
@@ -14,6 +15,8 @@
 
 namespace tocsin::snapshot::files {
 namespace {
+
+constexpr std::size_t recent_exits_max = 4096;
 
 // Returns minus the error number on failure.
 pid_t spawn_tracer(int channel, int enlisting_pipe) {
@@ -36,7 +39,7 @@ pid_t spawn_tracer(int channel, int enlisting_pipe) {
 }  // namespace
 
 Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
-    : handlers_(std::move(handlers)) {
+    : handlers_(std::move(handlers)), handling_timer_(loop, [this] { receive(); }) {
   auto [ours, theirs] = board::Channel::make_pair();
   Pipe pipe = make_pipe();
   // The tracer is the child of a thread of its own, so that the agent, which waits for and kills
@@ -69,6 +72,7 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
 void Watcher::close(Duration limit) {
   if (!parent_thread_.joinable()) return;
   channel_watch_.reset();
+  handling_timer_.stop();
   // The tracer exits once it has served what it was sent, and so closes the channel.
   ::shutdown(channel_->descriptor(), SHUT_WR);
   pollfd closing{.fd = channel_->descriptor()};
@@ -95,8 +99,30 @@ void Watcher::flush() {
     channel_watch_.set_events(channel_->has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
-void Watcher::receive() {
+std::optional<int> Watcher::wait_status_of(pid_t pid) {
+  if (channel_watch_) {
+    read_reports();
+    handling_timer_.start(Duration::zero());  // The caller is not ready for other handlers to run.
+  }
+  const auto found = std::ranges::find(recent_exits_, pid, &Exit::pid);
+  return found != recent_exits_.end() ? std::optional(found->wait_status) : std::nullopt;
+}
+
+void Watcher::read_reports() {
   while (const auto received = channel_->receive()) {
+    Report report = wire::decode<Report>(received->message).value();
+    if (const auto* exit = std::get_if<Exit>(&report)) recent_exits_.push_front(*exit);
+    if (recent_exits_.size() > recent_exits_max) recent_exits_.pop_back();
+    unhandled_.push_back(std::move(report));
+  }
+}
+
+void Watcher::receive() {
+  handling_timer_.stop();
+  read_reports();
+  while (!unhandled_.empty()) {
+    const Report report = std::move(unhandled_.front());
+    unhandled_.pop_front();
     std::visit(Overloaded{[this](const Answer& answer) {
                             const AnswerHandler on_answer = std::move(unanswered_.front());
                             unanswered_.pop_front();
@@ -106,8 +132,9 @@ void Watcher::receive() {
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);
-                          }},
-               wire::decode<Report>(received->message).value());
+                          },
+                          [](const Exit&) {}},
+               report);
   }
   if (!channel_->closed()) return;
   channel_watch_.reset();

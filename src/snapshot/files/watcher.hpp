@@ -38,10 +38,14 @@ class Watcher {
   void request(const Request& request, AnswerHandler on_answer);
   // Whether a signal such as SIGSTOP has stopped this process.
   [[nodiscard]] bool is_stopped(pid_t pid) const { return stopped_.contains(pid); }
+  // How a process ended, if it did so lately. It is known by the time that the agent can reap any
+  // ancestor that waited for it.
+  [[nodiscard]] std::optional<int> wait_status_of(pid_t pid);
 
  private:
   void send(ByteView message);
   void flush();
+  void read_reports();
   void receive();
 
   Handlers handlers_;
@@ -50,7 +54,10 @@ class Watcher {
   Descriptor enlisting_pipe_;
   Enlistment enlistment_;
   std::deque<AnswerHandler> unanswered_;
+  std::deque<Report> unhandled_;
+  Timer handling_timer_;
   std::set<pid_t> stopped_;
+  std::deque<Exit> recent_exits_;  // The newest is first.
   std::thread parent_thread_;
 };
 

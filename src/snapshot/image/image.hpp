@@ -40,9 +40,9 @@ struct Saved {
 
 // Notes the descriptors and the cores that the process was started with. A restored process gets
 // those of the new process in their place. Call it as early as possible, and before park().
-// `replayed_input` is the inode of a pipe that the caller can feed again from where a restored
-// process had got to. Input from any other pipe delays saving until its writer has finished.
-void note_start(ino_t replayed_input = 0);
+// `own_pipes` are the inodes of pipes whose other ends the caller can take back to where a restored
+// process had got to. Any other pipe, such as a wrapper's, is an obstacle while that end is open.
+void note_start(std::span<const ino_t> own_pipes = {});
 
 // Roughly the size of an image, from the memory that the process has touched.
 [[nodiscard]] std::uint64_t estimate_size();

@@ -7,6 +7,8 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "base/descriptor.hpp"
 #include "snapshot/image/start.hpp"
 
@@ -104,9 +106,9 @@ bool can_be_inherited_again(const Draft& draft, std::size_t index) {
   const OpenFile& file = draft.open_files[index];
   const int number = file.number;
   if (::fcntl(number, F_GETPIPE_SZ) > 0) {
-    if ((file.status_flags & O_ACCMODE) != O_RDONLY) return other_end_of_pipe(draft, index) < 0;
-    // A new process's pipe holds the input from its beginning, unless the caller sees to that.
-    return draft.open_inodes[index].number == start.replayed_input && !has_hung_up(number);
+    // Input that has ended is saved instead, and so needs nobody to feed it again.
+    const bool has_ended = (file.status_flags & O_ACCMODE) == O_RDONLY && has_hung_up(number);
+    return std::ranges::count(start.own_pipes, draft.open_inodes[index].number) > 0 && !has_ended;
   }
   // A library that was loaded late has seen the program's own sockets at its start.
   for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
@@ -120,10 +122,14 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   file.kind = OpenFile::Kind::pipe;
   file.other = other_end_of_pipe(draft, index);
   if (file.other < 0 && !has_hung_up(file.number)) {
-    return passing(
-        "has a pipe to or from another process (descriptor {}), which cannot be saved; use a file "
-        "instead",
+    Obstacle obstacle = passing(
+        "has a pipe to or from another process (descriptor {}), which cannot be saved; redirect it "
+        "to a file, or move the pipeline outside mpiexec",
         file.number);
+    // Whatever a wrapper has put behind the program's output stays until the program ends.
+    obstacle.may_pass = (file.status_flags & O_ACCMODE) == O_RDONLY ||
+                        start.inherited_as(draft.open_inodes[index], file.number) < 0;
+    return obstacle;
   }
   const int capacity = ::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include <algorithm>
+
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/system_call.hpp"
@@ -37,9 +39,10 @@ int Start::inherited_as(Inode inode, int preferred) const {
   return found;
 }
 
-void note_start(ino_t replayed_input) {
+void note_start(std::span<const ino_t> own_pipes) {
   start = Start::of_this_process();
-  start.replayed_input = replayed_input;
+  std::ranges::copy(own_pipes.first(std::min(own_pipes.size(), start.own_pipes.size())),
+                    start.own_pipes.begin());
   locate_rseq();
 }
 

@@ -24,7 +24,7 @@ struct Start {
   [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
 
   boost::container::static_vector<Inherited, 64> descriptors;
-  ino_t replayed_input = 0;
+  std::array<ino_t, 3> own_pipes{};
   cpu_set_t cores{};
   Processor processor;
   Range vdso;  // Its code.

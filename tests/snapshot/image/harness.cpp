@@ -10,6 +10,7 @@
 
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
+#include "base/inode.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::image {
@@ -166,15 +167,16 @@ void await_sleep(pid_t thread) {
 }  // namespace tocsin::image
 
 int main(int count, char** arguments) {
+  using namespace tocsin;
   using namespace tocsin::image;
   const char* role = std::getenv(role_variable);
   // LeakSanitizer cannot work under a tracer.
   if (role == nullptr && can_be_saved) return supervise(arguments);
+  note_start(std::array{inode_of(STDOUT_FILENO), inode_of(STDERR_FILENO)});
   if (role != nullptr && std::string_view(role) == "restored") {
     std::thread(::pause).detach();  // As a library's constructor might.
     restore(image_number, 0, std::array{image_number});
   }
-  note_start();
   testing::InitGoogleMock(&count, arguments);
   return RUN_ALL_TESTS();
 }

@@ -68,6 +68,7 @@ bool Tracer::poll() {
     if (WIFSTOPPED(status)) {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
+      if (processes_.contains(thread)) handlers_.on_exit({thread, status});
       on_gone(thread);
     }
   }

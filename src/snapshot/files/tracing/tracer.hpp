@@ -19,6 +19,7 @@ class Tracer {
   struct Handlers {
     std::function<void(const Refusal&)> on_refusal;
     std::function<void(const JobControl&)> on_job_control;
+    std::function<void(const Exit&)> on_exit;
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;
   };
