@@ -9,10 +9,12 @@
 #include <unistd.h>
 
 #include <chrono>
+#include <climits>
 #include <cstring>
 #include <thread>
 #include <vector>
 
+#include "base/close_descriptors.hpp"
 #include "base/inode.hpp"
 #include "snapshot/image/image.hpp"
 
@@ -55,6 +57,7 @@ void time_round(const std::vector<char>& state) {
   const double save_ms = milliseconds_since(start);
 
   const image::Saved saved = image::save(image_file, exclusions);
+  if (saved.kind == image::Saved::Kind::refused) std::abort();
   if (saved.kind == image::Saved::Kind::written) ::execl("/proc/self/exe", "images", nullptr);
   image::resume();
   for (const auto& [from, to] :
@@ -76,6 +79,7 @@ int main(int count, char** arguments) {
   if (::fcntl(image_file, F_GETFD) >= 0) restore();
   if (count < 3) return EXIT_FAILURE;
   if (count > 3) ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);
+  close_descriptors(STDERR_FILENO + 1, INT_MAX);  // A stray pipe of the shell could not be saved.
   for (const int number : {image_file, time_file}) {
     const int file = ::memfd_create("images", 0);
     ::dup2(file, number);

@@ -61,6 +61,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [crashing-nodes](crashing-nodes.md) | Excluding a node on which ranks keep dying, but not for a bug or for random kills |
 | [checkpoints](checkpoints.md) | Replicas in memory, two-phase commit, and flushing to disk |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
+| [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
 
 ## Running a job
