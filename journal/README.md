@@ -39,6 +39,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 |---|---|
 | [data-links](data-links.md) | Shared memory and TCP between ranks that may die at any instruction |
 | [single-copy](single-copy.md) | Cross-memory attach within a node, and from what message size |
+| [checksums](checksums.md) | Catching corruption that TCP misses, and telling when it is a bad port |
 | [libfabric](libfabric.md) | Running on a fabric without trusting it to report faults |
 | [flow-control](flow-control.md) | Eager and rendezvous sends, and bounding the unexpected queue |
 | [waiting](waiting.md) | When to spin, yield and sleep |
