@@ -161,3 +161,19 @@ A view no longer carries a restart ([why](one-recovery.md)), so the tests that a
 | `ARestartIsOneViewHoweverManyAskForIt` | Gone with its subject. `JobChecker` demands one plan for each generation, in every random run. |
 | The random sweep's request for a restart | It crashes ranks of a simulated job, which then restarts or rolls back. So a seed draws another run than before. |
 | `Nominations` | Gone with the election |
+## A death no longer excuses a whole era's revokes
+
+*No false revoke* skipped every era with a death, once a death could revoke (`--default-revokes`, or `mpi_error_range`). Nearly every
+era of a crash history has one. A death now explains a revoke only from the last round that the dead process began. Every case that the old
+check examined is examined as before, and `test_revoke_check.py` has four that it skipped and that now fail. The existing seeds keep their
+workloads; two of them also run with `--default-revokes`.
+
+Two planted bugs had stopped testing anything:
+
+- **"A revoke reaches derived communicators unasked"** changed a default that the client overrides. It now makes the library ignore the setting.
+- **"A minority may evict"** was thought to have been missed because its cut is rare. That guess was wrong: with that cut in every burst, ten minutes of jobs
+  still passed. The cut isolated every node, and a node that hears nobody evicts nobody, whatever its quorum. The `no-majority` mix splits the job
+  into three sides instead, and its first job caught the bug.
+
+One new bug was dropped. Path tests with a 100-byte block miss a wrong MTU, but 21 such ports were evicted in time all the same, probably because the
+spare's stream of replicas stalled.

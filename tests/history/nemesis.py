@@ -16,7 +16,8 @@ from harness import FENCED_STATUS, processes
 
 # Dead ranks are replaced in milliseconds, so "ranks" gets through the most faults in an hour.
 MIXES = {"ranks": {"ranks": 60, "transient": 24, "nodes": 8, "all": 2, "stall": 0.3},
-         "nodes": {"ranks": 15, "transient": 35, "nodes": 40, "all": 10, "stall": 1}}
+         "nodes": {"ranks": 15, "transient": 35, "nodes": 40, "all": 10, "stall": 1},
+         "no-majority": {"three sides": 1}}
 TRANSIENT_FAULTS = {"pause nodes": 3, "pause ranks": 2, "pause agents": 2, "partition": 3, "one-way cut": 2,
                     "loss": 4, "duplication": 3, "connection reset": 8, "no majority": 0.2,
                     "dead connections": 0.2}
@@ -100,8 +101,8 @@ class Nemesis:
             self.lose_nodes_with_proof()
         elif kind == "nodes" and (victims := self.choose_victims()):
             self.lose_nodes(victims, self.choose_fault(NODE_LOSSES))
-        elif kind == "transient":
-            with self.transient_fault(self.choose_fault(TRANSIENT_FAULTS)):
+        elif kind in ("transient", "three sides"):
+            with self.transient_fault(self.choose_fault(TRANSIENT_FAULTS) if kind == "transient" else kind):
                 self.kill_ranks(self.rng.randint(0, 3))
         else:
             self.kill_ranks(self.rng.randint(1, 4))
@@ -131,7 +132,7 @@ class Nemesis:
         live, network = self.cluster.live, self.network
         if len(live) == 1 and kind not in NEED_NO_NETWORK:
             kind = "pause agents"
-        elif len(live) == 2 and kind == "no majority":  # The lower of two nodes is a quorum by itself.
+        elif len(live) == 2 and kind in ("no majority", "three sides"):  # The lower of two nodes is a quorum by itself.
             kind = "partition"
         nodes, stopped = self.some(live), []
         others = [node for node in live if node not in nodes] or nodes
@@ -159,6 +160,11 @@ class Nemesis:
             network.reset_connections(nodes, live, seconds=(seconds := seconds / 3))
         elif kind == "no majority":
             network.isolate(*live, seconds=(seconds := 7))
+        elif kind == "three sides":
+            # A node that hears nobody evicts nobody, so only sides of several nodes put the quorum to the test.
+            # The lowest node is alone, because it would win a tie.
+            rest = self.rng.sample(live[1:], len(live) - 1)
+            network.partition(live[:1], rest[::2], rest[1::2], seconds=(seconds := 7))
         elif kind == "dead connections":
             with contextlib.suppress(AssertionError):  # The node may have none.
                 network.black_hole_connections(nodes[0])

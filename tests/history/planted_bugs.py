@@ -40,7 +40,10 @@ BUGS = {
     "early-notice": ("A revoke that arrives before its group exists is not looked for", [
         ("messaging/engine/context.cpp", "if (engine_.is_revoked_on_board(context_id_)) {", "if (false) {")]),
     "revoke-spreads": ("A revoke reaches derived communicators unasked", [
-        ("messaging/groups/communicator.hpp", "revokes_derived = false", "revokes_derived = true")]),
+        ("messaging/groups/communicator.cpp", "policy_.revokes_derived ? share() : nullptr", "share()")]),
+    "revoke-climbs": ("By default, a revoke of a derived communicator also revokes its root", [
+        ("messaging/groups/communicator.cpp", "void Communicator::on_revoked() {\n",
+         "void Communicator::on_revoked() {\n  if (root_) root_->revoke();\n")]),
     "send-on-revoked": ("A send does not look whether its group is revoked", [
         ("messaging/engine/send.cpp", "if (context.revoked()) return",
          "if (context.revoked() && data.size() > 8) return")]),
@@ -83,13 +86,70 @@ BUGS = {
         ("mpi/faults/uniform.cpp", "  const Status status = agreement.done()",
          "  if (!local.failed()) return local;\n  const Status status = agreement.done()")]),
     "short-stall": ("A stopped rank is killed after a hundredth of --stall-timeout", [
-        ("agent/children/process.cpp", "context.settings.stall_timeout,", "*context.settings.stall_timeout / 100,")]),
+        ("agent/children/stall_detector.cpp", "(context.settings.stall_timeout)",
+         "(*context.settings.stall_timeout / 100)")]),
     "false-failure": ("A death that the program has handled fails the job", [
         ("agent/job/failure_attribution.cpp", "  if (flags.crashed()) {", "  if (flags.has(StatusFlag::died)) {")]),
+
+    "unchecked-payload": ("A record's payload is not compared with its checksum", [
+        ("transport/tcp/record_reader.cpp", "return computed ==", "return true || computed ==")]),
+
+    # Promise 15.
+    "loss-only": ("Only loss makes a path bad, and not that TCP fails on it", [
+        ("protocol/paths/blame.cpp", "return state == PathState::broken ||", "return false ||")]),
+    "no-comparison": ("A bad path costs a node, though all other paths are bad too", [
+        ("protocol/paths/blame.cpp", "members.size() == 2", "members.size() >= 2")]),
+    "last-copy": ("A node is evicted though it holds the last copy of a checkpoint", [
+        ("protocol/paths/checkpoint_guard.cpp", "return !lost.empty();", "return false;")]),
+    "no-exclusion": ("A node on which ranks keep dying is given more", [
+        ("agent/job/host_health.cpp", "if (!score_.is_over_threshold()) return;", "return;")]),
+    # Promise 16.
+    "silent-wait": ("A long wait is logged, but not printed", [
+        ("agent/waits/wait_reporter.cpp", "    arbiter_.add(std::move(wait));\n", "")]),
+    "nagging": ("A long wait for the network is reported again and again", [
+        ("agent/waits/network_wait_tracker.cpp", "= registration_ && context_", "= false && context_")]),
+    "stale-wait": ("A wait for the network stays in the status when it has ended", [
+        ("agent/waits/network_wait_tracker.cpp", "if (!wait) return registration_.reset();", "if (!wait) return;")]),
+    "leaked-socket": ("A link does not close the socket of a connection that has broken", [
+        ("transport/tcp/tcp_link.cpp", "poller_.remove(connection->socket.get());",
+         "poller_.remove(connection->socket.release());")]),
+    # Promise 17.
+    "moving-homes": ("A reduction groups ranks by where they run now", [
+        ("messaging/engine/home_nodes.cpp", "if (home != process.node) relocated_", "if (false) relocated_")]),
+    "other-build": ("A replacement loads whatever is at the paths, and nobody compares it", [
+        ("agent/code/pinned_files.cpp", "if (is_unchanged(path,", "if (true || is_unchanged(path,"),
+        ("agent/job/attempt.cpp", "is_original ? nullptr", "is_original || true ? nullptr")]),
 }
 
-# The shape and the mix of the jobs that are likeliest to show a bug, where those are not the defaults.
-JOB_CONFIGURATIONS = {
-    "late-fetch": ("local", "ranks"), "hasty-withdrawal": ("local", "ranks"), "lost-wake": ("local", "ranks"),
-    "short-stall": ("local", "nodes"), "no-will": ("few-hosts", "nodes"), "no-majority": ("hosts", "nodes"),
+
+def crashes(shape, mix, default_revokes="none", bursts=20):
+    return ["run.py", "--shape", shape, "--mix", mix, "--bursts", bursts, "--default-revokes", default_revokes]
+
+
+def gray(kind):
+    return ["run_gray.py", "--kinds", kind, "--nodes", 5, "--faults-per-job", 2, "--default-faults", 0, "--seeds", 12]
+
+
+# The jobs that are likeliest to show a bug. A search ends at its first violation.
+DEFAULT_SEARCHES = [crashes("hosts", "ranks"), crashes("hosts", "nodes")]
+SEARCHES = {
+    "late-fetch": crashes("local", "ranks"),
+    "hasty-withdrawal": crashes("local", "ranks"),
+    "lost-wake": crashes("local", "ranks"),
+    # The loss of a node excuses every death on it in that run, so this search loses few.
+    "short-stall": crashes("local", "ranks"),
+    "no-will": crashes("few-hosts", "nodes"),
+    "no-majority": crashes("hosts", "no-majority", bursts=3),
+    "revoke-climbs": crashes("hosts", "ranks", default_revokes="all"),
+    "unchecked-payload": gray("network: occasional corruption"),
+    "loss-only": gray("port: large packets, spare"),
+    "no-comparison": gray("network: TCP"),
+    "last-copy": gray("port: holds the last copy"),
+    "no-exclusion": gray("ranks: keep dying"),
+    "silent-wait": gray("network: TCP"),
+    "nagging": gray("network: TCP"),
+    "stale-wait": gray("network: TCP"),
+    "leaked-socket": gray("network: repeated resets"),
+    "moving-homes": gray("port: TCP"),
+    "other-build": gray("program: rebuilt"),
 }

@@ -25,7 +25,8 @@ from trial import SHAPES, run_trial  # noqa: E402
 
 def run_job(parent, seed, options):
     folder = parent / f"seed{seed}"
-    result = run_trial(folder, seed, options.bursts, options.mix, options.more_nodes, options.shape)
+    result = run_trial(folder, seed, options.bursts, options.mix, options.more_nodes, options.shape,
+                       default_revokes={"some": seed % 2 == 0, "all": True, "none": False}[options.default_revokes])
     if result.violations:
         (folder / "violations").write_text(describe(result.violations, most=1000))
         print(f"seed {seed} FAILED, see {folder}\n{describe(result.violations)}", flush=True)
@@ -44,6 +45,8 @@ def main():
     parser.add_argument("--mix", choices=MIXES, default="ranks", help="what most faults affect")
     parser.add_argument("--shape", choices=SHAPES, default="hosts",
                         help="4 to 14 hosts, 2 to 4 hosts, or 1 to 6 nodes under one mpiexec")
+    parser.add_argument("--default-revokes", choices=["some", "all", "none"], default="some",
+                        help="the jobs in which a death revokes every group, as recovery.h has it; some is the even seeds")
     parser.add_argument("--more-nodes", type=int, default=0, help="beyond the shape's")
     parser.add_argument("--jobs", type=int, default=4, help="at a time; each keeps about two cores busy")
     parser.add_argument("--keep-going", action="store_true", help="start more jobs after a violation")

@@ -7,10 +7,10 @@ from harness import Network
 from trial import run_trial
 
 
-def assert_promises_kept(folder, shape, mix, seed, bursts, ends_during_transient=False):
+def assert_promises_kept(folder, shape, mix, seed, bursts, **options):
     if shape != "local" and (reason := Network.unavailable()):
         pytest.skip(reason)
-    result = run_trial(folder, seed, bursts, mix, shape=shape, ends_during_transient=ends_during_transient)
+    result = run_trial(folder, seed, bursts, mix, shape=shape, **options)
     assert not result.violations, describe(result.violations)
     assert result.faults.total() >= bursts and result.totals["failed calls"] > 0
 
@@ -20,6 +20,11 @@ def assert_promises_kept(folder, shape, mix, seed, bursts, ends_during_transient
     ("few-hosts", "nodes", 4, 10), ("local", "ranks", 5, 25)])
 def test_random_faults_break_no_promise(tmp_path, shape, mix, seed, bursts):
     assert_promises_kept(tmp_path, shape, mix, seed, bursts)
+
+
+@pytest.mark.parametrize("shape, mix, seed, bursts", [("hosts", "ranks", 1, 25), ("local", "ranks", 5, 25)])
+def test_random_faults_break_no_promise_when_a_death_revokes_every_group(tmp_path, shape, mix, seed, bursts):
+    assert_promises_kept(tmp_path, shape, mix, seed, bursts, default_revokes=True)
 
 
 # By themselves, these seeds draw no transient fault for the end of the job.

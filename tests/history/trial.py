@@ -32,7 +32,8 @@ def choose_cores(seed, shape):
     return rng.sample(cores, min(len(cores), rng.choice([1, 2, 4]))) if is_oversubscribed else cores
 
 
-def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts", ends_during_transient=False):
+def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts", ends_during_transient=False,
+              default_revokes=False):
     rng = random.Random(seed)
     sizes, fewest_nodes = SHAPES[shape]
     nodes, is_local = rng.choice(sizes) + more_nodes, shape == "local"
@@ -45,7 +46,7 @@ def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts", ends_durin
     arguments = ["--seed", seed, "--blocks", 61 + more_nodes, "--die-every", 12, "--largest", 1 << (16 if delay else 26),
                  "--checkpoint-every", rng.choice([1, 2, 4]) if keeps_checkpoints else 0,
                  "--checkpoint-dir", "checkpoints", "--round-ms", rng.choice([0, 10, 30]),
-                 *rng.choice([[], [], [], ["--shrink"]])]
+                 *rng.choice([[], [], [], ["--shrink"]]), *(["--default-revokes"] if default_revokes else [])]
 
     found, statuses = {}, {0}
     with contextlib.nullcontext() if is_local else Network(nodes) as network:

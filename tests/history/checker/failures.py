@@ -61,6 +61,33 @@ def no_false_death(record):
                     yield f"{call}, but nobody whom that could mean had died"
 
 
+def rounds_of_deaths(record, group):
+    """For each member that has died, the earliest round in which another can have heard of it.
+
+    That is the last round that it began, because it left the one before through an agreement, to which every
+    other member came only when its own calls of that round had returned.
+    """
+    last_rounds = {member.process: member.last_round for member in record.eras[group.era].members}
+    for rank in range(group.size):
+        member = group.by_rank.get(rank)
+        if member is None or record.may_be_unrecorded(group, rank):
+            yield -1
+        elif not member.process.outlived(group.era):
+            yield last_rounds[member.process]
+
+
+def rounds_of_causes(record, group):
+    """The rounds in which something happened that revokes the group."""
+    era = record.eras[group.era]
+    follows_era = group.members[0].process.has_default_revokes
+    revokers = group.members + era.members if follows_era else group.members
+    yield from (call.round for member in revokers for call in member.noted("revoke"))
+    if follows_era:
+        yield from rounds_of_deaths(record, era)
+    elif any(member.noted("mpi_error_range") for member in group.members):
+        yield from rounds_of_deaths(record, group)
+
+
 def no_false_revoke(record):
     """Catches a revoke notice applied to the wrong group: a later one with the same id, or a related one."""
     for group in record.groups:
@@ -68,23 +95,14 @@ def no_false_revoke(record):
         half_made = group.creation and len(group.members) < group.size
         if half_made or any(record.may_be_unrecorded(group, rank) for rank in range(group.size)):
             continue
-        if any(member.noted("mpi_error_range") for member in group.members) and not all(
-                member.process.outlived(group.era) for member in group.members):
-            continue
-        revokers = group.members
-        if group.members[0].process.has_default_revokes:
-            era = record.eras[group.era]
-            if len(era.members) < era.size or not all(member.process.outlived(era.era) for member in era.members):
-                continue
-            revokers = group.members + era.members
-        rounds = [call.round for member in revokers for call in member.noted("revoke")]
+        first_cause = min(rounds_of_causes(record, group), default=None)
         for member in group.members:
             for call in member.calls():
                 if call.outcome != REVOKED:
                     continue
                 # A process that is left out of an agreement may see the rounds that follow it.
-                if not rounds or (call.round < min(rounds) and member.process.outlived(group.era)):
-                    yield f"{call}, but no member had revoked it"
+                if first_cause is None or (call.round < first_cause and member.process.outlived(group.era)):
+                    yield f"{call}, but nothing had revoked it"
 
 
 def revoked_for_good(record):

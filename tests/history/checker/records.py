@@ -82,6 +82,7 @@ class Member:
     sends: list = field(default_factory=list)
     receives: list = field(default_factory=list)
     collectives: list = field(default_factory=list)
+    last_round: int = -1  # For an era's own group: the last round that the process began.
     notes: list = field(default_factory=list)  # Local calls, and those of tocsin/recovery.h.
 
     def calls(self):
@@ -134,6 +135,7 @@ class Process:
                 call.ended, call.outcome, call.results = number, first, rest
             elif word == "round":
                 transfers, round_number = [], round_number + 1
+                slots[0].last_round = round_number
             elif word == "omitted":
                 omitted.append(first)
             elif word == "group":

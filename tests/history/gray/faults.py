@@ -1,5 +1,6 @@
 """The table of gray failures, with what each needs of a job."""
 
+import os
 from dataclasses import dataclass
 from functools import partial
 from typing import Callable
@@ -46,6 +47,11 @@ def has_ranks_on_two_nodes(injector):
     return len(injector.with_ranks()) >= 2
 
 
+def has_own_transport(_):
+    """libfabric's TCP provider crashes when one of its own headers is corrupt."""
+    return os.environ.get("TOCSIN_TRANSPORT", "tcp") == "tcp"
+
+
 FAULTS = {fault.name: fault for fault in [
     Fault("port: TCP", partial(net.bad_port, packets=net.tcp), 2),
     Fault("port: UDP", partial(net.bad_port, packets=net.udp, must_evict=False)),
@@ -55,6 +61,7 @@ FAULTS = {fault.name: fault for fault in [
     Fault("port: large packets, spare", partial(net.bad_port_of_spare, packets=net.large_packets), 2, 3, has_spare),
     Fault("port: heavy loss", partial(net.bad_port, packets=net.heavy_loss), 1.5),
     Fault("port: heavy loss, one way", partial(net.bad_port, packets=net.heavy_loss, one_way=True), 1.5),
+    Fault("port: corruption", net.corrupting_port, needs=has_own_transport),
     Fault("port: 10% loss", partial(net.light_loss, is_everywhere=False)),
     Fault("port: bad for a moment", net.briefly_bad_port, 2),
     Fault("port: slow", net.slow_port),
@@ -77,6 +84,7 @@ FAULTS = {fault.name: fault for fault in [
     Fault("network: one path in 16", partial(net.bad_network, packets=net.one_path_in_16), 1.5, 4),
     Fault("network: heavy loss", partial(net.bad_network, packets=net.heavy_loss)),
     Fault("network: 10% loss", partial(net.light_loss, is_everywhere=True)),
+    Fault("network: occasional corruption", net.occasional_corruption, needs=has_own_transport),
     Fault("network: repeated resets", net.repeated_resets),
     Fault("outage: network", net.lasting_outage, fewest_nodes=3, outlasts_timeout=True),
     Fault("outage: holder of the last copy", net.lasting_outage_of_last_copy, fewest_nodes=5,

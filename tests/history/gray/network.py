@@ -18,6 +18,11 @@ def at_random(percent):
     return f"numgen random mod 100 < {percent}"
 
 
+def overwriting(offset):
+    """An action for `add_filter`: changes two bytes of a payload, and TCP's checksum does not notice."""
+    return f"@ih,{8 * offset},16 set 0xdead"
+
+
 def hashed_by_ports(one_in, seed):
     """Simulates one dead link in an ECMP or LAG bundle. The two directions hash independently."""
     return ("ip protocol { tcp, udp } jhash ip saddr . ip daddr . th sport . th dport "
@@ -44,11 +49,11 @@ class GrayNetwork(Network):
     def between(self, one, other):
         return [f"{self.sent_by(a)} {self.sent_to(b)}" for a, b in ((one, other), (other, one))]
 
-    def add_filter(self, paths, packets):
-        """Drops these packets on each of these paths, until `heal`. Returns a name for `dropped_by`."""
+    def add_filter(self, paths, packets, action="drop"):
+        """Applies `action` to these packets on these paths, until `heal`. Returns a name for `dropped_by`."""
         name = f"filter{next(self._filter_numbers)}"
         self._nft(f"add counter ip faults {name}",
-                  *(f"add rule ip faults losses {path} {packets} counter name {name} drop" for path in paths))
+                  *(f"add rule ip faults losses {path} {packets} counter name {name} {action}" for path in paths))
         return name
 
     def dropped_by(self, name):

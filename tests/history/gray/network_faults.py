@@ -2,7 +2,7 @@
 
 import time
 
-from .network import EVERYTHING, TCP, UDP, at_random, hashed_by_ports, longer_than
+from .network import EVERYTHING, TCP, UDP, at_random, hashed_by_ports, longer_than, overwriting
 
 ALL_PATHS = [""]
 OUTAGE_TIMEOUT = 25  # In seconds, for the jobs whose fault outlasts it.
@@ -27,6 +27,10 @@ def large_packets(injector):
     return longer_than(1500 if injector.mtu > 1500 else injector.rng.choice([1280, 1400]))
 
 
+def large_tcp_packets(_):
+    return f"{TCP} {longer_than(600)}"
+
+
 def heavy_loss(injector):
     return at_random(injector.rng.choice([25, 25, 30, 30, 40, 50]))
 
@@ -42,12 +46,12 @@ def any_port_fault(injector):
 class BadPort:
     """Drops some of one node's packets. The time limit for its eviction runs from the first drop."""
 
-    def __init__(self, injector, node, packets, one_way=False):
+    def __init__(self, injector, node, packets, one_way=False, action="drop"):
         self.node, self._network = node, injector.network
         paths = [self._network.sent_by(node), self._network.sent_to(node)]
         paths = [injector.rng.choice(paths)] if one_way else paths
-        injector.note("drop", packets, "on", paths, "of node", node)
-        self._filter = self._network.add_filter(paths, packets)
+        injector.note(action, packets, "on", paths, "of node", node)
+        self._filter = self._network.add_filter(paths, packets, action)
         self._first_drop_at, self._next_poll = None, 0
 
     def first_drop_at(self):
@@ -100,11 +104,15 @@ def hold_bad_ports(injector, ports, can_place_blame):
     return all(port.has_dropped_packets() for port in ports)
 
 
-def bad_port(injector, packets, one_way=False, node=None, must_evict=True):
+def bad_port(injector, packets, one_way=False, node=None, must_evict=True, action="drop"):
     node = injector.victim() if node is None else node
     can_place_blame = must_evict and len(injector.cluster.live) >= 3
     injector.blame([node])
-    return hold_bad_ports(injector, [BadPort(injector, node, packets(injector), one_way)], can_place_blame)
+    return hold_bad_ports(injector, [BadPort(injector, node, packets(injector), one_way, action)], can_place_blame)
+
+
+def corrupting_port(injector):
+    return bad_port(injector, large_tcp_packets, one_way=injector.rng.random() < 0.5, action=overwriting(500))
 
 
 def bad_port_of_lowest_node(injector, packets):
@@ -223,6 +231,17 @@ def light_loss(injector, is_everywhere):
     injector.hold(injector.duration())
     injector.cluster.wait_until(lambda: injector.cluster.rounds > rounds + 1, "progress under 10% loss")
     return network.dropped_by(name) > 0
+
+
+def occasional_corruption(injector):
+    """Promise 3: it costs only time, whether it hits a header or a payload, of a message or of a checkpoint."""
+    offset = injector.rng.choice([0, 4, 12, 30, 70, 500])
+    injector.note("corrupt 1% of TCP packets everywhere, at byte", offset)
+    name = injector.network.add_filter(ALL_PATHS, f"{TCP} {longer_than(54 + offset)} {at_random(1)}", overwriting(offset))
+    rounds = injector.cluster.rounds
+    injector.hold(injector.duration())
+    injector.cluster.wait_until(lambda: injector.cluster.rounds > rounds + 1, "progress under corruption")
+    return injector.network.dropped_by(name) > 0
 
 
 def bad_network(injector, packets):
