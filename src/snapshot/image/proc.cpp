@@ -49,7 +49,7 @@ std::optional<int> NumberReader::next() {
     const auto* entry = reinterpret_cast<const dirent64*>(unread_.data());
     unread_ = unread_.subspan(entry->d_reclen);
     std::string_view name = entry->d_name;
-    if (name[0] != '.') return static_cast<int>(take_number(name));
+    if (name[0] >= '0' && name[0] <= '9') return static_cast<int>(take_number(name));
   }
 }
 

@@ -43,7 +43,7 @@ class LineReader {
   std::array<char, 2 * PATH_MAX> buffer_;
 };
 
-// Lists the entries of a folder such as /proc/self/fd, whose names are numbers, in rising order.
+// Lists the entries of a folder such as /proc/self/fd whose names are numbers, in rising order.
 class NumberReader {
  public:
   explicit NumberReader(const char* path);

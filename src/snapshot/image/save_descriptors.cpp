@@ -8,6 +8,7 @@
 
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/fdinfo.hpp"
+#include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/start.hpp"
@@ -54,18 +55,22 @@ Slice add_path(Draft& draft, std::string_view path) {
 
 MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& status,
                             std::string_view path) {
+  const Inode inode{status.st_dev, status.st_ino};
+  const int inherited_as = start.inherited_as(inode, file.number);
   file.position = std::max<off_t>(::lseek(file.number, 0, SEEK_CUR), 0);
   file.path = add_path(draft, path);
   if (S_ISREG(status.st_mode) && is_unlinked(status, path)) {
     file.kind = Kind::unlinked;
     if (file.other < 0) file.contents_size = status.st_size;
-    return std::nullopt;
+    // Whoever started the process, such as a shell with a here-document, may have the file too.
+    const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
+    return is_own ? check_for_other_holders(inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {
     return passing("has {} open, which cannot be opened again; have the program close it", path);
   }
   file.kind = Kind::named;
-  file.other = start.inherited_as({status.st_dev, status.st_ino}, file.number);
+  file.other = inherited_as;
   return describe_locks(draft, file);
 }
 

@@ -46,6 +46,17 @@ TEST_F(Refusals, MemoryThatMayBeSharedIsNamed) {
   ::munmap(table, page_size);
 }
 
+TEST_F(Refusals, AnUnlinkedFileThatAnotherProcessHasOpenIsNamed) {
+  const auto path = folder / "scratch";
+  const Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT, 0600));
+  std::filesystem::remove(path);
+  // The shell leaves an orphan, which ends when the folder is removed, or with the tracer.
+  const std::string script =
+      fmt::format("while [ -d {} ]; do sleep 0.01; done >&- 2>&- &", folder.c_str());
+  ASSERT_EQ(std::system(script.c_str()), 0);
+  EXPECT_THAT(checkpoint(), HasSubstr("scratch (deleted) with another process"));
+}
+
 TEST(Devices, GpusAndIoUringAreCalledByTheirNames) {
   EXPECT_THAT(device_obstacle("/dev/nvidiactl").text, HasSubstr("uses a GPU (/dev/nvidiactl)"));
   EXPECT_THAT(device_obstacle("anon_inode:[io_uring]").text, HasSubstr("uses io_uring"));

@@ -1,0 +1,52 @@
+#include "snapshot/image/other_holders.hpp"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/start.hpp"
+
+namespace tocsin::image {
+namespace {
+
+// The search is slow, and a file without a name gains no holders. Its old name is part of the key,
+// because inode numbers are reused.
+std::array<std::size_t, 256> cleared_keys;
+std::size_t cleared_count = 0;
+
+bool holds(int pid, Inode inode, std::string_view path) {
+  std::array<char, PATH_MAX> target;
+  NumberReader numbers(ShortText("/proc/{}/fd", pid).c_str());
+  while (const auto number = numbers.next()) {
+    const ShortText link("/proc/{}/fd/{}", pid, *number);
+    struct stat status {};
+    // The name comes first, since another file may be on a server that does not answer.
+    if (read_link(link.c_str(), target) == path && ::stat(link.c_str(), &status) == 0 &&
+        inode == Inode{status.st_dev, status.st_ino}) {
+      return true;
+    }
+  }
+  return false;
+}
+
+}  // namespace
+
+MaybeObstacle check_for_other_holders(Inode inode, std::string_view path) {
+  const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number;
+  if (std::ranges::count(cleared_keys, key) > 0) return std::nullopt;
+
+  const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
+  NumberReader pids("/proc");
+  while (const auto pid = pids.next()) {
+    if (*pid == start.pid || *pid == tracer || !holds(*pid, inode, path)) continue;
+    return passing(
+        "shares {} with another process (pid {}), and a file without a name cannot be shared again "
+        "after a rollback; have the program remove it only when it is done",
+        path, *pid);
+  }
+  cleared_keys[cleared_count++ % cleared_keys.size()] = key;
+  return std::nullopt;
+}
+
+}  // namespace tocsin::image
