@@ -91,7 +91,7 @@ struct OpenFile {
     named,        // As `inherited`, or -1; the offset; an array of struct flock.
     unlinked,     // A lower number that has the same file open, or -1; the offset.
     pipe,         // The other end, or -1 if that is closed; the capacity; the unread bytes.
-    socket_pair,  // The other end; the socket's type; the unread bytes.
+    socket_pair,  // As `pipe`; the socket's type; the unread bytes.
     event,        // 1 for a semaphore; the count.
     timer,        // The clock; the expirations not yet read; a struct itimerspec.
     signals,      // Nothing; the mask.

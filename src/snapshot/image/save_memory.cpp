@@ -7,6 +7,7 @@
 
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/file_identity.hpp"
+#include "snapshot/image/host_services.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 
@@ -110,6 +111,10 @@ class MemoryLister {
       return add_region(region, is_shared ? Pages::all : Pages::written);
     }
     if (!name.starts_with('/') || name.starts_with("/[aio]")) return device_obstacle(name);
+
+    if (is_cache_of_host_service(name) && (region.flags & Region::may_write) == 0) {
+      return add_copy(region.range);
+    }
 
     const bool is_known = mapping_.inode == last_inode_ && name == last_path();
     struct stat status {};

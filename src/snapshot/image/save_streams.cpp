@@ -6,10 +6,12 @@
 #include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/un.h>
 
 #include <algorithm>
 
 #include "base/descriptor.hpp"
+#include "snapshot/image/host_services.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
@@ -55,6 +57,13 @@ bool is_of_own_pair(int socket) {
          ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
          address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t) &&
          socket_option<ucred>(socket, SO_PEERCRED).pid == start.pid;
+}
+
+bool is_connected_to_host_service(int socket) {
+  sockaddr_un peer{};
+  socklen_t size = sizeof peer - 1;  // The path then ends in a null byte.
+  return ::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+         peer.sun_family == AF_UNIX && is_socket_of_host_service(peer.sun_path);
 }
 
 // The kernel names a socket's peer only through a module that may not be loaded. So this sends a
@@ -151,16 +160,17 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
 
 MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   OpenFile& file = draft.open_files[index];
-  if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
   const int type = socket_option<int>(file.number, SO_TYPE);
+  file.kind = OpenFile::Kind::socket_pair;
+  file.position = type;
+  if (is_connected_to_host_service(file.number)) return std::nullopt;
+  if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
   int unsent_size = 0;
   ::ioctl(file.number, TIOCOUTQ, &unsent_size);
   const int size = unread_size(file.number);
   // Taking datagrams out and putting them back would lose their boundaries.
   if (type != SOCK_STREAM && (size > 0 || unsent_size > 0)) return socket_obstacle(file.number);
 
-  file.kind = OpenFile::Kind::socket_pair;
-  file.position = type;
   file.other = find_other_socket(draft, file.number);
   if (file.other < 0) return socket_obstacle(file.number);
   file.details = draft.add_room(size);

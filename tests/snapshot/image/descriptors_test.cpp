@@ -3,9 +3,11 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
+#include <sys/un.h>
 
 #include <csignal>
 #include <fstream>
@@ -129,6 +131,28 @@ TEST_F(Descriptors, PipesAndSocketPairsKeepTheirUnreadBytes) {
   EXPECT_EQ(get(two.second), "");
   put(datagrams.first, "one");
   EXPECT_EQ(get(datagrams.second), "one");
+}
+
+TEST_F(Descriptors, TheNameServicesConnectionComesBackBrokenAndItsCacheAsACopy) {
+  const auto before = std::filesystem::current_path();
+  std::filesystem::current_path(folder);
+  for (const char* path : {"sss/pipes", "sss/mc"}) std::filesystem::create_directories(path);
+  const sockaddr_un name{.sun_family = AF_UNIX, .sun_path = "./sss/pipes/nss"};
+  const auto* address = reinterpret_cast<const sockaddr*>(&name);
+  const Descriptor daemon(::socket(AF_UNIX, SOCK_STREAM, 0));
+  const Descriptor client(::socket(AF_UNIX, SOCK_STREAM, 0));
+  ASSERT_EQ(::bind(daemon.get(), address, sizeof name), 0);
+  ASSERT_EQ(::listen(daemon.get(), 1), 0);
+  ASSERT_EQ(::connect(client.get(), address, sizeof name), 0);
+  const Descriptor writer = open("sss/mc/passwd", O_WRONLY | O_CREAT);
+  put(writer, "old");
+  void* cache = ::mmap(nullptr, 3, PROT_READ, MAP_SHARED, open("sss/mc/passwd", O_RDONLY).get(), 0);
+
+  crash_and_restore([&] { std::ignore = ::pwrite(writer.get(), "new", 3, 0); },
+                    {.descriptors = std::array{daemon.get()}});
+  EXPECT_EQ(::send(client.get(), "?", 1, MSG_NOSIGNAL), -1);
+  EXPECT_STREQ(static_cast<const char*>(cache), "old");
+  std::filesystem::current_path(before);
 }
 
 TEST_F(Descriptors, AnEventLoopGoesOn) {
