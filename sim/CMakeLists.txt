@@ -1,4 +1,4 @@
-file(GLOB sources CONFIGURE_DEPENDS *.cpp scenarios/*.cpp)
+file(GLOB sources CONFIGURE_DEPENDS *.cpp checkpoints/*.cpp scenarios/*.cpp)
 add_library(tocsin_sim STATIC ${sources})
 target_include_directories(tocsin_sim PUBLIC ${PROJECT_SOURCE_DIR})
 target_link_libraries(tocsin_sim PUBLIC tocsin_protocol)

@@ -11,6 +11,7 @@
 #include <string>
 #include <thread>
 
+#include "sim/checkpoints/scenario.hpp"
 #include "sim/cluster.hpp"
 #include "sim/scenarios/chaos.hpp"
 #include "sim/scenarios/floods.hpp"
@@ -24,8 +25,10 @@ namespace {
 using SweepScenario = void (*)(std::uint64_t seed, bool trace);
 
 std::map<std::string, SweepScenario> scenarios() {
-  return {
-      {"chaos", run_chaos}, {"forwarders", run_dying_forwarders}, {"recoveries", run_recoveries}};
+  return {{"chaos", run_chaos},
+          {"checkpoints", run_checkpoints},
+          {"forwarders", run_dying_forwarders},
+          {"recoveries", run_recoveries}};
 }
 
 struct Sweep {

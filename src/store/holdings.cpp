@@ -55,19 +55,9 @@ bool Holdings::drop_if_damaged(const ShardKey& key) {
 }
 
 void Holdings::drop_obsolete(const Watermarks& watermarks) {
-  const auto drop_versions = [this](const auto& is_dropped) {
-    std::erase_if(shards_, [&](const auto& entry) { return is_dropped(entry.first.version); });
-    std::erase_if(refusals_, [&](const auto& entry) { return is_dropped(entry.first); });
-  };
-  // Only once for each confirmation, because the program may load an older version afterwards.
-  if (std::exchange(oldest_, watermarks.in_memory.version) != watermarks.in_memory.version) {
-    drop_versions([this](const Version& version) { return version < oldest_; });
-  }
-  // A rollback that is still spreading may keep a version that the one before it abandoned.
-  if (watermarks.is_rollback_settled() &&
-      std::exchange(last_rollback_, watermarks.rollback.next) != watermarks.rollback.next) {
-    drop_versions([&](const Version& version) { return watermarks.is_abandoned(version); });
-  }
+  const auto is_dropped = retention_.advance(watermarks);
+  std::erase_if(shards_, [&](const auto& entry) { return is_dropped(entry.first.version); });
+  std::erase_if(refusals_, [&](const auto& entry) { return is_dropped(entry.first); });
   std::erase_if(seats_, [&](const auto& entry) { return watermarks.is_obsolete(entry.first); });
   if (!watermarks.is_searching()) loaded_seats_.clear();
 }

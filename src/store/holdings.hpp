@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "protocol/checkpoints/progress.hpp"
+#include "protocol/checkpoints/retention.hpp"
 #include "store/messages.hpp"
 
 namespace tocsin::store {
@@ -78,8 +79,7 @@ class Holdings {
   std::map<DecisionId, Seat> seats_;
   std::map<std::pair<DecisionId, NodeId>, Seat> loaded_seats_;  // From disk, during a search.
   std::map<Version, std::string> refusals_;
-  Version oldest_;
-  Stamp last_rollback_ = 0;
+  Retention retention_;
 };
 
 }  // namespace tocsin::store

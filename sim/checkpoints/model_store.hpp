@@ -1,0 +1,105 @@
+#pragma once
+
+#include <map>
+#include <memory>
+#include <set>
+#include <vector>
+
+#include "protocol/checkpoints/commit.hpp"
+#include "protocol/checkpoints/retention.hpp"
+#include "sim/random.hpp"
+#include "sim/scheduler.hpp"
+
+namespace tocsin::sim {
+
+using namespace checkpoints;
+
+struct ModelDisk {
+  struct Folder {
+    std::map<NodeId, Layout> parts;
+    bool is_committed = false;
+  };
+  std::map<Flush, Folder> folders;
+};
+
+class ModelStore;
+
+// What the stores of one job share.
+struct StoreWorld {
+  Scheduler scheduler;
+  Random& random;
+  Stamp epoch = 0;  // The time of day when the job began.
+  Duration delay_max{};
+  std::uint64_t shard_size = 0;
+  bool trace = false;
+  std::vector<std::unique_ptr<ModelStore>> stores;
+  std::map<std::pair<NodeId, NodeId>, Instant> last_arrivals;
+
+  // Mostly short, and now and then long enough to be overtaken by a whole commit.
+  [[nodiscard]] Duration draw_delay() {
+    return random.up_to(random.chance(0.03) ? 30 * delay_max : delay_max);
+  }
+  [[nodiscard]] ModelStore& store(NodeId node) const { return *stores[index_of(node)]; }
+};
+
+// A checkpoint server with the shipped CommitProtocol and Retention, and with names in place of
+// bytes. Encoding, rebuilding, writing and reading each take a random time, and succeed if what
+// they need is there at the end of it.
+class ModelStore {
+ public:
+  ModelStore(StoreWorld& world, NodeId self, std::size_t node_count, ModelDisk& disk);
+
+  // It does nothing more.
+  void crash() { has_crashed_ = is_lost_ = true; }
+  // It goes on, and is heard by each node until that one evicts it.
+  void give_up_for_dead() { is_lost_ = true; }
+  void on_eviction(NodeId node);
+  void publish(const ShardKey& key);
+  void request(const Watermarks& change);
+  // It has no room for the parity of one version in three.
+  void make_short_of_memory() { is_short_of_memory_ = true; }
+
+  [[nodiscard]] NodeId id() const { return self_; }
+  [[nodiscard]] bool is_lost() const { return is_lost_; }
+  [[nodiscard]] const Watermarks& watermarks() const { return commit_.watermarks(); }
+  [[nodiscard]] const std::set<ShardKey>& shards() const { return shards_; }
+  [[nodiscard]] const std::set<DecisionId>& parity() const { return parity_; }
+  [[nodiscard]] bool has_column(const Layout& layout, NodeId seat) const;
+  // Whether it has that seat's column and its parity.
+  [[nodiscard]] bool hosts(const Layout& layout, NodeId seat) const;
+
+ private:
+  void later(std::function<void()> action);
+  void send(NodeId to, std::function<void(ModelStore&)> deliver);
+  void step();
+  void encode(const Layout& layout);
+  void adopt(const Adoption& adoption);
+  void flush();
+  void search();
+  [[nodiscard]] Progress own_progress() const;
+
+  StoreWorld& world_;
+  NodeId self_;
+  ModelDisk& disk_;
+  Stamp clock_error_;
+  View view_;
+  CommitProtocol commit_{self_, view_};
+  Retention retention_;
+  Watermarks applied_;
+  Instant next_step_{};
+  bool has_crashed_ = false;
+  bool is_lost_ = false;
+  bool is_short_of_memory_ = false;
+
+  std::set<ShardKey> shards_;
+  std::set<DecisionId> parity_;
+  std::set<std::pair<DecisionId, NodeId>> loaded_parity_;
+  std::set<Version> refused_;
+  std::map<DecisionId, Layout> layouts_;
+  DecisionId failed_adoption_;
+  FlushProgress flush_;
+  DiskReport search_{self_};
+  Layout loaded_layout_;
+};
+
+}  // namespace tocsin::sim

@@ -1,0 +1,86 @@
+#include "sim/checkpoints/promise_checker.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "sim/cluster.hpp"
+
+namespace tocsin::sim {
+
+void PromiseChecker::require(bool condition, const std::string& promise) const {
+  if (condition) return;
+  throw Violation(
+      fmt::format("at {} us: {}", world_.scheduler.now().time_since_epoch() / 1us, promise));
+}
+
+void PromiseChecker::check(Random& random) {
+  for (const auto& store : world_.stores) {
+    const Watermarks& known = store->watermarks();
+    if (committed_.try_emplace(known.committed.id, known.committed).second) {
+      sets_.try_emplace(known.committed.id, known.committed);
+    }
+    on_disk_ = std::max(on_disk_, known.on_disk.version);
+    if (known.in_memory <= in_memory_) continue;
+    require(known.in_memory.version >= in_memory_.version, "confirmations never go back");
+    in_memory_ = known.in_memory;
+  }
+  if (!in_memory_) return;
+
+  std::set<NodeId> also_lost;
+  for (std::size_t left = losses_left(); left > 0; --left)
+    also_lost.insert(node_at(random.below(world_.stores.size())));
+  const bool is_kept =
+      std::any_of(committed_.find(in_memory_), committed_.end(),
+                  [&](const auto& entry) { return can_restore(entry.first.version, also_lost); });
+  require(is_kept, "a confirmed version outlives the loss of any two nodes");
+  for (const auto& store : world_.stores) {
+    require(store->is_lost() || store->watermarks().committed.id >= in_memory_,
+            "every survivor knows of a version that anyone was told is confirmed");
+  }
+}
+
+std::size_t PromiseChecker::losses_left() const {
+  const auto is_lost = [](const auto& store) { return store->is_lost(); };
+  const std::size_t lost = std::ranges::count_if(world_.stores, is_lost);
+  const std::size_t live = world_.stores.size() - lost;
+  const std::size_t lost_since = lost - std::min<std::size_t>(lost, in_memory_.view);
+  return std::min(2 - std::min<std::size_t>(2, lost_since), live - 1);
+}
+
+void PromiseChecker::check_restorable(const Version& version) const {
+  require(version >= in_memory_.version, "a restore never goes back past a confirmed version");
+  require(!version || can_restore(version, {}), "the version to restore stays whole");
+}
+
+void PromiseChecker::check_nothing_is_left_over() const {
+  for (const auto& store : world_.stores) {
+    const auto is_confirmed = [&](const ShardKey& key) {
+      return key.version == in_memory_.version;
+    };
+    require(store->is_lost() ||
+                (std::ranges::all_of(store->shards(), is_confirmed) && store->parity().size() == 1),
+            "old and abandoned versions are dropped");
+  }
+}
+
+bool PromiseChecker::can_restore(const Version& version, const std::set<NodeId>& also_lost) const {
+  const auto remains = [&](NodeId node) {
+    return !world_.store(node).is_lost() && !also_lost.contains(node);
+  };
+  ShardRanges missing = all_shards(version.shard_count);
+  for (auto entry = committed_.rbegin(); entry != committed_.rend() && !missing.empty(); ++entry) {
+    const Layout& layout = entry->second;
+    if (layout.version() != version) continue;
+    const ShardRanges lost = sets_.at(layout.id).lost_shards(
+        [&](NodeId node) { return remains(node) && world_.store(node).hosts(layout, node); });
+    missing = subtract(missing, subtract(missing, lost));
+  }
+  return std::ranges::all_of(numbers_in(missing), [&](std::uint32_t number) {
+    return std::ranges::any_of(world_.stores, [&](const auto& store) {
+      return remains(store->id()) && store->shards().contains({version, number});
+    });
+  });
+}
+
+}  // namespace tocsin::sim

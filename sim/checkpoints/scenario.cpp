@@ -1,0 +1,214 @@
+#include "sim/checkpoints/scenario.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "protocol/checkpoints/memory_coordinator.hpp"
+#include "sim/checkpoints/promise_checker.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+constexpr std::size_t node_count_max = 26;
+constexpr Duration hang_limit = 1h;
+
+// What outlives a job.
+struct Site {
+  Random random;
+  bool trace = false;
+  bool is_shared = random.chance(0.3);
+  std::size_t node_count = random.between(1, random.chance(0.5) ? 6 : node_count_max);
+  std::vector<ModelDisk> disks = std::vector<ModelDisk>(node_count_max);
+  Stamp time_of_day = 1'000'000;
+  Version on_disk;  // The newest that a job has confirmed there.
+};
+
+// Plays the program, the membership and the faults of one job.
+class Job {
+ public:
+  explicit Job(Site& site);
+  void run(bool loses_power);
+
+ private:
+  [[nodiscard]] std::vector<ModelStore*> live() const;
+  // Returns false if a fault came first.
+  bool run_until(const std::function<bool(const Watermarks&)>& condition, const char* what);
+  void inject_faults();
+  void lose(ModelStore& victim);
+  void resume_from_disk();
+  void roll_back();
+  void save(bool awaits_disk);
+  [[nodiscard]] Stamp next_stamp() { return ++site_.time_of_day; }
+
+  Site& site_;
+  Random& random_ = site_.random;
+  StoreWorld world_{.random = random_, .epoch = site_.time_of_day, .trace = site_.trace};
+  PromiseChecker checker_{world_};
+  std::uint32_t shards_each_ = random_.between(1, 3);
+  std::size_t spare_count_ = random_.below(std::min<std::size_t>(3, site_.node_count));
+  std::map<NodeId, Instant> last_evictions_;
+  std::int64_t label_ = 0;
+  bool has_faults_ = true;
+  bool is_interrupted_ = false;
+};
+
+Job::Job(Site& site) : site_(site) {
+  world_.delay_max = random_.pick({Duration(100us), Duration(2ms)});
+  world_.shard_size = random_.chance(0.7) ? copied_bytes_max + 1 : 100;
+  for (std::size_t index = 0; index < site.node_count; ++index) {
+    world_.stores.push_back(std::make_unique<ModelStore>(world_, node_at(index), site.node_count,
+                                                         site.disks[site.is_shared ? 0 : index]));
+    if (random_.chance(0.1)) world_.stores.back()->make_short_of_memory();
+  }
+}
+
+std::vector<ModelStore*> Job::live() const {
+  std::vector<ModelStore*> stores;
+  for (const auto& store : world_.stores) {
+    if (!store->is_lost()) stores.push_back(store.get());
+  }
+  return stores;
+}
+
+bool Job::run_until(const std::function<bool(const Watermarks&)>& condition, const char* what) {
+  const Instant limit = world_.scheduler.now() + hang_limit;
+  const auto holds = [&](const auto& store) {
+    return store->is_lost() || condition(store->watermarks());
+  };
+  while (!is_interrupted_ && !std::ranges::all_of(world_.stores, holds)) {
+    checker_.require(world_.scheduler.step(limit), fmt::format("{} comes to an end", what));
+    checker_.check(random_);
+  }
+  return !is_interrupted_;
+}
+
+void Job::inject_faults() {
+  world_.scheduler.after(random_.up_to(400 * world_.delay_max), [this] {
+    if (!has_faults_) return;
+    // A rank's crash only interrupts. The root is a likely victim, since it has most to lose.
+    is_interrupted_ = true;
+    for (auto count = random_.below(3); count > 0 && checker_.may_lose_another(); --count) {
+      lose(*(random_.chance(0.5) ? live().front() : random_.pick(live())));
+    }
+    inject_faults();
+  });
+}
+
+// All nodes evict in the same order, each at a time of its own.
+void Job::lose(ModelStore& victim) {
+  const bool crashes = random_.chance(0.5);
+  crashes ? victim.crash() : victim.give_up_for_dead();
+  const Instant now = world_.scheduler.now();
+  if (site_.trace) {
+    fmt::print("{:9} us  node {} {}\n", now.time_since_epoch() / 1us, index_of(victim.id()),
+               crashes ? "crashes" : "is given up for dead");
+  }
+  const Instant decided = now + random_.up_to(10 * world_.delay_max);
+  for (ModelStore* store : live()) {
+    Instant& when = last_evictions_[store->id()];
+    when = std::max(when, decided + world_.draw_delay());
+    world_.scheduler.at(when, [store, node = victim.id()] { store->on_eviction(node); });
+  }
+  world_.scheduler.at(decided + 100 * world_.delay_max, [&victim] { victim.crash(); });
+}
+
+void Job::resume_from_disk() {
+  const Stamp search = next_stamp();
+  random_.pick(live())->request({.folder = "checkpoints", .search = {search}});
+  run_until([&](const Watermarks& known) { return known.search_result.search == search; },
+            "a search");
+  const SearchResult& result = live().front()->watermarks().search_result;
+  checker_.require(result.version >= site_.on_disk && result.failure.empty() && !result.lost,
+                   "a version that was confirmed on disk outlives the loss of power");
+  checker_.check_restorable(result.version);
+  label_ = std::max(label_, result.version.label);
+}
+
+void Job::roll_back() {
+  const Stamp next = next_stamp();
+  std::optional<Version> chosen;
+  for (ModelStore* store : live()) {
+    world_.scheduler.after(world_.draw_delay(),
+                           [store, next] { store->request({.rollback = {next}}); });
+  }
+  // Each node is answered as soon as it sees the rollback settled.
+  const auto is_settled = [&](const Watermarks& known) {
+    if (known.rollback_settled < next) return false;
+    checker_.require(chosen.value_or(known.committed.version()) == known.committed.version(),
+                     "all nodes restore the same version");
+    chosen = known.committed.version();
+    return true;
+  };
+  if (!run_until(is_settled, "a rollback")) return;
+
+  // Fetching takes a while, in which no other version may take this one's place.
+  const Instant fetched = world_.scheduler.now() + random_.up_to(50 * world_.delay_max);
+  world_.scheduler.at(fetched, [] {});
+  run_until(
+      [&](const Watermarks& known) {
+        checker_.check_restorable(*chosen);
+        return is_settled(known) && world_.scheduler.now() >= fetched;
+      },
+      "a restore");
+}
+
+void Job::save(bool awaits_disk) {
+  std::vector<ModelStore*> savers = live();
+  savers.resize(savers.size() - std::min(spare_count_, savers.size() - 1));
+  const Version version{next_stamp(), ++label_,
+                        static_cast<std::uint32_t>(savers.size() * shards_each_)};
+  for (std::uint32_t number = 0; number < version.shard_count; ++number) {
+    world_.scheduler.after(world_.draw_delay(),
+                           [store = savers[number / shards_each_], version, number] {
+                             store->publish({version, number});
+                           });
+  }
+  const StorageLevel level = awaits_disk ? StorageLevel::disk : StorageLevel::memory;
+  if (awaits_disk) random_.pick(savers)->request({.flush_requested = version});
+  run_until(
+      [&](const Watermarks& known) { return known.state_of(version, level) != VersionState::open; },
+      "a checkpoint");
+}
+
+void Job::run(bool loses_power) {
+  resume_from_disk();
+  inject_faults();
+  for (auto rounds = random_.between(1, 12); rounds > 0; --rounds) {
+    std::exchange(is_interrupted_, false) ? roll_back() : save(random_.chance(0.2));
+  }
+  has_faults_ = false;
+  if (!loses_power) {
+    if (std::exchange(is_interrupted_, false)) roll_back();
+    // A node that is short of memory can fail one version, but not two in a row.
+    for (int versions = 0; versions < 2 || label_ % 3 == 0; ++versions) save(true);
+    const Instant limit = world_.scheduler.now() + hang_limit;
+    while (world_.scheduler.step(limit)) checker_.check(random_);
+    checker_.require(checker_.confirmed_in_memory().label == label_ &&
+                         checker_.confirmed_on_disk().label == label_,
+                     "once the faults stop, a version is confirmed");
+    checker_.check_nothing_is_left_over();
+  }
+  site_.on_disk = std::max(site_.on_disk, checker_.confirmed_on_disk());
+  site_.time_of_day += Duration(3h).count();
+
+  // Disks may come back empty too, if the newest flush had enough of them.
+  const bool is_whole = site_.on_disk == checker_.confirmed_on_disk() && site_.on_disk;
+  for (auto count = random_.below(std::min<std::size_t>(3, live().size()));
+       count > 0 && is_whole && !site_.is_shared; --count) {
+    site_.disks[random_.below(site_.node_count)] = {};
+  }
+  if (site_.is_shared) site_.node_count = random_.between(1, node_count_max);
+}
+
+}  // namespace
+
+void run_checkpoints(std::uint64_t seed, bool trace) {
+  Site site{Random(seed), trace};
+  for (int jobs_left = 3; jobs_left > 0; --jobs_left) {
+    if (trace) fmt::print("A job of {} nodes begins\n", site.node_count);
+    Job(site).run(jobs_left > 1 && site.random.chance(0.7));
+  }
+}
+
+}  // namespace tocsin::sim

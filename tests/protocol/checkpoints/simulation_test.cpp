@@ -1,0 +1,17 @@
+#include <gtest/gtest.h>
+
+#include "sim/checkpoints/scenario.hpp"
+#include "sim/options.hpp"
+
+namespace tocsin::sim {
+namespace {
+
+TEST(SimulatedCheckpoints, AConfirmedVersionIsKeptThroughLossesRollbacksAndPowerCuts) {
+  for (std::uint64_t seed = test_seed(); seed < test_seed() + 30; ++seed) {
+    ASSERT_NO_THROW(run_checkpoints(seed))
+        << "tocsin-sim sweep checkpoints --trace --first " << seed;
+  }
+}
+
+}  // namespace
+}  // namespace tocsin::sim
