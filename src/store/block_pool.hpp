@@ -25,7 +25,7 @@ class BlockPool {
   }
 
  private:
-  static constexpr std::size_t kept_max = 32;
+  static constexpr std::size_t kept_max = 16;
 
   std::vector<Bytes> free_;
 };

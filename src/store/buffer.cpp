@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 
 #include "base/error.hpp"
+#include "base/stream_input.hpp"
 #include "store/files.hpp"
 
 namespace tocsin::store {
@@ -26,6 +27,21 @@ bool Buffer::follow_file() {
   ::madvise(whole.bytes().data(), whole.bytes().size(), MADV_DONTDUMP);
   mapping_ = std::move(whole);
   return true;
+}
+
+void Buffer::move_to_disk(Descriptor file) {
+  constexpr std::size_t step_size = 4 << 20;
+  for (ByteView rest = bytes(); !rest.empty();) {
+    append(file.get(), take_front(rest, step_size), "move a checkpoint to disk");
+    // Only pages that have been written back can be reclaimed.
+    ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WAIT_BEFORE | SYNC_FILE_RANGE_WRITE);
+  }
+  const void* address =
+      ::mmap(bytes().data(), bytes().size(), PROT_READ, MAP_SHARED | MAP_FIXED, file.get(), 0);
+  TOCSIN_ASSERT(address == bytes().data());
+  ::madvise(bytes().data(), bytes().size(), MADV_DONTDUMP);
+  file_ = std::move(file);
+  is_on_disk_ = true;
 }
 
 }  // namespace tocsin::store

@@ -32,6 +32,9 @@ class Buffer {
   void take_back() { is_lent_ = false; }
   // Maps the whole file, which a writer may have extended. Returns false if that fails.
   [[nodiscard]] bool follow_file();
+  // Copies the bytes to `file`, which then takes the place of the one in memory, at the same
+  // address. Nobody may be writing to them. Throws Error, and then changes nothing.
+  void move_to_disk(Descriptor file);
 
  private:
   Descriptor file_;

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <map>
@@ -44,7 +45,6 @@ void map(Buffer& buffer) {
 }
 
 std::unique_ptr<Buffer> make_buffer(Descriptor file, bool is_on_disk) {
-  ::fchmod(file.get(), S_IRUSR);
   auto buffer = std::make_unique<Buffer>(std::move(file), is_on_disk);
   map(*buffer);
   return buffer;
@@ -61,7 +61,7 @@ struct BufferPool::State {
   std::unique_ptr<Buffer> reuse(std::uint64_t size);
   std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
-  std::unique_ptr<Buffer> make_on_disk(std::uint64_t capacity) const;
+  [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity) const;
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
 
@@ -93,6 +93,25 @@ void BufferPool::age() const {
   for (auto& [capacity, entry] : state_->free) ++entry.age;
 }
 
+bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
+
+bool BufferPool::give_memory_back(std::span<const BufferPointer> finished) const {
+  if (state_->free_older_than(-1)) return true;
+  const auto size_in_memory = [](const BufferPointer& buffer) {
+    return buffer->is_on_disk() ? 0 : buffer->bytes().size();
+  };
+  const auto largest = std::ranges::max_element(finished, {}, size_in_memory);
+  if (largest == finished.end() || (*largest)->is_on_disk()) return false;
+  const std::uint64_t capacity = size_in_memory(*largest);
+  try {
+    (*largest)->move_to_disk(state_->make_spill_file(capacity));
+  } catch (const Error&) {
+    return false;
+  }
+  state_->memory_used -= capacity;
+  return true;
+}
+
 std::unique_ptr<Buffer> BufferPool::State::reuse(std::uint64_t size) {
   const std::lock_guard lock(mutex);
   const auto best = free.lower_bound(size);
@@ -118,7 +137,7 @@ std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uin
     }
   } while (free_older_than(-1));
   try {
-    return make_on_disk(capacity);
+    return make_buffer(make_spill_file(capacity), true);
   } catch (const NoRoom& disk_problem) {
     if (headroom > 0) return make(capacity, 0);
     throw NoRoom(fmt::format(
@@ -146,12 +165,13 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
     }
   }
   checked(::fcntl(file.get(), F_ADD_SEALS, F_SEAL_SHRINK | F_SEAL_SEAL), "seal a checkpoint");
+  ::fchmod(file.get(), S_IRUSR);
   auto buffer = make_buffer(std::move(file), false);
   memory_used += capacity;
   return buffer;
 }
 
-std::unique_ptr<Buffer> BufferPool::State::make_on_disk(std::uint64_t capacity) const {
+Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) const {
   const std::string folder =
       settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
   if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
@@ -159,7 +179,8 @@ std::unique_ptr<Buffer> BufferPool::State::make_on_disk(std::uint64_t capacity) 
   if (!file || !allocate(file.get(), 0, capacity)) {
     throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
   }
-  return make_buffer(std::move(file), true);
+  ::fchmod(file.get(), S_IRUSR);
+  return file;
 }
 
 // Returns whether any memory was freed.

@@ -30,6 +30,12 @@ class BufferPool {
   // Call it once for each version. Frees the buffers that the last two had no use for.
   void age() const;
 
+  // Whether the pool holds enough memory to be worth giving back if the node runs short.
+  [[nodiscard]] bool is_large() const;
+  // Frees the unused buffers. If there are none, moves one of `finished`, to which nobody writes
+  // any more, to disk. Returns false if it can do neither.
+  bool give_memory_back(std::span<const BufferPointer> finished) const;
+
  private:
   struct State;
   std::shared_ptr<State> state_;

@@ -9,7 +9,7 @@ namespace {
 
 // When a whole group encodes, this is also about what each link has under way. A rebuild has the
 // group to itself, and needs a block for each of its links, several times over.
-constexpr std::uint64_t encoding_window = 4 << 20;
+constexpr std::uint64_t encoding_window = 2 << 20;
 constexpr std::uint64_t fetching_window = 12 << 20;
 
 }  // namespace

@@ -10,7 +10,7 @@
 namespace tocsin::store {
 
 // The unit of striping and of transfer. It stays in the cache between a socket and the arithmetic.
-inline constexpr std::uint64_t block_size = 128 << 10;
+inline constexpr std::uint64_t block_size = 256 << 10;
 
 // The shards of one column, in order. Every node that holds parity of the column keeps a copy.
 struct Manifest {

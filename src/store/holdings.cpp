@@ -167,6 +167,16 @@ std::uint64_t Holdings::bytes_of(const Version& version) const {
   return bytes;
 }
 
+std::vector<BufferPointer> Holdings::buffers() const {
+  std::vector<BufferPointer> all;
+  all.reserve(shards_.size());
+  for (const auto& [key, shard] : shards_) all.push_back(shard.buffer);
+  for (const auto& [layout, seat] : seats_) {
+    for (const Parity& parity : seat.parity) all.push_back(parity.buffer);
+  }
+  return all;
+}
+
 bool Holdings::has_abandoned(const Watermarks& watermarks) const {
   return std::ranges::any_of(
       shards_, [&](const auto& entry) { return watermarks.is_abandoned(entry.first.version); });

@@ -68,6 +68,7 @@ class Holdings {
   [[nodiscard]] std::vector<ShardInfo> list_in_manifests(const DecisionId& layout,
                                                          const ShardRanges& numbers) const;
   [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
+  [[nodiscard]] std::vector<BufferPointer> buffers() const;
   [[nodiscard]] bool has_abandoned(const Watermarks& watermarks) const;
 
  private:

@@ -16,6 +16,7 @@
 #include "store/flusher.hpp"
 #include "store/loader.hpp"
 #include "store/peers.hpp"
+#include "store/pressure_watch.hpp"
 #include "store/progress_display.hpp"
 #include "store/request_handler.hpp"
 
@@ -88,6 +89,7 @@ class CheckpointServer final : public ServerInterface {
   RequestHandler requests_{context_, fetcher_, disk_};
   std::map<ProcessId, ClientSocket> clients_;
 
+  PressureWatch pressure_{context_};
   Work reported_work_;
   Timer work_timer_{loop_, [this] {
                       reported_work_ = current_work();
@@ -192,6 +194,7 @@ void CheckpointServer::after_round() {
     step();
     chains_.advance();
   }
+  pressure_.advance();
   if (!work_timer_.running() && (current_work() != Work{} || reported_work_ != Work{})) {
     work_timer_.start(work_report_interval);
   }

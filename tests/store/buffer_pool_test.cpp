@@ -48,6 +48,21 @@ TEST(BufferPool, FreeBuffersMakeWayBeforeTheLimitIsReached) {
               testing::ThrowsMessage<NoRoom>(testing::HasSubstr("--checkpoint-memory is 5 MiB")));
 }
 
+TEST(BufferPool, MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk) {
+  const BufferPool pool({.memory_max = 5 * mebibyte, .spill_folder = testing::TempDir()});
+  const std::array finished{pool.take(3 * mebibyte)};
+  const std::span bytes = finished[0]->bytes();
+  bytes.back() = std::byte{7};
+  static_cast<void>(pool.take(mebibyte));
+  EXPECT_TRUE(pool.give_memory_back(finished));
+  EXPECT_FALSE(finished[0]->is_on_disk());
+  EXPECT_TRUE(pool.give_memory_back(finished));
+  EXPECT_TRUE(finished[0]->is_on_disk());
+  EXPECT_EQ(bytes.back(), std::byte{7});
+  EXPECT_FALSE(pool.give_memory_back(finished));
+  EXPECT_FALSE(pool.take(4 * mebibyte)->is_on_disk());
+}
+
 TEST(SpareMemory, IsTheLeastOfTheMachineAndOfEveryCgroupAbove) {
   const fs::path root = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
   const auto write = [&](const std::string& name, const auto& text) {

@@ -204,10 +204,10 @@ TEST_F(StreamTest, WhatAHalfOpenConnectionLostIsSentAgain) {
 
 TEST_F(StreamTest, ATransferGoesOnFromWhereItBroke) {
   send_shard();
-  // A round reads at most 640 KiB, so no connection carries more than a tenth of the shard.
+  // A round reads at most 768 KiB, so no connection carries more than a tenth of the shard.
   for (int round = 1; received_ < blocks_per_shard && dials_ < 1000; ++round) {
     loop_.run_once();
-    if (round % 5 == 0) reset_connection(accepted_.get());
+    if (round % 4 == 0) reset_connection(accepted_.get());
   }
   ASSERT_EQ(received_, blocks_per_shard);
   EXPECT_TRUE(shard_arrives_intact());

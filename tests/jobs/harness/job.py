@@ -55,11 +55,11 @@ class Job:
 
     # Starting
 
-    def start(self, *command, ranks=1, nodes=1, flags=(), **options):
-        """Runs `command` on local nodes. The options are those of `launch`."""
+    def start(self, *command, ranks=1, nodes=1, flags=(), under=(), **options):
+        """Runs `command` on local nodes, with `under` before mpiexec. The options are those of `launch`."""
         self._local_nodes = nodes
         self.launch(
-            tool("mpiexec"), "-n", ranks, "--local-nodes", nodes, "--events", "events.jsonl",
+            *under, tool("mpiexec"), "-n", ranks, "--local-nodes", nodes, "--events", "events.jsonl",
             *SHORT_OUTAGE, *flags, *command, **options)
         return self
 

@@ -1,0 +1,24 @@
+#include "store/pressure_watch.hpp"
+
+#include "store/spare_memory.hpp"
+
+namespace tocsin::store {
+namespace {
+
+constexpr Duration check_interval = 100ms;
+
+}  // namespace
+
+void PressureWatch::advance() {
+  if (!timer_.running() && context_.buffers.is_large()) timer_.start(check_interval);
+}
+
+// One buffer at a time, so that the server's other work goes on in between.
+void PressureWatch::check() {
+  if (context_.buffers.is_large() && spare_memory() < 0 &&
+      context_.buffers.give_memory_back(context_.holdings.buffers())) {
+    timer_.start(Duration{});
+  }
+}
+
+}  // namespace tocsin::store
