@@ -58,7 +58,9 @@ bool Encoder::begin(const Layout& layout) {
 
   const ParitySets sets(layout);
   std::set<NodeId> holders;
-  for (const NodeId holder : sets.holders_for(self)) holders.insert(holder);
+  for (const ParitySet& set : sets.covering(self)) {
+    holders.insert(set.holders.begin(), set.holders.end());
+  }
   for (const NodeId holder : holders) context_.send(holder, manifest, {});
   on_manifest(std::move(manifest));
 

@@ -36,7 +36,6 @@ bool Layout::is_valid() const {
 ParitySets::ParitySets(const Layout& layout)
     : node_count_(layout.node_count),
       is_coded_(layout.is_coded),
-      is_striped_(layout.is_striped),
       columns_(layout.owners.by_node()) {
   for (std::size_t index = 0; index < node_count_; ++index) {
     const NodeId node = node_at(index);
@@ -47,11 +46,6 @@ ParitySets::ParitySets(const Layout& layout)
 std::vector<ParitySet> ParitySets::covering(NodeId owner) const {
   if (!columns_.contains(owner)) return {};
   if (!is_coded_) return {copies_of(owner)};
-  if (is_striped_) {
-    std::vector<ParitySet> fragments = stripes_of(owner);
-    fragments.pop_back();
-    return fragments;
-  }
   std::vector<ParitySet> sets = group_of(owner);
   std::erase_if(sets, [&](const ParitySet& set) { return std::ranges::count(set.holders, owner); });
   return sets;
@@ -60,10 +54,7 @@ std::vector<ParitySet> ParitySets::covering(NodeId owner) const {
 std::vector<ParitySet> ParitySets::held_by(NodeId holder) const {
   if (!can_hold_parity(holder)) return {};
   std::vector<ParitySet> sets;
-  if (is_coded_ && is_striped_) {
-    for (const auto& [owner, shards] : columns_)
-      std::ranges::move(stripes_of(owner), std::back_inserter(sets));
-  } else if (is_coded_) {
+  if (is_coded_) {
     sets = group_of(holder);
   } else {
     for (const auto& [owner, shards] : columns_) sets.push_back(copies_of(owner));
@@ -140,34 +131,6 @@ std::vector<ParitySet> ParitySets::group_of(NodeId member) const {
     for (const NodeId guest : guests) set.lanes.push_back({guest, number, size});
   }
   return sets;
-}
-
-// One lane of the column for each other node of the group but the last, which holds their sum. The
-// owner keeps the whole, so that one parity covers the loss of the owner and of one more.
-std::vector<ParitySet> ParitySets::stripes_of(NodeId owner) const {
-  std::vector<NodeId> others;
-  for (const ParitySet& set : group_of(owner)) others.push_back(set.holders[0]);
-  std::ranges::rotate(others, std::ranges::find(others, owner));
-  std::erase(others, owner);
-  const auto count = static_cast<std::uint32_t>(others.size() - 1);
-  const auto number = static_cast<std::uint32_t>(owner);
-  std::vector<ParitySet> sets;
-  ParitySet parity{number, {}, {others.back()}};
-  for (std::uint32_t lane = 0; lane < count; ++lane) {
-    sets.push_back({number, {{owner, lane, count}}, {others[lane]}});
-    parity.lanes.push_back({owner, lane, count});
-  }
-  sets.push_back(std::move(parity));
-  return sets;
-}
-
-std::vector<NodeId> ParitySets::holders_for(NodeId owner) const {
-  std::vector<NodeId> holders;
-  for (const ParitySet& set :
-       is_coded_&& is_striped_&& columns_.contains(owner) ? stripes_of(owner) : covering(owner)) {
-    holders.insert(holders.end(), set.holders.begin(), set.holders.end());
-  }
-  return holders;
 }
 
 bool ParitySets::can_hold_parity(NodeId node) const {

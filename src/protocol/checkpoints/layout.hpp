@@ -36,7 +36,6 @@ struct Layout {
   std::vector<NodeId> without_parity;  // Evicted nodes, and those that lack the memory. Sorted.
   bool is_coded = false;
   Directory owners;
-  bool is_striped = false;
 
   [[nodiscard]] const Version& version() const { return id.version; }
   // For one that came from a file or from another node.
@@ -44,8 +43,7 @@ struct Layout {
 
   friend auto operator<=>(const Layout&, const Layout&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners,
-                    self.is_striped);
+    return std::tie(self.id, self.node_count, self.without_parity, self.is_coded, self.owners);
   }
 };
 
@@ -71,7 +69,6 @@ class ParitySets {
 
   // One for each lane of the owner's column, in order.
   [[nodiscard]] std::vector<ParitySet> covering(NodeId owner) const;
-  [[nodiscard]] std::vector<NodeId> holders_for(NodeId owner) const;
   [[nodiscard]] std::vector<ParitySet> held_by(NodeId holder) const;
   // The shards that are neither on a node that `remains`, nor can be rebuilt from those.
   [[nodiscard]] ShardRanges lost_shards(const NodePredicate& remains) const;
@@ -81,12 +78,10 @@ class ParitySets {
   [[nodiscard]] bool has_column(NodeId owner, const NodePredicate& remains) const;
   [[nodiscard]] ParitySet copies_of(NodeId owner) const;
   [[nodiscard]] std::vector<ParitySet> group_of(NodeId member) const;
-  [[nodiscard]] std::vector<ParitySet> stripes_of(NodeId owner) const;
   [[nodiscard]] bool can_hold_parity(NodeId node) const;
 
   std::size_t node_count_;
   bool is_coded_;
-  bool is_striped_;
   ShardsByNode columns_;
   std::vector<NodeId> holders_;  // The nodes that can hold parity. Sorted.
 };

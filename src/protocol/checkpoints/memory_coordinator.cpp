@@ -60,7 +60,6 @@ bool lay_out(RootStep& step, const Version& version) {
   std::ranges::sort(layout.without_parity);
   if (layout.id.version == version && layout.id.view == step.view.number()) {
     layout.is_coded = watermarks.encoding.is_coded;
-    layout.is_striped = watermarks.encoding.is_striped;
     if (layout == watermarks.encoding) return true;
   }
 
@@ -74,10 +73,6 @@ bool lay_out(RootStep& step, const Version& version) {
   }
   layout.id = step.next_id(layout.id, version);
   layout.is_coded = bytes_max > copied_bytes_max;
-  if (const char* choice = std::getenv("TOCSIN_LAYOUT")) {  // For measuring the alternatives.
-    layout.is_coded = std::string_view(choice) != "copied";
-    layout.is_striped = std::string_view(choice) == "striped";
-  }
   if (!layout.is_valid()) layout.is_coded = false;  // Too few nodes can hold parity.
   if (refusing != nullptr) {
     step.log(version, "rerouted",
