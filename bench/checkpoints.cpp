@@ -5,7 +5,7 @@
 //
 //   folder=PATH   Also wait for each version to reach the disk.
 //   memcpy=1      Time a memcpy of the state by all ranks at once, and a restore. Doubles the
-//   memory. hold=VERSION  After that version, wait until the file `go` exists on rank 0's node.
+//   memory. hold=VERSION  After that version, and each later one but the last, wait for a fault.
 //
 // Times are those of the slowest rank. `processor` is the sum over all ranks and their agents, and
 // `store` is the most that any agent holds, in files in memory and in its heap.
@@ -87,7 +87,9 @@ class Model {
     while (version_ < versions_) {
       advance();
       save();
-      if (options_["hold"] == std::to_string(version_)) hold();
+      if (version_ < versions_ && options_.contains("hold") &&
+          version_ >= std::stol(options_["hold"]))
+        hold();
     }
     if (!spare_.empty()) measure_restore();
     std::uint64_t sum = 0;
@@ -168,7 +170,7 @@ class Model {
   }
 
   void hold() const {
-    while (reduce(rank_ == 0 && ::access("go", F_OK) == 0 ? 1 : 0, MPI_MAX) == 0) ::usleep(100'000);
+    for (;; ::usleep(20'000)) check(MPI_Barrier(comm_));
   }
 
   std::int64_t versions_;
