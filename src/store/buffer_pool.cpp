@@ -156,7 +156,7 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
   for (std::uint64_t offset = 0; offset < capacity; offset += allocation_step) {
     if (memory_used + capacity > allocation_step) {
       const auto spare = static_cast<std::uint64_t>(std::max<std::int64_t>(spare_memory(), 0));
-      if (spare < capacity - offset + headroom) {
+      if (spare < capacity - offset + std::min(headroom, size_max)) {
         throw NoRoom(fmt::format("only {} can be spared", describe_size(spare + offset)));
       }
     }

@@ -105,11 +105,12 @@ Description Holdings::describe(const Describe& question) const {
   Description answer{.task = question.task};
   if (!question.layout) {
     if (const Shard* shard = find(question.key)) answer.info = shard->info;
+    answer.column_size = bytes_of(question.key.version);
   } else if (const Seat* seat = find(question.layout, question.seat)) {
     for (const Manifest& manifest : seat->manifests) {
       std::uint64_t offset = 0;
       for (const ShardInfo& info : manifest.shards) {
-        if (info.key == question.key) return {question.task, info, offset};
+        if (info.key == question.key) return {question.task, info, offset, manifest.column_size()};
         offset += info.size;
       }
     }

@@ -67,11 +67,11 @@ class Holdings {
   // What the manifests of that layout say of these shards.
   [[nodiscard]] std::vector<ShardInfo> list_in_manifests(const DecisionId& layout,
                                                          const ShardRanges& numbers) const;
-  [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
   [[nodiscard]] std::vector<BufferPointer> buffers() const;
   [[nodiscard]] bool has_abandoned(const Watermarks& watermarks) const;
 
  private:
+  [[nodiscard]] std::uint64_t bytes_of(const Version& version) const;
   [[nodiscard]] bool add_column(const Manifest& manifest, const Term& term,
                                 std::span<std::byte> sum) const;
 

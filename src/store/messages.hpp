@@ -67,7 +67,10 @@ struct Description {
   std::uint64_t task = 0;
   std::optional<ShardInfo> info;
   std::uint64_t column_offset = 0;
-  static auto fields(auto& self) { return std::tie(self.task, self.info, self.column_offset); }
+  std::uint64_t column_size = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.task, self.info, self.column_offset, self.column_size);
+  }
 };
 
 // The receiver has supplied wrong bytes of that version, and is to verify what it holds.

@@ -80,11 +80,9 @@ void Transfer::on_description(NodeId from, const Description& answer) {
   asked_.reset();
   if (!answer.info || answer.info->key != key_) return ask_next();
   try {
-    // The processes that will read this node's shards may not have their own memory yet.
-    const std::uint64_t size = answer.info->size;
     shard_ = {};
-    shard_ = {*answer.info,
-              context_.buffers.take(size, size + context_.holdings.bytes_of(key_.version))};
+    // The processes that will read the column's shards may not have their own memory yet.
+    shard_ = {*answer.info, context_.buffers.take(answer.info->size, answer.column_size)};
   } catch (const NoRoom& problem) {
     return end(Outcome::no_room, problem.what());
   }
