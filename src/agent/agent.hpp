@@ -63,6 +63,14 @@ struct AgentSettings {
 [[nodiscard]] protocol::JobShape shape_of(const AgentSettings& settings);
 [[nodiscard]] protocol::Settings protocol_settings(const AgentSettings& settings, NodeId self);
 
+[[nodiscard]] inline bool has_checkpoint_folder(const AgentSettings& settings) {
+  return settings.protect && !settings.protect->folder.empty();
+}
+// Whether SIGTERM leads to a checkpoint first, which may take long.
+[[nodiscard]] inline bool saves_on_sigterm(const AgentSettings& settings) {
+  return has_checkpoint_folder(settings) || (settings.protect && settings.sigterm_leaves);
+}
+
 struct Resources {
   Descriptor datagram_socket;  // Bound.
   Descriptor stream_socket;    // Bound. The agent makes it listen.

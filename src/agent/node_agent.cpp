@@ -10,6 +10,7 @@
 #include "agent/signals.hpp"
 #include "agent/topics.hpp"
 #include "base/error.hpp"
+#include "base/mark_file.hpp"
 #include "base/overloaded.hpp"
 #include "base/signal_name.hpp"
 
@@ -56,11 +57,10 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this)),
       host_health_(context_, checkpoint_server_),
       status_history_(context_),
-      status_server_(context_, std::bind_front(&NodeAgent::take_snapshot, this)),
+      status_server_(context_, std::bind_front(&NodeAgent::take_snapshot, this),
+                     std::bind_front(&NodeAgent::obey, this)),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
-      protection_(settings.protect
-                      ? std::make_unique<Protection>(context_, checkpoint_server_, program_)
-                      : nullptr),
+      protection_(make_protection()),
       job_(context_, {resources_, program_, connections_, checkpoint_server_, host_health_},
            protection_.get()),
       leave_timeout_(loop_, [] {}),
@@ -78,6 +78,7 @@ NodeExit NodeAgent::run() {
   log_.record({"agent_start",
                "the job formed",
                {{"pid", ::getpid()},
+                {"job", fmt::format("{:016x}", static_cast<std::uint64_t>(settings.job))},
                 {"name", context_.name_of(settings.self)},
                 {"node_count", std::ssize(settings.nodes)},
                 {"rank_count", settings.rank_count}}});
@@ -104,6 +105,21 @@ NodeExit NodeAgent::run() {
   return {result.status, shutdown_.has_value()};
 }
 
+std::unique_ptr<Protection> NodeAgent::make_protection() {
+  if (!context_.settings.protect) return nullptr;
+  const auto stop_job = [this](std::uint8_t status, const std::string& text) {
+    job_.attempt().attribution().stop({status, text});
+  };
+  const auto depart = [this](const std::string& text) { leave({128 + SIGTERM, text}); };
+  return std::make_unique<Protection>(context_, checkpoint_server_, program_,
+                                      PlannedExits::Handlers{stop_job, depart});
+}
+
+status::CommandResult NodeAgent::obey(const status::Command& command) {
+  return protection_ ? protection_->obey(command)
+                     : status::CommandResult{"the job runs without --protect"};
+}
+
 status::NodeSnapshot NodeAgent::take_snapshot() {
   status::NodeSnapshot snapshot =
       status_history_.snapshot(job_.attempt(), checkpoint_server_, host_health_.exclusions());
@@ -114,7 +130,14 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
 // While the job may go on elsewhere, the others need this node's undo records.
 void NodeAgent::close_watcher() {
   using namespace snapshot::files;
-  watcher_->request(shutdown_ ? Request(Finish{}) : Leave{}, [](const Answer&) {});
+  const std::string& folder = context_.settings.protect->folder;
+  if (folder.empty()) {
+    watcher_->request(shutdown_ ? Request(Finish{}) : Leave{}, [](const Answer&) {});
+  } else if (shutdown_ && shutdown_->job_result().status == 0 &&
+             leave_mark(folder, finished_mark)) {
+    // Until that mark is on disk, a later job could resume, and would need the records.
+    watcher_->request(Finish{}, [](const Answer&) {});
+  }
   watcher_->close(was_signalled_ || !shutdown_ ? exit_deadline : WaitRegistry::long_wait);
 }
 
@@ -235,6 +258,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::demand) {
+    if (protection_) protection_->demands().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::file_manifest) {
     if (protection_) protection_->files().on_announced(announcement);
   } else {
@@ -336,6 +361,11 @@ void NodeAgent::on_signal(int signal) {
     const bool is_leaving = leave_timeout_.running() && signal != SIGINT;
     if (exit_deadline_.running()) return;
     exit_deadline_.start(is_leaving ? leave_timeout(context_.settings) : exit_deadline);
+  } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {
+    const std::string cause = "it got SIGTERM";
+    context_.settings.sigterm_leaves
+        ? protection_->demands().ask_to_leave(context_.settings.self, cause)
+        : protection_->demands().ask_to_stop(cause);
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     leave({status,
            fmt::format("{} got {}, and has left the job", describe_self(), signal_name(signal))});

@@ -27,6 +27,8 @@ class NodeAgent {
   [[nodiscard]] NodeExit run();
 
  private:
+  [[nodiscard]] std::unique_ptr<Protection> make_protection();
+  [[nodiscard]] status::CommandResult obey(const status::Command& command);
   [[nodiscard]] status::NodeSnapshot take_snapshot();
   void close_watcher();
   void close_log();

@@ -12,6 +12,7 @@
 
 #include "base/error.hpp"
 #include "launch/hosts.hpp"
+#include "store/client.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -37,6 +38,8 @@ Examples:
       Make the key with: (umask 077; head -c 32 /dev/urandom > ~/job.key)
 
 SIGINT ends the job. So does SIGTERM, except with --node-index, where this machine alone leaves.
+With --protect, a machine that leaves is drained first. With --checkpoint-dir too, a SIGTERM that
+would end the job first saves it, and the exit status is 85.
 The exit status is 0 if the job succeeded, {2} on a node that was fenced off, and otherwise that
 of MPI_Abort or of the first failure.
 )";
@@ -148,6 +151,11 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words values) {
        given.needs_protect = "--checkpoint-every";
        given.protection.interval = values[0] == "auto" ? std::nullopt : std::optional(parse_duration(values[0]));
+     }},
+    {{"--checkpoint-dir"}, {"FOLDER"}, "With --protect: keep checkpoints there too, and resume from there; SIGTERM saves the job",
+     [&](Words values) {
+       given.needs_protect = "--checkpoint-dir";
+       given.protection.folder = store::resolve_folder(values[0]);
      }},
     {{"--protect-ignore"}, {"PATH"}, "With --protect: do not roll back files at or under this path; may be repeated",
      [&](Words values) {

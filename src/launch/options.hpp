@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <memory>
 #include <optional>
 #include <string>
 #include <vector>
@@ -32,6 +33,7 @@ struct RunOptions {
   std::string output_folder;
   Binding binding = default_binding();
   bool libfabric = false;
+  std::shared_ptr<Descriptor> checkpoint_folder_lock;
 
   // For starting the other hosts.
   bool through_slurm = false;

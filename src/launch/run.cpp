@@ -1,4 +1,5 @@
 #include "launch/run.hpp"
+#include "launch/checkpoint_folder.hpp"
 
 #include <fcntl.h>
 #include <fmt/chrono.h>
@@ -74,6 +75,7 @@ std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) 
           {"--spare-nodes", std::to_string(job.spare_nodes)},
           {"--max-restarts", std::to_string(job.max_restarts)},
           {"--protect", job.protect ? "given" : "unset"},
+          {"--checkpoint-dir", has_checkpoint_folder(job) ? "given" : "unset"},
           {"--overlay-degree", job.overlay_degree ? std::to_string(*job.overlay_degree) : "unset"},
           {"--transport", job.fabric_host ? "libfabric" : "tcp"},
           {"--checksums", job.checksums ? "on" : "off"},
@@ -107,6 +109,8 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
         });
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   }
+  if (has_checkpoint_folder(settings))
+    settings.protect->run = note_run(settings.protect->folder, settings.job);
   if (!options.output_folder.empty()) {
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index));
   }
@@ -146,8 +150,12 @@ std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
   return locate_nodes(options.hosts, options.local_nodes, first_port);
 }
 
-void prepare_to_run(RunOptions& options) {
+void prepare_to_run(RunOptions& options, std::size_t first) {
   agent::AgentSettings& job = options.job;
+  if (has_checkpoint_folder(job)) {
+    options.checkpoint_folder_lock =
+        std::make_shared<Descriptor>(claim_checkpoint_folder(options, first));
+  }
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
@@ -176,8 +184,12 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
     const auto spool = std::make_shared<const agent::InputSpool>();
     for (agent::Resources& node : nodes) node.input_spool = spool;
   }
-  return supervise_nodes(options.job, first, std::move(nodes),
-                         std::bind_front(run_node, std::cref(options), std::cref(shares)));
+  const agent::NodeExit outcome =
+      supervise_nodes(options.job, first, std::move(nodes),
+                      std::bind_front(run_node, std::cref(options), std::cref(shares)));
+  if (has_checkpoint_folder(options.job))
+    remove_checkpoints_if_finished(options.job.protect->folder);
+  return outcome;
 }
 
 bool needs_other_hosts(const RunOptions& options) {
@@ -189,12 +201,12 @@ int run_job(RunOptions options) {
   prepare_process();
   agent::AgentSettings& job = options.job;
   if (!options.key_path.empty()) job.key = read_key_file(options.key_path);
-  prepare_to_run(options);
+  const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
+  prepare_to_run(options, first);
   job.nodes = nodes_of(options);
   job.sigterm_leaves = options.host_index.has_value();
   if (!options.host_index) generate_identity(job);
 
-  const std::size_t first = options.host_index.value_or(0) * options.local_nodes;
   const std::size_t count = options.host_index ? options.local_nodes : job.nodes.size();
   // A node may be started again the moment that it was killed. Its old agent holds the port until
   // the kernel has freed that agent's memory, checkpoints included.

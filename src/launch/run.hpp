@@ -17,7 +17,8 @@ void prepare_process();
 // Draws the job's id, and a key unless one is set. Nodes that inherit both need no bootstrap.
 void generate_identity(agent::AgentSettings& job);
 [[nodiscard]] std::vector<agent::NodeAddress> nodes_of(const RunOptions& options);
-void prepare_to_run(RunOptions& options);
+// `first` is this host's first node.
+void prepare_to_run(RunOptions& options, std::size_t first);
 // `plan_cores` reads files, so call it before the job forms. Later, a delay would look like a
 // fault.
 using CoreShares = std::vector<std::vector<cpu_set_t>>;

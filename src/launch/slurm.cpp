@@ -3,7 +3,10 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <cstdio>
 #include <cstdlib>
+#include <regex>
 
 #include "base/error.hpp"
 #include "launch/flags.hpp"
@@ -22,6 +25,24 @@ std::optional<Allocation> slurm_allocation() {
     allocation.tasks.assign(allocation.hosts.size(), 1);
   }
   return allocation;
+}
+
+std::optional<std::uint32_t> seconds_left_in_allocation() {
+  // NOLINTNEXTLINE(cert-env33-c): the command is fixed.
+  std::FILE* answer = ::popen(R"(squeue --noheader --format=%L --jobs="$SLURM_JOB_ID")", "re");
+  if (answer == nullptr) return std::nullopt;
+  std::array<char, 64> line{};
+  const bool has_line = std::fgets(line.data(), line.size(), answer) != nullptr;
+  ::pclose(answer);
+  return has_line ? parse_time_left(line.data()) : std::nullopt;
+}
+
+std::optional<std::uint32_t> parse_time_left(const std::string& text) {
+  static const std::regex form(R"(\s*(?:(\d{1,4})-)?(?:(\d{1,2}):)?(\d{1,2}):(\d{2})\s*)");
+  std::smatch parts;
+  if (!std::regex_match(text, parts, form)) return std::nullopt;
+  const auto number = [&](int index) { return parts[index].matched ? std::stoi(parts[index]) : 0; };
+  return ((number(1) * 24 + number(2)) * 60 + number(3)) * 60 + number(4);
 }
 
 std::vector<std::uint32_t> parse_task_counts(std::string_view text) {

@@ -18,6 +18,11 @@ struct Allocation {
 // Empty outside sbatch and salloc. Throws Error.
 [[nodiscard]] std::optional<Allocation> slurm_allocation();
 
+// Asks squeue. Empty if the allocation has no time limit, or if squeue does not say.
+[[nodiscard]] std::optional<std::uint32_t> seconds_left_in_allocation();
+// Reads Slurm's [[days-]hours:]minutes:seconds.
+[[nodiscard]] std::optional<std::uint32_t> parse_time_left(const std::string& text);
+
 // "4(x2),3" is 4, 4 and 3. Throws Error.
 [[nodiscard]] std::vector<std::uint32_t> parse_task_counts(std::string_view text);
 

@@ -5,11 +5,13 @@
 #include <climits>
 
 #include "base/error.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/run.hpp"
 #include "snapshot/files/tracer_process.hpp"
+#include "tools/control.hpp"
 #include "tools/doctor.hpp"
 #include "tools/report/command.hpp"
 #include "tools/status/command.hpp"
@@ -21,12 +23,14 @@ constexpr std::string_view help_text = R"(Usage: tocsin COMMAND [ARGUMENTS]
 
 Tocsin runs MPI programs through crashes, pauses and partitions.
 
-  run        Start a job; `mpiexec` and `mpirun` are the same. See `tocsin run --help`.
-  doctor     Check ports, limits, the key and the hosts before a long run
-  status     Show a running job: its nodes, its dead ranks, and what it is waiting for
-  report     Draw what happened to a job, from its event logs, as one HTML page
-  --help     Show this
-  --version  Show the version
+  run         Start a job; `mpiexec` and `mpirun` are the same. See `tocsin run --help`.
+  doctor      Check ports, limits, the key and the hosts before a long run
+  status      Show a running job: its nodes, its dead ranks, and what it is waiting for
+  checkpoint  Save a protected job now, and with --stop end it, to go on later
+  drain       Move a protected job's ranks off a node, and let that node leave
+  report      Draw what happened to a job, from its event logs, as one HTML page
+  --help      Show this
+  --version   Show the version
 
 Examples:
   tocsin run -n 64 --local-nodes 8 --events run.jsonl ./model
@@ -46,6 +50,13 @@ int run(std::string_view command, launch::Words words) {
   launch::RunOptions options =
       launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
   if (!options.answer.empty()) return show(options.answer);
+  if (launch::has_finished(options)) {
+    fmt::print(stderr, "{}",
+               launch::as_message(fmt::format(
+                   "the job in {} has already finished\n  Remove that folder to run it again.",
+                   options.job.protect->folder)));
+    return EXIT_SUCCESS;
+  }
   return launch::needs_other_hosts(options) ? launch::launch_job(options, words)
                                             : launch::run_job(std::move(options));
 }
@@ -60,6 +71,8 @@ int dispatch(launch::Words words) {
   if (command == "run") return run("tocsin run", words.subspan(1));
   if (command == "doctor") return run_doctor(words.subspan(1));
   if (command == "status") return status::command(words.subspan(1));
+  if (command == "checkpoint") return run_checkpoint(words.subspan(1));
+  if (command == "drain") return run_drain(words.subspan(1));
   if (command == "report") return report::command(words.subspan(1));
   // Internal: run by the launcher, through ssh or srun.
   if (command == "proxy" && words.size() >= 2)
@@ -70,8 +83,8 @@ int dispatch(launch::Words words) {
   }
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
-  constexpr auto commands =
-      std::to_array<std::string_view>({"run", "status", "report", "doctor", "--help", "--version"});
+  constexpr auto commands = std::to_array<std::string_view>(
+      {"run", "status", "checkpoint", "drain", "report", "doctor", "--help", "--version"});
   throw Error(
       fmt::format("there is no command `{}`.{}\n  `tocsin run` starts a program, and `tocsin "
                   "--help` lists the other commands.",

@@ -22,7 +22,8 @@ struct Agent {
   EventLog log{"", NodeId{}};
   WaitRegistry waits;
   AgentContext context{settings, loop, node, log, waits};
-  status::StatusServer server{context, [] { return status::NodeSnapshot{}; }};
+  status::StatusServer server{context, [] { return status::NodeSnapshot{}; },
+                              [](const status::Command&) { return status::CommandResult{}; }};
 };
 
 // Empty if the server closes first. If it neither sends nor closes, the fuzzer's time limit fails.

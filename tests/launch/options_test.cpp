@@ -70,6 +70,13 @@ TEST(Options, EachMistakeIsNamed) {
   }
 }
 
+TEST(Slurm, TheTimeLeftHasThreeForms) {
+  EXPECT_EQ(parse_time_left("0:59\n"), 59U);
+  EXPECT_EQ(parse_time_left("11:02:03"), 39723U);
+  EXPECT_EQ(parse_time_left("1-00:00:01"), 86401U);
+  EXPECT_EQ(parse_time_left("UNLIMITED"), std::nullopt);
+}
+
 TEST(Hosts, RangesKeepTheirWidthAndOrder) {
   EXPECT_THAT(parse_hosts("a,h[08-10,3].x,r[0-1]n[1-2],10.0.0.[9-10],::1"),
               ElementsAre("a", "h08.x", "h09.x", "h10.x", "h3.x", "r0n1", "r0n2", "r1n1", "r1n2",

@@ -149,6 +149,20 @@ void communicate(bool writes_files) {
 void messages() { communicate(false); }
 void files() { communicate(true); }
 
+// Writes the same files, but makes no call by path after the start.
+void open_files() {
+  std::ofstream steps("steps." + std::to_string(world_rank), std::ios::app);
+  const int count = open("count", O_RDWR | O_CREAT, 0600);
+  MPI_Barrier(MPI_COMM_WORLD);
+  std::printf("opened\n");
+  run_steps([&](long step) {
+    steps << step << std::endl;
+    const std::string text = std::to_string(step + 1);
+    if (world_rank == step % world_size) CHECK(pwrite(count, text.data(), text.size(), 0) > 0);
+    MPI_Barrier(MPI_COMM_WORLD);
+  });
+}
+
 // Rank 0's send completes, and it then stays outside MPI until rank 1 has the message.
 void computes_after_sending() {
   long value = 0;
@@ -175,6 +189,12 @@ void threads() {
         for (long round = 0; round < 5; ++round) exchange(step + round, copy);
       });
     }
+  });
+}
+
+void counts_aloud() {
+  run_steps([](long step) {
+    if (world_rank == 0) std::printf("step number=%ld\n", step);
   });
 }
 
@@ -248,8 +268,8 @@ void shrinks() {
 int main(int argc, char** argv) {
   return scenario::run_scenario(
       argc, argv,
-      {SCENARIO(messages), SCENARIO(files), SCENARIO(computes_after_sending), SCENARIO(threads),
-       SCENARIO(runs_commands), SCENARIO(spawns), SCENARIO(lingers), SCENARIO(finalizes_early),
-       SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
-       SCENARIO(shrinks)});
+      {SCENARIO(messages), SCENARIO(files), SCENARIO(open_files), SCENARIO(computes_after_sending),
+       SCENARIO(threads), SCENARIO(runs_commands), SCENARIO(counts_aloud), SCENARIO(spawns),
+       SCENARIO(lingers), SCENARIO(finalizes_early), SCENARIO(crashes_at_the_end),
+       SCENARIO(opens_a_socket), SCENARIO(keeps_a_child), SCENARIO(shrinks)});
 }

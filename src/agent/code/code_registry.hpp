@@ -31,7 +31,8 @@ class CodeRegistry {
   // job has never loaded displaces any of the same name that the job has and this process has not.
   [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files) const;
 
-  [[nodiscard]] const std::set<std::string>& executables() const { return executables_; }
+  // The paths of those that the job's processes run. A job that resumes another adds that one's.
+  [[nodiscard]] std::set<std::string>& executables() { return executables_; }
 
  private:
   struct Build {

@@ -4,6 +4,7 @@
 #include <ctime>
 #include <ranges>
 
+#include "agent/protect/host_vote.hpp"
 #include "agent/protect/stamps.hpp"
 
 namespace tocsin::agent {
@@ -14,6 +15,10 @@ constexpr Duration readiness_interval = 10ms;
 constexpr Duration retry_delay_min = 20ms;
 constexpr Duration retry_delay_max = 2s;
 
+// The flags of the vote that ends a checkpoint. Each holds for the job if it holds on every host.
+constexpr std::uint64_t has_saved = 1;
+constexpr std::uint64_t may_go_on = 2;
+
 Duration processor_time() {
   timespec time{};
   ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
@@ -23,20 +28,29 @@ Duration processor_time() {
 }  // namespace
 
 Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& interval,
-                           std::uint32_t label, ConfirmationHandler on_confirmed)
+                           std::uint64_t stamp, ConfirmationHandler on_confirmed)
     : context_(services.context),
       services_(services),
       interval_(interval),
       on_confirmed_(std::move(on_confirmed)),
-      label_(label),
+      stamp_(stamp),
       timer_(context_.loop, [this] { begin(); }) {
-  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
-    voters_.push_back({node_at(index), services.attempt.number(), voter_serial});
-  }
   timer_.start(interval.get());
+  on_demand();
+}
+
+void Checkpointer::on_demand() {
+  const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > stamp_;
+  if (is_resting_ && is_wanted) timer_.start(Duration::zero());
+}
+
+bool Checkpointer::must_halt() const {
+  const Demands& demands = services_.demands;
+  return demands.stop() || demands.next_to_leave(services_.attempt.placement());
 }
 
 void Checkpointer::begin() {
+  is_resting_ = false;
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) return;
   if (!is_ready()) return timer_.start(readiness_interval);
   snapshot_.emplace(services_).reserve(std::bind_front(&Checkpointer::on_reserved, this));
@@ -66,7 +80,7 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
-  if (decided.process.attempt != services_.attempt.number()) return;
+  if (decided.key.group != checkpoint_group(services_.attempt.number())) return;
   // A rollback is about to follow.
   if (std::ranges::any_of(decided.decision.dead, [this](ProcessId voter) {
         return services_.attempt.placement().has_ranks(voter.node);
@@ -75,14 +89,16 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
   }
   if (round_++ % 2 == 0) return on_all_ready(decided.decision);
   pause_ = Clock::now() - parked_at_;
-  snapshot_->resume();
-  decided.decision.flags != 0 ? on_all_saved() : postpone();
+  const bool all_saved = (decided.decision.flags & has_saved) != 0;
+  halts_ = all_saved && (decided.decision.flags & may_go_on) == 0;
+  if (!halts_) snapshot_->resume();
+  all_saved ? on_all_saved() : postpone();
 }
 
 void Checkpointer::on_all_ready(const Decision& decision) {
-  ++label_;
+  ++stamp_;
   parked_at_ = Clock::now();
-  const std::set<std::string>& executables = services_.code.executables();
+  const std::set<std::string>& executables = services_.executables;
   roster_ = {context_.settings.rank_count, {}, {executables.begin(), executables.end()}};
   for (const Bytes& note : decision.notes) {
     const auto spawned = wire::decode<std::vector<ProcessId>>(note);
@@ -91,8 +107,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   std::ranges::sort(roster_.spawned);
 
   if (is_past_finalize()) return vote({.flags = 0});
-  snapshot_->save(stamp_of(services_.attempt.number(), label_),
-                  std::max(retry_delay_, retry_delay_min),
+  snapshot_->save(stamp_, std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_saved, this));
 }
 
@@ -102,14 +117,14 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   } else {
     obstacles_.clear();
   }
-  vote({.flags = !obstacle && !is_past_finalize() && snapshot_->is_complete() ? 1U : 0U});
+  const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
+  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? 0 : may_go_on)});
 }
 
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
   processor_time_before_ = processor_time();
-  const store::Version version{stamp_of(services_.attempt.number(), label_), label_,
-                               roster_.shard_count()};
+  const store::Version version{stamp_, label_of(stamp_), roster_.shard_count()};
   snapshot_->publish(version, roster_, [this, version](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
     services_.store.await(version, store::StorageLevel::memory, lifetime_,
@@ -123,7 +138,13 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   const std::size_t ranks = services_.attempt.local_processes().processes().size();
   const Duration work = processor_time() - processor_time_before_;
   interval_.on_measured(pause_ + work / std::max<std::size_t>(ranks, 1));
-  timer_.start(parked_at_ + pause_ + interval_.get());
+  if (halts_) {
+    halted_at_ = version;
+  } else {
+    is_resting_ = true;
+    timer_.start(parked_at_ + pause_ + interval_.get());
+    on_demand();
+  }
 
   if (context_.first_live_node() == context_.settings.self) {
     context_.log.record({"checkpoint",
@@ -158,9 +179,8 @@ void Checkpointer::on_place_regions(Process& process, const board::PlaceRegions&
 }
 
 void Checkpointer::vote(const Vote& vote) {
-  const Generation generation = services_.attempt.number();
-  context_.node.agree({context_.settings.self, generation, voter_serial},
-                      {.group = checkpoint_group(generation), .sequence = round_}, voters_, vote);
+  const ContextId group = checkpoint_group(services_.attempt.number());
+  vote_as_host(context_, {.group = group, .sequence = round_}, vote);
 }
 
 }  // namespace tocsin::agent

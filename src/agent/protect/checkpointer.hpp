@@ -27,20 +27,25 @@ class Checkpointer {
   // Gets the version, and the time at which its processes were parked.
   using ConfirmationHandler = std::function<void(const store::Version&, Instant taken)>;
 
-  // `label` is that of the checkpoint which this generation began from.
-  Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint32_t label,
+  // The checkpoints get the stamps after `stamp`.
+  Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint64_t stamp,
                ConfirmationHandler on_confirmed);
 
+  // Takes a checkpoint sooner, if one is demanded.
+  void on_demand();
   void on_decided(const protocol::Decided& decided);
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_place_regions(Process& process, const board::PlaceRegions& request);
 
- private:
-  static constexpr std::uint32_t voter_serial = 0xfffffffe;
+  [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
+  // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
+  [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
 
+ private:
   void begin();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_past_finalize() const;
+  [[nodiscard]] bool must_halt() const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_saved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);
@@ -54,9 +59,11 @@ class Checkpointer {
   ProtectServices services_;
   CheckpointInterval& interval_;
   ConfirmationHandler on_confirmed_;
-  std::vector<ProcessId> voters_;
   std::uint64_t round_ = 0;  // Even for the agreement that begins a checkpoint, odd for its end.
-  std::uint32_t label_;
+  std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
+  bool is_resting_ = true;   // The timer runs for the interval, and not for another try.
+  bool halts_ = false;
+  std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;
   Roster roster_;
   Timer timer_;

@@ -15,12 +15,16 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::current_path(error);
   if (error) throw Error("cannot find the working folder: " + error.message());
+  const std::filesystem::path kept = settings.protect->folder;
   return std::make_unique<files::Watcher>(
       loop,
-      files::Settings{.job = settings.job,
-                      .host = settings.self,
-                      .journal = folder / files::journal_name(settings.job),
-                      .ignored = settings.protect->ignored_paths},
+      files::Settings{
+          .job = settings.job,
+          .host = settings.self,
+          .journal = kept.empty() ? folder / files::journal_name(settings.job) : kept / "undo",
+          .durable = !kept.empty(),
+          .drops_sigterm = !kept.empty(),
+          .ignored = settings.protect->ignored_paths},
       std::move(handlers));
 }
 

@@ -42,6 +42,7 @@ void HostRestore::fetch_roster(bool recheck) {
 }
 
 void HostRestore::start(const Roster& roster) {
+  services_.executables.insert(roster.executables.begin(), roster.executables.end());
   LocalProcesses& processes = services_.attempt.local_processes();
   processes.start_ranks(
       {fmt::format("{}={}", board::restore_variable, fmt::join(roster.executables, "\n"))},

@@ -38,6 +38,13 @@ void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandle
   });
 }
 
+void ImageStore::load(const std::string& folder, const Lifetime& caller, VersionHandler done) {
+  host_.server().use_folder(folder);
+  submit(store::LoadFromDisk{.search = 1}, [done = caller.guard(std::move(done))](Reply& reply) {
+    done(reply.response.version, reply.response.failure_text);
+  });
+}
+
 void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
                        std::function<void(Shard, const std::string&)> done) {
   submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {

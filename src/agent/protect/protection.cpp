@@ -39,25 +39,37 @@ std::optional<ContextId> context_id_for(ProcessId process, const protocol::Place
 }  // namespace
 
 Protection::Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
-                       Program& program)
+                       Program& program, PlannedExits::Handlers exits)
     : context_(context),
       program_(program),
       store_(context.loop, checkpoint_server),
       files_(context),
-      interval_(context.settings.protect->interval) {}
+      interval_(context.settings.protect->interval),
+      exits_(context, store_, std::move(exits), [this] { on_demand(); }) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
-  if (!std::exchange(has_begun_, true)) return done(0);
+  if (!run_) return begin_run(std::move(done));
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation's wrappers run.
   files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
     // If that version is lost, fetching it says so.
-    store_.settle(stamp_of(ended + 1, 0), lifetime_,
+    store_.settle(first_stamp_of(*run_, ended + 1), lifetime_,
                   [this, done](const store::Version& version, const std::string&) {
                     settled_ = version;
                     done(version.stamp);
                   });
+  });
+}
+
+void Protection::begin_run(std::function<void(std::uint64_t)> done) {
+  run_ = 0;
+  if (!has_checkpoint_folder(context_.settings)) return done(0);
+  resumption_.emplace(context_, store_, [this, done](const DiskResumption::Outcome& found) {
+    run_ = found.run;
+    settled_ = found.version;
+    if (!found.error.empty()) exits_.fail("the job cannot resume: " + found.error);
+    done(found.version.stamp);
   });
 }
 
@@ -90,7 +102,14 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
 }
 
 ProtectServices Protection::services() {
-  return {context_, current_->attempt, current_->channels, program_.code(), store_, files_, sizes_};
+  return {context_,
+          current_->attempt,
+          current_->channels,
+          exits_.demands(),
+          program_.code().executables(),
+          store_,
+          files_,
+          sizes_};
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
@@ -100,31 +119,65 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
-  current_->checkpointer.emplace(services(), interval_, label_of(plan.version),
-                                 [this](const store::Version& version, Instant taken) {
-                                   files_.forget_before(version.stamp);
-                                   on_confirmed(taken);
-                                 });
+  current_->checkpointer.emplace(services(), interval_,
+                                 first_stamp_of(*run_, plan.generation) + label_of(plan.version),
+                                 std::bind_front(&Protection::on_confirmed, this));
   if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
-  if (frozen_at_ && plan.version != 0) log_resumption(plan);
+  if (plan.version != 0) log_resumption(plan);
   frozen_at_.reset();
   covered_until_ = Clock::now();
+  on_demand();
 }
 
 void Protection::log_resumption(const protocol::Plan& plan) const {
   if (context_.first_live_node() != context_.settings.self) return;
   const Instant now = Clock::now();
+  if (!frozen_at_) {
+    context_.print(fmt::format("resuming from checkpoint {} in {}", label_of(plan.version),
+                               context_.settings.protect->folder));
+  }
   context_.log.record({"checkpoint",
-                       "the job rolled back",
+                       frozen_at_ ? "the job rolled back" : "the job resumed from disk",
                        {{"version", label_of(plan.version)},
                         {"ranks", context_.settings.rank_count},
                         {"state", "restored"},
-                        {"microseconds", (now - *frozen_at_) / 1us},
+                        {"microseconds", (now - frozen_at_.value_or(context_.started)) / 1us},
                         {"lost_ms", (now - covered_until_) / 1ms}}});
 }
 
-void Protection::on_confirmed(Instant taken) {
+void Protection::on_confirmed(const store::Version& version, Instant taken) {
   covered_until_ = taken;
+  const bool uses_disk = has_checkpoint_folder(context_.settings);
+  const store::Version oldest = uses_disk ? store_.newest_on_disk() : version;
+  if (oldest) files_.forget_before(oldest.stamp);
+  announce_interval();
+  on_demand();
+}
+
+void Protection::on_demand() {
+  Checkpointer* checkpointer =
+      current_ && current_->checkpointer ? &*current_->checkpointer : nullptr;
+  if (checkpointer != nullptr) checkpointer->on_demand();
+  exits_.advance(current_ ? &current_->attempt.placement() : nullptr, checkpointer);
+}
+
+status::CommandResult Protection::obey(const status::Command& command) {
+  using enum status::Command::Kind;
+  const bool uses_disk = has_checkpoint_folder(context_.settings);
+  if (command.kind == drain) {
+    demands().ask_to_leave(command.node, "it was drained");
+    return {};
+  }
+  if (command.kind == stop && !uses_disk)
+    return {"the job has no --checkpoint-dir to save itself in"};
+  if (!current_ || !current_->checkpointer) return {.must_retry = true};
+  const std::uint64_t stamp = current_->checkpointer->next_stamp();
+  command.kind == stop ? demands().ask_to_stop("`tocsin checkpoint --stop` asked it to")
+                       : demands().ask_for_checkpoint(stamp);
+  return {.stamp = stamp, .goes_to_disk = uses_disk};
+}
+
+void Protection::announce_interval() {
   const Duration interval = interval_.get();
   const bool is_news = !announced_interval_ || interval > 2 * *announced_interval_ ||
                        2 * interval < *announced_interval_;
@@ -136,6 +189,7 @@ void Protection::on_confirmed(Instant taken) {
 }
 
 void Protection::on_decided(const protocol::Decided& decided) {
+  if (decided.key == DiskResumption::key) return resumption_->on_decided(decided.decision);
   if (current_ && current_->checkpointer) current_->checkpointer->on_decided(decided);
 }
 

@@ -5,7 +5,10 @@
 
 #include "agent/job/rollback.hpp"
 #include "agent/protect/checkpointer.hpp"
+#include "agent/protect/disk_resumption.hpp"
 #include "agent/protect/host_restore.hpp"
+#include "agent/protect/planned_exits.hpp"
+#include "agent/status/reports.hpp"
 
 namespace tocsin::agent {
 
@@ -13,8 +16,8 @@ namespace tocsin::agent {
 // or starts them afresh, and then takes checkpoints until the next fault.
 class Protection final : public Rollback {
  public:
-  Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
-             Program& program);
+  Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server, Program& program,
+             PlannedExits::Handlers exits);
 
   void freeze(Generation ended, std::function<void(std::uint64_t)> done) override;
   void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
@@ -22,6 +25,8 @@ class Protection final : public Rollback {
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
 
   [[nodiscard]] FileRollback& files() { return files_; }
+  [[nodiscard]] Demands& demands() { return exits_.demands(); }
+  [[nodiscard]] status::CommandResult obey(const status::Command& command);
   // For an agreement in `checkpoint_group`.
   void on_decided(const protocol::Decided& decided);
   // To all rollbacks so far: the work that was undone, and the time that it took to go back.
@@ -37,13 +42,16 @@ class Protection final : public Rollback {
     Lifetime lifetime;
   };
 
+  void begin_run(std::function<void(std::uint64_t)> done);
   void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
                          Descriptor socket);
   void on_report(ProcessId process, const board::CheckpointMessage& report);
-  void on_confirmed(Instant taken);
+  void on_confirmed(const store::Version& version, Instant taken);
+  void announce_interval();
+  void on_demand();
   void refuse(const Process& process, std::string_view what);
   [[nodiscard]] ProtectServices services();
   void log_resumption(const protocol::Plan& plan) const;
@@ -55,8 +63,10 @@ class Protection final : public Rollback {
   ImageSizes sizes_;
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
-  bool has_begun_ = false;
-  store::Version settled_;  // What the store gave at the last freeze.
+  PlannedExits exits_;
+  std::optional<DiskResumption> resumption_;
+  std::optional<std::uint64_t> run_;  // Set at the first freeze.
+  store::Version settled_;            // What the store gave at the last freeze.
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.

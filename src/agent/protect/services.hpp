@@ -1,7 +1,11 @@
 #pragma once
 
+#include <set>
+#include <string>
+
 #include "agent/job/attempt.hpp"
 #include "agent/protect/checkpoint_channels.hpp"
+#include "agent/protect/demands.hpp"
 #include "agent/protect/file_rollback.hpp"
 #include "agent/protect/image_sizes.hpp"
 #include "agent/protect/image_store.hpp"
@@ -13,7 +17,8 @@ struct ProtectServices {
   const AgentContext& context;
   Attempt& attempt;
   const CheckpointChannels& channels;
-  const CodeRegistry& code;
+  const Demands& demands;
+  std::set<std::string>& executables;  // The paths of those that the job's processes run.
   ImageStore& store;
   FileRollback& files;
   ImageSizes& sizes;

@@ -17,7 +17,7 @@
 
 namespace tocsin::agent::status {
 
-// Derives a key that grants access to the status only. The job's key cannot be recovered from it.
+// Derives a key for the status and its commands alone. The job's key cannot be recovered from it.
 [[nodiscard]] Bytes status_key(ByteView job_key);
 
 using Nonce = std::array<std::byte, 16>;

@@ -114,11 +114,39 @@ struct NodeSnapshot {
   }
 };
 
+// What `tocsin checkpoint` and `tocsin drain` ask of a protected job.
+struct Command {
+  enum class Kind : std::uint8_t { checkpoint, stop, drain };
+  Kind kind = Kind::checkpoint;
+  NodeId node{};  // To drain.
+
+  static auto fields(auto& self) { return std::tie(self.kind, self.node); }
+};
+
+struct CommandResult {
+  std::string refusal;
+  bool must_retry = false;  // The job is in the midst of a rollback.
+  std::uint64_t stamp = 0;  // The checkpoint that was asked for has this one, or a later.
+  bool goes_to_disk = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.refusal, self.must_retry, self.stamp, self.goes_to_disk);
+  }
+};
+
+struct Query {
+  bool wants_job_info = false;
+  std::optional<Command> command;
+
+  static auto fields(auto& self) { return std::tie(self.wants_job_info, self.command); }
+};
+
 struct StatusReply {
   NodeSnapshot snapshot;
   std::optional<JobInfo> job_info;
+  CommandResult result;
 
-  static auto fields(auto& self) { return std::tie(self.snapshot, self.job_info); }
+  static auto fields(auto& self) { return std::tie(self.snapshot, self.job_info, self.result); }
 };
 
 }  // namespace tocsin::agent::status

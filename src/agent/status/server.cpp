@@ -19,9 +19,11 @@ JobInfo job_info_of(const AgentSettings& settings) {
 
 }  // namespace
 
-StatusServer::StatusServer(const AgentContext& context, std::function<NodeSnapshot()> take_snapshot)
+StatusServer::StatusServer(const AgentContext& context, std::function<NodeSnapshot()> take_snapshot,
+                           CommandHandler obey)
     : context_(context),
       take_snapshot_(std::move(take_snapshot)),
+      obey_(std::move(obey)),
       authenticator_(status_key(context.settings.key)),
       discovery_(loop_, context.settings),
       // If a resource runs out, the clients are dropped and the job is unaffected.
@@ -69,22 +71,22 @@ void StatusServer::on_message(std::uint64_t number, const std::optional<Bytes>& 
     clients_.erase(number);
     return;
   }
-  const bool with_job_info = wire::decode<bool>(*query).value_or(false);
-  const auto task = [this, number, with_job_info] {
-    loop_.post([this, number, with_job_info, snapshot = take_snapshot_()]() mutable {
-      reply(number, std::move(snapshot), with_job_info);
+  const auto task = [this, number, asked = wire::decode<Query>(*query).value_or(Query{})] {
+    StatusReply answer{take_snapshot_()};
+    if (asked.command) answer.result = obey_(*asked.command);
+    loop_.post([this, number, asked, answer = std::move(answer)]() mutable {
+      reply(number, std::move(answer), asked.wants_job_info);
     });
   };
   context_.loop.post([this, task] { agent_tasks_.emplace_back(task); });
 }
 
-void StatusServer::reply(std::uint64_t number, NodeSnapshot snapshot, bool with_job_info) {
+void StatusServer::reply(std::uint64_t number, StatusReply answer, bool with_job_info) {
   const auto found = clients_.find(number);
   if (found == clients_.end()) return;
-  for (LiveProcess& process : snapshot.processes) {
+  for (LiveProcess& process : answer.snapshot.processes) {
     process.stopped = stop_signature(process.pid, context_.watcher).has_value();
   }
-  StatusReply answer{std::move(snapshot)};
   if (with_job_info) {
     answer.job_info = job_info_of(context_.settings);
   } else {

@@ -18,8 +18,11 @@ namespace tocsin::agent::status {
 // only authenticates the hello and copies a snapshot, after its other work.
 class StatusServer {
  public:
-  // `take_snapshot` is called on the agent's thread.
-  StatusServer(const AgentContext& context, std::function<NodeSnapshot()> take_snapshot);
+  using CommandHandler = std::function<CommandResult(const Command&)>;
+
+  // Both functions are called on the agent's thread.
+  StatusServer(const AgentContext& context, std::function<NodeSnapshot()> take_snapshot,
+               CommandHandler obey);
 
   // Takes a connection whose first frame was not a request from a node.
   void on_unknown_frame(ByteView frame, Descriptor socket);
@@ -39,10 +42,11 @@ class StatusServer {
   // These run on the server's thread.
   void admit(Descriptor socket, Nonce hello);
   void on_message(std::uint64_t number, const std::optional<Bytes>& message);
-  void reply(std::uint64_t number, NodeSnapshot snapshot, bool with_job_info);
+  void reply(std::uint64_t number, StatusReply answer, bool with_job_info);
 
   const AgentContext& context_;
   std::function<NodeSnapshot()> take_snapshot_;
+  CommandHandler obey_;
   const StatusAuthenticator authenticator_;
   std::atomic<std::size_t> pending_clients_ = 0;
   std::vector<std::function<void()>> agent_tasks_;  // For the agent's thread.

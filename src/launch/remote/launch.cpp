@@ -55,8 +55,10 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
 }
 
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
-// `silence_max`.
-void wait_for_job(ProxySet& proxies, Duration silence_max, bool is_protected) {
+// longer than a pause.
+void wait_for_job(ProxySet& proxies, const agent::AgentSettings& job) {
+  const Duration silence_max = job.pause_tolerance + 2s;
+  const bool is_protected = job.protect.has_value();
   PipeReader input(proxies.loop(), input_as_a_pipe(),
                    [&](std::string_view text) { proxies.send_input(text, is_protected); });
   bool input_ended = false;
@@ -69,6 +71,10 @@ void wait_for_job(ProxySet& proxies, Duration silence_max, bool is_protected) {
 
     // The terminal has closed. The launcher exits, and the job keeps running.
     if (proxies.signal() == SIGHUP) std::_Exit(128 + SIGHUP);
+    if (proxies.signal() == SIGTERM && has_checkpoint_folder(job)) {
+      proxies.forget_signal();
+      proxies.send(Stop{.saves = true});
+    }
     if (proxies.signal() && !stopped) {
       stopped = Clock::now();
       if (proxies.signal() == SIGTERM)
@@ -102,7 +108,7 @@ int launch_job(const RunOptions& options, Words words) {
   const agent::status::DiscoveryServer discovery(proxies.loop(),
                                                  contact_nodes_of(proxies, job_spec));
   proxies.send(Go{});
-  wait_for_job(proxies, options.job.pause_tolerance + 2s, options.job.protect.has_value());
+  wait_for_job(proxies, options.job);
   const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   if (!outcome.job_is_over) {
     proxies.print_message(

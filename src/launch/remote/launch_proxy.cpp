@@ -53,6 +53,9 @@ class LaunchProxy {
     options_.job.rank_count = job_spec.rank_count;
     options_.job.sigterm_leaves = true;
     enter_folder(job_spec.folder, options_.working_folder);
+    if (!options_.job.protect) return;
+    options_.job.protect->folder = job_spec.checkpoint_folder;
+    if (job_spec.seconds_left) options_.job.protect->time_limit = *job_spec.seconds_left * 1s;
   }
 
   // False if the launcher cancels the job.
@@ -61,7 +64,7 @@ class LaunchProxy {
     if (is_check_only) {
       ready.check_results = run_host_checks(options_);
     } else {
-      prepare_to_run(options_);
+      prepare_to_run(options_, first_);
       // No node has written to the log yet, so every host may truncate it, even if it is shared.
       if (!options_.job.events_path.empty()) prepare_event_log(options_.job.events_path, false);
     }

@@ -37,11 +37,14 @@ struct JobSpec {
   std::uint32_t rank_count = 0;
   std::string folder;
   std::vector<std::string> environment;
-  bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
+  std::string checkpoint_folder;              // Absolute, as the launcher resolved it.
+  std::optional<std::uint32_t> seconds_left;  // Of the allocation.
+  bool is_check_only = false;                 // Set by `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment, self.is_check_only);
+                    self.environment, self.checkpoint_folder, self.seconds_left,
+                    self.is_check_only);
   }
 };
 
@@ -54,7 +57,10 @@ struct AddressTable {
 
 struct Go {};
 struct LauncherHeartbeat {};  // Lets a proxy tell a slow launcher from a dead one.
-struct Stop {};
+struct Stop {
+  bool saves = false;  // The job is first to save itself, as for SIGTERM to all its nodes.
+  static auto fields(auto& self) { return std::tie(self.saves); }
+};
 
 // Input for rank 0. Each is sent only after the previous one's StdinAck, so that a Stop never
 // queues behind input. Under --protect every host gets it, and keeps it until rank 0 moves there.

@@ -33,7 +33,11 @@ JobSpec make_job_spec(const RunOptions& options) {
           .hosts = options.hosts,
           .rank_count = options.job.rank_count,
           .folder = working_folder(),
-          .environment = variables_to_send(options)};
+          .environment = variables_to_send(options),
+          .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
+          .seconds_left = options.through_slurm && has_checkpoint_folder(options.job)
+                              ? seconds_left_in_allocation()
+                              : std::nullopt};
 }
 
 ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec)

@@ -43,6 +43,7 @@ class ProxySet {
   [[nodiscard]] const std::optional<agent::NodeExit>& outcome() const { return outcome_; }
   // The first signal received. SIGPIPE means that the reader of the launcher's output has exited.
   [[nodiscard]] std::optional<int> signal() const { return signal_; }
+  void forget_signal() { signal_.reset(); }
   [[nodiscard]] bool awaits_input() const { return awaits_input_; }
   [[nodiscard]] bool is_gone() const {
     return commands_.empty() && std::ranges::none_of(processes_, &ProxyProcess::is_running);

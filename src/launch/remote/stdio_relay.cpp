@@ -79,7 +79,8 @@ class StdioRelay {
 
  private:
   void handle(const LauncherMessage& message) {
-    if (std::holds_alternative<Stop>(message)) ::kill(child_, SIGINT);
+    if (const auto* stop = std::get_if<Stop>(&message))
+      ::kill(child_, stop->saves ? SIGTERM : SIGINT);
     const auto* input = std::get_if<StdinData>(&message);
     if (input == nullptr || !takes_input_) return;
     input_.write(input->text);

@@ -129,7 +129,7 @@ class Supervisor {
     Timer deadline(loop, [] {});
     const IoWatcher signals = agent::watch_signals(loop, [&](int number) {
       if (number == SIGCHLD) return reap(output);
-      if (!interruption_) {
+      if (!interruption_ && !(number == SIGTERM && agent::saves_on_sigterm(job_))) {
         interruption_ = number;
         deadline.start(job_.pause_tolerance + 2s);
       }

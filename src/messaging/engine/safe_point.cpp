@@ -51,7 +51,6 @@ void SafePoint::reattach(Descriptor channel) {
   engine_.agent_client().reattach(std::move(channel));
   engine_.generation_seen_ = 0;
   engine_.failures_seen_ = 0;
-  engine_.wait_policy_ = {};
   engine_.links_->reconnect();
   ++engine_.restore_count_;
   if (engine_.is_finalizing_) engine_.agent_client().send(board::Finalizing{});

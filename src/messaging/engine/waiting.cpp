@@ -64,7 +64,7 @@ void Engine::block(const std::function<bool()>& condition) {
       continue;
     }
     const Instant now = Clock::now();
-    if (!idle_since || now < *idle_since) {  // A restore may have changed the host, and the clock.
+    if (!idle_since) {
       idle_since = now;
       board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
       if (!wait_policy_.follows_failure(now)) board::wakeups::restore_slice();
@@ -81,7 +81,8 @@ void Engine::block(const std::function<bool()>& condition) {
         break;
       case WaitPolicy::Step::sleep:
         if (now - *idle_since > long_wait) {
-          note_wait(now, now - *idle_since);
+          // After a restore on another host, only the coarse clock is still the agent's too.
+          note_wait(coarse_now(), now - *idle_since);
           noted = true;
         }
         moved =

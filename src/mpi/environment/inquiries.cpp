@@ -4,9 +4,9 @@
 #include <cstdlib>
 #include <ctime>
 
+#include "base/time.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/entry/text.hpp"
-#include "mpi/environment/job_clock.hpp"
 #include "mpi/environment/process.hpp"
 
 namespace tocsin::mpi {
@@ -25,7 +25,7 @@ void get_processor_name(char* name, int& resultlen) {
       copy_text(engine().agent_client().startup_info().node_name, name, MPI_MAX_PROCESSOR_NAME);
 }
 
-double wtime() { return std::chrono::duration<double>(job_clock.now()).count(); }
+double wtime() { return std::chrono::duration<double>(Clock::now().time_since_epoch()).count(); }
 
 double wtick() {
   timespec resolution{};

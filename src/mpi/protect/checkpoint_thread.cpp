@@ -14,7 +14,6 @@
 #include "board/checkpoint_channel.hpp"
 #include "board/real_pid.hpp"
 #include "messaging/engine/safe_point.hpp"
-#include "mpi/environment/job_clock.hpp"
 #include "mpi/protect/restore.hpp"
 #include "snapshot/image/image.hpp"
 #include "transport/shared_memory/shared_region.hpp"
@@ -77,7 +76,6 @@ class Checkpoint {
         ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
     if (order.kind != Kind::save) return {};
 
-    const JobClock::Reading clock = job_clock.read();
     const image::Saved saved = image::save(file_.get(), {descriptors_, omitted_, as_private_});
     switch (saved.kind) {
       case image::Saved::Kind::written:
@@ -90,7 +88,6 @@ class Checkpoint {
       case image::Saved::Kind::restored:
         break;
     }
-    job_clock.resume_from(clock);
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
     ask({Kind::restored, order.number});

@@ -37,7 +37,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                   inputs_.on_changed_by_job(path);
                   outputs_.on_change(journal, path);
                 }),
-      tracer_(recorder_,
+      tracer_(recorder_, settings.drops_sigterm,
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,

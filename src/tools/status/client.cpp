@@ -80,7 +80,7 @@ StatusClient::StatusClient(Bytes key, const std::vector<agent::SocketAddress>& c
 Reachability StatusClient::ask_for_job_info(
     const std::vector<agent::SocketAddress>& contact_nodes) {
   std::vector<Response> responses =
-      poll_nodes(contact_nodes, key_, StatusQuery::job_info, timeout_);
+      poll_nodes(contact_nodes, key_, {.wants_job_info = true}, timeout_);
   const auto best = std::ranges::max_element(responses, {}, &Response::reachability);
   if (best == responses.end()) return Reachability::silent;
   if (!best->reply) return best->reachability;
@@ -119,8 +119,7 @@ bool StatusClient::listens_on(std::uint16_t port) const {
 
 JobPoll StatusClient::poll() const {
   const std::vector<std::size_t> nodes = nodes_not_evicted();
-  std::vector<Response> responses =
-      poll_nodes(addresses_of(nodes), key_, StatusQuery::snapshot, timeout_);
+  std::vector<Response> responses = poll_nodes(addresses_of(nodes), key_, {}, timeout_);
   JobPoll poll{*first_->job_info, first_->snapshot, std::vector<Response>(addresses_.size())};
   for (std::size_t index = 0; index < nodes.size(); ++index) {
     const std::optional<StatusReply>& reply = responses[index].reply;
@@ -130,6 +129,13 @@ JobPoll StatusClient::poll() const {
         wrong_job ? Response{Reachability::rejected} : std::move(responses[index]);
   }
   return poll;
+}
+
+std::optional<agent::status::CommandResult> StatusClient::order(
+    const agent::status::Command& command) const {
+  const std::array address{addresses_[index_of(first_->snapshot.node)]};
+  const Response response = poll_nodes(address, key_, {.command = command}, timeout_).front();
+  return response.reply ? std::optional(response.reply->result) : std::nullopt;
 }
 
 std::string StatusClient::job_id() const { return in_hex(first_->snapshot.job); }

@@ -26,6 +26,12 @@ class StatusClient {
   // Call this before each poll after the first. Returns the best reachability of any node.
   [[nodiscard]] Reachability renew() { return ask_for_job_info(addresses_of(nodes_not_evicted())); }
 
+  // Sends a command to the node that answered last. Empty if it does not answer again.
+  [[nodiscard]] std::optional<agent::status::CommandResult> order(
+      const agent::status::Command& command) const;
+  // That node's reply.
+  [[nodiscard]] const StatusReply& latest() const { return *first_; }
+
   [[nodiscard]] bool listens_on(std::uint16_t port) const;
   [[nodiscard]] std::string job_id() const;
   // One line that tells this job from others.

@@ -22,7 +22,7 @@ class NodeQuery {
  public:
   // `on_end` destroys this object.
   NodeQuery(EventLoop& loop, const agent::SocketAddress& address,
-            const StatusAuthenticator& authenticator, StatusQuery query, Duration timeout,
+            const StatusAuthenticator& authenticator, const Query& query, Duration timeout,
             std::function<void(Response)> on_end)
       : loop_(loop),
         authenticator_(authenticator),
@@ -48,8 +48,8 @@ class NodeQuery {
     if (!std::exchange(has_asked_, true)) {
       session_.challenge =
           wire::decode<agent::status::Nonce>(*message).value_or(session_.challenge);
-      stream_->send(authenticator_.seal(StatusAuthenticator::Step::query, session_,
-                                        wire::encode(query_ == StatusQuery::job_info)));
+      stream_->send(
+          authenticator_.seal(StatusAuthenticator::Step::query, session_, wire::encode(query_)));
       return;
     }
     const auto content = authenticator_.open(StatusAuthenticator::Step::reply, session_, *message);
@@ -65,7 +65,7 @@ class NodeQuery {
 
   EventLoop& loop_;
   const StatusAuthenticator& authenticator_;
-  StatusQuery query_;
+  const Query& query_;
   std::function<void(Response)> on_end_;
   StatusAuthenticator::Session session_{.hello = StatusAuthenticator::draw_nonce()};
   bool has_asked_ = false;
@@ -77,7 +77,7 @@ class NodeQuery {
 }  // namespace
 
 std::vector<Response> poll_nodes(std::span<const agent::SocketAddress> addresses, ByteView key,
-                                 StatusQuery query, Duration timeout) {
+                                 const Query& query, Duration timeout) {
   const StatusAuthenticator authenticator(key);
   const std::size_t widest = agent::descriptor_limit() / descriptors_per_query;
   std::vector<Response> responses(addresses.size());
@@ -85,7 +85,7 @@ std::vector<Response> poll_nodes(std::span<const agent::SocketAddress> addresses
 
   EventLoop loop;
   std::map<std::size_t, NodeQuery> queries;
-  std::size_t width = query == StatusQuery::job_info ? 1 : widest;
+  std::size_t width = query.wants_job_info ? 1 : widest;
   Timer widening(loop, [&] { width = std::min(width * 4, widest); });
 
   for (std::size_t next = 0; next < addresses.size() || !queries.empty();) {
@@ -99,7 +99,7 @@ std::vector<Response> poll_nodes(std::span<const agent::SocketAddress> addresses
     }
     if (!widening.running()) widening.start(widening_interval);
     loop.run_once();
-    if (any_answer && query == StatusQuery::job_info) break;
+    if (any_answer && query.wants_job_info) break;
   }
   return responses;
 }

@@ -14,6 +14,7 @@ using agent::status::JobInfo;
 using agent::status::LongWait;
 using agent::status::NodeEndpoint;
 using agent::status::NodeSnapshot;
+using agent::status::Query;
 using agent::status::StatusReply;
 
 // How far a query to a node got.
@@ -30,13 +31,9 @@ struct Response {
   std::optional<StatusReply> reply;
 };
 
-enum class StatusQuery : std::uint8_t {
-  job_info,  // One reply is enough. More and more nodes are asked until one answers.
-  snapshot,  // Of every node, all at once.
-};
-
-// Returns a response for each address, in order. `timeout` is for each node.
+// Returns a response for each address, in order. `timeout` is for each node. If the query wants the
+// job's info one reply is enough, and more and more nodes are asked until one answers.
 [[nodiscard]] std::vector<Response> poll_nodes(std::span<const agent::SocketAddress> addresses,
-                                               ByteView key, StatusQuery query, Duration timeout);
+                                               ByteView key, const Query& query, Duration timeout);
 
 }  // namespace tocsin::tools::status

@@ -144,16 +144,24 @@ bool Tracer::complete_call(pid_t thread, bool failed) {
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
 // such as epoll_wait, which never restart by themselves.
 void Tracer::on_signal(pid_t thread, int signal) {
-  image::on_signal_stop(thread, signal);
+  const bool is_dropped = signal == SIGTERM && drops_sigterm_ && is_from_outside(thread);
+  image::on_signal_stop(thread, is_dropped ? 0 : signal);
   std::optional<user_regs_struct> registers = registers_of(thread);
   attempt(thread, [&] {
     if (registers && static_cast<long>(registers->orig_rax) >= 0 &&
-        static_cast<long>(registers->rax) == -EINTR && is_ignored(thread, signal)) {
+        static_cast<long>(registers->rax) == -EINTR && (is_dropped || is_ignored(thread, signal))) {
       registers->rax = restart_unless_handled;
       ::ptrace(PTRACE_SETREGS, thread, nullptr, &*registers);
     }
-    resume(thread, signal);
+    resume(thread, is_dropped ? 0 : signal);
   });
+}
+
+// Of the signal that `thread` is stopped for.
+bool Tracer::is_from_outside(pid_t thread) const {
+  siginfo_t info{};
+  return ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) == 0 && info.si_code == SI_USER &&
+         !processes_.contains(info.si_pid);
 }
 
 // A new thread or process also begins with this kind of stop.

@@ -24,8 +24,9 @@ class Tracer {
     std::function<void(const std::string& path)> on_opened;
   };
 
-  Tracer(Recorder& recorder, Handlers handlers)
-      : recorder_(recorder), handlers_(std::move(handlers)) {}
+  // `drops_sigterm` shields the processes from a SIGTERM that none of them has sent.
+  Tracer(Recorder& recorder, bool drops_sigterm, Handlers handlers)
+      : recorder_(recorder), drops_sigterm_(drops_sigterm), handlers_(std::move(handlers)) {}
 
   // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
   void attach(pid_t child);
@@ -42,6 +43,7 @@ class Tracer {
   void on_trap(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int signal);
+  [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, bool failed);
@@ -49,6 +51,7 @@ class Tracer {
   bool attempt(pid_t thread, const std::function<void()>& action) const;
 
   Recorder& recorder_;
+  bool drops_sigterm_;
   Handlers handlers_;
   std::set<pid_t> processes_;
   Companions companions_;

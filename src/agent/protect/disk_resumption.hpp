@@ -1,0 +1,47 @@
+#pragma once
+
+#include <functional>
+
+#include "agent/protect/host_vote.hpp"
+#include "agent/protect/image_store.hpp"
+#include "agent/protect/stamps.hpp"
+
+namespace tocsin::agent {
+
+// Finds what a job with --checkpoint-dir begins from: the newest version on any host's disk, and a
+// number for this run above all earlier ones. Hosts may have folders of their own, so they agree.
+class DiskResumption {
+ public:
+  struct Outcome {
+    store::Version version;  // Empty if there is none.
+    std::uint64_t run = 0;
+    std::string error;
+  };
+  static constexpr AgreementKey key{checkpoint_group(0), AgreementSeries::library};
+
+  DiskResumption(const AgentContext& context, ImageStore& store,
+                 std::function<void(const Outcome&)> done)
+      : done_(std::move(done)) {
+    const ProtectSettings& settings = *context.settings.protect;
+    store.load(settings.folder, lifetime_,
+               [&](const store::Version& version, const std::string& error) {
+                 outcome_ = {version, run_of(version.stamp) + 1, error};
+                 vote_as_host(context, key, {.notes = {wire::encode(settings.run)}});
+               });
+  }
+
+  void on_decided(const Decision& decision) {
+    for (const Bytes& note : decision.notes) {
+      outcome_.run =
+          std::max<std::uint64_t>(outcome_.run, wire::decode<std::uint16_t>(note).value_or(0));
+    }
+    done_(outcome_);
+  }
+
+ private:
+  std::function<void(const Outcome&)> done_;
+  Outcome outcome_;
+  Lifetime lifetime_;
+};
+
+}  // namespace tocsin::agent

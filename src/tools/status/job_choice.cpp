@@ -1,0 +1,58 @@
+#include "tools/status/job_choice.hpp"
+
+#include <sodium.h>
+
+#include "agent/limits.hpp"
+#include "agent/status/authenticator.hpp"
+#include "launch/addresses.hpp"
+#include "launch/files.hpp"
+#include "launch/hosts.hpp"
+
+namespace tocsin::tools::status {
+
+std::vector<launch::Flag> with_flags_for(JobChoice& choice, std::vector<launch::Flag> flags) {
+  // clang-format off
+  flags.insert(flags.end(), {
+    {{"--job"}, {"ID"}, "Which of your jobs on this machine; the first few digits will do",
+     launch::text_into(choice.job)},
+    {{"--key-file"}, {"FILE"}, "The job's key, to ask over the network",
+     launch::text_into(choice.key_path)},
+    {{"--hosts", "--host", "-H"}, {"LIST"}, "Some or all of the job's machines (this one)",
+     [&](launch::Words values) { choice.hosts = launch::parse_hosts(values[0]); }},
+    {{"--hostfile", "-f"}, {"FILE"}, "The same, from a file",
+     [&](launch::Words values) { choice.hosts = launch::read_host_file(values[0]); }},
+    {{"--port"}, {"PORT"}, "The job's port (7470)", launch::number_into(choice.port, 1, 65535)},
+    {{"--timeout"}, {"TIME"}, "How long a node has to answer (2s)",
+     launch::duration_into(choice.timeout)},
+  });
+  // clang-format on
+  return flags;
+}
+
+StatusClient find_job(const JobChoice& choice) {
+  if (sodium_init() < 0) throw Error("cannot start libsodium");
+  agent::raise_descriptor_limit();
+  if (choice.key_path.empty()) {
+    if (!choice.hosts.empty()) {
+      throw Error("--hosts needs the job's --key-file\n  On one of its nodes, neither is needed.");
+    }
+    return find_job_here({choice.job, choice.port}, choice.timeout);
+  }
+  const Bytes key = agent::status::status_key(launch::read_key_file(choice.key_path));
+  std::vector<agent::SocketAddress> contact_nodes;
+  std::vector<std::string> hosts = choice.hosts;
+  if (hosts.empty()) {
+    try {
+      return find_job_here({choice.job, choice.port, key}, choice.timeout);
+    } catch (const NoJobHere&) {
+      hosts = {"127.0.0.1"};  // The job may belong to another user, who has shared the key.
+    }
+  }
+  for (const auto& node :
+       launch::locate_nodes(hosts, 1, choice.port.value_or(launch::default_first_port))) {
+    contact_nodes.push_back(node.address);
+  }
+  return {key, contact_nodes, choice.timeout};
+}
+
+}  // namespace tocsin::tools::status

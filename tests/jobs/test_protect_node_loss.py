@@ -1,0 +1,74 @@
+"""`mpiexec --protect` through the loss of whole nodes."""
+
+import pytest
+from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files,
+                        finish, generation, kill_after_checkpoints, kill_nodes, kill_rank, needs_images)
+
+pytestmark = needs_images
+
+
+def await_hosts(job, wanted):
+    """Waits for the event log to show these hosts for the ranks, in the newest generation."""
+    def hosts():
+        newest = str(generation(job))
+        starts = [event for event in job.events("start") if event["process"].split(".")[1] == newest]
+        return [event["node"] for event in sorted(starts, key=lambda event: event["rank"])]
+
+    job.wait_until(lambda: hosts() == wanted, f"the ranks to run on {wanted}")
+
+
+@pytest.mark.usefixtures("either_loss")
+def test_a_lost_nodes_ranks_go_to_a_spare_and_then_share_a_host(job):
+    job.start(ORDINARY, "files", ranks=8, nodes=5, flags=[*PROTECT, "--spare-nodes", 1])
+    confirmed = await_checkpoint(job)
+    assert kill_nodes(job, 0)["version"] >= confirmed
+    confirmed = await_checkpoint(job)
+    await_hosts(job, [4, 4, 1, 1, 2, 2, 3, 3])
+    assert kill_nodes(job, 2)["version"] >= confirmed
+    await_checkpoint(job)
+    await_hosts(job, [4, 4, 1, 1, 1, 1, 3, 3])
+    kill_after_checkpoints(job, [4])
+    check_files(job, 8, finish(job, 8))
+
+
+def test_two_nodes_may_be_lost_at_once(job):
+    job.start(ORDINARY, "files", ranks=6, nodes=6, flags=PROTECT)
+    confirmed = await_checkpoint(job)
+    assert kill_nodes(job, 0, 3)["version"] >= confirmed
+    check_files(job, 6, finish(job, 6))
+
+
+def test_a_node_may_be_lost_in_the_midst_of_a_rollback(job):
+    job.start(ORDINARY, "files", ranks=8, nodes=4, flags=PROTECT)
+    confirmed = await_checkpoint(job)
+    kill_rank(job, 7)
+    assert kill_nodes(job, 1)["version"] >= confirmed
+    check_files(job, 8, finish(job, 8))
+
+
+def test_ranks_move_off_a_live_node_on_which_they_keep_dying(job):
+    job.start(ORDINARY, "files", ranks=6, nodes=4, flags=[*PROTECT, "--spare-nodes", 1])
+    kill_after_checkpoints(job, [2, 3, 2])
+    await_hosts(job, [0, 0, 3, 3, 2, 2])
+    check_files(job, 6, finish(job, 6))
+
+
+def test_a_lost_spare_costs_no_checkpoint(job):
+    job.start(ORDINARY, "messages", ranks=4, nodes=3, flags=[*PROTECT, "--spare-nodes", 1])
+    await_checkpoint(job)
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("eviction"), "the eviction")
+    kill_after_checkpoints(job, [1, 2])
+    finish(job, 4)
+
+
+def test_a_frozen_node_that_wakes_after_its_eviction_changes_no_file(job):
+    """Were it frozen in the midst of a call by path, promise 19 would let the job end instead."""
+    job.start(ORDINARY, "open_files", ranks=6, nodes=3, flags=[*PROTECT, "--stall-timeout", "4s"])
+    job.wait_for_output("^opened", count=6)
+    await_fresh_checkpoint(job)
+    await_rollback(job, lambda: job.freeze_nodes(1))
+    await_checkpoint(job)
+    job.thaw_nodes(1)
+    job.wait_for_output("node 1 .* evicted")
+    check_files(job, 6, finish(job, 6))
