@@ -71,11 +71,11 @@ class Job:
         self.make_key("key")
         return self
 
-    def start_node(self, node, flags=(), **options):
-        """Runs the planned command with --node-index. `flags` override the planned ones."""
+    def start_node(self, node, flags=(), prefix=(), **options):
+        """Runs the planned command with --node-index. `flags` override the planned ones; `prefix` runs mpiexec."""
         network, common, command = self._plan
         launcher = self.launch(
-            *(network.enter(node) if network else []), tool("mpiexec"), "--node-index", node,
+            *(network.enter(node) if network else []), *prefix, tool("mpiexec"), "--node-index", node,
             "--key-file", "key", "--events", "events.jsonl", *common, *flags, *command, **options)
         self._supervisors[node] = launcher.pid
         return launcher

@@ -7,8 +7,8 @@ import signal
 import operations
 import pytest
 from harness import processes
+from harness.shared_folder import Mount
 from nodes import Cluster, Node, Refused, tree, wait_until
-from shared_folder import Mount
 
 
 @pytest.fixture
@@ -21,7 +21,7 @@ def server(tmp_path):
 def cluster(server, folder):
     with contextlib.ExitStack() as stack:
         mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
-        nodes = [stack.enter_context(contextlib.closing(Node(folder, host, enter=mount.enter)))
+        nodes = [stack.enter_context(contextlib.closing(Node(folder, host, enter=mount.enter(folder))))
                  for host, mount in enumerate(mounts)]
         for node, mount in zip(nodes, mounts):
             node.mount = mount

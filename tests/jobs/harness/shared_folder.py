@@ -1,0 +1,40 @@
+"""A folder that each node has mounted for itself, in a mount namespace of its own, at the same path."""
+
+import contextlib
+import importlib.util
+import os
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import pytest
+
+from . import processes
+from .job import HANG_LIMIT
+
+
+class Mount(contextlib.AbstractContextManager):
+    """See cached_folder.py."""
+
+    def __init__(self, server, folder):
+        if os.geteuid() != 0 or not importlib.util.find_spec("fusepy"):
+            pytest.skip("mounting needs root and fusepy")
+        self._process = subprocess.Popen(
+            ["unshare", "--mount", sys.executable, "-IB", Path(__file__).with_name("cached_folder.py"), server, folder])
+        pid = self._process.pid
+        deadline = time.monotonic() + HANG_LIMIT
+        while f" {folder} " not in processes.read(pid, "mountinfo"):
+            if self._process.poll() is not None:
+                pytest.skip("FUSE cannot be mounted here")
+            assert time.monotonic() < deadline, "the folder was not mounted"
+            time.sleep(0.01)
+        self.view = Path(f"/proc/{pid}/root{folder}")
+
+    def enter(self, working_folder):
+        """What starts a command that is to see this mount."""
+        return ["nsenter", "--mount", "--target", self._process.pid, "env", "--chdir", working_folder]
+
+    def __exit__(self, *_):
+        self._process.kill()
+        self._process.wait()
