@@ -2,8 +2,8 @@
 //
 //   file_operations [STEPS]
 //
-// Without STEPS it runs until the file `stop` exists. Every result, and all that it reads back, goes
-// into a checksum, so a run through faults can be compared with one that had none.
+// Without STEPS it runs until the file `stop` exists. Every result, and all that it reads back,
+// goes into a checksum, so a run through faults can be compared with one that had none.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/file.h>

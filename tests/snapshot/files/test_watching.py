@@ -141,8 +141,8 @@ def test_a_program_does_not_see_the_journal(new_cluster, folder, buffer_size):
 
 
 def test_ignored_files_stay_as_they_are(new_cluster, folder):
-    (folder / "logs").mkdir()
     cluster = new_cluster(ignored=["logs/"])
+    (folder / "logs").mkdir()
     (folder / "data").write_text("old")
     cluster[0].shell("echo kept > logs/run; echo undone > logs-not; echo moved > logs/new; mv logs/new result;"
                      "mv data logs; echo more >> logs/data")

@@ -18,6 +18,16 @@ bool is_kernel_interface(const std::string& path) {
          (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
 }
 
+// Absolute, with no link in the part that exists, and no slash at its end.
+std::string resolve(const std::string& path) {
+  std::error_code error;
+  const std::filesystem::path absolute = std::filesystem::absolute(path, error);
+  std::string resolved = std::filesystem::weakly_canonical(absolute, error);
+  if (error) resolved = absolute.lexically_normal();
+  if (resolved.size() > 1 && resolved.ends_with('/')) resolved.pop_back();
+  return resolved;
+}
+
 // The rest of a path that starts with /proc/TID/root.
 std::optional<std::string> path_behind_root(const std::string& path) {
   constexpr std::string_view proc = "/proc/";
@@ -36,12 +46,7 @@ Journals::Journals(const Settings& settings)
       hidden_name_(journal_name(settings.job)),
       durable_(settings.durable),
       home_(&open_home(settings)) {
-  for (const std::string& path : settings.ignored) {
-    std::error_code unresolved;
-    const std::filesystem::path resolved = std::filesystem::weakly_canonical(path, unresolved);
-    ignored_.push_back(unresolved ? path : resolved.string());
-    if (ignored_.back().size() > 1 && ignored_.back().ends_with('/')) ignored_.back().pop_back();
-  }
+  std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
   if (const auto status = cached_status_of(home_->folder())) by_device_[status->id.device] = home_;
 }
 

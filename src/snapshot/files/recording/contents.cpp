@@ -122,6 +122,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
 
   File& state = files_.try_emplace(id, File{.first_size = status.stamp.size}).first->second;
   state.journal = target->journal;
+  state.path = target->path;
   state.handle = std::move(target->handle);
   state.last_stamp = status.stamp;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};

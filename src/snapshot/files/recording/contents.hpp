@@ -35,6 +35,8 @@ class Contents {
   void identify(const std::string& file);
   void on_created(const std::string& file);
 
+  // A name of a file that `before_write` has given, for a message.
+  [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
   [[nodiscard]] bool is_new(FileId id) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
@@ -52,6 +54,7 @@ class Contents {
 
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;
+    std::string path;  // At its start.
     Stamp last_stamp;  // As this node's last write left the file.
     TimeRange times;
     Instant last_write;

@@ -5,15 +5,14 @@
 
 #include <algorithm>
 
-#include "snapshot/files/file_system.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 
 namespace tocsin::snapshot::files {
 
-void Companions::on_write(pid_t thread, const std::string& file) {
+void Companions::on_write(pid_t thread, const std::string& path) {
   Write& write = last_writes_[thread];
   write.time = ++time_;
-  write.file = file;
+  write.path = path;
 }
 
 void Companions::on_gone(pid_t thread) {
@@ -32,7 +31,7 @@ std::string Companions::find(std::span<const pid_t> ranks) const {
     return fmt::format(
         "the process `{}` writes {} while the ranks run, and a rollback could not take it back\n"
         "  Redirect the program's output straight to that file, or name it with --protect-ignore.",
-        proc_field(thread, "status", "Name"), read_link(write.file).value_or("a file"));
+        proc_field(thread, "status", "Name"), write.path);
   }
   return "";
 }

@@ -15,8 +15,7 @@ namespace tocsin::snapshot::files {
 class Companions {
  public:
   void on_executed(pid_t process) { executions_[process] = ++time_; }
-  // `file` is as in changes.hpp.
-  void on_write(pid_t thread, const std::string& file);
+  void on_write(pid_t thread, const std::string& path);
   void on_gone(pid_t thread);
 
   // Says which process stands in the way of a checkpoint of `ranks`. Empty if none does.
@@ -25,7 +24,7 @@ class Companions {
  private:
   struct Write {
     std::uint64_t time = 0;
-    std::string file;
+    std::string path;
   };
 
   std::uint64_t time_ = 0;

@@ -115,8 +115,9 @@ void Tracer::on_trap(pid_t thread) {
       handlers_.on_opened(open->file);
     }
     if (call.is_empty()) return resume(thread);
-    if (const auto* write = std::get_if<change::Write>(&*change))
-      companions_.on_write(thread, write->file);
+    if (std::holds_alternative<change::Write>(*change)) {
+      companions_.on_write(thread, recorder_.contents().path_of(*call.written));
+    }
     calls_.emplace(thread, std::move(call));
     resume_until_return(thread);
   });
