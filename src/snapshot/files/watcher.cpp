@@ -60,9 +60,7 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   }
 
   enlisting_pipe_ = std::move(pipe.writing);
-  enlistment_ = {.tracer = pid,
-                 .pipe = enlisting_pipe_.get(),
-                 .filter = stops_at_every_call() ? nullptr : &seccomp_filter()};
+  enlistment_ = {.tracer = pid, .pipe = enlisting_pipe_.get(), .filter = &seccomp_filter()};
   channel_.emplace(std::move(ours));
   channel_watch_ = IoWatcher(loop, channel_->descriptor(), EPOLLIN, [this](std::uint32_t) {
     flush();

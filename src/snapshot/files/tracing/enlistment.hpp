@@ -39,7 +39,6 @@ TOCSIN_FREESTANDING inline bool enlist(const Enlistment& enlistment) {
   do {
     result = raw_system_call(SYS_rt_sigtimedwait, pointer_argument(&answers), 0, 0, sizeof answers);
   } while (result == -EINTR);
-  if (enlistment.filter == nullptr) return result == Enlistment::accepted_signal;
   // Without SPEC_ALLOW, older kernels slow a filtered process down, against speculation attacks.
   return result == Enlistment::accepted_signal &&
          raw_system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1) == 0 &&

@@ -71,11 +71,6 @@ Code compile() {
 
 }  // namespace
 
-bool stops_at_every_call() {
-  static const char* const way = std::getenv("TOCSIN_WATCH");
-  return way != nullptr && std::string_view(way) == "every-call";
-}
-
 const sock_fprog& seccomp_filter() {
   static Code code = compile();
   static const sock_fprog filter{static_cast<unsigned short>(code.size()), code.data()};

@@ -12,8 +12,4 @@ inline constexpr std::uint16_t foreign_call = 1;
 // The seccomp filter that stops a thread at each of the `watched_calls`, for its tracer.
 [[nodiscard]] const sock_fprog& seccomp_filter();
 
-// With TOCSIN_WATCH=every-call there is no filter: the tracer stops at each call, and chooses by
-// itself. That needs no seccomp, and so no PR_SET_NO_NEW_PRIVS.
-[[nodiscard]] bool stops_at_every_call();
-
 }  // namespace tocsin::snapshot::files

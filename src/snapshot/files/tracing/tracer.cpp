@@ -1,7 +1,5 @@
 #include "snapshot/files/tracing/tracer.hpp"
 
-#include <linux/fs.h>
-#include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/user.h>
 #include <sys/wait.h>
@@ -25,9 +23,7 @@ constexpr int stops_per_poll = 64;
 constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
 
 // These fail only if the thread has been killed, which `poll` then learns.
-void resume(pid_t thread, long signal = 0) {
-  ::ptrace(stops_at_every_call() ? PTRACE_SYSCALL : PTRACE_CONT, thread, nullptr, signal);
-}
+void resume(pid_t thread, long signal = 0) { ::ptrace(PTRACE_CONT, thread, nullptr, signal); }
 
 void resume_until_return(pid_t thread) { ::ptrace(PTRACE_SYSCALL, thread, nullptr, nullptr); }
 
@@ -41,15 +37,6 @@ std::optional<unsigned long> event_data_of(pid_t thread) {
   unsigned long data = 0;
   if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
   return data;
-}
-
-// What the filter would have decided.
-bool applies(WatchedCall::When when, const user_regs_struct& registers) {
-  using enum WatchedCall::When;
-  if (when == mapping_is_shared)
-    return (registers.r10 & (MAP_SHARED | MAP_ANONYMOUS)) == MAP_SHARED;
-  if (when == file_is_cloned) return registers.rsi == FICLONE || registers.rsi == FICLONERANGE;
-  return true;
 }
 
 bool is_ignored(pid_t thread, int signal) {
@@ -104,7 +91,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 }
 
 void Tracer::on_trap(pid_t thread) {
-  const std::optional<unsigned long> data = stops_at_every_call() ? 0 : event_data_of(thread);
+  const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers) return;
@@ -115,7 +102,7 @@ void Tracer::on_trap(pid_t thread) {
     const auto watched =
         std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
     // The process may have added a filter of its own.
-    if (watched == calls.end() || !applies(watched->when, r)) return resume(thread);
+    if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) return resume_until_return(thread);
 
     const std::optional<change::Change> change =
@@ -138,10 +125,6 @@ void Tracer::on_trap(pid_t thread) {
 
 void Tracer::on_call_returned(pid_t thread) {
   const std::optional<user_regs_struct> registers = registers_of(thread);
-  // At the start of a call, the kernel has put this in the place of its result.
-  if (stops_at_every_call() && registers && static_cast<long>(registers->rax) == -ENOSYS &&
-      !calls_.contains(thread))
-    return on_trap(thread);
   if (registers && registers->orig_rax == SYS_getdents64 &&
       !attempt(thread, [&] { hide_journals(thread, *registers); })) {
     return;
@@ -185,7 +168,7 @@ bool Tracer::is_from_outside(pid_t thread) const {
 // A new thread or process also begins with this kind of stop.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   if (stopped) image::on_signal_stop(thread, 0);
-  stopped ? void(::ptrace(PTRACE_LISTEN, thread, nullptr, nullptr)) : resume(thread);
+  ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
     processes_.insert(thread);
