@@ -50,6 +50,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [communicator-creation](communicator-creation.md) | Creating a communicator while its members fail |
 | [api-table](api-table.md) | Generating the MPI entry points from one table |
 | [fortran](fortran.md) | Three Fortran interfaces over the same functions |
+| [open-mpi](open-mpi.md) | Running binaries that were built for Open MPI |
 | [file-io](file-io.md) | How collective file access and the shared pointer work, and why not as in ROMIO |
 
 ## Recovery

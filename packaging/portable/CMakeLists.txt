@@ -42,6 +42,10 @@ function(tocsin_relink target)
   # This machine's libgcc_s needs this machine's glibc, but it is the host's that will be loaded.
   target_link_options(${twin} PRIVATE -L${stubs} -static-libstdc++ LINKER:--as-needed
                                       LINKER:--no-undefined LINKER:--allow-shlib-undefined)
+  if(target STREQUAL open_mpi)
+    set_target_properties(${twin} PROPERTIES PREFIX "" SUFFIX .so.40)
+    set(target libmpi)
+  endif()
   set_target_properties(${twin} PROPERTIES
                         OUTPUT_NAME ${target} LINKER_LANGUAGE CXX
                         RUNTIME_OUTPUT_DIRECTORY ${relinked}/bin LIBRARY_OUTPUT_DIRECTORY ${relinked}/lib
@@ -54,6 +58,6 @@ function(tocsin_relink target)
   endif()
 endfunction()
 
-foreach(target IN ITEMS mpi mpifort tocsin tocsin-audit flood)
+foreach(target IN ITEMS mpi mpifort open_mpi tocsin tocsin-audit flood)
   tocsin_relink(${target})
 endforeach()

@@ -56,5 +56,6 @@ def violations(prefix):
         for symbol in dynamic_symbols(path):
             if symbol.version.partition("_")[0] in NEWEST and not is_within_floor(symbol.version):
                 yield f"{name} needs {symbol.name}@{symbol.version}"
-            if symbol.is_defined and symbol.name.startswith(("_Z", "__cxa_", "__gxx_")):
+            # The namespace MPI is part of Open MPI's binary interface, and no part of the C++ run-time.
+            if symbol.is_defined and re.match("_Z(?!N3MPI)|__cxa_|__gxx_", symbol.name):
                 yield f"{name} exports {symbol.name}"

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "fortran/strings.hpp"
+
 // Aligned as strictly as any compiler aligns a common block, or the linker would warn.
 alignas(64) SentinelsOne mpipriv1_;
 alignas(64) SentinelsTwo mpipriv2_;
@@ -30,6 +32,16 @@ namespace {
 }
 
 }  // namespace
+
+Arguments::Arguments(const char* strings, std::size_t length) {
+  for (; strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
+    std::string argument = trimmed(strings, length);
+    if (argument.empty()) break;
+    strings_.push_back(std::move(argument));
+  }
+  for (std::string& argument : strings_) pointers_.push_back(argument.data());
+  pointers_.push_back(nullptr);
+}
 
 int* to_array(int* array) {
   if (array == &mpifcmb5_ || array == &mpich_unweighted) return MPI_UNWEIGHTED;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <cstring>
 
-#include "fortran/arguments.hpp"
-
 namespace tocsin::fortran {
 
 std::string without_padding(const char* text, std::size_t length) {
@@ -26,16 +24,6 @@ OutputString::OutputString(char* text, std::size_t length, int room)
 OutputString::~OutputString() {
   const std::size_t used = strnlen(buffer_.data(), target_.size());
   std::fill(std::copy_n(buffer_.begin(), used, target_.begin()), target_.end(), ' ');
-}
-
-Arguments::Arguments(const char* strings, std::size_t length) {
-  for (; strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
-    std::string argument = trimmed(strings, length);
-    if (argument.empty()) break;
-    strings_.push_back(std::move(argument));
-  }
-  for (std::string& argument : strings_) pointers_.push_back(argument.data());
-  pointers_.push_back(nullptr);
 }
 
 }  // namespace tocsin::fortran

@@ -14,7 +14,7 @@
 
 namespace scenario {
 
-inline constexpr MPI_Comm world = MPI_COMM_WORLD;
+inline const MPI_Comm world = MPI_COMM_WORLD;
 inline constexpr int mebibyte = 1 << 20;
 
 inline int next_rank() { return (world_rank + 1) % world_size; }

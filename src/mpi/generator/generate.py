@@ -8,6 +8,8 @@ import entry_points
 import fortran_entry_points
 import fortran_interfaces
 import mpich_f08
+import open_mpi_calls
+import open_mpi_values
 import support_page
 import table
 
@@ -42,6 +44,14 @@ def main(source_root, build_root):
     for suffix, f08 in (("", False), ("_f08", True)):
         write(generated / f"constants{suffix}.inc", fortran_interfaces.constants_text(constants, f08))
         write(generated / f"interfaces{suffix}.inc", fortran_interfaces.interfaces_text(chapters, f08))
+
+    families = open_mpi_values.read_families(api)
+    generated = build_root / "generated/open_mpi"
+    write(generated / "families.hpp", open_mpi_values.header(families))
+    write(generated / "objects.cpp", open_mpi_values.objects(families))
+    write(generated / "core.hpp", open_mpi_calls.core_header(chapters))
+    write(generated / "c_calls.cpp", open_mpi_calls.c_source(chapters, families))
+    write(generated / "fortran_calls.cpp", open_mpi_calls.fortran_source(chapters, families))
 
 
 if __name__ == "__main__":

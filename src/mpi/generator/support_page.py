@@ -18,6 +18,12 @@ and the linker names the call.
 - The tool interface (`MPI_T_*`), and what came with MPI 4: sessions, large counts, partitioned and
   persistent collective operations
 
+## Binaries that were built for Open MPI
+
+`mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below in C, in `mpif.h` and in `use mpi`,
+but for `MPI_Comm_spawn`, `MPI_Grequest_start` and `MPI_Type_get_contents` in Fortran. Open MPI's `mpi_f08`, the C++ bindings of MPI 2
+and `tocsin/recovery.h` are not there. A binary that has Open MPI's folder in `DT_RPATH` (not `DT_RUNPATH`) loads Open MPI instead.
+
 ## Files
 
 Every rank needs the file at the same path, on a file system with POSIX's rules. Atomic mode and the shared

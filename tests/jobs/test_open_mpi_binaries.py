@@ -1,0 +1,70 @@
+"""Programs that were built for Open MPI, as they are."""
+
+import re
+import shutil
+import subprocess
+
+import pytest
+from harness import BUILD, SANITIZED
+from harness.job import ROOT
+
+PROGRAMS = ROOT / "tests" / "programs"
+LAMMPS_INPUT = """
+lattice fcc 0.8442
+region box block 0 6 0 6 0 6
+create_box 1 box
+create_atoms 1 box
+mass 1 1.0
+velocity all create 1.44 87287 loop geom
+pair_style lj/cut 2.5
+pair_coeff 1 1 1.0 1.0
+fix 1 all nve
+run 50
+print "energy=$(etotal:%.8f)"
+"""
+
+pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.openmpi"), reason="needs Open MPI, and no sanitizer")
+
+
+def open_mpis_headers():
+    return subprocess.run(["mpicc.openmpi", "--showme:compile"], stdout=subprocess.PIPE, text=True, check=True).stdout.split()
+
+
+def test_each_constant_is_converted_from_open_mpis_value(job):
+    table = (ROOT / "src/mpi/api/open_mpi.table").read_text()
+    numbers = dict(re.findall(r"^\w+ +(MPI_\w+) +(-?\d+)$", table, re.MULTILINE))
+    ours = re.findall(r"^(MPI_\w+) +(?:int|error) +(-?\d\w*)", (ROOT / "src/mpi/api/constants.table").read_text(), re.MULTILINE)
+    # Open MPI 4 lacks some names. Its longer limits and its own version need no conversion.
+    unconverted = r"MPI_(FT|F_.*|COMBINER_\w+_INTEGER|MAX_(PROCESSOR_NAME|PORT_NAME|INFO_VAL)|BSEND_OVERHEAD|ERR_LASTCODE)"
+    source = "#include <mpi.h>\n" + "".join(f'_Static_assert({name} == {numbers.get(name, value)}, "{name}");\n'
+                                            for name, value in ours if not re.fullmatch(unconverted, name))
+    subprocess.run(["cc", *open_mpis_headers(), "-fsyntax-only", "-x", "c", "-"], input=source, text=True, check=True)
+
+
+@pytest.mark.parametrize("name, ranks, scenarios", [
+    ("file_io", 5, ["random_views", "shared_pointer", "errors", "revoke_ends_a_collective"]),
+    ("requests", 2, ["cancel", "persistent", "buffered", "probes", "some_and_any", "replace", "generalized"]),
+])
+def test_our_own_programs_pass_with_open_mpis_header(run, tmp_path, name, ranks, scenarios):
+    subprocess.run(["c++", "-std=c++20", "-DOMPI_SKIP_MPICXX", *open_mpis_headers(), "-include",
+                    PROGRAMS / "third_party/open_mpi_ulfm.h", PROGRAMS / f"{name}.cpp", BUILD / "lib/libmpi.so.40",
+                    "-o", tmp_path / name], check=True)
+    for scenario in scenarios:
+        job = run(tmp_path / name, scenario, 1, ranks=ranks, nodes=2)
+        assert (job.status, len(job.records("passed"))) == (0, ranks)
+
+
+@pytest.mark.parametrize("name", ["include_file.f", "module.f90"])
+def test_a_fortran_binary_runs(run, tmp_path, name):
+    subprocess.run(["mpifort.openmpi", ROOT / "tests/fortran" / name, "-o", "program"], cwd=tmp_path, check=True)
+    job = run(tmp_path / "program", ranks=4, nodes=2)
+    assert (job.status, job.stdout) == (0, "passed\n" * 4)
+
+
+@pytest.mark.skipif(not shutil.which("lmp"), reason="lammps is missing")
+def test_debians_lammps_finds_the_same_energy_on_one_rank_and_on_several(run, tmp_path):
+    (tmp_path / "input").write_text(LAMMPS_INPUT)
+    alone, together = (run("lmp", "-in", tmp_path / "input", ranks=ranks, nodes=nodes) for ranks, nodes in ((1, 1), (4, 2)))
+    assert "on 4 procs" in together.stdout
+    (energy,) = re.findall(r"^energy=.*", alone.stdout, re.MULTILINE)
+    assert energy in together.stdout
