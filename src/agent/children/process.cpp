@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <array>
 #include <csignal>
 
@@ -103,17 +104,23 @@ void Process::on_child_reaped(ExitStatus status) {
 // A script may turn a kill into an error of its own, or an error into success. Under --protect that
 // decides whether the job is rolled back, and the tracer has seen how the program really ended.
 void Process::see_past_wrapper() {
-  if (!exit_record_.wrapped || context_.watcher == nullptr) return;
-  const std::optional<int> status = context_.watcher->wait_status_of(exit_record_.pid);
-  if (!status) return;
-  if (WIFEXITED(*status)) {
-    if (stage() == Stage::finalized) return;  // The script may yet fail, or forgive an error.
-    exit_record_.status = ExitStatus{.code = WEXITSTATUS(*status)};
-  } else if (WTERMSIG(*status) != SIGTERM) {  // A wrapper such as timeout(1) sends that on purpose.
-    exit_record_.status = ExitStatus{.signal = WTERMSIG(*status)};
-  } else {
-    return;
-  }
+  if (context_.watcher == nullptr) return;
+  const auto is_of_program = [&](const snapshot::files::Exit& exit) {
+    if (stage() != Stage::started) return exit_record_.wrapped && exit.pid == exit_record_.pid;
+    // The program has not yet said which of the wrapper's descendants it is.
+    return exit.first_group == exit_record_.pid && WIFSIGNALED(exit.wait_status) &&
+           WTERMSIG(exit.wait_status) == SIGKILL;
+  };
+  const auto& exits = context_.watcher->recent_exits();
+  const auto exit = std::ranges::find_if(exits, is_of_program);
+  if (exit == exits.end()) return;
+
+  const int status = exit->wait_status;
+  // After MPI_Finalize, the script may yet fail, or forgive an error. SIGTERM is what a wrapper
+  // such as timeout(1) sends on purpose.
+  if (WIFEXITED(status) ? stage() == Stage::finalized : WTERMSIG(status) == SIGTERM) return;
+  exit_record_.status = WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
+                                          : ExitStatus{.signal = WTERMSIG(status)};
   exit_record_.is_status_the_programs = true;
 }
 

@@ -119,9 +119,10 @@ struct JobControl {
 // A process has ended. Its parent may be a wrapper script, which need not pass on how.
 struct Exit {
   int pid = 0;
+  int first_group = 0;  // The process group that it was born in.
   int wait_status = 0;
 
-  static auto fields(auto& self) { return std::tie(self.pid, self.wait_status); }
+  static auto fields(auto& self) { return std::tie(self.pid, self.first_group, self.wait_status); }
 };
 
 using Report = std::variant<Answer, Refusal, JobControl, Exit>;

@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 #include <sys/wait.h>
 
-#include <algorithm>
 #include <future>
 
 #include "base/overloaded.hpp"
@@ -99,13 +98,12 @@ void Watcher::flush() {
     channel_watch_.set_events(channel_->has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
-std::optional<int> Watcher::wait_status_of(pid_t pid) {
+const std::deque<Exit>& Watcher::recent_exits() {
   if (channel_watch_) {
     read_reports();
     handling_timer_.start(Duration::zero());  // The caller is not ready for other handlers to run.
   }
-  const auto found = std::ranges::find(recent_exits_, pid, &Exit::pid);
-  return found != recent_exits_.end() ? std::optional(found->wait_status) : std::nullopt;
+  return recent_exits_;
 }
 
 void Watcher::read_reports() {

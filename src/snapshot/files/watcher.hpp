@@ -38,9 +38,9 @@ class Watcher {
   void request(const Request& request, AnswerHandler on_answer);
   // Whether a signal such as SIGSTOP has stopped this process.
   [[nodiscard]] bool is_stopped(pid_t pid) const { return stopped_.contains(pid); }
-  // How a process ended, if it did so lately. It is known by the time that the agent can reap any
-  // ancestor that waited for it.
-  [[nodiscard]] std::optional<int> wait_status_of(pid_t pid);
+  // The newest is first. A process is here by the time that the agent can reap any ancestor that
+  // waited for it.
+  [[nodiscard]] const std::deque<Exit>& recent_exits();
 
  private:
   void send(ByteView message);
@@ -57,7 +57,7 @@ class Watcher {
   std::deque<Report> unhandled_;
   Timer handling_timer_;
   std::set<pid_t> stopped_;
-  std::deque<Exit> recent_exits_;  // The newest is first.
+  std::deque<Exit> recent_exits_;
   std::thread parent_thread_;
 };
 

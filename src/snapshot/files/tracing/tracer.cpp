@@ -68,7 +68,9 @@ bool Tracer::poll() {
     if (WIFSTOPPED(status)) {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
-      if (processes_.contains(thread)) handlers_.on_exit({thread, status});
+      if (const auto group = first_groups_.extract(thread)) {
+        handlers_.on_exit({thread, group.mapped(), status});
+      }
       on_gone(thread);
     }
   }
@@ -168,10 +170,12 @@ bool Tracer::is_from_outside(pid_t thread) const {
 // A new thread or process also begins with this kind of stop.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   if (stopped) image::on_signal_stop(thread, 0);
+  const pid_t group = ::getpgid(thread);
   ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
     processes_.insert(thread);
+    first_groups_.emplace(thread, group);
     if (stopped ? stopped_.insert(thread).second : stopped_.erase(thread) > 0) {
       handlers_.on_job_control({thread, stopped});
     }

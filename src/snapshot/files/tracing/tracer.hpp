@@ -54,6 +54,7 @@ class Tracer {
   bool drops_sigterm_;
   Handlers handlers_;
   std::set<pid_t> processes_;
+  std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   Companions companions_;
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
