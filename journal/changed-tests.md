@@ -177,3 +177,12 @@ Two planted bugs had stopped testing anything:
 
 One new bug was dropped. Path tests with a 100-byte block miss a wrong MTU, but 21 such ports were evicted in time all the same, probably because the
 spare's stream of replicas stalled.
+
+## A repair in one agreement
+
+Two tests failed when the repair lost its second agreement, because each was built on there being two.
+
+| Test | Was | Now |
+|---|---|---|
+| `kill_inside_a_repair` | Killed a second rank between the two agreements, after the replacement had started | Kills it inside the one agreement, after the parent has started the replacement and voted. It demands that the same repair mends both deaths. |
+| `runs_out_of_groups_halfway` | Left one context id, so that the second was missing after the replacement had started | Leaves none, which is found out after the replacement has started. The demands are the same. |

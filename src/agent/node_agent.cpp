@@ -258,6 +258,9 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
+    spare_check_.on_code_announced();
+  } else if (topic_of(announcement) == Topic::files_visible) {
+    spare_check_.on_files_visible();
   } else if (topic_of(announcement) == Topic::demand) {
     if (protection_) protection_->demands().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::file_manifest) {

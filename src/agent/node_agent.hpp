@@ -3,6 +3,7 @@
 #include <memory>
 #include <optional>
 
+#include "agent/code/spare_check.hpp"
 #include "agent/job/job.hpp"
 #include "agent/job/shutdown_handshake.hpp"
 #include "agent/network/datagram_socket.hpp"
@@ -78,6 +79,9 @@ class NodeAgent {
   SentinelConnections sentinels_;
   CheckpointServerHost checkpoint_server_;
   HostHealth host_health_;
+  SpareCheck spare_check_{context_, program_, [this](const std::string& cause) {
+                            std::ignore = host_health_.exclude_for(cause, {});
+                          }};
   status::StatusHistory status_history_;
   status::StatusServer status_server_;
   IoWatcher signals_;

@@ -120,8 +120,10 @@ struct Spawn {
   std::optional<SpawnArguments> arguments;  // By default, those of the job.
   std::optional<std::uint32_t> rank;        // The world rank that it replaces.
   bool is_last_resort = false;  // Every node has refused once, so even an excluded one accepts.
+  std::optional<ContextId> repairs;  // A node gives all spawns of one repair the same answer.
   static auto fields(auto& self) {
-    return std::tie(self.request_id, self.node, self.arguments, self.rank, self.is_last_resort);
+    return std::tie(self.request_id, self.node, self.arguments, self.rank, self.is_last_resort,
+                    self.repairs);
   }
 };
 

@@ -2,6 +2,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdlib>
 #include <mutex>
 
 #pragma GCC visibility push(default)
@@ -180,13 +181,26 @@ void warn_of_repeated_recoveries(const RecoveryResult& result) {
              count);
 }
 
+// The other ranks would wait for ever for one whose recovery fails for a reason of its own, such as
+// a lack of descriptors. Once it is dead, they can replace it.
+RecoveryResult recover_or_exit(Communicator& comm, WorkOutcome own) {
+  try {
+    return recover_communicator(comm, state().policy, own, state().recoveries + 1);
+  } catch (const RecoveryError&) {
+    throw;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "tocsin: rank {} cannot recover, and exits so that the others can: {}\n",
+               comm.rank(), error.what());
+    std::_Exit(EXIT_FAILURE);
+  }
+}
+
 int recover(MPI_Comm* handle, int error) {
   require(handle != nullptr, "comm is null");
   const Instant began = Clock::now();
   Communicator& comm = to_comm(*handle);
   const WorkOutcome own = error == MPI_SUCCESS ? finish(comm) : classify(comm, error);
-  const RecoveryResult result =
-      recover_communicator(comm, state().policy, own, state().recoveries + 1);
+  const RecoveryResult result = recover_or_exit(comm, own);
   if (result.outcome == WorkOutcome::finished) return MPI_SUCCESS;
   if (result.outcome == WorkOutcome::gave_up) {
     return give_up(*result.recovered, own == WorkOutcome::gave_up ? error : MPI_SUCCESS);

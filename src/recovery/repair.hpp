@@ -1,11 +1,11 @@
-// Recovers a communicator, by ULFM's pattern of revoke, shrink and respawn. A shrink takes one
-// agreement; a repair adds a broadcast and a second agreement.
+// Recovers a communicator in one agreement, whose decision names the dead, their replacements and
+// the new context id.
 //
-//   1. The members agree on who has survived, and on whether recovery is needed.
-//   2. The first survivor becomes the parent of the replacements: it starts them, allocates a
-//      context id for the full group, and broadcasts both.
-//   3. The survivors agree on whether all of them have that plan. If not, they go back to 2.
-//   4. Each survivor builds the communicator, and the parent sends the replacements a join message.
+//   1. The first survivor becomes the parent: it starts a replacement for each death that it knows
+//      of, and offers them with its vote. The other votes travel meanwhile.
+//   2. If the decision names a death that the offer does not cover, or the parent's own, all vote
+//   again.
+//   3. Each survivor builds the communicator, and the parent sends the replacements a join message.
 //
 // No rank waits for a message from a replacement. If a replacement dies, or its parent dies before
 // the join message, it is just a dead member of the new communicator, and the program's next call

@@ -56,8 +56,8 @@ def ranks_in_an_agreement(job):
 
 
 def kill_inside_a_repair(job, second_victim):
-    """Kills rank 5 of 12, and then another rank between the two agreements of the repair. A stopped rank
-    holds each agreement open. Returns the repair's event.
+    """Kills rank 5 of 12, and then another rank once the parent has voted with a replacement. A stopped rank
+    holds the agreement open. Returns the repair's event.
     """
     pids = [job.rank_pid(rank) for rank in range(12)]
     repairs = len(job.events("repair"))
@@ -66,19 +66,24 @@ def kill_inside_a_repair(job, second_victim):
         processes.send([pids[rank]], signal.SIGSTOP)
         job.wait_until(lambda: processes.state(pids[rank]) == "T", f"rank {rank} to stop")
 
+    def kill_until_known(rank):
+        processes.send([pids[rank]], signal.SIGKILL)
+        (death,) = job.wait_until(lambda: [e for e in job.events("death") if e["pid"] == pids[rank]], "the death")
+        job.wait_until(lambda: len({e["node"] for e in job.events("death_notice") if e["process"] == death["process"]}) == 4,
+                       "every node to know of it")
+
     stop(11)
-    processes.send([pids[5]], signal.SIGKILL)
-    job.wait_until(lambda: ranks_in_an_agreement(job) >= set(range(11)) - {5}, "the others to vote")
-    stop(10)
-    processes.send([pids[11]], signal.SIGCONT)
+    stop(0)
+    kill_until_known(5)
+    processes.send([pids[0]], signal.SIGCONT)
     job.wait_until(lambda: job.rank_pid(5) != pids[5], "the parent to start a replacement")
-    processes.send([pids[second_victim]], signal.SIGKILL)
-    job.wait_until(lambda: any(e["pid"] == pids[second_victim] for e in job.events("death")), "the death")
+    job.wait_until(lambda: ranks_in_an_agreement(job) >= set(range(11)) - {5}, "the others to vote")
+    kill_until_known(second_victim)
     assert len(job.events("repair")) == repairs, "the repair was over before the kill"
-    processes.send([pids[10]], signal.SIGCONT)
+    processes.send([pids[11]], signal.SIGCONT)
 
     repair = job.wait_until(lambda: job.events("repair")[repairs:], "the repair")[0]
-    assert repair["ranks"] == [5], "the kill came before the repair"
+    assert repair["ranks"] == sorted([5, second_victim]), "one repair mends both"
     wait_for_checkpoint(job)
     return repair
 

@@ -148,11 +148,11 @@ void settles_keys_that_differ() {
   });
 }
 
-// The first number is how many context ids rank 0's node has. It is left with one, which is enough
-// for the repair's first agreement and the start of the replacement, but no further.
+// The first number is how many context ids rank 0's node has. It is left with none, which the
+// repair finds out only after it has started the replacement.
 void runs_out_of_groups_halfway() {
   MPI_Comm comm = start();
-  for (long used = 1; world_rank == 0 && used < numbers.at(0); ++used) duplicate(MPI_COMM_SELF);
+  for (long used = 0; world_rank == 0 && used < numbers.at(0); ++used) duplicate(MPI_COMM_SELF);
   lose_victim(comm);
   CHECK_EQ(tocsin_recover(&comm, MPI_Barrier(comm)), TOCSIN_ERR_SYSTEM);
   if (world_rank == 0) std::printf("%s\n", tocsin_error_text());

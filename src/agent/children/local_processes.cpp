@@ -48,12 +48,16 @@ std::vector<board::RankBlock> rank_blocks(const protocol::Placement& placement) 
   return blocks;
 }
 
+// The first line of an error says what happened, and the others give advice.
+LocalProcesses::StartFailure failure_from(const std::string& error) {
+  return {error.substr(0, error.find('\n')), error};
+}
+
 }  // namespace
 
 LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                                const protocol::Placement& placement, std::uint16_t attempt,
-                               Process::Observer& observer,
-                               std::function<void(const std::string&)> on_start_failure)
+                               Process::Observer& observer, FailureHandler on_start_failure)
     : context_(context),
       resources_(resources),
       program_(program),
@@ -68,6 +72,11 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
       start_timeout_(context.loop, [this] { on_start_timeout(); }),
+      hung_mount_(
+          context.loop, program, [this] { return is_starting(); },
+          [this] {
+            on_start_failure_({"the file system that holds the program does not answer"});
+          }),
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
@@ -93,7 +102,7 @@ void LocalProcesses::start_ranks(const std::vector<std::string>& variables,
     }
     for (Start& start : unstarted_) start.variables = variables;
   } catch (const Error& error) {
-    on_start_failure_(error.what());
+    on_start_failure_(failure_from(error.what()));
   }
   check_files();
   update_oversubscribed();
@@ -131,7 +140,8 @@ void LocalProcesses::check_files() {
 void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) {
   is_checking_ = false;
   if (terminated_) return;
-  if (!plan.refusal.empty()) return on_start_failure_(changed_code_in_words(plan.refusal));
+  if (!plan.refusal.empty())
+    return on_start_failure_({plan.refusal, changed_code_in_words(plan.refusal)});
   for (Start& start : unstarted_) {
     if (!start.plan && start.process->id().serial < serial_limit) start.plan = plan;
   }
@@ -254,6 +264,7 @@ void LocalProcesses::execute(Start& start) {
 void LocalProcesses::on_executed(pid_t child, int error) {
   Start start = std::move(executing_.extract(child).mapped());
   Process& process = *start.process;
+  if (process.is_terminated() && !start.on_done) return;
   renew_start_timeout();
   if (error != 0) return fail(start, program_.explain(error));
   process.on_executed();
@@ -263,20 +274,24 @@ void LocalProcesses::on_executed(pid_t child, int error) {
   if (start.on_done) start.on_done(process.id(), "");
 }
 
+bool LocalProcesses::is_starting() const {
+  return !terminated_ &&
+         std::ranges::any_of(processes_ | std::views::values, &Process::is_starting);
+}
+
 // A stall in loading a library looks like work before MPI_Init, so allow for the usual work.
 void LocalProcesses::renew_start_timeout() {
+  hung_mount_.renew();
   start_timeout_.start(context_.settings.outage_timeout +
                        program_.time_to_init().value_or(Duration::zero()));
 }
 
 void LocalProcesses::on_start_timeout() {
-  if (terminated_ || std::ranges::none_of(processes_ | std::views::values, &Process::is_starting)) {
-    return;
-  }
-  on_start_failure_(
+  if (!is_starting()) return;
+  on_start_failure_(failure_from(
       fmt::format("the program {} has not started within --outage-timeout\n"
                   "  The file system that holds it, or one of its libraries, may not be answering.",
-                  context_.settings.command.front()));
+                  context_.settings.command.front())));
 }
 
 void LocalProcesses::fail(Start& start, const std::string& error) {
@@ -285,13 +300,37 @@ void LocalProcesses::fail(Start& start, const std::string& error) {
   if (start.on_done) {
     start.on_done(std::nullopt, error);
   } else if (!was_terminated) {
-    on_start_failure_(error);
+    on_start_failure_(failure_from(error));
   }
 }
 
 std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
   const auto child = children_.find(child_above(thread));
   return child == children_.end() ? std::nullopt : child->second->rank();
+}
+
+std::vector<Process*> LocalProcesses::newborn() {
+  std::vector<Process*> found;
+  for (Process& process : processes_ | std::views::values) {
+    const bool is_spawned = !placement_.rank_of(process.id());
+    if (is_spawned && !process.has_ended() && !process.has_reported_code())
+      found.push_back(&process);
+  }
+  return found;
+}
+
+void LocalProcesses::abandon_newborn() {
+  const auto refuse = [](Start& start) {
+    if (!start.on_done) return false;
+    start.process->terminate();
+    std::exchange(start.on_done, nullptr)(std::nullopt, "");
+    return true;
+  };
+  for (Start& start : std::exchange(unstarted_, {})) {
+    if (!refuse(start)) unstarted_.push_back(std::move(start));
+  }
+  for (Start& start : executing_ | std::views::values) refuse(start);
+  for (Process* process : newborn()) process->abandon();
 }
 
 int LocalProcesses::channel_of_descendant(pid_t pid) const {
@@ -410,6 +449,11 @@ bool LocalProcesses::all_finalizing_or_ended() const {
 }
 
 bool LocalProcesses::is_gone() const { return processes_.empty() && !has_children(); }
+
+bool LocalProcesses::any_stuck_since(Instant time) const {
+  return std::ranges::any_of(processes_,
+                             [&](const auto& entry) { return entry.second.is_stuck_since(time); });
+}
 
 bool LocalProcesses::any_working_since(Instant time) const {
   return std::ranges::any_of(processes_, [&](const auto& entry) {

@@ -9,6 +9,7 @@
 #include "agent/children/input_feed.hpp"
 #include "agent/children/process.hpp"
 #include "agent/children/program.hpp"
+#include "agent/code/hung_mount_detector.hpp"
 #include "agent/job/process_names.hpp"
 #include "board/channel_broker.hpp"
 #include "protocol/recovery/placement.hpp"
@@ -21,12 +22,17 @@ class LocalProcesses {
   // Gets the new process, or else why there is none.
   using SpawnHandler = std::function<void(std::optional<ProcessId>, const std::string& error)>;
 
-  // `on_start_failure` gets the reason why the job cannot go on: a rank could not be started, or
-  // the job's original code can no longer be run.
+  // This host cannot start its processes, or not with the job's original code.
+  struct StartFailure {
+    std::string cause;
+    // Why the job must end if no other host will do. Empty if the start may yet succeed.
+    std::string last_words;
+  };
+  using FailureHandler = std::function<void(const StartFailure&)>;
+
   LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                  const protocol::Placement& placement, std::uint16_t attempt,
-                 Process::Observer& observer,
-                 std::function<void(const std::string& error)> on_start_failure);
+                 Process::Observer& observer, FailureHandler on_start_failure);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
   // responsive. `variables` are NAME=VALUE, and add to the environment of these alone. For a
@@ -35,6 +41,11 @@ class LocalProcesses {
                    std::span<const ProcessId> spawned = {});
   // Either throws Error, or calls `on_done` later.
   void spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done);
+
+  // The spawned processes that have had no contact with a peer yet.
+  [[nodiscard]] std::vector<Process*> newborn();
+  // Refuses the spawns that have no answer yet, and kills the other newborn.
+  void abandon_newborn();
 
   void on_child_change(const ChildChange& change);
   // Removes the processes that are gone. Call it between events, when no Process& is in use.
@@ -63,6 +74,7 @@ class LocalProcesses {
   [[nodiscard]] bool all_finalizing_or_ended() const;
   // Nothing that was started for this attempt still exists, not even a grandchild.
   [[nodiscard]] bool is_gone() const;
+  [[nodiscard]] bool any_stuck_since(Instant time) const;
   // Whether some process has been between MPI_Init and MPI_Finalize ever since that time.
   [[nodiscard]] bool any_working_since(Instant time) const;
 
@@ -89,6 +101,7 @@ class LocalProcesses {
   [[nodiscard]] Descriptor open_input(const Process& process);
   void execute(Start& start);
   void on_executed(pid_t child, int error);
+  [[nodiscard]] bool is_starting() const;
   void renew_start_timeout();
   void on_start_timeout();
   void fail(Start& start, const std::string& error);
@@ -109,7 +122,7 @@ class LocalProcesses {
   std::vector<board::RankBlock> world_;
   std::vector<board::RankBlock> initial_world_;
   Process::Observer& observer_;
-  std::function<void(const std::string&)> on_start_failure_;
+  FailureHandler on_start_failure_;
 
   std::shared_ptr<board::Board> board_;
   std::map<std::uint32_t, Process> processes_;  // By slot.
@@ -125,6 +138,7 @@ class LocalProcesses {
   std::shared_ptr<LocalProcesses*> self_ = std::make_shared<LocalProcesses*>(this);
   Timer starter_;
   Timer start_timeout_;  // Runs from the last progress of any start.
+  HungMountDetector hung_mount_;
   std::map<std::uint32_t, WaitRegistry::Registration> interrupted_starts_;  // By rank.
   Timer interrupted_starts_expiry_;
   bool released_ = false;

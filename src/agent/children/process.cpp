@@ -168,6 +168,9 @@ void Process::read(std::size_t requests_max) {
 }
 
 void Process::on_request(board::AgentRequest request, std::vector<Descriptor> descriptors) {
+  // A process that is held for a rollback has started, though it attaches only once it is restored.
+  if (std::holds_alternative<board::OpenCheckpointChannel>(request)) start_wait_.reset();
+  const bool reports_code = std::holds_alternative<board::CodeLoaded>(request);
   std::visit(Overloaded{
                  [&](const board::Attached& attached) { on_attached(attached.pid); },
                  [&](const board::Dying& dying) {
@@ -185,6 +188,7 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
                  },
              },
              request);
+  has_reported_code_ |= reports_code;
 }
 
 void Process::on_attached(pid_t pid) {
@@ -268,6 +272,11 @@ void Process::terminate() {
   }
 }
 
+void Process::abandon() {
+  kill();
+  end();
+}
+
 void Process::kill() {
   if (child_ != 0) ::kill(child_, SIGKILL);  // It may have moved to another group.
   wrapped_program_.kill();
@@ -278,6 +287,7 @@ void Process::kill() {
 // Some file systems keep a process in the kernel, whatever signal it gets.
 void Process::await_exit() {
   if (child_ == 0 || exit_wait_) return;
+  killed_at_ = Clock::now();
   exit_wait_ = context_.waits.add(WaitKind::program, "a process that it has killed to exit");
 }
 

@@ -71,6 +71,8 @@ class Process {
   void release();
   // Kills it because the attempt is over. One that has already ended may finish dumping core.
   void terminate();
+  // Kills it, and ends it at once, since the kernel may hold it for long. It counts as a death.
+  void abandon();
 
   [[nodiscard]] ProcessId id() const { return exit_record_.process; }
   [[nodiscard]] std::optional<std::uint32_t> rank() const { return exit_record_.rank; }
@@ -82,6 +84,10 @@ class Process {
   [[nodiscard]] ExitRecord::Stage stage() const { return exit_record_.stage; }
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_starting() const { return start_wait_ && !has_ended(); }
+  // Until it has, it has had no contact with any peer.
+  [[nodiscard]] bool has_reported_code() const { return has_reported_code_; }
+  // Whether it was killed before that time, and still exists.
+  [[nodiscard]] bool is_stuck_since(Instant time) const { return exit_wait_ && killed_at_ < time; }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool has_ended() const { return !channel_; }
   [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
@@ -117,6 +123,8 @@ class Process {
   ExitRecord exit_record_;
   pid_t child_ = 0;  // Zero before it starts and after it is reaped.
   Instant attached_at_;
+  Instant killed_at_;
+  bool has_reported_code_ = false;
   bool released_ = false;
   bool terminated_ = false;
   bool dumping_core_ = false;

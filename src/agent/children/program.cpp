@@ -71,6 +71,21 @@ void Program::plan_start(std::function<void(const StartPlan&)> on_plan) {
                  });
 }
 
+void Program::find_foreign_file(std::function<void(const std::string&)> on_result) {
+  thread_.submit("compare the files",
+                 [files = files_, on_result = std::move(on_result)](const TaskContext& task) {
+                   task.post(std::bind_front(on_result, files->find_foreign_file()));
+                 });
+}
+
+void Program::probe_files(std::function<void()> on_answer) {
+  thread_.submit("probe the files",
+                 [files = files_, on_answer = std::move(on_answer)](const TaskContext& task) {
+                   files->probe();
+                   task.post(on_answer);
+                 });
+}
+
 AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std::string> command,
                                          std::span<const std::string> variables) const {
   AsyncExec::Request request{.executable = plan.executable,

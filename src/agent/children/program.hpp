@@ -29,6 +29,9 @@ class Program {
 
   // Compares the files with those that the job began with. `on_plan` is called on the loop.
   void plan_start(std::function<void(const StartPlan&)> on_plan);
+  // These two call back on the loop too. See PinnedFiles.
+  void find_foreign_file(std::function<void(const std::string& path)> on_result);
+  void probe_files(std::function<void()> on_answer);
   // The caller adds the streams and the cores. `variables` are NAME=VALUE, and override the job's.
   [[nodiscard]] AsyncExec::Request make_request(const StartPlan& plan,
                                                 std::vector<std::string> command,

@@ -86,18 +86,36 @@ void PinnedFiles::add_command(std::span<const std::string> command,
   program_ = search_path(command.front()).value_or(command.front());
   const board::CodeFile program = describe_file(program_);
   absolute_program_ = program.path;
-  add(program);
+  track(program);
   for (const std::string& word : command.subspan(1)) {
-    if (is_script(word)) add(describe_file(word));
+    if (is_script(word)) track(describe_file(word));
   }
 }
 
 void PinnedFiles::add(const board::CodeFile& file) {
+  if (Entry* entry = track(file)) entry->loaded_ids.insert(file.build_id);
+}
+
+PinnedFiles::Entry* PinnedFiles::track(const board::CodeFile& file) {
   if (file.kind == Kind::generated) entries_.erase(file.path);
-  if (file.kind == Kind::generated || file.build_id.empty()) return;
+  if (file.kind == Kind::generated || file.build_id.empty()) return nullptr;
   Entry& entry = entries_.try_emplace(file.path, Entry{file.kind}).first->second;
   entry.build_ids.insert(file.build_id);
   if (!entry.status) verify(file.path, entry);
+  return &entry;
+}
+
+std::string PinnedFiles::find_foreign_file() const {
+  for (const auto& [path, entry] : entries_) {
+    if (entry.id_here.empty() || entry.loaded_ids.empty()) continue;
+    if (!entry.loaded_ids.contains(entry.id_here)) return path;
+  }
+  return {};
+}
+
+void PinnedFiles::probe() const {
+  for (const auto& [path, entry] : entries_)
+    std::ignore = build_id_of_file(open_to_read(path).get());
 }
 
 bool PinnedFiles::verify(const std::string& path, Entry& entry) {
@@ -105,7 +123,8 @@ bool PinnedFiles::verify(const std::string& path, Entry& entry) {
   struct stat status {};
   // A file that cannot be opened cannot be loaded by mistake either.
   if (::fstat(file.get(), &status) < 0) return true;
-  if (!entry.build_ids.contains(build_id_of_file(file.get()))) return false;
+  entry.id_here = build_id_of_file(file.get());
+  if (!entry.build_ids.contains(entry.id_here)) return false;
   entry.status = status;
   if (entry.kind == Kind::library) entry.tls_size = tls_size_of_file(file.get());
   const bool can_redirect = (entry.kind == Kind::executable || entry.kind == Kind::library) &&

@@ -42,16 +42,23 @@ class PinnedFiles {
   void add(const board::CodeFile& file);
 
   [[nodiscard]] StartPlan plan_start();
+  // A file that is no build here that the job has loaded from its path. Empty if there is none.
+  [[nodiscard]] std::string find_foreign_file() const;
+  // Returns once the file systems have answered for every file.
+  void probe() const;
 
  private:
   struct Entry {
     board::CodeFile::Kind kind{};
     std::set<std::string> build_ids;    // Those that the job has loaded from this path.
+    std::set<std::string> loaded_ids;   // The same, without the one found here by `add_command`.
+    std::string id_here;                // Of the file at this path, when it was last read.
     std::optional<struct stat> status;  // From when the file last matched one of those IDs.
     Descriptor pinned;                  // The file that `status` describes.
     std::size_t tls_size = 0;
   };
 
+  Entry* track(const board::CodeFile& file);
   // False if the file at `path` is a build that the job has not loaded.
   static bool verify(const std::string& path, Entry& entry);
   // Describes what is wrong with the pinned file. Empty if nothing is.

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 
 #include "agent/job/wording.hpp"
@@ -21,6 +22,7 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
                  const Attempt* earlier)
     : context_(context),
       services_(services),
+      recovery_(recovery),
       number_(recovery.plan().generation),
       placement_(recovery.plan().placement),
       // Under protection each crash begins a new attempt, so the count must outlast them.
@@ -76,14 +78,7 @@ void Attempt::wake() {
 }
 
 void Attempt::on_unfit(const std::string& reason) {
-  const NodeId self = context_.settings.self;
-  const std::string text =
-      fmt::format("{} cannot run its ranks: {}", context_.describe(self), reason);
-  if (services_.host_health.exclude_for(reason, placement_.ranks_on(self))) {
-    attribution_.interrupt({cannot_run_status, text});
-  } else {
-    attribution_.stop({cannot_run_status, text});
-  }
+  if (!move_first_ranks(reason)) stop_for_host(reason);
 }
 
 void Attempt::kill() {
@@ -113,7 +108,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
   protocol::Node& node = context_.node;
   const ProcessId id = process.id();
   const auto handle = Overloaded{
-      [&](const board::CodeLoaded& loaded) { on_code_loaded(id, loaded.files); },
+      [&](const board::CodeLoaded& loaded) { on_code_loaded(process, loaded.files); },
       [&](const board::Revoke& revoke) { node.revoke(revoke.group); },
       [&](const board::InvalidateCompletedCollectives& stale) {
         node.invalidate_completed_collectives(stale.process);
@@ -189,7 +184,44 @@ void Attempt::on_corrupt_record(const Process& process, const board::RecordCorru
       context_.describe(host), context_.describe(context_.settings.self)));
 }
 
-void Attempt::on_start_failure(const std::string& error) {
+void Attempt::on_start_failure(const LocalProcesses::StartFailure& failure) {
+  go_round_or_stop(failure, !local_processes_.newborn().empty());
+}
+
+void Attempt::go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn) {
+  // A program that has started nowhere is more likely at fault than this host is.
+  const bool has_moved = services_.program.time_to_init() &&
+                         (is_spawn && !context_.settings.protect ? move_replacements(failure.cause)
+                                                                 : move_first_ranks(failure.cause));
+  if (!has_moved && !failure.last_words.empty()) stop_for_host(failure.last_words);
+}
+
+bool Attempt::move_first_ranks(const std::string& cause) {
+  const NodeId self = context_.settings.self;
+  if (!recovery_.has_generations_left() ||
+      !services_.host_health.exclude_for_failed_start(cause, placement_.ranks_on(self))) {
+    return false;
+  }
+  attribution_.interrupt({cannot_run_status, fmt::format("{} cannot run its ranks: {}",
+                                                         context_.describe(self), cause)});
+  local_processes_.terminate();
+  return true;
+}
+
+// The parent of a refused replacement asks another host. One that is killed is replaced in turn.
+bool Attempt::move_replacements(const std::string& cause) {
+  std::vector<std::uint32_t> ranks;
+  for (const Process* process : local_processes_.newborn()) {
+    if (!process->rank()) return false;
+    ranks.push_back(*process->rank());
+  }
+  std::ranges::sort(ranks);
+  if (!services_.host_health.exclude_for_failed_start(cause, ranks)) return false;
+  local_processes_.abandon_newborn();
+  return true;
+}
+
+void Attempt::stop_for_host(const std::string& error) {
   attribution_.stop(
       {cannot_run_status, "on " + context_.name_of(context_.settings.self) + ", " + error});
   local_processes_.terminate();
@@ -197,14 +229,16 @@ void Attempt::on_start_failure(const std::string& error) {
 
 // A process first reports its code from within MPI_Init, before any other request. So one that
 // fails this check has connected to no peer, and can neither restore nor take a checkpoint.
-void Attempt::on_code_loaded(ProcessId process, std::span<const board::CodeFile> files) {
+void Attempt::on_code_loaded(const Process& process, std::span<const board::CodeFile> files) {
   CodeRegistry& code = services_.program.code();
-  const bool is_original = number_ == 0 && placement_.rank_of(process);
-  if (const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files)) {
-    on_start_failure(changed_code_in_words(other->path + " is another build than the job loaded"));
-  } else {
-    code.add(files);
-  }
+  const bool is_original = number_ == 0 && placement_.rank_of(process.id());
+  const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files);
+  if (other == nullptr) return code.add(files);
+
+  const std::string cause = other->path + " is another build than the job loaded";
+  // What a process loads later may already have tainted its peers, or a checkpoint.
+  if (process.has_reported_code()) return stop_for_host(changed_code_in_words(cause));
+  go_round_or_stop({cause, changed_code_in_words(cause)}, !placement_.rank_of(process.id()));
 }
 
 void Attempt::dial(const ProcessLink& link) {

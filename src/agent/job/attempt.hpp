@@ -77,14 +77,20 @@ class Attempt final : Process::Observer {
   [[nodiscard]] const ProcessNames& names() const { return local_processes_.names(); }
   void post_failure(const board::FailureRecord& failure);
   void stop_if_crash_looping(const ExitRecord& exit_record);
-  void on_start_failure(const std::string& error);
-  void on_code_loaded(ProcessId process, std::span<const board::CodeFile> files);
+  void on_start_failure(const LocalProcesses::StartFailure& failure);
+  void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);
+  // These two return false if no other host can be tried.
+  [[nodiscard]] bool move_first_ranks(const std::string& cause);
+  [[nodiscard]] bool move_replacements(const std::string& cause);
+  void stop_for_host(const std::string& error);
+  void on_code_loaded(const Process& process, std::span<const board::CodeFile> files);
   void on_corrupt_record(const Process& process, const board::RecordCorrupted& record);
   void dial(const ProcessLink& link);
   void link_within_node(const ProcessLink& link);
 
   const AgentContext& context_;
   Services services_;
+  const protocol::Recovery& recovery_;
   std::uint16_t number_;
   protocol::Placement placement_;
   std::map<std::uint32_t, ExitRecord> deaths_here_;

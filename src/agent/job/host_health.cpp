@@ -57,8 +57,15 @@ bool HostHealth::exclude_for(const std::string& cause, const std::vector<std::ui
   return true;
 }
 
-bool HostHealth::refuses_spawn() {
-  weigh_deaths();
+bool HostHealth::exclude_for_failed_start(const std::string& cause,
+                                          const std::vector<std::uint32_t>& ranks) {
+  if (has_failed_to_start_) return false;
+  has_failed_to_start_ = exclude_for(cause, ranks);
+  return has_failed_to_start_;
+}
+
+bool HostHealth::refuses_spawn(std::optional<ContextId> repairs) {
+  if (!repairs || std::exchange(last_repair_, repairs) != repairs) weigh_deaths();
   return is_excluded(context_.settings.self);
 }
 

@@ -39,10 +39,13 @@ class HostHealth {
   // This host cannot run `ranks`, which are sorted. True if it is now excluded, so that they will
   // move. False if moving them has been tried enough, or no other host is left to try.
   [[nodiscard]] bool exclude_for(const std::string& cause, const std::vector<std::uint32_t>& ranks);
+  // The same for ranks that cannot even start. A second chance would be in vain, so it gives none.
+  [[nodiscard]] bool exclude_for_failed_start(const std::string& cause,
+                                              const std::vector<std::uint32_t>& ranks);
 
   // Call these when a process is about to be placed. They weigh the deaths since the last such
   // call.
-  [[nodiscard]] bool refuses_spawn();
+  [[nodiscard]] bool refuses_spawn(std::optional<ContextId> repairs);
   [[nodiscard]] std::optional<protocol::Exclusion> statement();
 
   [[nodiscard]] const protocol::Exclusions& exclusions() const { return exclusions_; }
@@ -61,11 +64,14 @@ class HostHealth {
   const AgentContext& context_;
   const CheckpointServerHost& checkpoint_server_;
   protocol::Exclusions exclusions_;
+  bool has_failed_to_start_ = false;
   bool has_printed_ = false;
 
   // The deaths not yet added to `score_`, which takes them in batches ("rounds").
   std::vector<std::optional<std::uint32_t>> deaths_here_;
   std::size_t deaths_elsewhere_ = 0;
+  std::optional<ContextId>
+      last_repair_;  // One repair is one round, however many spawns it asks for.
   std::map<NodeId, ProcessId> latest_notices_;  // A death may be reported twice.
 
   CrashScore score_;

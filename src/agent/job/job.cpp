@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "agent/protect/stamps.hpp"
+#include "base/error.hpp"
 #include "base/overloaded.hpp"
 
 namespace tocsin::agent {
@@ -22,6 +23,13 @@ Job::Job(const AgentContext& context, Attempt::Services services, Rollback* roll
       attempt_(std::make_unique<Attempt>(context, services, recovery_, nullptr)) {}
 
 void Job::advance() {
+  // No generation can begin or end while that process exists, unless this host is evicted.
+  if (attempt_->local_processes().any_stuck_since(Clock::now() -
+                                                  context_.settings.outage_timeout)) {
+    throw Error(
+        "a process that it has killed has not exited within --outage-timeout\n  One of its file "
+        "systems may not be answering.");
+  }
   recovery_.advance();
   attempt_->termination().advance();
 }
@@ -101,6 +109,7 @@ void Job::replace_attempt() {
   if (is_first && plan.placement == attempt_->placement()) return;
 
   const std::string crash = attempt_->attribution().crash();
+  const protocol::Placement earlier = attempt_->placement();
   attempt_ = std::make_unique<Attempt>(context_, services_, recovery_, attempt_.get());
   attempt_->on_lease(lease_);
   hold_traffic(traffic_held_until_);
@@ -113,6 +122,18 @@ void Job::replace_attempt() {
   for (const protocol::Fact& fact : context_.node.facts()) std::visit(replay, fact);
   const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);
   if (!is_first && !is_stopped) report_recovery(crash);
+  if (!is_stopped) warn_of_sharing(earlier);
+}
+
+void Job::warn_of_sharing(const protocol::Placement& earlier) const {
+  const NodeId self = context_.settings.self;
+  const protocol::Placement& placement = attempt_->placement();
+  const std::size_t count = placement.blocks_on(self).size();
+  if (count < 2 || count <= earlier.blocks_on(self).size()) return;
+  context_.print(fmt::format(
+      "no spare is left, so {} now runs the ranks of {} nodes, and the job will be slower\n"
+      "To avoid that, give the job more --spare-nodes.",
+      context_.describe(self), count));
 }
 
 void Job::report_recovery(const std::string& crash) const {

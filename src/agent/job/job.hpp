@@ -17,7 +17,8 @@ class Job final : protocol::Recovery::Host {
   Job(const AgentContext& context, Attempt::Services services, Rollback* rollback);
 
   void start() { recovery_.start(); }
-  // Takes whatever step has become possible. Call it after each batch of events.
+  // Takes whatever step has become possible. Call it after each batch of events. Throws
+  // Error if this host must leave the job.
   void advance();
   // This host's part in the job is over: kills its processes, and starts no more.
   void close();
@@ -43,6 +44,7 @@ class Job final : protocol::Recovery::Host {
   void serve_early_spawns();
   void replace_attempt();
   void report_recovery(const std::string& crash) const;
+  void warn_of_sharing(const protocol::Placement& earlier) const;
   void begin_rollback_phase(protocol::Phase phase);
   void freeze();
 

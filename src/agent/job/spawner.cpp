@@ -30,7 +30,7 @@ void Spawner::on_spawn_request(const SpawnRequest& wanted) {
       std::bind_front(&Spawner::reply, this, wanted.parent, wanted.request.request_id);
   if (wanted.parent.attempt != attempt_ || local_processes_.is_terminated() ||
       context_.node.is_dead(wanted.parent) ||
-      (!wanted.request.is_last_resort && host_health_.refuses_spawn())) {
+      (!wanted.request.is_last_resort && host_health_.refuses_spawn(wanted.request.repairs))) {
     return finish(std::nullopt, "");
   }
   if (startup_failures_ >= startup_failures_max) {

@@ -21,7 +21,7 @@ class Agreement : public Request, private Observer {
   // Acts on the decision, and returns the request's status. By then the context knows of every
   // death in the decision. A new communicator may come with `memory` for its shared-memory
   // reductions.
-  using DecisionHandler = std::function<Status(const Decision&, const Descriptor& memory)>;
+  using DecisionHandler = std::function<Status(const Decision&, Descriptor memory)>;
 
   // The vote's `acknowledged` is filled in from the communicator. A vote that wants a group begins
   // a creation, which ends after `on_decision`.
