@@ -4,7 +4,7 @@
 #include "base/descriptor.hpp"
 #include "base/mapping.hpp"
 #include "input.hpp"
-#include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_memory.hpp"
 #include "snapshot/image/vdso.hpp"
 
@@ -71,13 +71,12 @@ Bytes draw_image(fuzz::Input& input) {
 
 // The script asserts that the steps fit in the room that was asked for.
 void plan_restore(const Description& image, int file) {
-  const DescriptorTable descriptors(image, file);
   const Mapping area = Mapping::anonymous(Script::fixed_size + size_of_memory_steps(image) +
-                                          descriptors.size_of_lock_steps());
+                                          size_of_lock_steps(image));
   Script script(Range::of(area.bytes().data(), area.bytes().size()));
   const std::vector<int> mapped_files(image.mapped_files.size());
   add_memory_steps(script, image, {file, mapped_files, Vdso().place_in(image, file).has_value()});
-  descriptors.add_lock_steps(script);
+  add_lock_steps(script, image);
   for (const MappedFile& mapped : image.mapped_files) std::ignore = image.text(mapped.path);
 }
 

@@ -10,6 +10,7 @@
 #include "snapshot/image/mapped_files.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/restore_memory.hpp"
 #include "snapshot/image/vdso.hpp"
 
@@ -74,7 +75,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
       arrival.clock_shifts == ClockValues{} ? vdso.place_in(image, file) : std::nullopt;
   const std::uint64_t script_size = round_up_to_page(
       Script::fixed_size + 4 * page_size + sizeof arrival + size_of_memory_steps(image) +
-      descriptors.size_of_lock_steps() + sources.size() * sizeof(Script::Step));
+      size_of_lock_steps(image) + sources.size() * sizeof(Script::Step));
   const Range area = map_common_gap(image, script_size + vdso.size());
   arrival.script_area = {area.start, area.start + script_size};
   arrival.keeps_vdso = vdso_place.has_value();
@@ -83,7 +84,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   add_clearing_steps(script, area, vdso, arrival.script_area.end, vdso_place);
   add_memory_steps(script, image, {sources.back(), sources, arrival.keeps_vdso});
   for (const int source : sources) script.call_and_ignore_result(SYS_close, {as_argument(source)});
-  descriptors.add_lock_steps(script);
+  add_lock_steps(script, image);
   script.begin("set the thread pointer");
   script.call(SYS_arch_prctl, {ARCH_SET_FS, image.header.thread_pointer});
   arrival.start.vdso = vdso.code();

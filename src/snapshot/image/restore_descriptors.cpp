@@ -4,7 +4,6 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
-#include <sys/file.h>
 #include <sys/ioctl.h>
 #include <sys/resource.h>
 #include <sys/sendfile.h>
@@ -16,8 +15,8 @@
 #include <algorithm>
 
 #include "base/error.hpp"
-#include "snapshot/image/fdinfo.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -117,6 +116,7 @@ void DescriptorTable::open_named(const OpenFile& file) {
                                    : ::open(path.c_str(), file.status_flags & lasting_flags);
   hold(file.number, descriptor, fmt::format("open {} again", path));
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
+  take_locks(image_, file, held_[file.number]);
 }
 
 void DescriptorTable::open_unlinked(const OpenFile& file) {
@@ -204,34 +204,6 @@ void DescriptorTable::register_interests(const OpenFile& file) const {
     // This fails for what has become /dev/null, or has been closed under that number.
     ::epoll_ctl(file.number, EPOLL_CTL_ADD, interest.number, &event);
   }
-}
-
-void DescriptorTable::add_lock_steps(Script& script) const {
-  for (const OpenFile& file : image_.open_files) {
-    if (file.kind != Kind::named || file.details.size == 0) continue;
-    script.begin(fmt::format("lock {}, which another process has locked", image_.text(file.path)));
-    const auto number = static_cast<std::uint64_t>(file.number);
-    for (struct flock lock : image_.array<struct flock>(file.details)) {
-      const pid_t command = std::exchange(lock.l_pid, 0);
-      if (command == flock_command) {
-        const std::uint64_t mode = lock.l_type == F_WRLCK ? LOCK_EX : LOCK_SH;
-        script.call(SYS_flock, {number, mode | LOCK_NB});
-      } else {
-        const std::uint64_t setter = command == F_OFD_SETLK ? F_OFD_SETLK : F_SETLK;
-        script.call(SYS_fcntl, {number, setter, script.keep(std::as_bytes(std::span(&lock, 1)))});
-      }
-    }
-  }
-}
-
-std::uint64_t DescriptorTable::size_of_lock_steps() const {
-  std::uint64_t size = 0;
-  for (const OpenFile& file : image_.open_files) {
-    if (file.kind != Kind::named || file.details.size == 0) continue;
-    const std::uint64_t lock_count = file.details.size / sizeof(struct flock);
-    size += 128 + file.path.size + lock_count * (sizeof(struct flock) + sizeof(Script::Step));
-  }
-  return size;
 }
 
 }  // namespace tocsin::image

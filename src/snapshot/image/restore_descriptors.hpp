@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "snapshot/image/description.hpp"
-#include "snapshot/image/script.hpp"
 
 namespace tocsin::image {
 
@@ -24,10 +23,6 @@ class DescriptorTable {
   // Closes all that was not kept, and moves the image's descriptors into place. It does not
   // allocate.
   void install();
-
-  // Closing any descriptor of a file releases the process's locks on it, so these steps come last.
-  void add_lock_steps(Script& script) const;
-  [[nodiscard]] std::uint64_t size_of_lock_steps() const;
 
  private:
   void hold(std::int64_t number, int descriptor, std::string_view action);

@@ -6,6 +6,8 @@
 #include <sys/mman.h>
 #include <sys/signalfd.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/timerfd.h>
 #include <sys/un.h>
 
@@ -104,6 +106,19 @@ TEST_F(Descriptors, LocksAreTakenAgain) {
   ASSERT_EQ(::fcntl(part.get(), F_OFD_GETLK, &lock), 0);
   EXPECT_THAT((std::array<off_t, 3>{lock.l_type, lock.l_start, lock.l_len}),
               testing::ElementsAre(F_WRLCK, 10, 5));
+}
+
+TEST_F(Descriptors, ARestoreWaitsForALockThatIsStillHeld) {
+  const Descriptor file = open(folder / "locked", O_RDWR | O_CREAT);
+  ASSERT_EQ(::flock(file.get(), LOCK_EX), 0);
+  const std::string marker = folder / "released";
+  crash_and_restore([&] {
+    // This child outlives the process, and has its lock, as the rank of a fenced node would.
+    if (::syscall(SYS_fork) != 0) return;
+    ::usleep(200'000);
+    ::mkdir(marker.c_str(), 0700);
+  });
+  EXPECT_TRUE(std::filesystem::exists(marker));
 }
 
 TEST_F(Descriptors, PipesAndSocketPairsKeepTheirUnreadBytes) {
