@@ -51,6 +51,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [api-table](api-table.md) | Generating the MPI entry points from one table |
 | [fortran](fortran.md) | Three Fortran interfaces over the same functions |
 | [open-mpi](open-mpi.md) | Running binaries that were built for Open MPI |
+| [one-sided](one-sided.md) | Windows: progress at a target that computes, and what a death does to them |
 | [file-io](file-io.md) | How collective file access and the shared pointer work, and why not as in ROMIO |
 
 ## Recovery

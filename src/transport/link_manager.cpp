@@ -129,6 +129,13 @@ class NativeLinkManager final : public LinkManager {
     agent_client_.slot().doorbell.ring(agent_client_.doorbell_descriptor());
   }
 
+  int prepare_to_watch(std::uint64_t generation_seen) override {
+    poller_.dispatch();  // Old events would keep the descriptor readable.
+    way_to_sleep_ = Sleep::on_descriptor;
+    agent_client_.slot().doorbell.prepare(way_to_sleep_, generation_seen);
+    return poller_.descriptor();
+  }
+
   void suspend() override {
     if (fabric_) fabric_->close();
   }

@@ -32,6 +32,9 @@ class LinkManager {
   virtual void finish_sleep() = 0;
   // Ends another thread's sleep.
   virtual void interrupt_sleep() = 0;
+  // Like `prepare_to_sleep`, but returns a descriptor that becomes readable when there is work.
+  // Polling it consumes no event, so other threads may meanwhile make any call at all.
+  [[nodiscard]] virtual int prepare_to_watch(std::uint64_t generation_seen) = 0;
 
   // These bracket a checkpoint, and close and open again what no image can hold.
   virtual void suspend() = 0;

@@ -50,7 +50,10 @@ bool Engine::finish_round() {
   }
   bool moved = false;
   for (auto next = busy_peers_.begin(); next != busy_peers_.end();) moved |= (next++)->flush();
-  if (!observers_.empty()) notify_observers([](Observer& observer) { observer.advance(); });
+  if (observers_.empty()) return moved;
+  notify_observers([this](Observer& observer) {
+    if (!in_background_ || observer.advances_in_background()) observer.advance();
+  });
   return moved;
 }
 

@@ -41,10 +41,12 @@ class Observer : public ListHook<Observer> {
 
   // For `tocsin status`, since a collective may be waiting with no receive posted.
   [[nodiscard]] virtual bool is_collective() const { return false; }
+  // Whether the ProgressThread may call `advance`, which must then run none of the program's code.
+  [[nodiscard]] virtual bool advances_in_background() const { return false; }
 };
 
 // A process's progress engine: moves its messages, and applies the revokes and failures that the
-// agent posts on the board. It has no thread of its own, and runs only inside MPI calls.
+// agent posts on the board. It runs only inside MPI calls, unless there is a ProgressThread.
 class Engine {
  public:
   // Create the initial contexts before the first progress, which drops messages for unknown ones.
@@ -114,7 +116,7 @@ class Engine {
   void finalize();
 
   // One recursive lock guards the whole library, and is released while waiting. Locking does
-  // nothing until `allow_threads` is called or a SafePoint is made, both without the lock.
+  // nothing until `allow_threads` is called, or another thread of the library needs it.
   void allow_threads() {
     allows_threads_ = true;
     thread_gate_.enable();
@@ -125,6 +127,7 @@ class Engine {
 
  private:
   friend class Context;
+  friend class ProgressThread;
   friend class SafePoint;
   friend class Send;
   friend class Receive;
@@ -188,7 +191,8 @@ class Engine {
   std::unordered_map<ProcessId, Peer> peers_;
   std::array<Peer*, 64> recent_peers_{};  // A cache that spares the hash table's division.
   IntrusiveList<Observer> observers_;
-  bool in_callback_ = false;  // Set during progress and fault handling, to prevent re-entry.
+  bool in_callback_ = false;    // Set during progress and fault handling, to prevent re-entry.
+  bool in_background_ = false;  // Set while the ProgressThread has the lock.
 
   FailedSet failed_set_;
   Instant last_tick_;

@@ -21,6 +21,18 @@ void ThreadGate::leave() {
   mutex_.unlock();
 }
 
+void ThreadGate::enable_and_hold() {
+  if (!std::exchange(enabled_, true)) enter();
+}
+
+bool ThreadGate::lock_if_unattended() {
+  std::unique_lock lock(mutex_);
+  if (has_sleeper_ || is_wanted_) return false;
+  ++depth;
+  lock.release();
+  return true;
+}
+
 void ThreadGate::seize() {
   is_wanted_ = true;
   ++depth;

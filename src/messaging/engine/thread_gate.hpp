@@ -9,7 +9,7 @@
 namespace tocsin::messaging {
 
 // The library's global lock, with leader/followers waiting. It is used under MPI_THREAD_MULTIPLE,
-// and in a protected process, whose checkpoint thread takes it.
+// in a protected process, whose checkpoint thread takes it, and once there is a ProgressThread.
 //
 // Only one thread, the leader, can sleep on the process's doorbell. Other waiting threads are
 // followers: they block on a condition variable, and check again whenever the leader wakes. A
@@ -21,6 +21,8 @@ class ThreadGate {
 
   // Until this is called there is one thread, and the lock costs nothing.
   void enable() { enabled_ = true; }
+  // The same from within an MPI call, which then holds the lock until it returns.
+  void enable_and_hold();
 
   void lock() {
     if (enabled_) enter();
@@ -39,6 +41,8 @@ class ThreadGate {
   void sleep_as_leader(const std::function<void()>& sleep);
   void wait_as_follower();
 
+  // Takes the lock, unless another thread sleeps as the leader or wants to seize the lock.
+  [[nodiscard]] bool lock_if_unattended();
   // Takes the lock ahead of all other threads, and returns once none of them is asleep on the
   // doorbell either. Each is then outside the library, or waits for the lock.
   void seize();

@@ -30,7 +30,10 @@ void relax_core() {
 }  // namespace
 
 void Engine::poll() {
-  if (progress() || in_callback_) return;
+  if (in_callback_) return;
+  thread_gate_
+      .give_way();  // The caller may be polling for a process that a checkpoint has stopped.
+  if (progress()) return;
   board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
   board::wakeups::drop_boost(agent_client_->slot());
   if (allows_threads_ || agent_client_->board().oversubscribed())

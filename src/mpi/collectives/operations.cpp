@@ -83,6 +83,11 @@ Reduction to_reduction(MPI_Op op, MPI_Datatype datatype) {
   return bind(*user_operations.at(op, "op"), datatype);
 }
 
+std::optional<Operator> find_operator(MPI_Op op) {
+  const NamedOperation* named = find_named(op);
+  return named != nullptr ? std::optional(named->op) : std::nullopt;
+}
+
 void op_create(MPI_User_function* function, int commute, MPI_Op& op) {
   op = user_operations.add(
       std::make_unique<UserOperation>(UserOperation{not_null(function, "user_fn"), commute != 0}));

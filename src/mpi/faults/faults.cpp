@@ -77,4 +77,10 @@ void comm_failure_get_acked(Communicator& comm, MPI_Group& failedgrp) {
   failedgrp = group_of(comm.failed().first(comm.acknowledged()));
 }
 
+void win_revoke(Window& win) { comm_revoke(*win.comm); }
+
+void win_is_revoked(Window& win, int& flag) { comm_is_revoked(*win.comm, flag); }
+
+void win_get_failed(Window& win, MPI_Group& failedgrp) { comm_get_failed(*win.comm, failedgrp); }
+
 }  // namespace tocsin::mpi

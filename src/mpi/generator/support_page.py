@@ -13,7 +13,6 @@ and the linker names the call.
 
 ## Not there
 
-- One-sided communication, other than shared-memory windows and their synchronisation
 - `MPI_Comm_spawn_multiple`, ports and name publishing. `MPI_Comm_spawn` starts only the job's own program
 - The tool interface (`MPI_T_*`), and what came with MPI 4: sessions, large counts, partitioned and
   persistent collective operations
@@ -23,6 +22,13 @@ and the linker names the call.
 `mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below in C, in `mpif.h` and in `use mpi`,
 but for `MPI_Comm_spawn`, `MPI_Grequest_start` and `MPI_Type_get_contents` in Fortran. Open MPI's `mpi_f08`, the C++ bindings of MPI 2
 and `tocsin/recovery.h` are not there. A binary that has Open MPI's folder in `DT_RPATH` (not `DT_RUNPATH`) loads Open MPI instead.
+
+## Windows
+
+The members of a window that is allocated within one node map each other's memory. Any other window is served by
+messages, and starts a thread in each member, so that a rank that computes holds up no other. Those windows take the locks
+of `MPI_Win_lock_all` at first access, and do not use RDMA. An access to a dynamic window is not checked against what is
+attached. The memory model is unified, and hints change nothing.
 
 ## Files
 

@@ -1,18 +1,16 @@
 #include "mpi/protect/checkpoint_thread.hpp"
 
 #include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 
 #include <array>
-#include <csignal>
 #include <cstdlib>
 #include <thread>
 #include <vector>
 
-#include "base/error.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/real_pid.hpp"
+#include "messaging/engine/library_thread.hpp"
 #include "messaging/engine/safe_point.hpp"
 #include "mpi/protect/restore.hpp"
 #include "snapshot/image/image.hpp"
@@ -156,21 +154,9 @@ void start_checkpoint_thread(messaging::Engine& engine) {
   agent_end.reset();
   SafePoint::allow(engine);
 
-  // The thread starts with every signal blocked, so that none meant for the program goes to it.
-  sigset_t all;
-  sigset_t before;
-  sigfillset(&all);
-  pthread_sigmask(SIG_BLOCK, &all, &before);
-  std::thread([&engine, orders = board::CheckpointChannel(std::move(own_end))] {
-    pthread_setname_np(pthread_self(), "tocsin");
-    try {
-      serve(engine, orders);
-    } catch (const Error& error) {
-      fmt::print(stderr, "tocsin: {}\n", error.what());
-      ::_exit(EXIT_FAILURE);
-    }
-  }).detach();
-  pthread_sigmask(SIG_SETMASK, &before, nullptr);
+  messaging::start_library_thread(
+      "tocsin",
+      [&engine, orders = board::CheckpointChannel(std::move(own_end))] { serve(engine, orders); });
 }
 
 }  // namespace tocsin::mpi

@@ -1,5 +1,6 @@
 // A window's attributes, name and hints.
 #include <optional>
+#include <utility>
 
 #include "mpi/calls/communicators.hpp"
 #include "mpi/calls/windows.hpp"
@@ -8,10 +9,19 @@
 namespace tocsin::mpi {
 namespace {
 
+// Each hint would let the library promise less. They are kept only to be reported.
+constexpr std::pair<std::string_view, std::string_view> default_hints[] = {
+    {"no_locks", "false"},
+    {"accumulate_ordering", "rar,raw,war,waw"},
+    {"accumulate_ops", "same_op_no_op"},
+    {"same_size", "false"},
+    {"same_disp_unit", "false"},
+    {"alloc_shared_noncontig", "false"},
+};
+
 MPI_Win handle_of(const Window& win) { return metadata(*win.comm).handle; }
 
 std::optional<void*> predefined_attribute(Window& win, int keyval) {
-  static int flavor = MPI_WIN_FLAVOR_SHARED;
   static int model = MPI_WIN_UNIFIED;
   Window::Region& own = win.regions[win.comm->rank()];
   switch (keyval) {
@@ -22,7 +32,7 @@ std::optional<void*> predefined_attribute(Window& win, int keyval) {
     case MPI_WIN_DISP_UNIT:
       return &own.unit;
     case MPI_WIN_CREATE_FLAVOR:
-      return &flavor;
+      return &win.flavor;
     case MPI_WIN_MODEL:
       return &model;
     default:
@@ -61,8 +71,18 @@ void win_get_name(Window& win, char* win_name, int& resultlen) {
   resultlen = copy_text(win.name, win_name, MPI_MAX_OBJECT_NAME);
 }
 
-void win_set_info(Window& win, const Info& info) { comm_set_info(*win.comm, info); }
+void win_set_info(Window& win, const Info& info) {
+  comm_set_info(*win.comm, info);
+  for (const auto& [key, value] : default_hints) {
+    if (const auto given = info.get(key)) win.hints.set(key, *given);
+  }
+}
 
-void win_get_info(Window& win, MPI_Info& info_used) { comm_get_info(*win.comm, info_used); }
+void win_get_info(Window& win, MPI_Info& info_used) {
+  comm_get_info(*win.comm, info_used);
+  for (const auto& [key, value] : default_hints) {
+    to_info(info_used, "info_used").set(key, win.hints.get(key).value_or(value));
+  }
+}
 
 }  // namespace tocsin::mpi

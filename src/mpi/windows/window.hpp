@@ -2,36 +2,42 @@
 
 #include <mpi.h>
 
+#include <cstdlib>
 #include <memory>
 #include <string>
 #include <vector>
 
 #include "messaging/groups/communicator.hpp"
+#include "messaging/one_sided/window.hpp"
 #include "mpi/attributes/attributes.hpp"
 #include "mpi/entry/result.hpp"
-#include "mpi/windows/locks.hpp"
-#include "transport/shared_memory/shared_segment.hpp"
+#include "mpi/info/info.hpp"
+#include "mpi/windows/epochs.hpp"
 
 namespace tocsin::mpi {
 
-// A shared-memory window. Ranks access it only by loads and stores, so the library only has to
-// order those.
+// The object behind an MPI_Win.
 struct Window {
   struct Region {
     MPI_Aint size = 0;
     int unit = 1;
-    std::byte* base = nullptr;
+    void* base = nullptr;  // In this process if the window is mapped, and otherwise in the owner.
+  };
+  struct Free {
+    void operator()(void* memory) const { std::free(memory); }
   };
 
   // A private communicator, which holds the window's error handler. It is revoked with its parent
   // if the parent has tocsin_revoke_derived set.
   messaging::CommunicatorRef comm;
-  std::unique_ptr<transport::SharedSegment> segment;  // The locks, and then the regions.
-  WindowLocks locks;
+  int flavor = MPI_WIN_FLAVOR_CREATE;
+  bool is_mapped = false;
+  std::unique_ptr<void, Free> allocation;  // From MPI_Win_allocate, unless the window is mapped.
+  std::unique_ptr<messaging::one_sided::Window> memory;
   std::vector<Region> regions;  // By rank.
-  std::vector<int> origins;     // Between MPI_Win_post and MPI_Win_wait.
-  std::vector<int> targets;     // Between MPI_Win_start and MPI_Win_complete.
+  Epochs epochs;
   std::string name;
+  Info hints;
   Attributes attributes{AttributeOwner::window};
 };
 

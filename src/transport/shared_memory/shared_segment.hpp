@@ -30,6 +30,8 @@ class SharedSegment {
 
   [[nodiscard]] std::byte* memory() const { return region_.bytes().data(); }
   [[nodiscard]] SegmentHandle segment_handle() const;
+  // Frees the creator's descriptor, once every other process has joined.
+  void close_handle() { region_.keep_open({}); }
 
  private:
   SharedRegion region_;

@@ -115,6 +115,7 @@ class FakeLinkManager final : public transport::LinkManager {
   void finish_sleep() override {}
   void interrupt_sleep() override {}
 
+  int prepare_to_watch(std::uint64_t /*generation_seen*/) override { return -1; }
   void suspend() override {}
   void resume() override {}
   std::vector<int> descriptors() const override { return {}; }

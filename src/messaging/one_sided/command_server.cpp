@@ -1,0 +1,105 @@
+#include "messaging/one_sided/command_server.hpp"
+
+#include <cstring>
+#include <utility>
+
+#include "messaging/datatypes/encoding.hpp"
+
+namespace tocsin::messaging::one_sided {
+namespace {
+
+// No more is fetched for an origin while this much is on its way there.
+constexpr std::size_t reply_bytes_max = std::size_t{1} << 20;
+
+ByteView take_part(std::span<std::byte>& batch, std::size_t size) {
+  return std::exchange(batch, batch.subspan(padded(size))).first(size);
+}
+
+}  // namespace
+
+void CommandServer::accept(std::unique_ptr<UnexpectedMessage> batch) {
+  Message<Receive>& message = batches_.emplace_back();
+  message.allocate(batch->envelope.size);
+  message.transfer.start(comm_, std::move(batch), message.bytes);
+}
+
+bool CommandServer::advance() {
+  bool any = false;
+  retire_replies();
+  while (!batches_.empty() && batches_.front().has_succeeded()) {
+    std::span<std::byte> rest = batches_.front().bytes;
+    Command command;
+    std::memcpy(&command, take_part(rest, sizeof command).data(), sizeof command);
+    const ByteView layout = take_part(rest, command.layout_size);
+    const ByteView data = take_part(rest, command.has_inline_data() ? command.data_size : 0);
+    if (!execute(command, layout, data)) break;
+    any = true;
+    batches_.front().bytes = rest;
+    if (rest.empty()) batches_.pop_front();
+  }
+  return any;
+}
+
+bool CommandServer::execute(const Command& command, ByteView layout, ByteView data) {
+  switch (command.kind) {
+    case Command::Kind::access:
+      return access(command, layout, data);
+    case Command::Kind::lock:
+      if (!lock_.try_lock(command.lock_mode)) return false;
+      confirm();
+      break;
+    case Command::Kind::unlock:
+      lock_.unlock(command.lock_mode);
+      break;
+    case Command::Kind::flush:
+      confirm();
+      break;
+  }
+  return true;
+}
+
+bool CommandServer::access(const Command& command, ByteView layout, ByteView data) {
+  if (!command.has_inline_data()) {
+    if (!data_) {
+      data_.emplace().allocate(command.data_size);
+      data_->transfer.start(comm_, {origin_, data_tag}, data_->bytes);
+    }
+    if (!data_->has_succeeded()) return false;
+    data = data_->bytes;
+  }
+  if (command.fetches && reply_bytes_ >= reply_bytes_max) return false;
+
+  if (!layout.empty()) layout_ = decode_datatype(layout);
+  const Buffer target{reinterpret_cast<void*>(command.address), command.count,
+                      command.has_derived_type ? layout_.get() : &predefined(command.element)};
+  // A reply confirms the update, which the target's own loads must then see. So it leaves last.
+  if (command.fetches) prepare_reply(target);
+  apply(command.update, data, target);
+  if (command.fetches) send_reply();
+  data_.reset();
+  return true;
+}
+
+void CommandServer::confirm() {
+  replies_.emplace_back();
+  send_reply();
+}
+
+void CommandServer::prepare_reply(const ConstBuffer& fetched) {
+  pack(fetched, replies_.emplace_back().allocate(fetched.size()));
+  reply_bytes_ += fetched.size();
+}
+
+void CommandServer::send_reply() {
+  Message<Send>& message = replies_.back();
+  message.transfer.start(comm_, {origin_, reply_tag}, message.bytes, SendMode::fresh);
+  retire_replies();
+}
+
+void CommandServer::retire_replies() {
+  for (; !replies_.empty() && replies_.front().has_succeeded(); replies_.pop_front()) {
+    reply_bytes_ -= replies_.front().bytes.size();
+  }
+}
+
+}  // namespace tocsin::messaging::one_sided

@@ -1,0 +1,66 @@
+#pragma once
+
+#include <cstddef>
+#include <deque>
+#include <memory>
+#include <optional>
+
+#include "base/intrusive_list.hpp"
+#include "messaging/engine/receive.hpp"
+#include "messaging/engine/send.hpp"
+#include "messaging/engine/unexpected_message.hpp"
+#include "messaging/one_sided/command.hpp"
+#include "messaging/one_sided/reader_writer_lock.hpp"
+
+namespace tocsin::messaging::one_sided {
+
+// The target's side of command.hpp, for one origin. It runs under the library's lock, which makes
+// every access atomic.
+//
+// No link ever touches the window. A link writes a record before it checks the checksum, so data is
+// staged until all of it has arrived. A link may also read a buffer again, to resend it, so a reply
+// is a copy that later commands cannot change.
+class CommandServer : public ListHook<CommandServer> {
+ public:
+  // `lock` is this process's lock in the window.
+  CommandServer(Communicator& comm, int origin, ReaderWriterLock& lock)
+      : comm_(comm), origin_(origin), lock_(lock) {}
+
+  void accept(std::unique_ptr<UnexpectedMessage> batch);
+  // Carries out commands until one has to wait. Returns whether there were any.
+  bool advance();
+  [[nodiscard]] bool is_idle() const { return batches_.empty() && replies_.empty(); }
+
+ private:
+  template <typename Transfer>
+  struct Message {
+    std::span<std::byte> allocate(std::size_t size) {
+      memory = std::make_unique_for_overwrite<std::byte[]>(size);
+      return bytes = {memory.get(), size};
+    }
+    [[nodiscard]] bool has_succeeded() const { return transfer.done() && transfer.status().ok(); }
+
+    std::unique_ptr<std::byte[]> memory;
+    std::span<std::byte> bytes;
+    Transfer transfer;  // Last, so that it is destroyed before its buffer.
+  };
+
+  // These return false if the command must be tried again later.
+  [[nodiscard]] bool execute(const Command& command, ByteView layout, ByteView data);
+  [[nodiscard]] bool access(const Command& command, ByteView layout, ByteView data);
+  void confirm();
+  void prepare_reply(const ConstBuffer& fetched);
+  void send_reply();
+  void retire_replies();
+
+  Communicator& comm_;
+  int origin_;
+  ReaderWriterLock& lock_;
+  std::deque<Message<Receive>> batches_;  // The first's `bytes` begin at the next command.
+  std::optional<Message<Receive>> data_;  // Of the next command.
+  std::deque<Message<Send>> replies_;
+  std::size_t reply_bytes_ = 0;
+  DatatypeRef layout_;
+};
+
+}  // namespace tocsin::messaging::one_sided

@@ -1,0 +1,122 @@
+#include "messaging/one_sided/mapped_window.hpp"
+
+#include <algorithm>
+#include <atomic>
+#include <utility>
+
+#include "messaging/groups/plain_collectives.hpp"
+
+namespace tocsin::messaging::one_sided {
+namespace {
+
+using transport::SharedSegment;
+
+// A handle names its creator by pid, so it is stale if a rollback comes before its use.
+struct Invitation {
+  SharedSegment::SegmentHandle handle;
+  std::uint64_t restore_count = 0;
+};
+
+enum class Outcome : std::uint8_t { mapped, failed, stale };
+
+// Leaves the segment null, at every member, if any could not map it.
+Status share_memory(Communicator& comm, std::size_t size, std::unique_ptr<SharedSegment>& segment) {
+  Status status;
+  std::vector<Outcome> outcomes;
+  do {
+    Invitation invitation{.restore_count = comm.engine().restore_count()};
+    segment = comm.rank() == 0 ? SharedSegment::make(size) : nullptr;
+    if (segment) invitation.handle = segment->segment_handle();
+    status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&invitation, 1)));
+    if (!status.ok()) return status;
+    const bool is_stale = invitation.restore_count != comm.engine().restore_count();
+    if (comm.rank() != 0 && !is_stale) segment = SharedSegment::join(invitation.handle, size);
+
+    const Outcome failure = is_stale ? Outcome::stale : Outcome::failed;
+    status = allgather_values(comm, segment ? Outcome::mapped : failure, outcomes);
+  } while (status.ok() && std::ranges::count(outcomes, Outcome::stale) > 0);
+  if (!status.ok() || std::ranges::count(outcomes, Outcome::failed) == 0) return status;
+  segment = nullptr;
+  // The creator's death also makes a join fail, and must not pass for a lack of memory.
+  return synchronize(comm);
+}
+
+}  // namespace
+
+Status MappedWindow::create(Communicator& comm, std::size_t size,
+                            std::unique_ptr<MappedWindow>& window) {
+  std::unique_ptr<SharedSegment> segment;
+  const Status status = share_memory(comm, size_of_locks(comm.size()) + size, segment);
+  if (status.ok() && segment) window = std::make_unique<MappedWindow>(comm, std::move(segment));
+  return status;
+}
+
+MappedWindow::MappedWindow(Communicator& comm, std::unique_ptr<SharedSegment> segment)
+    : Window(comm),
+      segment_(std::move(segment)),
+      locks_(reinterpret_cast<RankLocks*>(segment_->memory()), comm.size()) {
+  segment_->close_handle();
+}
+
+std::size_t MappedWindow::size_of_locks(int ranks) {
+  constexpr std::size_t page = 4096;
+  return (ranks * sizeof(RankLocks) + page - 1) / page * page;
+}
+
+std::byte* MappedWindow::memory() const {
+  return segment_->memory() + size_of_locks(comm().size());
+}
+
+// Faults are checked after the lock is taken, so none is granted once a death is on the board.
+template <typename Take, typename Release>
+Status MappedWindow::acquire(Take take, Release release) {
+  for (;; comm().engine().poll()) {
+    const bool is_taken = take();
+    const Status status = health();
+    if (is_taken && !status.ok()) release();
+    if (is_taken || !status.ok()) return status;
+  }
+}
+
+std::shared_ptr<Request> MappedWindow::start(const Access& access) {
+  if (!access.is_atomic) {
+    perform(access, access.target);
+    return nullptr;
+  }
+  ReaderWriterLock& lock = locks_[access.rank].atomics;
+  const auto release = [&] { lock.unlock(LockMode::exclusive); };
+  if (acquire([&] { return lock.try_lock(LockMode::exclusive); }, release).ok()) {
+    perform(access, access.target);
+    release();
+  }
+  return nullptr;
+}
+
+Status MappedWindow::flush(int /*rank*/) {
+  std::atomic_thread_fence(std::memory_order_seq_cst);
+  poll_now_and_then();
+  return health();
+}
+
+Status MappedWindow::lock(int rank, LockMode mode) {
+  return acquire([&] { return locks_[rank].epoch.try_lock(mode); }, [&] { unlock(rank, mode); });
+}
+
+Status MappedWindow::lock_all() {
+  return acquire([this] { return try_lock_all(); }, [this] { unlock_all(); });
+}
+
+// Takes all the locks or none, so that it cannot deadlock with a process that takes several.
+bool MappedWindow::try_lock_all() {
+  std::size_t taken = 0;
+  while (taken < locks_.size() && locks_[taken].epoch.try_lock(LockMode::shared)) ++taken;
+  if (taken == locks_.size()) return true;
+  for (RankLocks& locks : locks_.first(taken)) locks.epoch.unlock(LockMode::shared);
+  return false;
+}
+
+void MappedWindow::unlock_all() {
+  for (RankLocks& locks : locks_) locks.epoch.unlock(LockMode::shared);
+}
+
+}  // namespace tocsin::messaging::one_sided
