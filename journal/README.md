@@ -65,6 +65,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoints](checkpoints.md) | Replicas in memory, two-phase commit, and flushing to disk |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
+| [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
+| [undo-log](undo-log.md) | Where undo records live, one order for all nodes, and fencing a writer that may wake |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
 
 ## Running a job

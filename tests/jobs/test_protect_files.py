@@ -107,7 +107,7 @@ def test_io_uring_is_refused_by_name(run):
 
 
 def test_a_process_that_writes_beside_a_rank_is_named(job):
-    monitor = 'while :; do echo alive >> monitor; sleep 0.05; done & "$@"'
+    monitor = 'while :; do echo alive; sleep 0.05; done > monitor & "$@"'
     job.start("sh", "-c", monitor, "wrapper", ORDINARY, "messages", flags=PROTECT)
     job.wait_for_output(f"checkpoint: the process `sh` writes {job.folder}/monitor")
 

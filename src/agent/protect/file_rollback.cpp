@@ -63,8 +63,8 @@ void FileRollback::forget_before(std::uint64_t version) {
   ask(files::Forget{version}, [](const files::Answer&) {});
 }
 
-void FileRollback::quiesce(std::uint64_t version, const Lifetime& caller, Handler done) {
-  ask(files::Quiesce{version}, caller, std::move(done));
+void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller, Handler done) {
+  ask(quiesce, caller, std::move(done));
 }
 
 void FileRollback::undo(const protocol::Plan& plan, const Lifetime& caller, Handler done) {

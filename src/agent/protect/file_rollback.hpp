@@ -30,7 +30,7 @@ class FileRollback {
   void sync(const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);
 
-  void quiesce(std::uint64_t version, const Lifetime& caller, Handler done);
+  void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, Handler done);
 

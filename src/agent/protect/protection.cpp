@@ -93,9 +93,10 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   }
   const auto on_held = [this, stamp, done](const PhaseResult& result) {
     if (result.kind != PhaseResult::Kind::ok) return done(result);
-    files_.quiesce(stamp, current_->lifetime, finishing(done));  // For what the wrappers wrote.
+    // Once more, for what the wrappers have written.
+    files_.quiesce({.version = stamp, .holds = true}, current_->lifetime, finishing(done));
   };
-  files_.quiesce(stamp, current_->lifetime, unless_failed(done, [=, this] {
+  files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
                               : current_->restore.emplace(services(), settled_).prepare(on_held);
                  }));

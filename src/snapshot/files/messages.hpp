@@ -49,13 +49,13 @@ struct Cut {
 // durable. Ranks may run meanwhile.
 struct Sync {};
 
-// Completes this node's part of the journal, for a rollback to `version`. No watched process may
-// change a file between this and the end of the undo. The answer has warnings.
-// Later changes come after `version`, so send it also before a rollback starts any process.
+// Completes this node's part of the journal, for a rollback to `version`. Later changes come after
+// `version`, so send it also before a rollback starts any process. The answer has warnings.
 struct Quiesce {
   std::uint64_t version = 0;
+  bool holds = false;  // Holds every change until the next Refresh or Quiesce, as an undo needs.
 
-  static auto fields(auto& self) { return std::tie(self.version); }
+  static auto fields(auto& self) { return std::tie(self.version, self.holds); }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the

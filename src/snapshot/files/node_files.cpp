@@ -7,6 +7,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "snapshot/files/tracing/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/undo.hpp"
 
@@ -64,11 +65,8 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
 
 // What a process has open or mapped, it can use in the new version with no call that is trapped.
 void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped) {
-  const std::string descriptors = fmt::format("/proc/{}/fd", process);
-  // A process that has exited, but has not been waited for, refuses to be listed.
-  if (::access(descriptors.c_str(), R_OK) != 0) return;
-  for (const std::string& number : list_folder(descriptors)) {
-    if (const auto path = read_link(join(descriptors, number))) inputs_.on_opened(*path);
+  for (const std::string& descriptor : descriptors_of(process)) {
+    if (const std::optional<std::string> path = read_link(descriptor)) inputs_.on_opened(*path);
   }
   if (mapped.empty()) return;
   const std::set<std::uint64_t> inodes = inodes_mapped_shared(process);
@@ -92,6 +90,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
                     path));
   }
   inputs_.start_version(quiesce.version);
+  tracer_.hold(quiesce.holds);
   return work;
 }
 
@@ -106,6 +105,7 @@ NodeFiles::Work NodeFiles::on(const Refresh&) {
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
   }
+  tracer_.hold(false);
   return {};
 }
 

@@ -35,7 +35,7 @@ Request parse_request(const json& line) {
   const std::string verb = line["verb"];
   if (verb == "cut") return Cut{line["version"], line.value("ranks", std::vector<int>())};
   if (verb == "sync") return Sync{};
-  if (verb == "quiesce") return Quiesce{line["version"]};
+  if (verb == "quiesce") return Quiesce{line["version"], line.value("holds", false)};
   if (verb == "undo") return parse_undo(line);
   if (verb == "refresh") return Refresh{};
   if (verb == "forget") return Forget{line["version"]};

@@ -199,17 +199,18 @@ class Cluster:
         self.nodes.remove(node)
         self.lost.append([node.host, may_wake])
 
-    def quiesce(self, version):
+    def quiesce(self, version, holds=False):
         for node in self.nodes:
             node.kill_children()
-        return [warning for answer in self.all("quiesce", version=version) for warning in answer["warnings"]]
+        answers = self.all("quiesce", version=version, holds=holds)
+        return [warning for answer in answers for warning in answer["warnings"]]
 
     def undo_request(self, version, manifests=()):
         return {"version": version, "round": next(self._rounds), "lost": self.lost, "manifests": list(manifests)}
 
     def roll_back(self, version, manifests=()):
         """Returns the warnings."""
-        warnings = self.quiesce(version)
+        warnings = self.quiesce(version, holds=True)
         self.all("undo", **self.undo_request(version, manifests))
         self.all("refresh")
         return warnings

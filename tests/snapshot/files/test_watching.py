@@ -140,6 +140,37 @@ def test_a_program_does_not_see_the_journal(new_cluster, folder, buffer_size):
     assert sorted(names) == [".", "..", *"abcd"]
 
 
+def test_a_process_that_lives_through_an_undo_changes_nothing_during_it(new_cluster, folder):
+    cluster = new_cluster()
+    cluster[0].worker().send("while True: open('beats', 'a').write('x')")
+    wait_until((folder / "beats").exists)
+    for _ in range(3):
+        cluster.all("quiesce", version=0, holds=True)
+        cluster.all("undo", **cluster.undo_request(0))
+        assert tree(folder) == {}
+        cluster.all("refresh")
+        wait_until((folder / "beats").exists)
+
+
+def test_a_program_that_is_running_goes_back_too(new_cluster, folder):
+    (folder / "program").write_text("old")
+    cluster = new_cluster()
+    cluster[0].shell("cat /bin/sleep > program; chmod +x program")
+    cluster[0].start(folder / "program", "1000")
+    cluster.all("quiesce", version=0)
+    cluster.all("undo", **cluster.undo_request(0))
+    assert (folder / "program").read_text() == "old"
+
+
+def test_a_version_that_has_been_forgotten_is_refused(new_cluster):
+    cluster = new_cluster()
+    cluster[0].shell("echo > out")
+    cluster.cut(1)
+    cluster.all("forget", version=1)
+    with pytest.raises(Refused, match="no longer has the records"):
+        cluster.roll_back(0)
+
+
 def test_ignored_files_stay_as_they_are(new_cluster, folder):
     cluster = new_cluster(ignored=["logs/"])
     (folder / "logs").mkdir()

@@ -72,11 +72,20 @@ void Journal::append(Entry entry, std::uint64_t call) {
   // These two need no place among the records of other nodes.
   if (!std::holds_alternative<CallStart>(entry) && !std::holds_alternative<CallEnd>(entry)) {
     time_ = tick();
+    // After a loss of power, the next job's records must come later than these.
+    if (durable_ && !networked_) unsynced_.insert(join(folder_, "clock"));
   }
   log_->append(time_, call, std::move(entry));
 }
 
-void Journal::commit() { log_ ? commit(*log_) : check_fence(); }
+void Journal::on_folder_changed(std::string folder) {
+  if (durable_ && !networked_) unsynced_.insert(std::move(folder));
+}
+
+void Journal::commit() {
+  std::ranges::for_each(std::exchange(unsynced_, {}), sync_path);
+  log_ ? commit(*log_) : check_fence();
+}
 
 // A node that undoes sets the fence and then reads the logs. This node writes its log and then
 // reads the fence. So either its records are undone, or its changes never happen.
@@ -170,6 +179,9 @@ std::vector<std::string> Journal::forget_before(std::uint64_t version) const {
   }
   if (folders.empty()) return folders;
   open_file(join(folder_, fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
+  // Only the clock's length matters, so its blocks can be freed, where the file system allows.
+  const Descriptor clock(::open(join(folder_, "clock").c_str(), O_WRONLY | O_CLOEXEC));
+  ::fallocate(clock.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, time_);
   for (const std::string& name : names) {
     if (number_after(oldest_prefix, name).value_or(version) >= version) continue;
     ::unlink(join(folder_, name).c_str());

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "base/error.hpp"
 #include "base/ids.hpp"
 #include "snapshot/files/journal/log.hpp"
@@ -42,6 +44,9 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
+  // Records are undone on the assumption that all changes by path before the last one happened. So
+  // a durable journal syncs this folder before its next commit.
+  void on_folder_changed(std::string folder);
   // Gives the file behind `handle` a name in the journal, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
 
@@ -76,6 +81,7 @@ class Journal {
   std::uint64_t log_count_ = 0;
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
+  std::set<std::string> unsynced_;
 };
 
 // Removes a folder with all that is in it, as far as it can. Other nodes may be doing the same.

@@ -17,7 +17,7 @@ bool belongs_to_system(const std::string& path) {
 void Inputs::on_opened(const std::string& path) {
   const auto found = by_path_.find(path);
   if (found != by_path_.end() && found->second.version == version_) return;
-  if (belongs_to_system(path) || journals_.is_ignored(path)) return;
+  if (belongs_to_system(path) || journals_.is_ignored(path) || !cached_status_of(path)) return;
   const std::optional<Status> status = status_of(path);
   if (status && status->is_regular()) by_path_[path] = {status->stamp, version_};
 }

@@ -42,6 +42,8 @@ void Recorder::after(const Call& call, bool failed) {
   if (call.journal != nullptr) is_in_call_by_path_ = false;
   if (call.written) contents_.after_write(*call.written);
   if (call.journal == nullptr) return;
+  for (const std::string& folder : call.folders) call.journal->on_folder_changed(folder);
+  if (call.may_create && !call.found) call.journal->on_folder_changed(parent_of(*call.may_create));
   if (call.may_create && !failed) after_creation(call);
   call.journal->append(CallEnd{failed}, call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once.
@@ -59,12 +61,17 @@ void Recorder::after_creation(const Call& call) {
 }
 
 bool Recorder::start_call(const std::string& path, Call& call) {
-  call.journal = journals_.journal_for(path);
-  if (call.journal == nullptr) return false;
-  call.number = ++call_count_;
-  call.journal->append(CallStart{path}, call.number);
-  on_change_(*call.journal, path);
+  Journal* journal = journals_.journal_for(path);
+  if (journal == nullptr) return false;
+  start_call(*journal, path, call);
+  on_change_(*journal, path);
   return true;
+}
+
+void Recorder::start_call(Journal& journal, const std::string& path, Call& call) {
+  call.journal = &journal;
+  call.number = ++call_count_;
+  journal.append(CallStart{path}, call.number);
 }
 
 void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
@@ -116,7 +123,7 @@ void Recorder::record(const change::Remove& remove, Call& call) {
     record_removal(remove.path, call, Keep::a_link);
 }
 
-void Recorder::record_removal(const std::string& path, const Call& call, Keep keep) {
+void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   const std::optional<Target> target = find_target(path, journals_);
   if (!target || target->is_removed) return;
   const Status& status = target->status;
@@ -128,6 +135,7 @@ void Recorder::record_removal(const std::string& path, const Call& call, Keep ke
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
   call.journal->append(std::move(removed), call.number);
+  call.folders.push_back(parent_of(path));
 }
 
 void Recorder::record(const change::Rename& rename, Call& call) {
@@ -151,6 +159,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   on_change_(*call.journal, rename.path);
   if (moved->is_regular()) contents_.identify(rename.path);
 
+  call.folders = {parent_of(rename.path), parent_of(rename.to)};
   const auto append = [&](const std::string& from, const std::string& to) {
     call.journal->append(Renamed{from, to}, call.number);
   };
@@ -167,12 +176,18 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   append(rename.path, rename.to);
 }
 
+// A copy in the file's place would not stop such a call, so it counts as one by path.
+std::optional<std::string> Recorder::record_attributes(const std::string& file, Call& call) {
+  const std::optional<Target> target = find_target(file, journals_);
+  if (!target) return std::nullopt;
+  start_call(*target->journal, target->path, call);
+  if (!target->is_removed) on_change_(*target->journal, target->path);
+  call.journal->append(OldAttributes{target->path, target->status.attributes}, call.number);
+  return target->path;
+}
+
 void Recorder::record(const change::SetAttributes& set, Call& call) {
-  const std::optional<Target> target = find_target(set.file, journals_);
-  if (!target) return;
-  target->journal->append(OldAttributes{target->path, target->status.attributes});
-  target->journal->commit();
-  start_call_if_by_path(set.file, call);
+  record_attributes(set.file, call);
 }
 
 void Recorder::record(const change::SetTimes& set, Call& call) {
@@ -182,14 +197,11 @@ void Recorder::record(const change::SetTimes& set, Call& call) {
 }
 
 void Recorder::record(const change::SetExtendedAttribute& set, Call& call) {
-  const std::optional<Target> target = find_target(set.file, journals_);
-  if (!target) return;
   // An access control list is an extended attribute, and setting one changes the mode too.
-  target->journal->append(OldAttributes{target->path, target->status.attributes});
-  target->journal->append(
-      OldExtendedAttribute{target->path, set.name, extended_attribute(target->path, set.name)});
-  target->journal->commit();
-  start_call_if_by_path(set.file, call);
+  const std::optional<std::string> path = record_attributes(set.file, call);
+  if (!path) return;
+  call.journal->append(OldExtendedAttribute{*path, set.name, extended_attribute(*path, set.name)},
+                       call.number);
 }
 
 }  // namespace tocsin::snapshot::files

@@ -18,6 +18,7 @@ class Recorder {
     std::optional<std::string> may_create;
     std::optional<FileId> found;  // What was at `may_create` before the call.
     bool opens = false;
+    std::vector<std::string> folders;  // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
   };
@@ -50,8 +51,11 @@ class Recorder {
   void record(const change::SetExtendedAttribute& set, Call& call);
 
   bool start_call(const std::string& path, Call& call);
+  void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
-  void record_removal(const std::string& path, const Call& call, Keep keep);
+  void record_removal(const std::string& path, Call& call, Keep keep);
+  // Returns the path that the record has, if the file is rolled back.
+  std::optional<std::string> record_attributes(const std::string& file, Call& call);
   void after_creation(const Call& call);
 
   Journals& journals_;

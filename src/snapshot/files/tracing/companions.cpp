@@ -8,10 +8,21 @@
 #include "snapshot/files/tracing/tracee.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
 
-void Companions::on_write(pid_t thread, const std::string& path) {
+bool has_open(pid_t thread, FileId file) {
+  return std::ranges::any_of(descriptors_of(thread), [&](const std::string& descriptor) {
+    const std::optional<Status> status = cached_status_of(descriptor);
+    return status && status->id == file;
+  });
+}
+
+}  // namespace
+
+void Companions::on_write(pid_t thread, FileId file, const std::string& path) {
   Write& write = last_writes_[thread];
   write.time = ++time_;
+  write.file = file;
   write.path = path;
 }
 
@@ -28,6 +39,7 @@ std::string Companions::find(std::span<const pid_t> ranks) const {
     const auto rank = std::ranges::find(ranks, ::getpgid(thread), ::getpgid);
     const auto started = rank == ranks.end() ? executions_.end() : executions_.find(*rank);
     if (started != executions_.end() && write.time < started->second) continue;
+    if (!has_open(thread, write.file)) continue;
     return fmt::format(
         "the process `{}` writes {} while the ranks run, and a rollback could not take it back\n"
         "  Redirect the program's output straight to that file, or name it with --protect-ignore.",

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include <climits>
+#include <filesystem>
 
 #include "base/error.hpp"
 #include "snapshot/files/file_system.hpp"
@@ -117,5 +118,16 @@ std::string proc_field(pid_t thread, std::string_view file, std::string_view nam
 }
 
 pid_t process_of(pid_t thread) { return std::atoi(proc_field(thread, "status", "Tgid").c_str()); }
+
+std::vector<std::string> descriptors_of(pid_t thread) {
+  const std::string folder = fmt::format("/proc/{}/fd", thread);
+  std::vector<std::string> descriptors;
+  std::error_code gone;  // A process that is exiting refuses to be listed.
+  for (std::filesystem::directory_iterator entry(folder, gone), end; !gone && entry != end;
+       entry.increment(gone)) {
+    descriptors.push_back(entry->path());
+  }
+  return descriptors;
+}
 
 }  // namespace tocsin::snapshot::files

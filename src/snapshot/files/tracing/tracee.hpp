@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 #include <string>
+#include <vector>
 
 namespace tocsin::snapshot::files {
 
@@ -51,5 +52,7 @@ class Tracee {
 // The value of the line `name:` of /proc/THREAD/FILE, or empty.
 [[nodiscard]] std::string proc_field(pid_t thread, std::string_view file, std::string_view name);
 [[nodiscard]] pid_t process_of(pid_t thread);
+// As /proc/THREAD/fd/NUMBER.
+[[nodiscard]] std::vector<std::string> descriptors_of(pid_t thread);
 
 }  // namespace tocsin::snapshot::files

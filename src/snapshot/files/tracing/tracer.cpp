@@ -110,7 +110,7 @@ void Tracer::on_trap(pid_t thread) {
     const std::optional<change::Change> change =
         watched->decode(Tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}));
     if (!change) return resume(thread);
-    if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    if (holds_ || recorder_.must_wait(*change)) return waiting_.push_back(thread);
     Recorder::Call call = recorder_.before(*change);
     const auto* open = std::get_if<change::Open>(&*change);
     if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
@@ -118,7 +118,7 @@ void Tracer::on_trap(pid_t thread) {
     }
     if (call.is_empty()) return resume(thread);
     if (std::holds_alternative<change::Write>(*change)) {
-      companions_.on_write(thread, recorder_.contents().path_of(*call.written));
+      companions_.on_write(thread, *call.written, recorder_.contents().path_of(*call.written));
     }
     calls_.emplace(thread, std::move(call));
     resume_until_return(thread);
@@ -138,10 +138,17 @@ bool Tracer::complete_call(pid_t thread, bool failed) {
   const auto call = calls_.extract(thread);
   if (!call) return true;
   const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), failed); });
-  if (call.mapped().journal != nullptr) {
-    for (const pid_t trapped : std::exchange(waiting_, {})) on_trap(trapped);
-  }
+  if (call.mapped().journal != nullptr) retry_waiting();
   return is_done;
+}
+
+void Tracer::hold(bool holds) {
+  holds_ = holds;
+  retry_waiting();
+}
+
+void Tracer::retry_waiting() {
+  for (const pid_t thread : std::exchange(waiting_, {})) on_trap(thread);
 }
 
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls

@@ -33,6 +33,9 @@ class Tracer {
   // Handles the threads that have stopped or ended. Call it on SIGCHLD. False if more may be left.
   bool poll();
 
+  // While set, threads wait at the start of their calls.
+  void hold(bool holds);
+
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
@@ -45,6 +48,7 @@ class Tracer {
   void on_signal(pid_t thread, int signal);
   [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
+  void retry_waiting();
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, bool failed);
   // False if `action` throws. The thread is then left stopped, for the agent to kill.
@@ -53,12 +57,13 @@ class Tracer {
   Recorder& recorder_;
   bool drops_sigterm_;
   Handlers handlers_;
+  bool holds_ = false;
   std::set<pid_t> processes_;
   std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   Companions companions_;
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
-  std::deque<pid_t> waiting_;              // Trapped, until another's call by path has returned.
+  std::deque<pid_t> waiting_;              // Trapped, and held or behind another's call by path.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -90,7 +90,11 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   if (burst != nullptr && has_ended && burst->before == status->stamp) return;
 
   if (!has_ended) replace_if_exposed(step, path, size_needed);
-  const Descriptor file = open_to_undo(path);
+  Descriptor file = open_to_undo(path);
+  if (!file) {  // A wrapper has written the program, and the new rank is running it.
+    replace(path, size_needed);
+    file = open_to_undo(path);
+  }
   journal_.check_fence();
   restore(file.get());
   unsynced_.insert(path);
@@ -107,6 +111,10 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
     throw Error(fmt::format(
         "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
   }
+  replace(path, size_needed);
+}
+
+void Pass::replace(const std::string& path, std::uint64_t size_needed) {
   const std::string copy = make_copy(path, size_needed);
   by_path(path, [&] { checked(::rename(copy.c_str(), path.c_str()), "replace " + path); });
   unsynced_.insert(parent_of(path));

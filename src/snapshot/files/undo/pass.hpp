@@ -28,6 +28,7 @@ class Pass {
                      const std::function<void(int file)>& restore);
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
+  void replace(const std::string& path, std::uint64_t size_needed);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
   void log_progress();

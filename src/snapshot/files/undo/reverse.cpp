@@ -80,7 +80,7 @@ Descriptor open_to_undo(const std::string& path) {
     file = open();
     ::chmod(path.c_str(), mode);
   }
-  if (!file) throw_system_error("restore " + path);
+  if (!file && errno != ETXTBSY) throw_system_error("restore " + path);
   return file;
 }
 

@@ -6,7 +6,8 @@
 
 namespace tocsin::snapshot::files {
 
-// Opens the regular file at `path` for writing, even if its mode forbids that.
+// Opens the regular file at `path` for writing, even if its mode forbids that. Empty if
+// it is a program that is running.
 [[nodiscard]] Descriptor open_to_undo(const std::string& path);
 
 // These two act on a descriptor, so that they can be fenced like any other write.

@@ -1,0 +1,65 @@
+# The undo log
+
+**Problem.** After a rollback every file must be as it was at the checkpoint. The writer's node may be gone, or frozen with a write in its cache.
+Several nodes may have changed one file, and the undo may itself be cut short. Real NFS and Lustre were not available, so the options below were
+weighed by their steps, not timed.
+
+## Where the records live
+
+| Option | Verdict |
+|---|---|
+| In other nodes' memory, through the store | A round trip before each first write. Lost with the power, so `--checkpoint-dir` would need a second way. A truncated file of 10 GB does not fit |
+| In one folder of the job | A node's own `/tmp` and a shared folder need different nodes to undo them, and nothing says reliably which is which: a file server sees its export as local |
+| **On each file's own file system** | A record outlives a node exactly when its file does. Whoever can see the journal can undo it. A removed file is kept by a hard link, with no copy |
+
+Of the nodes that see a journal, the first to create a file for that round undoes all of it. So nobody has to know what is shared.
+
+## One order for all nodes
+
+Node B's old bytes may be node A's new ones, so the records of all nodes need one order.
+
+| Option | Verdict |
+|---|---|
+| Wall clocks | Two hosts may differ by more than a message takes |
+| One log under a lock | A frozen holder stops everybody |
+| No order: the first to claim a block or a name records its state | Finds files by inode, which a fence and a recreated folder both change |
+| Tickets by exclusive creation | With n nodes at once, about n²/2 tries |
+| **The length of a file as a clock** | Read the length, and write one byte there. It never goes back, and nobody waits or retries |
+
+Two nodes may read the same time. Then each had read its old bytes before either wrote, so their order does not matter.
+
+Each node saves a byte once in a version, and only if the file had it at that node's first change. So records are bounded by the files' old sizes,
+plus a few small ones for each call by path.
+
+## A writer that wakes
+
+The node that undoes marks the lost one as fenced, and then reads the logs. A writer appends its record, and then looks for the mark. So a change is
+either undone or never made. That leaves writes whose record is already there. They all belong to a *burst* with no end record, and only those files are
+replaced by copies. A call by path cannot be fenced once it has passed the check, so one with no end record ends the job, unless the node is known to be dead.
+
+## An undo that is interrupted
+
+Repeating it from the top loses data: after `mv a b; touch a` is undone once, undoing `touch a` again removes the original. So the undo logs its progress before each
+step by path, and each step does nothing if it has just been done. An exchange of two names is logged as three renames for that reason.
+
+## Somebody else's changes
+
+Each burst notes the file's size and time before and after it. A state that no burst explains is somebody else's, and the job ends before it touches anything.
+Hashing what the job wrote would be exact on any file system, but would read every byte twice.
+
+## What went wrong
+
+- **Times go backwards.** A state counted as the job's if its time lay between a burst's first and last. Random operations found two false alarms within
+  400 seeds: `utime` inside a burst, and inside another node's mapping. Bursts now note the range of times that they saw.
+- **An input that changed was real.** One seed failed because another user's `apt-get` had rewritten `/etc/ld.so.cache`. The system's own files are no longer reported.
+- **`--protect-ignore` missed a relative path** that did not exist at the start. Only the test of a whole job showed it.
+- **A file that was renamed out of an ignored folder** was taken for somebody else's. Across that edge a file now just appears or disappears.
+- **Found by reading:** a wrapper's background process could write during the undo, into a log that the undo then removed, and all later records of that node
+  would have been lost. Changes are now held until the undo is over. And a durable journal did not sync its clock, so after a loss of power
+  the next job's records could have come before the old ones.
+
+## Tests
+
+`tests/snapshot/files` drives tracers with no agent. By hand, with `--full`: 400 seeds of random operations by three nodes, with cuts and rollbacks to any
+version; 200,000 operations whose results must equal those of an unwatched process; and 200 seeds on the FUSE folder. The fuzzer `undo_logs` ran 68,701 inputs.
+The loss of power is simulated, by killing the nodes and tearing what the logs had not synced.
