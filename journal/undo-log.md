@@ -54,6 +54,8 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 - **An input that changed was real.** One seed failed because another user's `apt-get` had rewritten `/etc/ld.so.cache`. The system's own files are no longer reported.
 - **`--protect-ignore` missed a relative path** that did not exist at the start. Only the test of a whole job showed it.
 - **A file that was renamed out of an ignored folder** was taken for somebody else's. Across that edge a file now just appears or disappears.
+- **A lost node kept its locks.** The history checker split off a node that held an `flock` on a file which it had not written since the checkpoint, and the restored
+  rank could not take the lock. Exclusive locks are now recorded, again at each cut, and those files are replaced too.
 - **Found by reading:** a wrapper's background process could write during the undo, into a log that the undo then removed, and all later records of that node
   would have been lost. Changes are now held until the undo is over. And a durable journal did not sync its clock, so after a loss of power
   the next job's records could have come before the old ones.

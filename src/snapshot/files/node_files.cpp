@@ -55,18 +55,26 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
   const std::multimap<std::uint64_t, Descriptor> mapped = contents().end_all();
+  const std::set<FileId> locked = recorder_.take_locked();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
   inputs_.start_version(cut.version);
-  for (const pid_t process : tracer_.processes()) carry_over(process, mapped);
+  for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
                      .obstacle = tracer_.companions().find(cut.ranks)}};
 }
 
-// What a process has open or mapped, it can use in the new version with no call that is trapped.
-void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped) {
+// What a process has open, mapped or locked, it keeps in the new version with no call that is
+// trapped.
+void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped,
+                           const std::set<FileId>& locked) {
   for (const std::string& descriptor : descriptors_of(process)) {
     if (const std::optional<std::string> path = read_link(descriptor)) inputs_.on_opened(*path);
+    const std::optional<Status> status =
+        locked.empty() ? std::nullopt : cached_status_of(descriptor);
+    if (status && locked.contains(status->id) && holds_exclusive_lock(process, descriptor)) {
+      recorder_.record_lock(descriptor);
+    }
   }
   if (mapped.empty()) return;
   const std::set<std::uint64_t> inodes = inodes_mapped_shared(process);
@@ -81,6 +89,7 @@ NodeFiles::Work NodeFiles::on(const Sync&) {
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   contents().end_all();
+  recorder_.take_locked();
   journals_.start_logs(quiesce.version);
   Work work;
   for (const std::string& path : inputs_.take_changed(quiesce.version)) {

@@ -36,7 +36,8 @@ class NodeFiles {
   Work on(const Leave& leave);
   Work on(const Finish& finish);
 
-  void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped);
+  void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped,
+                  const std::set<FileId>& locked);
 
   JobId job_;
   Journals journals_;

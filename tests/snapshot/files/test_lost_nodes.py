@@ -78,6 +78,24 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
     assert tree(folder, times=True) == before
 
 
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+@pytest.mark.parametrize("cuts_since", [0, 2])
+def test_a_frozen_nodes_lock_does_not_outlast_the_rollback(new_cluster, folder, lock, cuts_since):
+    (folder / "data").write_text("old")
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    take_it = f"file = open('data', 'r+'); fcntl.{lock}(file, fcntl.LOCK_EX | fcntl.LOCK_NB)"
+    assert frozen.worker()(take_it) is None
+    for version in range(1, cuts_since + 1):
+        cluster.cut(version)
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(cuts_since)
+    assert cluster[0].worker()(take_it) is None
+    assert tree(folder, times=True) == before
+
+
 def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
     cluster = new_cluster(2)
     frozen = cluster[1]

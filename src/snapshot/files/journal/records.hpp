@@ -81,6 +81,13 @@ struct OldExtendedAttribute {
   static auto fields(auto& self) { return std::tie(self.path, self.name, self.value); }
 };
 
+// If its node is lost, it may go on holding the lock that a restored process needs.
+struct Locked {
+  std::string path;
+
+  static auto fields(auto& self) { return std::tie(self.path); }
+};
+
 struct Created {
   std::string path;
 
@@ -138,7 +145,7 @@ struct Progress {
 };
 
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
-                           Created, Removed, Renamed, CallStart, CallEnd, Progress>;
+                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

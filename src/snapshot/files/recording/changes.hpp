@@ -31,6 +31,11 @@ struct Map {
   std::string file;
 };
 
+// An exclusive lock, on the whole file or a part.
+struct Lock {
+  std::string file;
+};
+
 struct Open {
   std::string file;
   int flags = 0;
@@ -65,7 +70,7 @@ struct SetExtendedAttribute {
   std::string name;
 };
 
-using Change = std::variant<Write, Truncate, Map, Open, Create, Remove, Rename, SetAttributes,
+using Change = std::variant<Write, Truncate, Map, Lock, Open, Create, Remove, Rename, SetAttributes,
                             SetTimes, SetExtendedAttribute>;
 
 }  // namespace tocsin::snapshot::files::change

@@ -90,6 +90,19 @@ void Recorder::record(const change::Truncate& truncate, Call& call) {
 
 void Recorder::record(const change::Map& map, Call&) { contents_.before_mapping(map.file); }
 
+void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock.file); }
+
+void Recorder::record_lock(const std::string& file) {
+  const std::optional<Status> status = examine(file);
+  if (!status || !status->is_regular()) return;
+  // A new file may have the inode of one that was locked, but an undo would remove it anyway.
+  if (!locked_.insert(status->id).second) return;
+  const std::optional<Target> target = find_target(file, journals_);
+  if (!target || target->is_removed || target->status.links > 1) return;
+  target->journal->append(Locked{target->path});
+  target->journal->commit();
+}
+
 void Recorder::record(const change::Open& open, Call& call) {
   if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
   if (!open.file.starts_with("/proc/") && journals_.is_ignored(open.file)) return;

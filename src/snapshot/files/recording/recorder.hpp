@@ -33,6 +33,9 @@ class Recorder {
   // `failed` is false also if the process died before its call was seen to return.
   void after(const Call& call, bool failed);
 
+  // The files that have been locked since the last call.
+  std::set<FileId> take_locked() { return std::exchange(locked_, {}); }
+  void record_lock(const std::string& file);
   [[nodiscard]] Contents& contents() { return contents_; }
 
  private:
@@ -42,6 +45,7 @@ class Recorder {
   void record(const change::Write& write, Call& call);
   void record(const change::Truncate& truncate, Call& call);
   void record(const change::Map& map, Call& call);
+  void record(const change::Lock& lock, Call& call);
   void record(const change::Open& open, Call& call);
   void record(const change::Create& create, Call& call);
   void record(const change::Remove& remove, Call& call);
@@ -61,6 +65,7 @@ class Recorder {
   Journals& journals_;
   std::function<void(Journal&, const std::string&)> on_change_;
   Contents contents_;
+  std::set<FileId> locked_;
   std::uint64_t call_count_ = 0;
   bool is_in_call_by_path_ = false;
 };

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -99,6 +100,15 @@ Decoded map(const Tracee& t) {
   return Map{t.descriptor(t.integer(4))};
 }
 
+Decoded lock_whole(const Tracee& t) {
+  return (t.integer(1) & LOCK_EX) != 0 ? make<Lock>(descriptor(t)) : std::nullopt;
+}
+
+Decoded lock_part(const Tracee& t) {
+  const auto lock = t.read<struct flock>(t.argument(2));
+  return lock && lock->l_type == F_WRLCK ? make<Lock>(descriptor(t)) : std::nullopt;
+}
+
 Decoded open(const Tracee& t, int folder, std::size_t index, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return std::nullopt;  // Includes O_TMPFILE.
   if ((flags & O_CREAT) == 0) flags &= ~O_EXCL;
@@ -168,6 +178,8 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},
     {SYS_ioctl, DECODE(make<Truncate>(descriptor(t), 0UL)), file_is_cloned},
+    {SYS_flock, lock_whole},
+    {SYS_fcntl, lock_part, lock_is_set},
     {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1)))},
     {SYS_truncate, DECODE(make<Truncate>(path(t, 0, follow), t.argument(1)))},
 

@@ -1,5 +1,6 @@
 #include "snapshot/files/tracing/filter.hpp"
 
+#include <fcntl.h>
 #include <linux/audit.h>
 #include <linux/fs.h>
 #include <linux/seccomp.h>
@@ -49,6 +50,14 @@ Code verdict(WatchedCall::When when) {
               if_equal(MAP_SHARED, 1, 0), allow, trap};
     case WatchedCall::When::file_is_cloned:
       return {load_argument(1), if_equal(FICLONE, 2, 0), if_equal(FICLONERANGE, 1, 0), allow, trap};
+    case WatchedCall::When::lock_is_set:
+      return {load_argument(1),
+              if_equal(F_SETLK, 4, 0),
+              if_equal(F_SETLKW, 3, 0),
+              if_equal(F_OFD_SETLK, 2, 0),
+              if_equal(F_OFD_SETLKW, 1, 0),
+              allow,
+              trap};
     case WatchedCall::When::always:
       break;
   }

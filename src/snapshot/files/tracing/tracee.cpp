@@ -130,4 +130,9 @@ std::vector<std::string> descriptors_of(pid_t thread) {
   return descriptors;
 }
 
+bool holds_exclusive_lock(pid_t thread, std::string_view descriptor) {
+  const std::string_view number = descriptor.substr(descriptor.rfind('/') + 1);
+  return read_proc(thread, fmt::format("fdinfo/{}", number)).find(" WRITE ") != std::string::npos;
+}
+
 }  // namespace tocsin::snapshot::files

@@ -67,6 +67,7 @@ void Pass::undo(const Step& step) {
                    // The file was never removed, and the link that was kept is to the original.
                    if (!removed.kept || !is_copy(removed.path)) by_its_path(removed);
                  },
+                 [&](const Locked& locked) { free_lock(step, locked.path); },
                  [&](const Renamed& renamed) {
                    by_its_path(renamed);
                    unsynced_.insert(parent_of(renamed.to));
@@ -112,6 +113,12 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
         "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
   }
   replace(path, size_needed);
+}
+
+void Pass::free_lock(const Step& step, const std::string& path) {
+  if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
+  const std::optional<Status> status = status_of(path);
+  if (status && status->is_regular()) replace(path, UINT64_MAX);
 }
 
 void Pass::replace(const std::string& path, std::uint64_t size_needed) {

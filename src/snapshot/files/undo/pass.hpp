@@ -12,7 +12,8 @@ namespace tocsin::snapshot::files {
 // on contents can be.
 //
 // A lost node may still write to the files that it had open, when it wakes or from its cache. Each
-// of those is replaced by a copy, which leaves the node writing to a file with no name.
+// of those is replaced by a copy, which leaves the node writing to a file with no name. So is
+// each that it had locked.
 class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.
@@ -28,6 +29,7 @@ class Pass {
                      const std::function<void(int file)>& restore);
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
+  void free_lock(const History::Step& step, const std::string& path);
   void replace(const std::string& path, std::uint64_t size_needed);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
