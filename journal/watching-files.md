@@ -26,16 +26,19 @@ and a load of over 100, which makes every wake-up slow.
 | Create, write and rename over the last | 24 | 342 | 372 |
 
 Models are worse still for the second, since a rank sends, polls and yields far more often than it writes. Here each rank had a node and so a tracer to itself,
-and no checkpoint was taken. One run each, on small grids, [with start-up included](../docs/data/files/models.csv):
+and no checkpoint was taken. One run each, on small grids but for one, [with start-up included](../docs/data/files/models.csv):
 
 | Rank 0 of | Its CPU time, filter | Its tracer's CPU time, filter | Tracer's wake-ups, filter | Tracer's wake-ups, every call |
 |---|--:|--:|--:|--:|
 | ROMS | 4.9 s | 92 ms | 3,851 | |
+| ROMS, 256 x 320 x 30 | 25.6 s | 77 ms | 2,854 | |
 | SCHISM | 3.7 s | 51 ms | 931 | 725,560 |
 | ADCIRC | 7.3 s | 22 ms | 770 | |
 | LAMMPS | 0.8 s | 28 ms | 1,025 | 64,966 |
 
-BIGRESULT
+A rank waits while its tracer works, so the ratio of the two times estimates the slowdown: 0.3% for the large ROMS and for ADCIRC (whose writer rank took 48 ms),
+and 1.4% to 3.7% for the runs that write all their output within a few seconds. It leaves out the rank's own share of each stop, and any wait for a core.
+The goal is 0.5%, which allows about 100 writes a second on this machine. Wall time could not be measured at this load.
 
 ## Why a write stops twice
 
