@@ -47,6 +47,10 @@ class ProtectedCluster(Cluster):
         agents = self.agent_pids(nodes)
         return agents + self.launcher_pids(nodes) + [pid for agent in agents for pid in processes.family(agent)[1:]]
 
+    def wait_until_formed(self):
+        """A node that is lost before this only keeps the job from starting."""
+        self.wait_until(lambda: processes.text_of(self._event_file).count('"agent_start"') == len(self.nodes), "the job")
+
     def wait_for_checkpoint(self):
         """Waits until a checkpoint that was taken after this call is confirmed."""
         self.wait_for_rounds()

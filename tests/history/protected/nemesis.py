@@ -7,7 +7,8 @@ from harness import processes
 from nemesis import NODE_LOSSES, TRANSIENT_FAULTS, Nemesis
 
 MIXES = {"ranks": {"ranks": 80, "transient": 12, "nodes": 4, "all": 2, "stall": 0.2},
-         "nodes": {"ranks": 25, "transient": 25, "nodes": 35, "all": 15, "stall": 1}}
+         "nodes": {"ranks": 25, "transient": 25, "nodes": 35, "all": 15, "stall": 1},
+         "overlaps": {"ranks": 1, "tracer": 1, "loss in a resumption": 3, "kill in a stop": 3}}
 SAVED_STATUS = 85
 
 
@@ -16,9 +17,12 @@ class ProtectedNemesis(Nemesis):
         super().__init__(cluster, rng, keeps_checkpoints=True, longest_silence=3, fewest_nodes=1)
         self.can_resume = can_resume
 
-    def start(self, ranks):
-        """Starts a job, and may kill ranks before its first checkpoint, or while it resumes from disk."""
+    def start(self, ranks, loses_nodes=False):
+        """Starts a job, and may strike before its first checkpoint, or while it resumes from disk."""
         self.cluster.start(ranks)
+        if loses_nodes and (victims := self.choose_victims()):
+            self.cluster.wait_until_formed()
+            self.lose_nodes(victims, self.choose_fault(NODE_LOSSES))
         self.kill_ranks(self.rng.randint(0, 2))
         self.wait_until_safe()
 
@@ -38,6 +42,12 @@ class ProtectedNemesis(Nemesis):
         kind = self.choose(MIXES[mix])
         if kind == "all" and self.can_resume:
             self.kill_all_nodes() if self.rng.random() < 0.6 else self.stop_all_nodes()
+        elif kind == "loss in a resumption" and self.can_resume:
+            self.kill_all_nodes(loses_nodes_next=True)
+        elif kind == "kill in a stop" and self.can_resume:
+            self.stop_all_nodes(kills=self.rng.randint(1, 2))
+        elif kind == "tracer" and (victims := self.choose_victims()):
+            self.lose_nodes(victims, "kill tracer")
         elif kind == "stall":
             self.stall_rank()
         elif kind == "nodes" and (victims := self.choose_victims()):
@@ -80,7 +90,14 @@ class ProtectedNemesis(Nemesis):
             victims[0] = live[0]
         return victims
 
-    def kill_all_nodes(self):
+    def inject_node_loss(self, kind, victims):
+        if kind != "kill tracer":
+            return super().inject_node_loss(kind, victims)
+        pids = self.cluster.node_pids(victims)
+        processes.send([pid for pid in pids if processes.read(pid, "comm") == "tocsin-tracer\n"], signal.SIGKILL)
+        return []
+
+    def kill_all_nodes(self, loses_nodes_next=False):
         """The same command then goes on from the disk."""
         cluster = self.cluster
         self.kill_ranks(self.rng.randint(0, 1))
@@ -90,15 +107,16 @@ class ProtectedNemesis(Nemesis):
         processes.send(pids if self.network else [cluster.launchers[0].pid], signal.SIGKILL)
         cluster.job.wait()
         cluster.wait_until_gone(pids)
-        self.start(cluster.ranks)
+        self.start(cluster.ranks, loses_nodes_next)
 
-    def stop_all_nodes(self):
+    def stop_all_nodes(self, kills=0):
         """As a scheduler does at the end of an allocation."""
         cluster = self.cluster
         launchers = {cluster.launchers[node] for node in cluster.live}
-        cluster.mark_lost(cluster.live)
         self.record("stop all nodes")
         processes.send([launcher.pid for launcher in launchers], signal.SIGTERM)
+        self.kill_ranks(kills)
+        cluster.mark_lost(cluster.live)
         cluster.job.wait()
         statuses = {launcher.returncode for launcher in launchers}
         assert statuses == {SAVED_STATUS}, f"the nodes of a job that was told to stop exited with {statuses}"

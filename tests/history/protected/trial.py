@@ -55,7 +55,7 @@ def run_protected_trial(folder, seed, bursts, mix, shape):
     nodes, is_local = rng.choice(SHAPES[shape]), shape == "local"
     spares = min(nodes - 1, rng.choice([0, 0, 1, 2]))
     ranks = rng.randint(max(2, nodes - spares), 8)
-    can_resume = rng.random() < (0.3 if mix == "ranks" else 0.7)
+    can_resume = rng.random() < {"ranks": 0.3, "nodes": 0.7, "overlaps": 1}[mix]
     wrapper = WRAPPER if rng.random() < 0.25 else []
     flags = ["--spare-nodes", spares, "--stall-timeout", "10s", "--outage-timeout", "60s",
              "--checkpoint-every", rng.choice(["20ms", "50ms", "200ms"]),
