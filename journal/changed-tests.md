@@ -186,3 +186,24 @@ Two tests failed when the repair lost its second agreement, because each was bui
 |---|---|---|
 | `kill_inside_a_repair` | Killed a second rank between the two agreements, after the replacement had started | Kills it inside the one agreement, after the parent has started the replacement and voted. It demands that the same repair mends both deaths. |
 | `runs_out_of_groups_halfway` | Left one context id, so that the second was missing after the replacement had started | Leaves none, which is found out after the replacement has started. The demands are the same. |
+
+## The new store, the recovery protocol and the safe point
+
+Reviewed by a reader who had made none of these changes, from every difference under `tests/` and `sim/` since 777ccc2 and a list of the
+test names that are gone. Only the two tests of a repair had failed; elsewhere the mechanism under the test was replaced.
+
+| Change | As strict? |
+|---|---|
+| Views without restarts, above | Yes. The laggard's cut and times are the same, and the view that only the dead knew gains an assertion. `ARestartIsOneView…` and `Nominations` have no subject left |
+| A repair in one agreement, above | Yes. The second kill is still certain to fall inside the repair, after a replacement has started, and one repair must now mend both. A death just after the decision is left to the random histories |
+| *No false revoke*, above | Stricter: no case that was examined is skipped. But `run.py` now gives its even seeds `--default-revokes`, so an old even seed needs `--default-revokes none` to be repeated |
+| b6d0df7: `test_a_checkpoint_in_memory_cannot_be_overwritten` | **No.** A seal held against root and `chmod`; a file's mode does not, and the test gives up root's privilege to pass. It adds that no rank keeps the buffer. What is left against such a write is the checksum at a restore, which the next test checks |
+| b6d0df7: `test_a_copy_that_goes_bad_in_memory…` | Stricter: every buffer of the node rots, where before only its own ranks' did |
+| b6d0df7: `test_damaged_short_and_stale_copies…` | **Not quite.** Every shard is left one good copy, which is stricter. But the stale part comes from a job of another shape, so it could be refused for that and not for its age. `APartOfAnotherFlushOrNodeIsRefused` has that case as a unit test |
+| b6d0df7: `test_an_older_version_is_never_passed_off…` | Yes: every copy of one shard is damaged, and the assertions are the same |
+| b6d0df7: `…do_not_pile_up_in_silence` is split in two | Yes: both halves demand the status, every rank's error and a message that names the node |
+| b6d0df7: the point of death `seal` is `publish`; `die_in_checkpoint` faults at a block's last byte | Yes: both still fall inside `tocsin_checkpoint`, after its allreduce, and the counts of recoveries prove that the first is reached |
+| b6d0df7: the unit tests of the commit, the streams and the server | Yes. Times and assertions are kept. Counts of three replicas gave way to losing every pair of nodes and reading all shards; `Shard.*` to `PartFormatTest`, and `View.*` to `Layout.*`. A broken transfer still gets a tenth of a shard from each connection |
+| c272ead deleted four `Engines.*` tests of `try_detach`, and was not listed | Their subject is gone, but **nothing as exact replaces them**: a posted receive, an unexpected message and an unmatched rendezvous now cross a restore only in jobs. The protected history has all three in flight at nearly every checkpoint |
+| ec9e55b: `Waits.under_load`, `for_load`, and the simulator's clock starting after the injection | Yes. The first two relax only the new kinds of load, and no older injection takes any time |
+| d0f12f0: a descriptor may close while an agent's are listed, **after it failed** | Yes: the helper had raced, and the count of shards is still asserted |
