@@ -207,3 +207,9 @@ test names that are gone. Only the two tests of a repair had failed; elsewhere t
 | c272ead deleted four `Engines.*` tests of `try_detach`, and was not listed | Their subject is gone, but **nothing as exact replaces them**: a posted receive, an unexpected message and an unmatched rendezvous now cross a restore only in jobs. The protected history has all three in flight at nearly every checkpoint |
 | ec9e55b: `Waits.under_load`, `for_load`, and the simulator's clock starting after the injection | Yes. The first two relax only the new kinds of load, and no older injection takes any time |
 | d0f12f0: a descriptor may close while an agent's are listed, **after it failed** | Yes: the helper had raced, and the count of shards is still asserted |
+
+## A wrapped rank's death names its wrapper
+
+*Only the harmed die*, in the protected history, was changed **after it failed** (seeds 7208001 and 7209001). It looked for the pid of each
+`death` event among those that were killed. Behind a wrapper the event has the wrapper's pid, and the fault kills its child. Each of the unexplained
+deaths was that of a process whose restored pid had been killed, or came within 7 ms of a kill. A kill now also excuses the one wrapper of its victim, and nothing else.

@@ -94,8 +94,12 @@ class Cluster:
     def launcher_pids(self, nodes):
         return [self.launchers[node].pid for node in nodes]
 
+    def mark_harmed(self, pid):
+        self.harmed_pids.add(pid)
+
     def kill_ranks(self, pids):
-        self.harmed_pids.update(pids)
+        for pid in pids:
+            self.mark_harmed(pid)
         processes.send(pids, signal.SIGKILL)
 
     def mark_lost(self, nodes):

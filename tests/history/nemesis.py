@@ -121,7 +121,7 @@ class Nemesis:
     def stall_rank(self):
         pid = self.rng.choice(self.cluster.rank_pids(self.cluster.live))
         self.record("stall rank", pid)
-        self.cluster.harmed_pids.add(pid)
+        self.cluster.mark_harmed(pid)
         processes.send([pid], signal.SIGSTOP)
 
     def brief_transient_fault(self):

@@ -43,6 +43,12 @@ class ProtectedCluster(Cluster):
 
         return [rank for agent in self.agent_pids(nodes) for rank in search(agent)]
 
+    def mark_harmed(self, pid):
+        """A `death` event names the process that the agent started, which may be the rank's wrapper."""
+        self.harmed_pids.add(pid)
+        if self._wrapper and (fields := processes.read(pid, "stat").rpartition(")")[2].split()):
+            self.harmed_pids.add(int(fields[1]))
+
     def node_pids(self, nodes):
         agents = self.agent_pids(nodes)
         return agents + self.launcher_pids(nodes) + [pid for agent in agents for pid in processes.family(agent)[1:]]
