@@ -50,6 +50,7 @@ struct AgentSettings {
   store::RoomSettings checkpoint_room;
   std::string events_path;      // Appended to, so nodes can share it. Empty means none.
   std::string audit_library;    // The path of src/audit's library.
+  bool has_own_output = false;  // No launcher merges its output with that of lower nodes.
   bool sigterm_leaves = false;  // SIGTERM takes this node out, and the job goes on.
   // Set if ranks are to use libfabric: this node's numeric address.
   std::optional<std::string> fabric_host;

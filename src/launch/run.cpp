@@ -98,6 +98,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);
   const bool first_on_host = index % options.local_nodes == 0;
+  settings.has_own_output = options.host_index && first_on_host;
 
   std::optional<agent::Bootstrap> bootstrap;
   if (options.host_index) {

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "agent/protect/rollback_mark.hpp"
 #include "agent/protect/stamps.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
@@ -143,6 +144,7 @@ void Job::report_recovery(const std::string& crash) const {
       rollback_ != nullptr ? "rollback" : "restart", crash, {{"attempt", plan.generation}}};
   if (rollback_ != nullptr) event.details.push_back({"version", label_of(plan.version)});
   context_.log.record(std::move(event));
+  if (rollback_ != nullptr) mark_rollback(context_, services_.resources, label_of(plan.version));
 
   if (recovery_.first_host() != settings.self) return;
   context_.print(rollback_ != nullptr

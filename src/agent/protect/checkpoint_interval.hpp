@@ -9,7 +9,7 @@
 
 namespace tocsin::agent {
 
-// The time from the start of one checkpoint to the start of the next, as --checkpoint-every asks.
+// The time from the end of one checkpoint's pause to the next, as --checkpoint-every asks.
 class CheckpointInterval {
  public:
   static constexpr double cost_share = 0.015;
@@ -31,12 +31,20 @@ class CheckpointInterval {
     return fixed_.value_or(
         std::max(automatic_min, std::chrono::duration_cast<Duration>(cost() / cost_share)));
   }
+
+  void on_taken(Instant now) { last_taken_ = now; }
+  // A rollback does not begin the interval anew, or faults that came more often would prevent all
+  // progress. But the program first gets to run for a part of it.
+  [[nodiscard]] Instant next_due(Instant running_since) const {
+    return std::max(last_taken_ + get(), running_since + get() / 10);
+  }
   [[nodiscard]] bool is_automatic() const { return !fixed_; }
 
  private:
   std::optional<Duration> fixed_;
   std::array<Duration, 3> costs_{};
   std::size_t count_ = 0;
+  Instant last_taken_ = Clock::now();
 };
 
 }  // namespace tocsin::agent

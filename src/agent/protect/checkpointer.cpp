@@ -35,7 +35,7 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
       on_confirmed_(std::move(on_confirmed)),
       stamp_(stamp),
       timer_(context_.loop, [this] { begin(); }) {
-  timer_.start(interval.get());
+  timer_.start(interval.next_due(Clock::now()));
   on_demand();
 }
 
@@ -138,11 +138,12 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   const std::size_t ranks = services_.attempt.local_processes().processes().size();
   const Duration work = processor_time() - processor_time_before_;
   interval_.on_measured(pause_ + work / std::max<std::size_t>(ranks, 1));
+  interval_.on_taken(parked_at_ + pause_);
   if (halts_) {
     halted_at_ = version;
   } else {
     is_resting_ = true;
-    timer_.start(parked_at_ + pause_ + interval_.get());
+    timer_.start(interval_.next_due(parked_at_ + pause_));
     on_demand();
   }
 

@@ -53,6 +53,9 @@ void PlannedExits::stop(const std::string& cause, const std::optional<store::Ver
   const std::string& folder = context_.settings.protect->folder;
   const std::string stopped = "the job stopped because " + cause;
   if (folder.empty()) return handlers_.stop_job(128 + SIGTERM, stopped);
+  if (!stop_wait_)
+    stop_wait_ =
+        context_.waits.add_indirect(WaitKind::program, "a last checkpoint, in order to stop");
   if (!halted_at || std::exchange(awaited_, *halted_at) == *halted_at) return;
 
   const std::string saved =

@@ -36,6 +36,7 @@ class PlannedExits {
   bool is_leaving_ = false;
   Timer grace_;  // Both start when this host is asked to leave.
   Timer patience_;
+  WaitRegistry::Registration stop_wait_;
   store::Version awaited_;
   Lifetime lifetime_;
 };
