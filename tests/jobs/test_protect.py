@@ -31,6 +31,17 @@ def test_a_message_in_a_socket_is_sent_again_while_its_sender_computes(job):
 
 
 @needs_images
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_posted_unexpected_and_unmatched_transfers_complete_after_a_rollback(job, nodes):
+    job.start(ORDINARY, "leaves_transfers_pending", ranks=2, nodes=nodes, flags=PROTECT)
+    job.wait_for_output("^pending")
+    await_fresh_checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 2)
+    assert job.stdout.count("pending") == 1
+
+
+@needs_images
 def test_a_rank_may_die_again_during_its_restore(job):
     job.start(ORDINARY, "messages", ranks=4, nodes=2, flags=PROTECT)
     confirmed = await_checkpoint(job)

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import processes
-from protecting import ORDINARY, check_files, finish, generation, kill_rank, needs_images, tocsin
+from protecting import ORDINARY, check_files, finish, generation, kill_nodes, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -80,6 +80,38 @@ def test_after_the_loss_of_all_nodes_the_files_go_back_to_the_version_on_disk(ne
     job = start()
     check_files(job, 6, finish(job, 6))
     assert len(job.records("running")) == (0 if has_checkpoint else 6)
+
+
+@pytest.mark.parametrize("fault", [lambda job: kill_rank(job, 3), lambda job: kill_nodes(job, 1)], ids=["rank", "node"])
+def test_a_fault_during_the_restore_from_disk_goes_back_to_the_same_version(next_run, tmp_path, fault):
+    """The wrapper holds the restore up for as long as the file `gate` exists."""
+    gate = tmp_path / "gate"
+
+    def start():
+        wrapper = ["sh", "-c", f'while [ -e {gate} ]; do sleep 0.05; done; exec "$@"', "sh"]
+        return next_run().start(*wrapper, ORDINARY, "files", ranks=6, nodes=3, flags=[*ON_DEMAND, *ON_DISK])
+
+    job = start()
+    await_steps(job)
+    job.launchers[0].send_signal(signal.SIGTERM)
+    assert job.wait() == SAVED
+
+    gate.touch()
+    job = start()
+    job.wait_until(lambda: len(job.events("start")) == 6, "the wrappers")
+    assert fault(job)["version"] > 0
+    gate.unlink()
+    check_files(job, 6, finish(job, 6))
+    assert not job.records("running")
+
+
+def test_the_disk_serves_when_too_many_nodes_are_lost_for_memory(job):
+    job.start(ORDINARY, "files", ranks=8, nodes=8, flags=[*ON_DEMAND, *ON_DISK])
+    await_steps(job)
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    await_steps(job)
+    assert kill_nodes(job, 1, 2, 3)["version"] > 0
+    check_files(job, 8, finish(job, 8))
 
 
 def test_a_folder_is_refused_to_another_job_and_while_one_runs(new_job, job):

@@ -179,6 +179,31 @@ void computes_after_sending() {
   }
 }
 
+// Rank 1 waits for `stop` with a posted receive, an unexpected message and an unmatched rendezvous.
+void leaves_transfers_pending() {
+  std::vector<long> large(300'000);
+  std::vector<long> later(large.size());
+  long small = 7;
+  MPI_Request request = MPI_REQUEST_NULL;
+  if (world_rank == 0) {
+    std::iota(large.begin(), large.end(), 1);
+    MPI_Send(&small, 1, MPI_LONG, 1, 1, MPI_COMM_WORLD);
+    MPI_Isend(large.data(), std::ssize(large), MPI_LONG, 1, 2, MPI_COMM_WORLD, &request);
+    MPI_Wait(&request, MPI_STATUS_IGNORE);
+    MPI_Send(large.data(), std::ssize(large), MPI_LONG, 1, 3, MPI_COMM_WORLD);
+    return;
+  }
+  MPI_Irecv(later.data(), std::ssize(later), MPI_LONG, 0, 3, MPI_COMM_WORLD, &request);
+  MPI_Probe(0, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  std::printf("pending\n");
+  scenario::await_file("stop");
+  small = 0;
+  MPI_Recv(&small, 1, MPI_LONG, 0, 1, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Recv(large.data(), std::ssize(large), MPI_LONG, 0, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+  MPI_Wait(&request, MPI_STATUS_IGNORE);
+  CHECK(small == 7 && large == later && large.back() == std::ssize(large));
+}
+
 void threads() {
   std::array<MPI_Comm, 3> copies{};
   for (MPI_Comm& copy : copies) MPI_Comm_dup(MPI_COMM_WORLD, &copy);
@@ -269,7 +294,8 @@ int main(int argc, char** argv) {
   return scenario::run_scenario(
       argc, argv,
       {SCENARIO(messages), SCENARIO(files), SCENARIO(open_files), SCENARIO(computes_after_sending),
-       SCENARIO(threads), SCENARIO(runs_commands), SCENARIO(counts_aloud), SCENARIO(spawns),
-       SCENARIO(lingers), SCENARIO(finalizes_early), SCENARIO(crashes_at_the_end),
-       SCENARIO(opens_a_socket), SCENARIO(keeps_a_child), SCENARIO(shrinks)});
+       SCENARIO(leaves_transfers_pending), SCENARIO(threads), SCENARIO(runs_commands),
+       SCENARIO(counts_aloud), SCENARIO(spawns), SCENARIO(lingers), SCENARIO(finalizes_early),
+       SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
+       SCENARIO(shrinks)});
 }

@@ -23,7 +23,8 @@ class DiskResumption {
                  std::function<void(const Outcome&)> done)
       : done_(std::move(done)) {
     const ProtectSettings& settings = *context.settings.protect;
-    store.load(settings.folder, lifetime_,
+    store.use_folder(settings.folder);
+    store.load({.search = 1}, lifetime_,
                [&](const store::Version& version, const std::string& error) {
                  outcome_ = {version, run_of(version.stamp) + 1, error};
                  vote_as_host(context, key, {.notes = {wire::encode(settings.run)}});

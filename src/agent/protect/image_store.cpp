@@ -38,9 +38,9 @@ void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandle
   });
 }
 
-void ImageStore::load(const std::string& folder, const Lifetime& caller, VersionHandler done) {
-  host_.server().use_folder(folder);
-  submit(store::LoadFromDisk{.search = 1}, [done = caller.guard(std::move(done))](Reply& reply) {
+void ImageStore::load(const store::LoadFromDisk& search, const Lifetime& caller,
+                      VersionHandler done) {
+  submit(search, [done = caller.guard(std::move(done))](Reply& reply) {
     done(reply.response.version, reply.response.failure_text);
   });
 }

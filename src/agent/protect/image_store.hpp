@@ -41,8 +41,9 @@ class ImageStore {
              Handler done);
   // Abandons what is not committed, on every host, and gives the newest version that is.
   void settle(store::Stamp next, const Lifetime& caller, VersionHandler done);
-  // Turns on flushing to `folder`, and brings the newest version there into memory, if any.
-  void load(const std::string& folder, const Lifetime& caller, VersionHandler done);
+  void use_folder(const std::string& folder) { host_.server().use_folder(folder); }
+  // Brings the newest version on disk into memory, if there is one.
+  void load(const store::LoadFromDisk& search, const Lifetime& caller, VersionHandler done);
   [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
   // `recheck` says that an earlier fetch gave a damaged copy.
   void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,

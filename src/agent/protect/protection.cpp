@@ -53,12 +53,26 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation's wrappers run.
   files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
-    // If that version is lost, fetching it says so.
-    store_.settle(first_stamp_of(*run_, ended + 1), lifetime_,
-                  [this, done](const store::Version& version, const std::string&) {
-                    settled_ = version;
-                    done(version.stamp);
-                  });
+    settle(first_stamp_of(*run_, ended + 1), done);
+  });
+}
+
+// The disk serves if too many nodes were lost, or if the version that this run began from has not
+// yet been committed in memory.
+void Protection::settle(store::Stamp next, const std::function<void(std::uint64_t)>& done) {
+  const auto on_found = [this, done](const store::Version& version, const std::string& error) {
+    if (!error.empty()) {
+      exits_.fail(error);
+    } else if (settled_ && !version) {
+      exits_.fail(fmt::format("checkpoint {} is no longer on disk", settled_.label));
+    }
+    settled_ = version;
+    done(version.stamp);
+  };
+  store_.settle(next, lifetime_, [=, this](const store::Version& version, const std::string& loss) {
+    const bool needs_disk = !loss.empty() || (settled_ && !version);
+    if (!needs_disk || !has_checkpoint_folder(context_.settings)) return on_found(version, loss);
+    store_.load({.search = next, .accepts_older = !loss.empty()}, lifetime_, on_found);
   });
 }
 
@@ -88,11 +102,9 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   const std::uint64_t stamp = plan.version;
-  if (stamp != settled_.stamp) {
-    return done({PhaseResult::Kind::fatal, "the nodes disagree on the newest checkpoint"});
-  }
+  if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
   const auto on_held = [this, stamp, done](const PhaseResult& result) {
-    if (result.kind != PhaseResult::Kind::ok) return done(result);
+    if (result.kind != PhaseResult::Kind::ok) return on_unavailable(result.reason);
     // Once more, for what the wrappers have written.
     files_.quiesce({.version = stamp, .holds = true}, current_->lifetime, finishing(done));
   };
@@ -100,6 +112,14 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
                    stamp == 0 ? done({})
                               : current_->restore.emplace(services(), settled_).prepare(on_held);
                  }));
+}
+
+// A host may have been lost since the version was chosen, so the choice is made once more in each
+// view.
+void Protection::on_unavailable(const std::string& reason) {
+  const std::uint32_t view = context_.node.view();
+  if (std::exchange(view_of_last_retry_, view) == view) return exits_.fail(reason);
+  current_->attempt.attribution().interrupt({1, reason});
 }
 
 ProtectServices Protection::services() {

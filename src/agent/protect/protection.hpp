@@ -42,6 +42,8 @@ class Protection final : public Rollback {
     Lifetime lifetime;
   };
 
+  void settle(store::Stamp next, const std::function<void(std::uint64_t)>& done);
+  void on_unavailable(const std::string& reason);
   void begin_run(std::function<void(std::uint64_t)> done);
   void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
   bool on_request(Process& process, board::AgentRequest& request,
@@ -67,6 +69,7 @@ class Protection final : public Rollback {
   std::optional<DiskResumption> resumption_;
   std::optional<std::uint64_t> run_;  // Set at the first freeze.
   store::Version settled_;            // What the store gave at the last freeze.
+  std::optional<std::uint32_t> view_of_last_retry_;
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.
