@@ -1,8 +1,11 @@
 """`tocsin doctor` finds all problems in one run, gives a remedy for each, and changes nothing."""
 
+import ctypes
+import errno
 import re
 import resource
 import socket
+import struct
 
 import pytest
 from harness import BUILD, SANITIZED, tool
@@ -70,3 +73,28 @@ def test_what_an_old_kernel_lacks_is_named_with_its_cost(job):
     for cost in ("a link that trickles", "200 ms", "some milliseconds later"):
         assert cost in warnings
     assert "a thread may have its own descriptor table" in check_results(job, "ok")
+
+
+def forbid_ptrace():
+    """Installs a seccomp filter under which ptrace fails, as in some containers."""
+    load_number, if_equal, decide, ptrace = 0x20, 0x15, 0x06, 101
+    code = b"".join(struct.pack("HBBI", *instruction) for instruction in [
+        (load_number, 0, 0, 0), (if_equal, 0, 1, ptrace), (decide, 0, 0, 0x50000 | errno.EPERM),
+        (decide, 0, 0, 0x7FFF0000)])
+    buffer = ctypes.create_string_buffer(code)
+    set_no_new_privs, set_seccomp, filter_mode = 38, 22, 2
+    libc = ctypes.CDLL(None)
+    assert libc.prctl(set_no_new_privs, 1, 0, 0, 0) == 0
+    assert libc.prctl(set_seccomp, filter_mode, struct.pack("HP", 4, ctypes.addressof(buffer))) == 0
+
+
+@pytest.mark.skipif(SANITIZED, reason="LeakSanitizer needs ptrace")
+def test_a_host_that_forbids_tracing_is_found_before_a_protected_job_starts(new_job):
+    sound, doctor, run = new_job(), new_job(), new_job()
+    sound.launch(tool("tocsin"), "doctor", "--protect", "-n", 1)
+    doctor.launch(tool("tocsin"), "doctor", "--protect", "-n", 1, preexec_fn=forbid_ptrace)
+    run.start("touch", "started", flags=["--protect"], preexec_fn=forbid_ptrace)
+    assert (sound.wait(), doctor.wait(), run.wait()) == (0, 1, 1)
+    (problem,) = check_results(doctor, "problem")
+    assert "may not trace its children" in problem and "may not trace its children" in run.stderr
+    assert not (run.folder / "started").exists()
