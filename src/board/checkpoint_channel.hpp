@@ -26,7 +26,7 @@ namespace tocsin::board {
 // process is to become a saved one, to the paths of the job's executables, one on each line.
 inline constexpr const char* protect_variable = "TOCSIN_PROTECT";
 inline constexpr const char* restore_variable = "TOCSIN_RESTORE";
-// The inodes of the standard streams that the agent gave the process, by which it can tell them
+// The inodes of the descriptors that the agent gave the process, by which it can tell them
 // from pipes that a wrapper has put in their place.
 inline constexpr const char* streams_variable = "TOCSIN_STREAMS";
 

@@ -3,6 +3,7 @@
 import ctypes
 import os
 import signal
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -80,6 +81,16 @@ def test_input_that_a_wrapper_pipes_in_is_not_read_twice(job):
     job.start("sh", "-c", f"seq 0 199 | {READER}", ranks=2, nodes=2, flags=PROTECT)
     read_across_a_rollback(job)
     assert finish(job, 2) == 200
+
+
+def test_descriptors_that_a_shell_leaks_into_mpiexec_do_no_harm(job):
+    (reader, _), (_, writer) = pipes = os.pipe(), os.pipe()
+    with socket.socket() as leaked:
+        job.start(READER, ranks=1, flags=PROTECT, pass_fds=[reader, writer, leaked.fileno()])
+    kill_after_checkpoints(job, [0, 0])
+    finish(job, 1)
+    for number in sum(pipes, ()):
+        os.close(number)
 
 
 def test_a_pipeline_in_a_wrapper_is_refused(run):

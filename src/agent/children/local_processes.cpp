@@ -218,8 +218,10 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
   if (context_.settings.protect) {
-    variables.push_back(fmt::format("{}={} {} {}", board::streams_variable, inode_of(streams.input),
-                                    inode_of(streams.output), inode_of(streams.errors)));
+    std::vector<int> given{streams.input, streams.output, streams.errors};
+    std::ranges::copy(program_.inherited(), std::back_inserter(given));
+    variables.push_back(fmt::format("{}={}", board::streams_variable,
+                                    fmt::join(given | std::views::transform(inode_of), " ")));
     variables.push_back(fmt::format("{}=1", board::protect_variable));
   }
   variables.insert(variables.end(), start.variables.begin(), start.variables.end());

@@ -38,6 +38,8 @@ class Program {
                                                 std::span<const std::string> variables) const;
   // Turns an errno from `AsyncExec` into a message for the user.
   [[nodiscard]] std::string explain(int error) const;
+  // The descriptors beyond the standard ones that mpiexec was started with, and passes on.
+  [[nodiscard]] const std::vector<int>& inherited() const { return inherited_; }
 
  private:
   using TaskContext = store::DiskThread::Context;

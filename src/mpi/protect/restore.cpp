@@ -5,7 +5,9 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <iterator>
 #include <sstream>
+#include <vector>
 
 #include "base/checksum.hpp"
 #include "base/error.hpp"
@@ -38,12 +40,10 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
   return checksum(image.bytes()) == order.message.checksum;
 }
 
-std::array<ino_t, 3> streams_of_agent() {
+std::vector<ino_t> streams_of_agent() {
   const char* variable = std::getenv(board::streams_variable);
   std::istringstream numbers(variable != nullptr ? variable : "");
-  std::array<ino_t, 3> inodes{};
-  for (ino_t& inode : inodes) numbers >> inode;
-  return inodes;
+  return {std::istream_iterator<ino_t>(numbers), {}};
 }
 
 [[noreturn]] void become_image(const char* locator) {

@@ -40,9 +40,9 @@ struct Saved {
 
 // Notes the descriptors and the cores that the process was started with. A restored process gets
 // those of the new process in their place. Call it as early as possible, and before park().
-// `own_pipes` are the inodes of pipes whose other ends the caller can take back to where a restored
-// process had got to. Any other pipe, such as a wrapper's, is an obstacle while that end is open.
-void note_start(std::span<const ino_t> own_pipes = {});
+// `own_streams` are the inodes of the pipes and sockets that the caller answers for. Any other,
+// such as a wrapper's, is an obstacle while its other end is open.
+void note_start(std::span<const ino_t> own_streams = {});
 
 // Roughly the size of an image, from the memory that the process has touched.
 [[nodiscard]] std::uint64_t estimate_size();

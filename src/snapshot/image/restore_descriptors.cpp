@@ -72,14 +72,13 @@ void DescriptorTable::open_all() {
 
 void DescriptorTable::open(const OpenFile& file) {
   switch (file.kind) {
+    case Kind::inherited:
+      if (find_inherited(file.other) != nullptr) {
+        return hold(file.number, ::dup(static_cast<int>(file.other)), "duplicate a descriptor");
+      }
+      [[fallthrough]];  // What one shell leaked, the next need not.
     case Kind::placeholder:
       return hold(file.number, ::open("/dev/null", O_RDWR), "open /dev/null");
-    case Kind::inherited:
-      if (find_inherited(file.other) == nullptr) {
-        throw Error(fmt::format(
-            "the saved process was started with descriptor {}, and this was not", file.other));
-      }
-      return hold(file.number, ::dup(static_cast<int>(file.other)), "duplicate a descriptor");
     case Kind::duplicate:
       return hold(file.number, ::dup(held_[file.other]), "duplicate a descriptor");
     case Kind::named:

@@ -113,17 +113,17 @@ Obstacle socket_obstacle(int socket) {
 
 bool can_be_inherited_again(const Draft& draft, std::size_t index) {
   const OpenFile& file = draft.open_files[index];
-  const int number = file.number;
-  if (::fcntl(number, F_GETPIPE_SZ) > 0) {
-    // Input that has ended is saved instead, and so needs nobody to feed it again.
-    const bool has_ended = (file.status_flags & O_ACCMODE) == O_RDONLY && has_hung_up(number);
-    return std::ranges::count(start.own_pipes, draft.open_inodes[index].number) > 0 && !has_ended;
-  }
-  // A library that was loaded late has seen the program's own sockets at its start.
-  for (int standard = 0; standard <= STDERR_FILENO; ++standard) {
-    if (start.inherited_as(draft.open_inodes[index], standard) == standard) return true;
-  }
-  return socket_option<int>(number, SO_TYPE) == 0;
+  const Inode inode = draft.open_inodes[index];
+  const bool is_pipe = ::fcntl(file.number, F_GETPIPE_SZ) > 0;
+  if (!is_pipe && socket_option<int>(file.number, SO_TYPE) == 0) return true;
+  if (std::ranges::count(start.own_streams, inode.number) == 0) return false;
+  // Input that has ended is saved instead, and so needs nobody to feed it again.
+  if (is_pipe && (file.status_flags & O_ACCMODE) == O_RDONLY && has_hung_up(file.number))
+    return false;
+  // Nobody takes back any but the standard streams. A shell may leak others, which do no harm
+  // unless the program opens them, as by /dev/fd/63.
+  const int inherited_as = start.inherited_as(inode, file.number);
+  return inherited_as <= STDERR_FILENO || inherited_as == file.number;
 }
 
 MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {

@@ -39,10 +39,10 @@ int Start::inherited_as(Inode inode, int preferred) const {
   return found;
 }
 
-void note_start(std::span<const ino_t> own_pipes) {
+void note_start(std::span<const ino_t> own_streams) {
   start = Start::of_this_process();
-  std::ranges::copy(own_pipes.first(std::min(own_pipes.size(), start.own_pipes.size())),
-                    start.own_pipes.begin());
+  std::ranges::copy(own_streams.first(std::min(own_streams.size(), start.own_streams.size())),
+                    start.own_streams.begin());
   locate_rseq();
 }
 

@@ -24,7 +24,7 @@ struct Start {
   [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
 
   boost::container::static_vector<Inherited, 64> descriptors;
-  std::array<ino_t, 3> own_pipes{};
+  std::array<ino_t, 64> own_streams{};
   cpu_set_t cores{};
   Processor processor;
   Range vdso;  // Its code.
