@@ -63,6 +63,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [repair](repair.md) | Replacing dead ranks |
 | [crashing-nodes](crashing-nodes.md) | Excluding a node on which ranks keep dying, but not for a bug or for random kills |
 | [checkpoints](checkpoints.md) | Replicas in memory, two-phase commit, and flushing to disk |
+| [erasure-coding](erasure-coding.md) | Parity across nodes against striping and copies; reused buffers; LZ4; memory limits |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |

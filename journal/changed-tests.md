@@ -213,3 +213,19 @@ test names that are gone. Only the two tests of a repair had failed; elsewhere t
 *Only the harmed die*, in the protected history, was changed **after it failed** (seeds 7208001 and 7209001). It looked for the pid of each
 `death` event among those that were killed. Behind a wrapper the event has the wrapper's pid, and the fault kills its child. Each of the unexplained
 deaths was that of a process whose restored pid had been killed, or came within 7 ms of a kill. A kill now also excuses the one wrapper of its victim, and nothing else.
+## A store with parity and reused buffers
+
+Buffers are no longer sealed, and a node writes one file where a rank's shard had three ([why](erasure-coding.md)). The tests that
+reached into those changed with them. None had failed.
+
+| Test | Now |
+|---|---|
+| `test_a_checkpoint_in_memory_cannot_be_overwritten` | Demands that no rank keeps a descriptor or a mapping, and that the file cannot be opened for writing. **It is weaker:** a seal also stopped root, and the owner after a `chmod`. A unit test adds that a reader cannot write, and that its buffer is not reused. |
+| `test_a_copy_that_goes_bad_in_memory_is_found_out` | Damages every buffer of the node, where it could reach only the ranks' own. The demands are the same. |
+| The point of death `seal` | Is `publish`, at the same place: after the allreduce and the copy |
+| `test_damaged_short_and_stale_copies_are_passed_over` | The same four kinds of damage, to 8 files of 12, so that most shards keep one good copy |
+| `test_an_older_version_is_never_passed_off_as_the_newest` | Damages the same shard, which it finds by its contents |
+| `test_checkpoints_that_a_node_cannot_take_do_not_pile_up_in_silence` | A limit on file size no longer touches a buffer that is reused. So one test gives the node too little room for copies, with the old demands, and another lowers that limit before the second buffer is made. |
+| The history client's death in a checkpoint | Only the block's last byte is unreadable, since a search for pages of zeros now comes before the copy |
+| `BadPort::hold` | Describes the same holdings with a layout. The scenarios are unchanged. |
+| `tests/store`, `commit_test.cpp` and three fuzzers | Ported. Where they counted three replicas, they lose two nodes and compare the bytes. Each server test runs with copies and with parity. |

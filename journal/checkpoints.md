@@ -1,5 +1,7 @@
 # Checkpoints: replicas in memory, two-phase commit, and flushing to disk
 
+This is version 0.1's store. Its commit stands; [parity and reused buffers](erasure-coding.md) have replaced its replicas and its files.
+
 ## The problem
 
 Promise 12, at a cost of at most 3% for a checkpoint every 5 s. The disk may be shared or each
@@ -31,7 +33,7 @@ disk, so none of these has code of its own.
 ## Memory
 
 Each shard is a sealed memory file that the rank writes and hands to its checkpoint server. Processor time to put
-4 MiB there, by `bench/checkpoint_memory.cpp`:
+4 MiB there, by `bench/checkpoint_memory.cpp` at e1ea029:
 
 | | 1 thread | 8 threads |
 |---|---|---|

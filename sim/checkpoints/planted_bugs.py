@@ -1,0 +1,89 @@
+"""Shows that `tocsin-sim sweep checkpoints` can fail: plants one bug at a time in a scratch copy of the protocol.
+
+    planted_bugs.py [SEEDS [WORD]]     With WORD, only the bugs whose description has it.
+"""
+
+import shutil
+import subprocess
+import sys
+import tempfile
+from pathlib import Path
+
+ROOT = Path(__file__).resolve().parents[2]
+
+# A file in src/protocol/checkpoints, some text in it, and what replaces that.
+BUGS = {
+    "A version is confirmed before every node knows of its commit": (
+        "memory_coordinator.cpp", "= step.job.committed;", "= step.watermarks.committed.id;"),
+    "A layout is committed before its parity is complete": (
+        "memory_coordinator.cpp", "step.job.encoded == layout.id", "true"),
+    "A rollback abandons nothing": ("watermarks.cpp", "return version > committed.version() &&", "return false &&"),
+    "A rollback abandons the committed version too": (
+        "watermarks.cpp", "return version > committed.version() &&", "return version >= committed.version() &&"),
+    "A version is kept with too few nodes that have room": (
+        "memory_coordinator.cpp", "refusing != nullptr && holders <", "false && holders <"),
+    "The root decides before every node has reported": (
+        "commit.cpp", "progress.node_count == view_.live().size()", "true"),
+    "Reports from an earlier view count": ("commit.cpp", " && found->second.view == view_.number()", ""),
+    "A small version has one copy besides its owner's": (
+        "layout.cpp", "std::min(parity_count_max, others)", "std::min<std::size_t>(1, others)"),
+    "Committed parity is dropped when the next encoding begins": (
+        "watermarks.cpp", "layout > committed.id &&", "layout >= committed.id &&"),
+    "A flush is confirmed before its files are written": (
+        "flush_coordinator.cpp", "if (job.stage == FlushStage::begun || !is_covered) return false;",
+        "step.watermarks.on_disk = job.flush;"),
+    "A search does not wait for every disk's listing": (
+        "search_coordinator.cpp", "const bool knows_newest =", "if (disks.front().listed == search.id && "
+        "disks.front().flushes.empty()) return void(watermarks.search_result = result);\n  const bool knows_newest ="),
+    "A search does not use the parity on disk": (
+        "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
+}
+
+MAIN = """
+#include <cstdio>
+#include <cstdlib>
+#include <exception>
+#include "sim/checkpoints/scenario.hpp"
+int main(int, char** argv) {
+  try { tocsin::sim::run_checkpoints(std::atoi(argv[1])); } catch (const std::exception& e) { std::puts(e.what()); return 1; }
+}
+"""
+
+
+def compile_all(scratch, sources):
+    for source in sources:
+        subprocess.run(["c++", "-std=c++20", "-O1", "-DFMT_HEADER_ONLY", "-I", scratch, "-I", ROOT, "-I", ROOT / "src",
+                        "-c", source], cwd=scratch, check=True)
+
+
+def first_failure(scratch, seeds):
+    subprocess.run(["c++", *scratch.glob("*.o"), "-o", "sweep"], cwd=scratch, check=True)
+    for seed in range(1, seeds + 1):
+        run = subprocess.run([scratch / "sweep", str(seed)], capture_output=True, text=True)
+        if run.returncode != 0:
+            return f"seed {seed}: {(run.stdout + run.stderr).strip()}"
+    return f"passes {seeds} seeds"
+
+
+def main():
+    seeds = int(sys.argv[1]) if len(sys.argv) > 1 else 300
+    with tempfile.TemporaryDirectory() as folder:
+        scratch = Path(folder)
+        protocol = shutil.copytree(ROOT / "src/protocol/checkpoints", scratch / "protocol/checkpoints")
+        (scratch / "main.cpp").write_text(MAIN)
+        compile_all(scratch, [*protocol.glob("*.cpp"), *(ROOT / "sim/checkpoints").glob("*.cpp"),
+                              ROOT / "sim/scheduler.cpp", ROOT / "src/base/error.cpp", "main.cpp"])
+        for description, (name, old, new) in BUGS.items():
+            if sys.argv[2:] and sys.argv[2] not in description:
+                continue
+            source, built = protocol / name, (scratch / name).with_suffix(".o")
+            text, original = source.read_text(), built.read_bytes()
+            assert old in text, f"{name} no longer has {old!r}"
+            source.write_text(text.replace(old, new))
+            compile_all(scratch, [source])
+            print(f"{description}: {first_failure(scratch, seeds)}", flush=True)
+            source.write_text(text)
+            built.write_bytes(original)
+
+
+main()
