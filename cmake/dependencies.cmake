@@ -32,6 +32,7 @@ tocsin_need_package(fmt 9.1 "messages")
 tocsin_need_package(nlohmann_json 3.9 "events and status")
 tocsin_need_library(SODIUM "libsodium 1.0.18" sodium.h libsodium.a sodium)
 tocsin_need_library(XXHASH "xxHash 0.8" xxhash.h)
+tocsin_need_library(LZ4 "LZ4 1.9" lz4.h liblz4.a lz4)
 tocsin_need_library(ISAL "ISA-L 2.30" isa-l.h isal)  # Debian has no archive, so the build copies it.
 # These two are loaded on demand, so a host may lack them.
 tocsin_need_library(HWLOC "the headers of hwloc 2.4" hwloc.h)

@@ -199,12 +199,12 @@ void ModelStore::search() {
   }
   if (known.loading == applied_.loading) return;
   later([this, order = known.loading] {
-    if (watermarks().loading.id != order.id) return;
+    if (watermarks().loading.id != order.id || !watermarks().is_searching()) return;
     search_.loaded = order.id;
     search_.seats.clear();
     loaded_layout_ = {};
     for (const auto [seat, host] : order.seats) {
-      if (host != self_) continue;
+      if (host != self_ || !disk_.folders.contains(order.flush)) continue;
       loaded_layout_ = disk_.folders.at(order.flush).parts.at(seat);
       search_.seats.push_back(seat);
       if (order.with_parity) loaded_parity_.emplace(loaded_layout_.id, seat);

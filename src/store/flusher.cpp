@@ -47,7 +47,7 @@ void Flusher::begin(const StartedFlush& started) {
   std::vector<Shard> shards;
   for (std::size_t index = 0; own != nullptr && index < own->shards.size(); ++index) {
     if (const Shard* shard = context_.holdings.find(own->shards[index].key))
-      shards.push_back(*shard);
+      shards.push_back({shard->info, shard->buffer});
   }
   if (own == nullptr || shards.size() < own->shards.size()) {
     progress_.failure =

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "store/compression.hpp"
 #include "store/erasure_code.hpp"
 
 namespace tocsin::store {
@@ -49,9 +50,19 @@ Seat& Holdings::own_seat(const DecisionId& layout) {
   return seats_.try_emplace(layout, Seat{.node = self_}).first->second;
 }
 
+void Holdings::expand(const ShardKey& key, const BufferPool& buffers) {
+  store::expand(shards_.at(key), buffers);
+}
+
 bool Holdings::drop_if_damaged(const ShardKey& key) {
-  const Shard* shard = find(key);
-  return shard != nullptr && !shard->is_intact() && shards_.erase(key) > 0;
+  const auto found = shards_.find(key);
+  if (found == shards_.end()) return false;
+  Shard& shard = found->second;
+  if (!shard.is_intact()) return shards_.erase(key) > 0;
+  if (!shard.original) return false;
+  const auto [size, expected] = *shard.info.original;
+  if (checksum(shard.original->bytes().first(size)) != expected) shard.original = nullptr;
+  return !shard.original;
 }
 
 void Holdings::drop_obsolete(const Watermarks& watermarks) {
@@ -171,7 +182,10 @@ std::uint64_t Holdings::bytes_of(const Version& version) const {
 std::vector<BufferPointer> Holdings::buffers() const {
   std::vector<BufferPointer> all;
   all.reserve(shards_.size());
-  for (const auto& [key, shard] : shards_) all.push_back(shard.buffer);
+  for (const auto& [key, shard] : shards_) {
+    all.push_back(shard.buffer);
+    if (shard.original) all.push_back(shard.original);
+  }
   for (const auto& [layout, seat] : seats_) {
     for (const Parity& parity : seat.parity) all.push_back(parity.buffer);
   }

@@ -7,6 +7,7 @@
 
 #include "protocol/checkpoints/progress.hpp"
 #include "protocol/checkpoints/retention.hpp"
+#include "store/buffer_pool.hpp"
 #include "store/messages.hpp"
 
 namespace tocsin::store {
@@ -42,10 +43,12 @@ class Holdings {
   void add(Shard shard);
   void add_loaded(Seat seat);
   [[nodiscard]] const Shard* find(const ShardKey& key) const;
+  // Gives a compressed shard its original. Throws NoRoom.
+  void expand(const ShardKey& key, const BufferPool& buffers);
   [[nodiscard]] const Seat* find(const DecisionId& layout, NodeId seat) const;
   // This node's seat, which is made if need be.
   [[nodiscard]] Seat& own_seat(const DecisionId& layout);
-  // Drops the shard if it is damaged, and returns whether it was.
+  // Drops the shard, or else its original, if that is damaged. Returns whether either was.
   [[nodiscard]] bool drop_if_damaged(const ShardKey& key);
   // Drops all that the watermarks show to be of no more use.
   void drop_obsolete(const Watermarks& watermarks);

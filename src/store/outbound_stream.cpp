@@ -22,8 +22,8 @@ constexpr int checks_before_redial = 3;
 // which is no fault of the link, or the acknowledgements are being lost.
 constexpr int checks_before_asking_again = 10;
 
-// Class selector 1, which RFC 4594 gives to low-priority data. Linux queues it behind other
-// traffic.
+// Class selector 1, which RFC 4594 gives to low-priority data. Linux's pfifo_fast puts it behind
+// other traffic.
 constexpr int background_traffic = IPTOS_CLASS_CS1 | IPTOS_THROUGHPUT;
 
 bool would_block(ssize_t result) { return result < 0 && (errno == EAGAIN || errno == EINTR); }

@@ -4,6 +4,7 @@
 
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
+#include "store/compression.hpp"
 #include "store/wording.hpp"
 
 namespace tocsin::store {
@@ -118,6 +119,7 @@ Reply RequestHandler::publish(Publish request) {
   Shard shard{{request.key, request.size, 0, std::move(request.summary)}, entry.mapped().buffer};
   shard.buffer->take_back();
   shard.info.checksum = checksum(shard.bytes());
+  compress_if_worthwhile(shard, context_.buffers);
   // A process that was killed for a rollback may have its last request read after the rollback.
   if (!context_.watermarks().is_abandoned(version)) context_.holdings.add(std::move(shard));
   return {};
@@ -206,12 +208,23 @@ std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) co
 }
 
 std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
-  if (const Shard* shard = context_.holdings.find(request.key)) {
-    return Reply{{.size = shard->info.size, .checksum = shard->info.checksum},
-                 shard->buffer->lend_for_reading()};
+  const Shard* shard = context_.holdings.find(request.key);
+  if (shard == nullptr) {
+    if (fetcher_.is_fetching(request.key)) return std::nullopt;
+    return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
   }
-  if (fetcher_.is_fetching(request.key)) return std::nullopt;
-  return Reply{{.failure_text = fetcher_.failure_of(request.key)}};
+  const ShardInfo& info = shard->info;
+  if (!info.original) {
+    return Reply{{.size = info.size, .checksum = info.checksum}, shard->buffer->lend_for_reading()};
+  }
+  try {
+    context_.holdings.expand(request.key, context_.buffers);
+  } catch (const NoRoom& problem) {
+    return Reply{
+        {.failure_text = fmt::format("node {} {}", index_of(context_.self), problem.what())}};
+  }
+  return Reply{{.size = info.original->size, .checksum = info.original->checksum},
+               shard->original->lend_for_reading()};
 }
 
 // Some of them may have been rebuilt elsewhere before their parity was lost.

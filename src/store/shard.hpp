@@ -3,6 +3,7 @@
 
 #include <cstdint>
 #include <memory>
+#include <optional>
 
 #include "base/checksum.hpp"
 #include "base/time.hpp"
@@ -17,19 +18,27 @@ using namespace checkpoints;
 [[nodiscard]] inline Stamp time_of_day() { return wall_clock_ns(); }
 
 struct ShardInfo {
+  struct Original {
+    std::uint64_t size = 0;
+    std::uint64_t checksum = 0;
+    static auto fields(auto& self) { return std::tie(self.size, self.checksum); }
+  };
+
   ShardKey key;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
   Bytes summary;  // From the saver, for readers that must choose which shards to fetch.
+  std::optional<Original> original;  // Set if the store has compressed the shard.
 
   static auto fields(auto& self) {
-    return std::tie(self.key, self.size, self.checksum, self.summary);
+    return std::tie(self.key, self.size, self.checksum, self.summary, self.original);
   }
 };
 
 struct Shard {
   ShardInfo info;
   BufferPointer buffer;
+  BufferPointer original;  // Of a compressed shard, where it was saved or has been read.
 
   [[nodiscard]] ByteView bytes() const { return buffer->bytes().first(info.size); }
   [[nodiscard]] bool is_intact() const { return checksum(bytes()) == info.checksum; }

@@ -5,6 +5,7 @@
 #include <random>
 #include <thread>
 
+#include "base/copy_bytes.hpp"
 #include "server_cluster.hpp"
 #include "store/folder.hpp"
 
@@ -234,6 +235,31 @@ TEST_P(CheckpointServerTest, AWriterMayOutgrowItsReservation) {
   append(file.get(), ServerCluster::contents_of(key, size_of(0)), "write a shard");
   EXPECT_EQ(servers.ask(0, Publish{response.ticket, key, size_of(0)}).response.failure_text, "");
   EXPECT_TRUE(is_right(servers, 0, key));
+}
+
+TEST_P(CheckpointServerTest, AShardThatCompressesWellIsStoredSoAndComesBackWhole) {
+  const Version saved = version(1, 4);
+  Bytes uniform((17 << 20) + 3, std::byte{9});
+  copy_bytes(ServerCluster::contents_of({saved, 3}, 100'000), &uniform[12'345'678]);
+  {
+    ServerCluster servers(4, folder_);
+    for (std::uint32_t shard = 0; shard < 3; ++shard)
+      servers.keep(shard, {saved, shard}, size_of(shard));
+    const auto [response, file] = servers.ask(3, Reserve{uniform.size()});
+    append(file.get(), uniform, "write a shard");
+    servers.ask(3, Publish{response.ticket, {saved, 3}, uniform.size()});
+    ASSERT_EQ(servers.await(0, saved, disk), confirmed);
+    EXPECT_LT(servers.ask(3, List{node_at(3)}).response.shards.at(0).size, 500'000);
+    damage(file.get(), 1000);
+    EXPECT_TRUE(servers.fetch(3, {saved, 3}, true) == uniform) << "from its compressed form";
+    servers.evict(3);
+    EXPECT_TRUE(servers.fetch(1, {saved, 3}) == uniform) << "from the other nodes";
+  }
+  ServerCluster servers(1, folder_);
+  ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, saved);
+  const auto [response, file] = servers.ask(0, Fetch{{saved, 3}});
+  EXPECT_EQ(response.checksum, checksum(uniform));
+  EXPECT_TRUE(is_intact(file.get(), response.size, response.checksum)) << "from disk";
 }
 
 RoomSettings room_for_one_small_shard() { return {.memory_max = 8192, .spill_folder = ""}; }
