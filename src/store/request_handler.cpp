@@ -15,6 +15,11 @@ std::string describe_loss(const Version& version, std::uint64_t shards, std::str
                      version.label, shards, version.shard_count, where);
 }
 
+std::string failure_of(const SearchResult& result) {
+  if (!result.lost || !result.failure.empty()) return result.failure;
+  return describe_loss(result.lost, result.lost_shards, "in the memory of a live node, or on disk");
+}
+
 }  // namespace
 
 void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
@@ -150,7 +155,7 @@ void RequestHandler::begin(const Operation& operation) {
       [&](const Abandon& request) { commit.merge({.rollback = request.rollback}); },
       [&](const Settle& request) {
         is_relied_on_ = true;
-        commit.merge({.rollback = {request.next}});
+        commit.merge({.rollback = {request.next, commit.watermarks().resumed}});
       },
       [&](const List&) { is_relied_on_ = true; },
       [&](const LoadFromDisk& request) {
@@ -188,23 +193,23 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
 std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const {
   const Watermarks& watermarks = context_.watermarks();
   if (watermarks.rollback_settled < request.next) return std::nullopt;
-  Response response{.version = watermarks.committed.version(), .lost = lost_shards()};
-  if (!response.lost.empty()) {
-    response.failure_text =
-        describe_loss(response.version, count_of(response.lost), "in the memory of a live node");
+  const Version& version = watermarks.newest_safe();
+  const ShardRanges lost = lost_shards();
+  if (version == watermarks.committed.version() && lost.empty()) return Reply{{.version = version}};
+  if (watermarks.folder.empty()) {
+    return Reply{
+        {.failure_text = describe_loss(version, count_of(lost), "in the memory of a live node"),
+         .version = version}};
   }
-  return Reply{std::move(response)};
+  context_.commit.merge({.reload_requested = request.next});
+  if (watermarks.reload_begun < request.next || watermarks.is_searching()) return std::nullopt;
+  return Reply{{.failure_text = failure_of(watermarks.search_result), .version = version}};
 }
 
 std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) const {
   const SearchResult& result = context_.watermarks().search_result;
   if (result.search < request.search) return std::nullopt;
-  Response response{.failure_text = result.failure, .version = result.version};
-  if (result.lost && result.failure.empty()) {
-    response.failure_text =
-        describe_loss(result.lost, result.lost_shards, "in the memory of a live node, or on disk");
-  }
-  return Reply{std::move(response)};
+  return Reply{{.failure_text = failure_of(result), .version = result.version}};
 }
 
 std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {

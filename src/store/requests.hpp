@@ -65,9 +65,10 @@ struct Abandon {
   static auto fields(auto& self) { return std::tie(self.rollback); }
 };
 
-// Abandons every uncommitted version, all of whose stamps must be below `next`. Answered, once
-// every node knows that, with the committed `version`, and with `failure_text` too if it is lost.
-// That version stays the committed one until a newer is saved, so all nodes get the same answer.
+// Abandons every version that is neither committed nor from LoadFromDisk; all their stamps must be
+// below `next`. Answered, once every node knows that, with the newest `version` that remains, so
+// all nodes get the same. If that may not be whole in memory, the disks are read first. If it is
+// lost even so, the answer has `failure_text` too.
 struct Settle {
   Stamp next = 0;
   static auto fields(auto& self) { return std::tie(self.next); }

@@ -374,6 +374,32 @@ TEST_P(CheckpointServerTest, ANewJobRebuildsTwoLostDisksFromTheOthers) {
               HasSubstr("checkpoint 1 is lost"));
 }
 
+TEST_P(CheckpointServerTest, ARollbackRightAfterAResumeKeepsTheVersionFromDisk) {
+  static_cast<void>(flush_to(folder_, version(1, 4)));
+  ServerCluster servers(6, folder_);
+  ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, version(1, 4));
+  servers.crash(1);  // Usually before the version is committed in this job.
+  for (Stamp next = 2000; next < 2002; ++next) {
+    servers.evict(next - 1999);
+    for (const std::size_t node : {0, 5}) {
+      const Response settled = servers.ask(node, Settle{next}).response;
+      EXPECT_EQ(settled.version, version(1, 4));
+      EXPECT_EQ(settled.failure_text, "");
+    }
+    EXPECT_TRUE(has_all(servers, 5, version(1, 4)));
+  }
+}
+
+TEST_P(CheckpointServerTest, ARollbackReadsTheDiskWhenTooMuchIsLostInMemory) {
+  ServerCluster servers(6, folder_);
+  save(servers, version(1, 6));
+  ASSERT_EQ(servers.await(0, version(1, 6), disk), confirmed);
+  for (const std::size_t node : {0, 2, 4}) servers.crash(node);
+  for (const std::size_t node : {0, 2, 4}) servers.evict(node);
+  EXPECT_EQ(servers.ask(1, Settle{2000}).response.failure_text, "");
+  EXPECT_TRUE(has_all(servers, 3, version(1, 6)));
+}
+
 TEST_P(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) {
   std::ofstream(scratch_ + "/made") << "a file, in the way";
   ServerCluster servers(4, folder_);

@@ -53,6 +53,10 @@ Progress CommitProtocol::subtree(Progress own) const {
 
 void CommitProtocol::decide(RootStep& step) {
   coordinate_memory(step);
+  if (!watermarks_.is_searching() && watermarks_.reload_begun < watermarks_.reload_requested) {
+    watermarks_.reload_begun = watermarks_.reload_requested;
+    watermarks_.search = {watermarks_.search.id + 1};
+  }
   if (watermarks_.is_searching()) {
     searches_.step(step);
   } else {

@@ -54,7 +54,7 @@ void SearchCoordinator::step(RootStep& step) {
     attempts_ = {key};
   }
 
-  SearchResult result{.search = search.id, .lost = watermarks.committed.version()};
+  SearchResult result{.search = search.id, .lost = watermarks.newest_safe()};
   // Otherwise only the disks can tell which version is the newest, and all of them must answer.
   const bool knows_newest = result.lost || search.accepts_older;
   std::set<Flush, std::greater<>> flushes;
@@ -85,6 +85,7 @@ void SearchCoordinator::step(RootStep& step) {
     result.version = flush.version;
     result.holders = choose_owners(step.job, flush.version);
     result.lost = {};
+    watermarks.merge({.resumed = flush.version});
     // The rollback that preceded this search could not name the version that it would restore.
     watermarks.merge({.rollback = {watermarks.rollback.next, flush.version}});
     break;

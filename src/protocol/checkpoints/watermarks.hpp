@@ -139,6 +139,10 @@ struct Watermarks {
   Search search;
   LoadOrder loading;
   SearchResult search_result;
+  Version resumed;  // The newest that a search has loaded. It may not be committed yet.
+  // Rollbacks whose version may not be whole in memory, so that they need a search.
+  Stamp reload_requested = 0;
+  Stamp reload_begun = 0;
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
@@ -146,12 +150,16 @@ struct Watermarks {
                     self.memory_failure, self.adoption, self.rollback, self.rollback_settled,
                     self.folder, self.flush_requested, self.last, self.flushing, self.written,
                     self.on_disk, self.degraded, self.flush_failure, self.search, self.loading,
-                    self.search_result);
+                    self.search_result, self.resumed, self.reload_requested, self.reload_begun);
   }
 
   // Such a version is not to be committed.
   [[nodiscard]] bool is_abandoned(const Version& version) const;
   [[nodiscard]] bool is_rollback_settled() const { return rollback_settled == rollback.next; }
+  // No rollback may go back further.
+  [[nodiscard]] const Version& newest_safe() const {
+    return std::max(committed.version(), resumed);
+  }
   [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
   // Whether a node may drop its parity in this layout, which nobody will ask for any more.
   [[nodiscard]] bool is_obsolete(const DecisionId& layout) const;
