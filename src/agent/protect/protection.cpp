@@ -57,8 +57,7 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   });
 }
 
-// The disk serves if too many nodes were lost, or if the version that this run began from has not
-// yet been committed in memory.
+// An older version on disk serves if the newest is lost.
 void Protection::settle(store::Stamp next, const std::function<void(std::uint64_t)>& done) {
   const auto on_found = [this, done](const store::Version& version, const std::string& error) {
     if (!error.empty()) {
@@ -70,9 +69,8 @@ void Protection::settle(store::Stamp next, const std::function<void(std::uint64_
     done(version.stamp);
   };
   store_.settle(next, lifetime_, [=, this](const store::Version& version, const std::string& loss) {
-    const bool needs_disk = !loss.empty() || (settled_ && !version);
-    if (!needs_disk || !has_checkpoint_folder(context_.settings)) return on_found(version, loss);
-    store_.load({.search = next, .accepts_older = !loss.empty()}, lifetime_, on_found);
+    if (loss.empty() || !has_checkpoint_folder(context_.settings)) return on_found(version, loss);
+    store_.load({.search = next, .accepts_older = true}, lifetime_, on_found);
   });
 }
 
