@@ -43,7 +43,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [libfabric](libfabric.md) | Running on a fabric without trusting it to report faults |
 | [flow-control](flow-control.md) | Eager and rendezvous sends, and bounding the unexpected queue |
 | [waiting](waiting.md) | When to spin, yield and sleep |
-| [engine-seam](engine-seam.md) | Running the engine on fake links, and detaching it from its agent |
+| [engine-seam](engine-seam.md) | Running the engine on fake links |
 | [collectives](collectives.md) | Schedules, and the choice of algorithms |
 | [shared-reductions](shared-reductions.md) | Short allreduces in a node's shared memory |
 | [reduction-order](reduction-order.md) | Bitwise reproducible reductions, wherever the ranks run and on any number of cores |
@@ -65,6 +65,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoints](checkpoints.md) | Replicas in memory, two-phase commit, and flushing to disk |
 | [erasure-coding](erasure-coding.md) | Parity across nodes against striping and copies; reused buffers; LZ4; memory limits |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
+| [whole-job-checkpoints](whole-job-checkpoints.md) | Parking every rank without draining a link, and stopping, resuming and draining a job |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
 | [undo-log](undo-log.md) | Where undo records live, one order for all nodes, and fencing a writer that may wake |

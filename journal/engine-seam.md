@@ -11,7 +11,7 @@ outlive its links, as it must if a running process is ever to be moved or given 
 engines in one thread, over queues in memory, while the test writes the board in place of an agent.
 
 A quiescent engine could also detach from its agent and links, and attach to new ones. That was meant for
-checkpoints, but it refused any busy peer, and `SafePoint` has replaced it.
+checkpoints, but it refused any busy peer, and [a safe point](whole-job-checkpoints.md) has replaced it.
 
 ## Why `AgentClient` stayed concrete
 Every send and receive reads the board through it, for the lease and the event generation. Those are inlined

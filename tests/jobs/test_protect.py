@@ -12,12 +12,22 @@ from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpo
 
 @needs_images
 @pytest.mark.parametrize("scenario, ranks, nodes", [
-    ("messages", 4, 1), ("messages", 6, 3), ("threads", 4, 2), ("runs_commands", 4, 2)])
+    ("messages", 4, 1), ("messages", 6, 3), ("threads", 4, 2), ("accumulates", 4, 2),
+    ("runs_commands", 4, 2)])
 def test_no_message_is_lost_or_repeated(job, scenario, ranks, nodes):
     job.start(ORDINARY, scenario, ranks=ranks, nodes=nodes, flags=PROTECT)
     kill_after_checkpoints(job, [0, ranks - 1, 1])
     finish(job, ranks)
     assert job.stderr.count("Rolling all ranks back") == 3
+
+
+@needs_images
+def test_links_over_libfabric_come_back(job):
+    job.start(ORDINARY, "messages", ranks=4, nodes=3, flags=[*PROTECT, "--transport", "libfabric"],
+              env={"FI_PROVIDER": "tcp"})
+    kill_after_checkpoints(job, [0, 3])
+    await_checkpoint(job)
+    finish(job, 4)
 
 
 @needs_images

@@ -217,6 +217,22 @@ void threads() {
   });
 }
 
+// Each rank adds to its neighbour's counter, with no call by that neighbour.
+void accumulates() {
+  long count = 0;
+  MPI_Win window = MPI_WIN_NULL;
+  MPI_Win_create(&count, sizeof count, sizeof count, MPI_INFO_NULL, MPI_COMM_WORLD, &window);
+  run_steps([&](long step) {
+    const long one = 1;
+    long before = -1;
+    MPI_Win_lock(MPI_LOCK_EXCLUSIVE, neighbour(1), 0, window);
+    MPI_Fetch_and_op(&one, &before, MPI_LONG, neighbour(1), 0, MPI_SUM, window);
+    MPI_Win_unlock(neighbour(1), window);
+    CHECK_EQ(before, step);
+  });
+  MPI_Win_free(&window);
+}
+
 void counts_aloud() {
   run_steps([](long step) {
     if (world_rank == 0) std::printf("step number=%ld\n", step);
@@ -294,8 +310,8 @@ int main(int argc, char** argv) {
   return scenario::run_scenario(
       argc, argv,
       {SCENARIO(messages), SCENARIO(files), SCENARIO(open_files), SCENARIO(computes_after_sending),
-       SCENARIO(leaves_transfers_pending), SCENARIO(threads), SCENARIO(runs_commands),
-       SCENARIO(counts_aloud), SCENARIO(spawns), SCENARIO(lingers), SCENARIO(finalizes_early),
-       SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket), SCENARIO(keeps_a_child),
-       SCENARIO(shrinks)});
+       SCENARIO(leaves_transfers_pending), SCENARIO(accumulates), SCENARIO(threads),
+       SCENARIO(runs_commands), SCENARIO(counts_aloud), SCENARIO(spawns), SCENARIO(lingers),
+       SCENARIO(finalizes_early), SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket),
+       SCENARIO(keeps_a_child), SCENARIO(shrinks)});
 }
