@@ -1,6 +1,7 @@
 """`mpiexec --protect` takes programs that have no recovery code through the deaths of ranks."""
 
 import json
+import os
 import signal
 import subprocess
 
@@ -19,6 +20,16 @@ def test_no_message_is_lost_or_repeated(job, scenario, ranks, nodes):
     kill_after_checkpoints(job, [0, ranks - 1, 1])
     finish(job, ranks)
     assert job.stderr.count("Rolling all ranks back") == 3
+
+
+@needs_images
+def test_a_pipe_that_mpiexec_inherits_is_no_obstacle(job):
+    pipe = os.pipe()
+    job.start(ORDINARY, "messages", ranks=2, flags=PROTECT, pass_fds=pipe)
+    kill_after_checkpoints(job, [1])
+    finish(job, 2)
+    for end in pipe:
+        os.close(end)
 
 
 @needs_images

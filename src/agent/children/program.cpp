@@ -1,6 +1,8 @@
 #include "agent/children/program.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
@@ -36,12 +38,28 @@ std::string value_of(std::string_view prefix, std::span<const std::string> envir
   return {};
 }
 
+// What has gone through a pipe or a socket cannot be rolled back. Most are only left open by
+// whatever started mpiexec, such as make, and must not keep the ranks from being saved.
+std::vector<int> descriptors_to_pass_on(const AgentSettings& settings) {
+  std::vector<int> numbers = inheritable_descriptors();
+  if (!settings.protect) return numbers;
+  std::erase_if(numbers, [](int number) {
+    struct stat status {};
+    const bool is_stream =
+        ::fstat(number, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
+    // Old kernels leave it to execve to close what a child is not to have.
+    return is_stream && ::fcntl(number, F_SETFD, FD_CLOEXEC) == 0;
+  });
+  return numbers;
+}
+
 }  // namespace
 
 Program::Program(const AgentContext& context)
     : started_(context.started),
       name_(context.settings.command.front()),
       environment_(own_environment_with(context.settings.environment)),
+      inherited_(descriptors_to_pass_on(context.settings)),
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),

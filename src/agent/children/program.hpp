@@ -50,7 +50,7 @@ class Program {
   std::optional<Duration> time_to_init_;
   std::string name_;
   std::vector<std::string> environment_;
-  std::vector<int> inherited_ = inheritable_descriptors();
+  std::vector<int> inherited_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
   CodeRegistry code_;

@@ -7,6 +7,7 @@
 
 #include "base/copy_bytes.hpp"
 #include "base/error.hpp"
+#include "transport/fabric/leaked_sockets.hpp"
 
 namespace tocsin::transport {
 namespace {
@@ -38,7 +39,9 @@ void Fabric::on_tick() {
 }
 
 void Fabric::close() {
+  const Bytes name = datagrams_->name();
   datagrams_.reset();
+  close_leaked_sockets(name);
   for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
 }
 
