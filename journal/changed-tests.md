@@ -229,3 +229,9 @@ reached into those changed with them. None had failed.
 | The history client's death in a checkpoint | Only the block's last byte is unreadable, since a search for pages of zeros now comes before the copy |
 | `BadPort::hold` | Describes the same holdings with a layout. The scenarios are unchanged. |
 | `tests/store`, `commit_test.cpp` and three fuzzers | Ported. Where they counted three replicas, they lose two nodes and compare the bytes. Each server test runs with copies and with parity. |
+
+## Hosts that cannot start ranks
+
+*Only the sick are excluded* demanded three deaths on an excluded node. It failed (`program: overwritten`, seed 2) once a node that cannot
+start a rank excluded itself, as promise 20 asks. Now an exclusion with fewer deaths passes only if its cause names a file that the trial had
+changed by then, or says that a file system does not answer, 40 s or more into a stall that the trial gave that node's program.

@@ -17,6 +17,7 @@ from .waits import LONG_WAIT, Waits
 HOME = "home"  # The part of the job's folder that holds the program and the nodes' disks.
 POLL_SECONDS, MEMORY_SECONDS = 0.1, 3
 FOUND_AT_EACH_POLL = {"no silent wait", "bounded memory", "a node that kills ranks gets no more"}
+HUNG_MOUNT = 40  # Seconds, after which a node gives up a start.
 
 
 class TrialOver(Exception):
@@ -34,6 +35,8 @@ class GrayCluster(Cluster):
         self._record_bytes, self._active_at = 0, time.time()
         self._next_sample = None
         self._deaths, self._exclusions = Counter(), []
+        self.changed_files = {}  # When each of the program's files was changed, by name.
+        self.program_stalls = []  # The nodes that could not open those files, from when, and until when.
 
     def disk(self, node):
         return self.job.folder / HOME / f"disk{node}"
@@ -128,10 +131,19 @@ class GrayCluster(Cluster):
                 self._exclusions.append(json.loads(line))
 
     def check_exclusions(self):
-        """A node may be excluded only after three ranks have died on it: see docs/recovery.md."""
+        """A node may be excluded only after three ranks have died on it, or if they cannot start there: see
+        docs/recovery.md.
+        """
         for event in self._exclusions:
-            if (deaths := self._deaths[event["node"]]) < 3:
+            if (deaths := self._deaths[event["node"]]) < 3 and not self._could_not_start(event):
                 self.report("only the sick are excluded", f"{event}, after {deaths} deaths there")
+
+    def _could_not_start(self, exclusion):
+        when, cause = exclusion["time_ns"] / 1e9, exclusion["cause"]
+        if "does not answer" in cause:
+            return any(exclusion["node"] in nodes and began + HUNG_MOUNT <= when <= ended + LONG_WAIT
+                       for nodes, began, ended in self.program_stalls)
+        return any(name in cause and changed <= when for name, changed in self.changed_files.items())
 
     def _check_activity(self, has_progressed):
         """Ranks write a line for every call. If no record grows, all ranks are blocked in the runtime."""

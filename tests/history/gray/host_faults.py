@@ -41,6 +41,7 @@ def frozen_disks(injector, are_all=False, ends_job=False, kills_rank=False):
     cluster, node = injector.cluster, injector.victim(injector.with_ranks())
     nodes = list(cluster.live) if are_all else [node]
     injector.note("freeze the disks of", nodes)
+    began = time.time()
     try:
         for each in nodes:
             cluster.file_servers[each].freeze()
@@ -54,6 +55,8 @@ def frozen_disks(injector, are_all=False, ends_job=False, kills_rank=False):
     finally:
         for each in nodes:
             cluster.file_servers[each].thaw()
+        if cluster.is_home_served:
+            cluster.program_stalls.append((nodes, began, time.time()))
 
 
 def slow_disk(injector):
@@ -78,9 +81,13 @@ def stalled_program_file(injector):
     """A rank dies, and its replacement cannot open the program or a library. No node may be evicted."""
     path = injector.rng.choice([injector.program.executable] * 2 + [injector.program.library])
     injector.note("opens of", path.name, "stall")
-    with stalled_opens(path) as is_stalled:
-        injector.kill_rank()
-        return hold_stall(injector, is_stalled, f"an open of {path.name} has stalled", {"program"})
+    began = time.time()
+    try:
+        with stalled_opens(path) as is_stalled:
+            injector.kill_rank()
+            return hold_stall(injector, is_stalled, f"an open of {path.name} has stalled", {"program"})
+    finally:
+        injector.cluster.program_stalls.append((injector.cluster.nodes, began, time.time()))
 
 
 def changed_program(injector, change):
@@ -90,6 +97,7 @@ def changed_program(injector, change):
     cluster, program = injector.cluster, injector.program
     path = program.library if change == "overwrite" else injector.rng.choice([program.executable, program.library])
     injector.note(change, path.name)
+    cluster.changed_files.setdefault(path.name, time.time())
     {"rebuild": program.rebuild, "overwrite": program.overwrite, "delete": type(path).unlink}[change](path)
     cluster.may_end = True
     nodes = list(cluster.live)
