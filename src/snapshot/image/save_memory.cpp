@@ -125,7 +125,7 @@ class MemoryLister {
       // A file that has been unlinked or replaced cannot be mapped again.
       if (status.st_ino != mapping_.inode) {
         if (!is_shared || (region.flags & Region::may_write) == 0) return add_copy(region.range);
-        return passing(
+        return lasting(
             "has a writable shared mapping of {}, which other processes may have too; have the "
             "program keep the file's name, or use MPI_Win_allocate_shared",
             name);
