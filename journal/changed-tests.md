@@ -7,6 +7,11 @@ made none either, reviewed the last three rows.
 The edits were mostly sound. What had been lost was in tests that **nobody had edited**: the runtime had gained
 an easier path, and they took it and went on passing.
 
+## Two tests of `--protect` that demanded more than is promised
+Neither had failed. The loss of nodes with no proof of death ran a program that changes files by path, for which promise 19 lets the job end;
+that case now writes through open files, and the proved case is unchanged. The test that an obstacle is named once now ignores the report of a
+10 s wait, which promise 16 requires on a slow machine. The tests of `--protect` are also skipped under sanitizers, since its ranks are traced.
+
 ## The first review
 
 | Change | Was the old test wrong? | As strict? | What we did |

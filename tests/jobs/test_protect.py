@@ -10,8 +10,10 @@ from harness import program, tool
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, finish, generation,
                         kill_after_checkpoints, kill_nodes, kill_rank, needs_images, tocsin)
 
+# Even without an image a rank is traced, which LeakSanitizer does not bear.
+pytestmark = needs_images
 
-@needs_images
+
 @pytest.mark.parametrize("scenario, ranks, nodes", [
     ("messages", 4, 1), ("messages", 6, 3), ("threads", 4, 2), ("accumulates", 4, 2),
     ("runs_commands", 4, 2)])
@@ -22,7 +24,6 @@ def test_no_message_is_lost_or_repeated(job, scenario, ranks, nodes):
     assert job.stderr.count("Rolling all ranks back") == 3
 
 
-@needs_images
 def test_a_pipe_that_mpiexec_inherits_is_no_obstacle(job):
     pipe = os.pipe()
     job.start(ORDINARY, "messages", ranks=2, flags=PROTECT, pass_fds=pipe)
@@ -32,7 +33,6 @@ def test_a_pipe_that_mpiexec_inherits_is_no_obstacle(job):
         os.close(end)
 
 
-@needs_images
 def test_links_over_libfabric_come_back(job):
     job.start(ORDINARY, "messages", ranks=4, nodes=3, flags=[*PROTECT, "--transport", "libfabric"],
               env={"FI_PROVIDER": "tcp"})
@@ -41,7 +41,6 @@ def test_links_over_libfabric_come_back(job):
     finish(job, 4)
 
 
-@needs_images
 def test_a_message_in_a_socket_is_sent_again_while_its_sender_computes(job):
     job.start(ORDINARY, "computes_after_sending", ranks=2, nodes=2, flags=PROTECT)
     job.wait_for_output("^sent")
@@ -51,7 +50,6 @@ def test_a_message_in_a_socket_is_sent_again_while_its_sender_computes(job):
     assert job.stdout.count("sent") == 1
 
 
-@needs_images
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_posted_unexpected_and_unmatched_transfers_complete_after_a_rollback(job, nodes):
     job.start(ORDINARY, "leaves_transfers_pending", ranks=2, nodes=nodes, flags=PROTECT)
@@ -62,7 +60,6 @@ def test_posted_unexpected_and_unmatched_transfers_complete_after_a_rollback(job
     assert job.stdout.count("pending") == 1
 
 
-@needs_images
 def test_a_rank_may_die_again_during_its_restore(job):
     job.start(ORDINARY, "messages", ranks=4, nodes=2, flags=PROTECT)
     confirmed = await_checkpoint(job)
@@ -71,7 +68,6 @@ def test_a_rank_may_die_again_during_its_restore(job):
     finish(job, 4)
 
 
-@needs_images
 def test_spawned_processes_go_back_too(job):
     job.start(ORDINARY, "spawns", ranks=2, nodes=3, flags=[*PROTECT, "--spare-nodes", 1])
     for size, fault in [(2, lambda: kill_rank(job, 0)), (4, lambda: kill_nodes(job, 1)), (6, lambda: kill_nodes(job, 0))]:
@@ -93,7 +89,6 @@ def test_a_death_before_the_first_checkpoint_starts_the_program_again(job):
     finish(job, 4)
 
 
-@needs_images
 def test_a_death_after_finalize_is_rolled_back_too(job):
     job.start(ORDINARY, "lingers", ranks=4, nodes=2, flags=PROTECT)
     confirmed = await_checkpoint(job)
@@ -105,7 +100,6 @@ def test_a_death_after_finalize_is_rolled_back_too(job):
     finish(job, 4)
 
 
-@needs_images
 def test_a_rank_that_waits_in_finalize_is_saved_there(job):
     job.start(ORDINARY, "finalizes_early", ranks=4, nodes=2, flags=PROTECT)
     job.wait_for_output("^finalizing", count=3)
@@ -114,7 +108,6 @@ def test_a_rank_that_waits_in_finalize_is_saved_there(job):
     finish(job, 4)
 
 
-@needs_images
 def test_a_crash_that_repeats_ends_the_job_with_its_own_signal(job):
     job.start(ORDINARY, "crashes_at_the_end", ranks=4, nodes=2, flags=PROTECT)
     await_checkpoint(job)
@@ -132,13 +125,12 @@ def test_the_programs_own_failure_is_not_retried(run, when, how, status):
     assert generation(job) == 0
 
 
-@needs_images
 @pytest.mark.parametrize("scenario, thing", [("opens_a_socket", "socket"), ("keeps_a_child", "child")])
 def test_what_cannot_be_saved_is_named_once_and_ends_the_job(run, scenario, thing):
     job = run(ORDINARY, scenario, ranks=4, nodes=2, flags=PROTECT)
     assert job.status == 1
-    (line,) = [line for line in job.stderr.splitlines() if line.startswith("mpiexec: ")]
-    assert "rank 1" in line and thing in line
+    (line,) = [line for line in job.stderr.splitlines() if line.startswith("mpiexec: ") and " waited " not in line]
+    assert "cannot save" in line and "rank 1" in line and thing in line
 
 
 def test_ulfm_is_refused(run):
@@ -147,7 +139,6 @@ def test_ulfm_is_refused(run):
     assert job.stderr.count("MPIX_Comm_shrink") == 1
 
 
-@needs_images
 def test_the_status_and_the_report_show_the_time_lost(job):
     job.start(ORDINARY, "messages", ranks=4, nodes=2, flags=PROTECT)
     kill_after_checkpoints(job, [1])

@@ -19,8 +19,11 @@ def await_hosts(job, wanted):
 
 @pytest.mark.usefixtures("either_loss")
 def test_a_lost_nodes_ranks_go_to_a_spare_and_then_share_a_host(job):
-    job.start(ORDINARY, "files", ranks=8, nodes=5, flags=[*PROTECT, "--spare-nodes", 1])
-    confirmed = await_checkpoint(job)
+    """A node whose death is not proved may wake, so a call by path under way there may end the job."""
+    scenario = "files" if job.proves_losses else "open_files"
+    job.start(ORDINARY, scenario, ranks=8, nodes=5, flags=[*PROTECT, "--spare-nodes", 1])
+    job.wait_for_output("^running", count=8)
+    confirmed = await_fresh_checkpoint(job)
     assert kill_nodes(job, 0)["version"] >= confirmed
     confirmed = await_checkpoint(job)
     await_hosts(job, [4, 4, 1, 1, 2, 2, 3, 3])

@@ -8,6 +8,7 @@ import sys
 import pytest
 from harness import BUILD, tool
 from harness.job import ROOT
+from harness.processes import text_of
 from protecting import PROTECT, await_checkpoint, kill_after_checkpoints, kill_nodes, needs_images
 
 pytestmark = needs_images
@@ -59,8 +60,8 @@ def run_through_faults(job, *command):
 
 
 def check_model(job):
-    steps = [str(step + 1) for step in range(int((job.folder / "latest").read_text()))]
-    assert (job.folder / "records").read_text().split() == steps
+    steps = [str(step + 1) for step in range(int(text_of(job.folder / "latest") or 0))]
+    assert text_of(job.folder / "records").split() == steps
     return steps
 
 
