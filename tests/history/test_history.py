@@ -1,9 +1,10 @@
-"""A subset of run.py and run_gray.py that is small enough for every commit."""
+"""A subset of run.py, run_gray.py and run_protected.py that is small enough for every commit."""
 
 import pytest
 from checker import describe
 from gray import FileServer, Settings, can_stall_opens, run_gray_trial
-from harness import Network
+from harness import SANITIZED, Network
+from protected import run_protected_trial
 from trial import run_trial
 
 
@@ -47,3 +48,9 @@ def test_a_gray_failure_breaks_no_promise(tmp_path, kind, seed):
     result = run_gray_trial(tmp_path, seed, Settings(faults=1, kinds=(kind,), nodes=5))
     assert not result.violations, result.describe()
     assert result.faults[kind] == 1
+
+
+@pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+def test_kills_do_not_show_in_a_protected_program(tmp_path):
+    result = run_protected_trial(tmp_path, seed=3, bursts=4, mix="ranks", shape="local")
+    assert not result.violations, describe(result.violations)
