@@ -209,7 +209,7 @@ test names that are gone. Only the two tests of a repair had failed; elsewhere t
 | b6d0df7: `…do_not_pile_up_in_silence` is split in two | Yes: both halves demand the status, every rank's error and a message that names the node |
 | b6d0df7: the point of death `seal` is `publish`; `die_in_checkpoint` faults at a block's last byte | Yes: both still fall inside `tocsin_checkpoint`, after its allreduce, and the counts of recoveries prove that the first is reached |
 | b6d0df7: the unit tests of the commit, the streams and the server | Yes. Times and assertions are kept. Counts of three replicas gave way to losing every pair of nodes and reading all shards; `Shard.*` to `PartFormatTest`, and `View.*` to `Layout.*`. A broken transfer still gets a tenth of a shard from each connection |
-| c272ead deleted four `Engines.*` tests of `try_detach`, and was not listed | Their subject is gone, but **nothing as exact replaces them**: a posted receive, an unexpected message and an unmatched rendezvous now cross a restore only in jobs. The protected history has all three in flight at nearly every checkpoint |
+| c272ead deleted four `Engines.*` tests of `try_detach`, and was not listed | Not at first: their subject was gone, and nothing as exact replaced them. `test_posted_unexpected_and_unmatched_transfers_complete_after_a_rollback` now does |
 | ec9e55b: `Waits.under_load`, `for_load`, and the simulator's clock starting after the injection | Yes. The first two relax only the new kinds of load, and no older injection takes any time |
 | d0f12f0: a descriptor may close while an agent's are listed, **after it failed** | Yes: the helper had raced, and the count of shards is still asserted |
 
@@ -240,3 +240,4 @@ reached into those changed with them. None had failed.
 *Only the sick are excluded* demanded three deaths on an excluded node. It failed (`program: overwritten`, seed 2) once a node that cannot
 start a rank excluded itself, as promise 20 asks. Now an exclusion with fewer deaths passes only if its cause names a file that the trial had
 changed by then, or says that a file system does not answer, 40 s or more into a stall that the trial gave that node's program.
+A reader who had not made the change found it as strict.
