@@ -241,3 +241,13 @@ reached into those changed with them. None had failed.
 start a rank excluded itself, as promise 20 asks. Now an exclusion with fewer deaths passes only if its cause names a file that the trial had
 changed by then, or says that a file system does not answer, 40 s or more into a stall that the trial gave that node's program.
 A reader who had not made the change found it as strict.
+
+## Hosts that cannot start ranks, and waits that are timed by the call
+
+Reviewed by a reader who had made none of these changes.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| *Only the sick are excluded*, **after it failed** (seed 7112011, and `program: overwritten` in every run) | Yes: [a host that cannot start ranks](../docs/recovery.md) is now excluded at once, and the check demanded three deaths | Yes: it excuses only a cause that names a file which the trial had changed, or a mount that it had stalled for 40 s on that node |
+| *No silent wait* counts from the end of a hostile load, **after it failed** in 2 jobs of 120 | Yes: it counted time under load, in which no report is due | Yes for every kind of fault without a load |
+| `ShortStallsOnALossyNetwork…` and `ALinkThatKeepsTrickling…` also block a call | No, but the joining of stalls is gone | **Narrower.** The assertions are the same, but nothing now demands a report of short stalls that hold up no call |
