@@ -76,6 +76,24 @@ forty times for a handful of checkpoints. But a rank that is killed at random ou
 job ends when a rank is killed 20 times without that and without a checkpoint. Kills that wander from rank to rank, and
 stop all progress, end it once a rank has had 200 and a minute has passed.
 
+## A node on which ranks cannot start
+
+Another build of a library on one spare, or one node's hung mount, ended the job with 127 while a healthy spare idled. Both now lead to the
+same exclusion, at once and with no score. The same limits hold, so a file that has changed everywhere costs two exclusions and then ends the job.
+
+A hung mount must be told from a program that is slow to reach `MPI_Init`. These were weighed on paper.
+
+| Option | Drawback |
+|---|---|
+| A shorter timeout for a start | It excludes the node of a rank that works for a minute before `MPI_Init`, and spends a restart on it |
+| See whether the process uses any CPU | A wrapper that sleeps uses none |
+| **After 30 s the agent opens the program's files itself, and waits 10 s** | A file that only a wrapper reads is not tried, so that waits for `--outage-timeout` |
+
+A plugin of another build that is loaded after `MPI_Init` still ends the job, since its results may already be in a checkpoint. So does a
+failure to start before any rank has reached `MPI_Init`, since nothing yet says that the program can start anywhere.
+
+Deaths on other nodes could hold a node's score down until one rank's tenth crash ended the job. That limit now first excludes the node.
+
 ## Limits
 
 - An exclusion is lifted only to make room for another, even if it was bad luck or the rank's bug. It costs a spare or

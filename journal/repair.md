@@ -52,6 +52,21 @@ SIGKILL or SIGTERM, since the last confirmed checkpoint, and aborts at the tenth
 At first it also counted replacements that never reached `MPI_Init`, and so took from the program the error that
 a failed repair gives; two tests caught that. SIGKILL has [a limit of its own](crashing-nodes.md) now.
 
+## One agreement in place of two
+
+The design above put an agreement, a spawn, a broadcast and a second agreement in a row. But the first survivor usually knows who has
+died before it votes. So it now starts the replacements first, and offers them as a note in its vote. If the decision's dead are all
+covered, that one agreement is the repair. If not, all vote again. That removes five passes over the tree from the usual case.
+**The gain in time has not been measured**, and the figures above are of the old design.
+
+Two things went wrong, and tests caught both:
+
+- The engine drops a message for an unknown communicator unless a creation is open. The agreement's own creation ended a moment before
+  the communicator was built, so a fast rank's first message could be lost, and the job hung.
+- The old first agreement had a use that we had not noticed: it waited until all ranks of a sick node had died. An early offer saw one
+  death at a time. So a node's ranks went to two different spares, and its score counted one recovery as two. Now an early offer moves
+  no rank off a live node, and a node gives all spawns of one repair the same answer.
+
 ## Left to try
 
 Dialling a replacement's neighbours while it starts. Keeping replacements warm

@@ -7,6 +7,7 @@ import signal
 import subprocess
 
 import pytest
+from harness import SANITIZED
 from harness.file_server import StalledOpens
 from rebuilding import RANKS, Model
 from recovering import checkpoints, confirmed, finish, latest_restore
@@ -34,12 +35,16 @@ def exclusions(job):
     return {event["node"]: event["cause"] for event in job.events("exclusion")}
 
 
-def assert_finishes_on(model, nodes):
+def wait_until_running_on(model, nodes):
     def nodes_of_ranks():
         latest = {record["rank"]: record["node"] for record in model.job.records("running")}
         return [latest[rank] for rank in range(RANKS)]
 
     model.job.wait_until(lambda: nodes_of_ranks() == nodes, f"the ranks to run on nodes {nodes}")
+
+
+def assert_finishes_on(model, nodes):
+    wait_until_running_on(model, nodes)
     assert (model.finish(), model.builds()) == (0, {"1.1.1"})
     assert model.job.stderr.count(NOTICE) == 1
 
@@ -75,10 +80,12 @@ def test_a_replacement_leaves_a_host_whose_mount_has_hung(model):
     with StalledOpens(library):
         os.kill(ranks[3]["pid"], signal.SIGKILL)
         model.job.wait_until(lambda: exclusions(model.job), "the host to give up")
-        assert_finishes_on(model, [0, 0, 1, 2])
+        wait_until_running_on(model, [0, 0, 1, 2])
+    assert_finishes_on(model, [0, 0, 1, 2])
     assert "does not answer" in exclusions(model.job)[1] and not model.job.events("eviction")
 
 
+@pytest.mark.skipif(SANITIZED, reason="the sanitizers need descriptors of their own")
 def test_a_rank_that_is_out_of_descriptors_when_another_dies_is_replaced_too(job):
     job.start(*checkpoints(last=10), ranks=4, nodes=2)
     job.wait_until(lambda: confirmed(job), "the checkpoint")
@@ -103,7 +110,7 @@ def test_the_limit_on_a_ranks_crashes_first_moves_it_off_a_host_that_other_death
     for _ in range(10):
         for rank in (1, 3, 5):
             kill(rank, signal.SIGKILL)
-        kill(7, signal.SIGBUS)
+        kill(7, signal.SIGILL)  # ASan would report SIGBUS as a bug of the program.
     job.wait_until(lambda: "rank 7 keeps dying" in exclusions(job).get(3, ""), "the exclusion")
     finish(job, 8)
     assert job.status == 0
