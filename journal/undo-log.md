@@ -49,11 +49,14 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 
 ## What went wrong
 
-- **Times go backwards.** A state counted as the job's if its time lay between a burst's first and last. Random operations found two false alarms within
-  400 seeds: `utime` inside a burst, and inside another node's mapping. Bursts now note the range of times that they saw.
-- **An input that changed was real.** One seed failed because another user's `apt-get` had rewritten `/etc/ld.so.cache`. The system's own files are no longer reported.
+- **Times go backwards.** A state counted as the job's if its time lay between a burst's first and last. Random operations found two false
+  alarms: `utime` inside a burst, and inside another node's mapping. Bursts now note the range of times that they saw.
+- **An input that changed was real.** One seed failed because installing a package had rewritten `/etc/ld.so.cache`. The system's own files are no longer reported.
 - **`--protect-ignore` missed a relative path** that did not exist at the start. Only the test of a whole job showed it.
 - **A file that was renamed out of an ignored folder** was taken for somebody else's. Across that edge a file now just appears or disappears.
+- **Nodes that race for one name lost a file.** With every node running `echo > new.$$; mv new.$$ latest`, a record that was read early and timed late put the
+  original back too soon, and a new file's record then truncated it. A record of contents now goes to its inode's link in the journal, and never to another's.
+- **An exchange that was killed before it ran was undone all the same**, since both names exist either way. It is now told by its inode.
 - **A lost node kept its locks.** The history checker split off a node that held an `flock` on a file which it had not written since the checkpoint, and the restored
   rank could not take the lock. Exclusive locks are now recorded, again at each cut, and those files are replaced too.
 - **Found by reading:** a wrapper's background process could write during the undo, into a log that the undo then removed, and all later records of that node
@@ -62,6 +65,7 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 
 ## Tests
 
-`tests/snapshot/files` drives tracers with no agent. By hand, with `--full`: 400 seeds of random operations by three nodes, with cuts and rollbacks to any
-version; 200,000 operations whose results must equal those of an unwatched process; and 200 seeds on the FUSE folder. The fuzzer `undo_logs` ran 68,701 inputs.
+`tests/snapshot/files` drives tracers with no agent. By hand, with `--full`: 300 seeds of random operations by three nodes, with cuts and rollbacks to any
+version, and 60 as an ordinary user with read-only files; 200,000 operations whose results must equal those of an unwatched process; and 200 seeds on the FUSE folder.
+Those ran before the last two fixes above for races, which `test_races.py` found and checks. The fuzzer `undo_logs` ran 68,701 inputs.
 The loss of power is simulated, by killing the nodes and tearing what the logs had not synced.

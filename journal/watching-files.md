@@ -8,7 +8,7 @@
 | seccomp's user notification | Needs Linux 5.5, and makes a write interruptible: stdio then drops its buffer |
 | A SIGSYS handler in the process | The filter outlives `execve` and the handler does not, so children die |
 | Copy each open file at each checkpoint | No traps on writes, but a model's history file of many GB is copied every time |
-| ptrace, at every call | Built: commit 062cc3b, with `TOCSIN_WATCH=every-call`. Needs no seccomp. It passed the same tests |
+| ptrace, at every call | Built: commit 062cc3b, with `TOCSIN_WATCH=every-call`. Needs no seccomp. It passed the tests of the tracer |
 | **ptrace, at the calls that a seccomp filter picks** | Built, and kept |
 
 ## The two that were built
@@ -24,6 +24,9 @@ and a load of over 100, which makes every wake-up slow.
 | Overwrite 4 KiB, for the first time | 3.2 | 63 | 64 |
 | Open, append and close | 7.9 | 109 | 151 |
 | Create, write and rename over the last | 24 | 342 | 372 |
+
+With `--checkpoint-dir` each record is synced. On ext4, beside compilers, that left appends and overwrites within the noise, and took the last row from 3.6 ms
+to 8.6 ms, against 1.6 ms unwatched ([three runs](../docs/data/files/calls-on-disk.csv)).
 
 Models are worse still for the second, since a rank sends, polls and yields far more often than it writes. Here each rank had a node and so a tracer to itself,
 and no checkpoint was taken. One run each, on small grids but for one, [with start-up included](../docs/data/files/models.csv):

@@ -133,7 +133,8 @@ def test_nodes_that_each_cache_a_shared_folder(job, new_job):
         kill_nodes(job, 2)
         await_checkpoint(job)
         (server.folder / "stop").touch()
-        os.listdir(mounts[0].view)  # Until then, rank 0's node believes that there is no such file.
+        for mount in mounts:
+            os.listdir(mount.view)  # Until then, that node believes that there is no such file.
         assert job.wait() == 0
     check_files(server, 3, job.records("finished")[-1]["steps"])
     assert list(server.folder.glob(".tocsin*")) == []

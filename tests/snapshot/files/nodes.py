@@ -123,6 +123,9 @@ class Node:
         return self.receive()
 
     def start(self, *command):
+        for ended in list(self._statuses):  # Its pid may be used again.
+            self._children.remove(ended)
+            del self._statuses[ended]
         pid = self.request("start", command=list(map(str, command)))
         assert pid > 0, os.strerror(-pid)
         self._children.append(pid)

@@ -59,6 +59,8 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
     frozen = cluster[1]
     later = [frozen.worker() for _ in range(3)]
     later[0]("file = os.open('idle', os.O_WRONLY)")
+    mapper = frozen.worker()
+    mapper("mapping = mmap.mmap(os.open('data', os.O_RDWR), 100)")
     frozen.worker().send(BUSY_WRITER)
     wait_until(lambda: (folder / "data").stat().st_size > 2_000_000)
     with open(folder / "data", "rb") as original:
@@ -70,6 +72,7 @@ def test_a_frozen_writer_that_wakes_changes_nothing(new_cluster, folder):
         for worker, statements in zip(later, ["os.write(file, b'new')", "os.unlink('idle')", "open('data', 'w')"]):
             worker.send(statements)
         frozen.signal(signal.SIGCONT)
+        mapper("mapping[:4] = b'late'")
         wait_until(lambda: len(frozen.refusals) >= len(later))
         assert os.fstat(original.fileno()).st_nlink == 0
     frozen.kill()

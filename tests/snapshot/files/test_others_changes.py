@@ -6,15 +6,21 @@ import pytest
 from nodes import Refused, tree
 
 
+def postdate(path):
+    """As if more than one tick of the kernel's clock had passed since the job's write."""
+    os.utime(path, ns=(0, path.stat().st_mtime_ns + 10**9))
+
+
 def append(path):
     with path.open("a") as file:
         file.write("theirs\n")
+    postdate(path)
 
 
 def overwrite(path):
     with path.open("r+") as file:
         file.write("THE")
-    os.utime(path, ns=(0, path.stat().st_mtime_ns + 10**9))  # As if later than one tick of the kernel's clock.
+    postdate(path)
 
 
 def replace(path):

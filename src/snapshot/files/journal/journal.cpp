@@ -122,7 +122,7 @@ std::string Journal::make_version_folder(std::uint64_t version) const {
 
 std::optional<std::string> Journal::keep(int handle, std::uint64_t inode) {
   check_fence();
-  const std::string path = join(make_version_folder(version_), fmt::format("kept.{}", inode));
+  const std::string path = kept_path(make_version_folder(version_), inode);
   const std::string source = path_through(handle);
   // The link holds the inode, so one that is already there is to the same file.
   if (::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path.c_str(), AT_SYMLINK_FOLLOW) != 0 &&
@@ -201,6 +201,10 @@ std::vector<std::string> Journal::files_in(const std::string& folder, std::strin
     if (name.starts_with(prefix)) paths.push_back(join(folder, name));
   }
   return paths;
+}
+
+std::string Journal::kept_path(const std::string& version_folder, std::uint64_t inode) {
+  return join(version_folder, fmt::format("kept.{}", inode));
 }
 
 std::string Journal::writer_of(std::string_view path) {

@@ -66,6 +66,8 @@ class Journal {
   // The paths of the files in `folder` whose names start with `prefix`.
   [[nodiscard]] static std::vector<std::string> files_in(const std::string& folder,
                                                          std::string_view prefix);
+  [[nodiscard]] static std::string kept_path(const std::string& version_folder,
+                                             std::uint64_t inode);
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);

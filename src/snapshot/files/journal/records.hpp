@@ -111,9 +111,16 @@ struct Removed {
 struct Renamed {
   std::string path;
   std::string to;
+  // In an exchange both names exist before and after. It has happened if this inode is at `to`.
+  std::optional<std::uint64_t> exchanged;
 
-  static auto fields(auto& self) { return std::tie(self.path, self.to); }
+  static auto fields(auto& self) { return std::tie(self.path, self.to, self.exchanged); }
 };
+
+[[nodiscard]] inline bool has_happened(const Renamed& exchange) {
+  const std::optional<Status> status = status_of(exchange.to);
+  return status && status->id.inode == exchange.exchanged;
+}
 
 // A call by path is about to run. If its node wakes before it has returned, it may yet change
 // whatever then has that name.

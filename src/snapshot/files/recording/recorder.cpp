@@ -45,6 +45,7 @@ void Recorder::after(const Call& call, bool failed) {
   for (const std::string& folder : call.folders) call.journal->on_folder_changed(folder);
   if (call.may_create && !call.found) call.journal->on_folder_changed(parent_of(*call.may_create));
   if (call.may_create && !failed) after_creation(call);
+  if (call.exchange && !failed) failed = !has_happened(*call.exchange);
   call.journal->append(CallEnd{failed}, call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once.
   if (call.journal->is_networked()) call.journal->commit();
@@ -182,7 +183,8 @@ void Recorder::record(const change::Rename& rename, Call& call) {
     const std::string aside = join(parent_of(rename.path), ".tocsin-exchange");
     append(rename.path, aside);
     append(rename.to, rename.path);
-    append(aside, rename.to);
+    call.exchange = Renamed{aside, rename.to, moved->id.inode};
+    call.journal->append(*call.exchange, call.number);
     return;
   }
   if (replaced) record_removal(rename.to, call, Keep::a_link);

@@ -18,6 +18,7 @@ class Recorder {
     std::optional<std::string> may_create;
     std::optional<FileId> found;  // What was at `may_create` before the call.
     bool opens = false;
+    std::optional<Renamed> exchange;   // Its last record.
     std::vector<std::string> folders;  // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }

@@ -45,45 +45,76 @@ void Pass::run() {
   if (journal_.is_synchronous()) sync_path(journal_.folder());
 }
 
+template <typename Kind>
+void Pass::undo_by_path(const Kind& record) {
+  by_path(record.path, [&] { reverse(record); });
+  unsynced_.insert({record.path, parent_of(record.path)});
+  predecessors_.clear();
+}
+
 void Pass::undo(const Step& step) {
-  const auto by_its_path = [&](const auto& record) {
-    by_path(record.path, [&] { reverse(record); });
-    unsynced_.insert({record.path, parent_of(record.path)});
-    predecessors_.clear();
-  };
   std::visit(Overloaded{
-                 [&](const BurstStart& burst) {
-                   undo_contents(step, burst.path, burst.before.size,
-                                 [&](int file) { reverse(burst, file); });
-                 },
-                 [&](const OldBytes& old) {
-                   const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
-                   const auto* whole = std::get_if<OldBytes>(&record.entry);
-                   if (whole == nullptr) throw Error(history_.logs[step.log] + " has changed");
-                   undo_contents(step, old.path, UINT64_MAX,
-                                 [&](int file) { reverse(*whole, file); });
-                 },
+                 [&](const BurstStart& burst) { undo_burst(step, burst); },
+                 [&](const OldBytes&) { undo_bytes(step); },
+                 [&](const Locked& locked) { free_lock(step, locked.path); },
                  [&](const Removed& removed) {
                    // The file was never removed, and the link that was kept is to the original.
-                   if (!removed.kept || !is_copy(removed.path)) by_its_path(removed);
+                   if (!removed.kept || !is_copy(removed.path)) undo_by_path(removed);
                  },
-                 [&](const Locked& locked) { free_lock(step, locked.path); },
-                 [&](const Renamed& renamed) {
-                   by_its_path(renamed);
-                   unsynced_.insert(parent_of(renamed.to));
-                 },
+                 [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
-                   if constexpr (requires { reverse(record); }) by_its_path(record);
+                   if constexpr (requires { reverse(record); }) undo_by_path(record);
                  },
              },
              step.entry);
 }
 
+void Pass::undo_burst(const Step& step, const BurstStart& burst) {
+  for (const std::string& path : find(step, burst.path, burst.inode)) {
+    undo_contents(step, path, burst.before.size, [&](int file) { reverse(burst, file); });
+  }
+}
+
+void Pass::undo_bytes(const Step& step) {
+  const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
+  const auto* old = std::get_if<OldBytes>(&record.entry);
+  if (old == nullptr) throw Error(history_.logs[step.log] + " has changed");
+  for (const std::string& path : find(step, old->path, old->inode)) {
+    undo_contents(step, path, UINT64_MAX, [&](int file) { reverse(*old, file); });
+  }
+}
+
+void Pass::undo_rename(const Step& step, const Renamed& renamed) {
+  const bool is_unsure = renamed.exchanged && step.outcome == History::Outcome::unknown;
+  if (is_unsure && !has_happened(renamed)) return;
+  undo_by_path(renamed);
+  unsynced_.insert(parent_of(renamed.to));
+}
+
+// When nodes race for one name, the order of their records may not be that of their calls. Then a
+// record's path can lead to no file, or to another. That matters only for files that are to be
+// kept, and their links in the journal tell them apart.
+std::vector<std::string> Pass::find(const Step& step, const std::string& path,
+                                    std::uint64_t inode) const {
+  const std::optional<Status> status = status_of(path);
+  if (!status && errno != ENOENT && errno != ENOTDIR) throw_system_error("examine " + path);
+  const bool is_regular = status && status->is_regular();
+  if (is_regular && status->id.inode == inode) return {path};
+
+  const std::string folder = parent_of(history_.logs[step.log]);
+  std::vector<std::string> paths{Journal::kept_path(folder, inode)};
+  // An undo gives some files new inodes. A wrapper may have removed one of those since an undo was
+  // interrupted, and only then can it be the record's file and yet be kept as another.
+  if (is_regular && (!history_.interruptions.empty() ||
+                     !status_of(Journal::kept_path(folder, status->id.inode)))) {
+    paths.push_back(path);
+  }
+  return paths;
+}
+
 void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_t size_needed,
                          const std::function<void(int)>& restore) {
   const std::optional<Status> status = status_of(path);
-  if (!status && errno != ENOENT && errno != ENOTDIR) throw_system_error("examine " + path);
-  // Two nodes may each have recorded that they created the file.
   if (!status || !status->is_regular()) return;
   // A file that was only renamed or removed may be one that we cannot write.
   const auto* burst = std::get_if<BurstStart>(&step.entry);

@@ -25,8 +25,15 @@ class Pass {
 
  private:
   void undo(const History::Step& step);
+  void undo_burst(const History::Step& step, const BurstStart& burst);
+  void undo_bytes(const History::Step& step);
+  void undo_rename(const History::Step& step, const Renamed& renamed);
+  template <typename Kind>
+  void undo_by_path(const Kind& record);
   void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
                      const std::function<void(int file)>& restore);
+  [[nodiscard]] std::vector<std::string> find(const History::Step& step, const std::string& path,
+                                              std::uint64_t inode) const;
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
   void free_lock(const History::Step& step, const std::string& path);

@@ -1,0 +1,60 @@
+"""Nodes that change files at the same time, and are killed in the midst of it."""
+
+import random
+
+import operations
+import pytest
+from nodes import JOURNAL, tree, wait_until
+
+# What each rank's wrapper may do to the same files at once.
+SHARED_WORK = [
+    "echo line >> log",
+    ": > out; echo $$ >> out",
+    "echo $$ 1<> out",
+    "mkdir -p results/deep; echo $$ > results/deep/last",
+    "rm -f out; echo $$ >> out",
+    "echo $$ > new.$$; mv new.$$ latest",
+    "touch log; chmod 600 log",
+]
+
+
+@pytest.fixture
+def rounds(request):
+    if not request.config.getoption("--full"):
+        pytest.skip("a campaign, for --full: no seed fixes how the nodes interleave")
+    return 40
+
+
+def await_records(folder, size):
+    wait_until(lambda: sum(log.stat().st_size for log in (folder / JOURNAL).glob("*/log.*")) > size)
+
+
+@pytest.mark.parametrize("work", SHARED_WORK)
+def test_nodes_that_do_the_same_to_one_file(new_cluster, folder, rounds, work):
+    for name in "log", "out", "latest":
+        (folder / name).write_text(f"the old {name}\n")
+    before = tree(folder, times=True)
+    cluster = new_cluster(3)
+    for _ in range(rounds):
+        for node in cluster.nodes * 2:
+            node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")
+        await_records(folder, 50_000)
+        cluster.roll_back(0)
+        assert tree(folder, times=True) == before
+
+
+def test_random_operations_that_are_killed_anywhere(new_cluster, folder, rounds):
+    cluster = new_cluster(2)
+    for index in range(4):
+        (folder / str(index)).mkdir()
+        operations.populate(folder / str(index))
+    before = tree(folder, times=True)
+    for seed in range(rounds):
+        dice = random.Random(seed)
+        for index, node in enumerate(cluster.nodes * 2):
+            steps = [operations.draw(dice) for _ in range(100)]
+            node.worker().send(f"{operations.SETUP}\nos.chdir('{index}')\nwhile True:\n for step in {steps!r}:\n"
+                               "  try: exec(step)\n  except (OSError, ValueError): pass")
+        await_records(folder, dice.randrange(1_000_000))
+        cluster.roll_back(0)
+        assert tree(folder, times=True) == before, f"seed {seed}"
