@@ -48,7 +48,7 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
       exits_(context, store_, std::move(exits), [this] { on_demand(); }) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
-  if (!run_) return begin_run(std::move(done));
+  if (!run_) return begin_run(done);
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation's wrappers run.
@@ -74,7 +74,7 @@ void Protection::settle(store::Stamp next, const std::function<void(std::uint64_
   });
 }
 
-void Protection::begin_run(std::function<void(std::uint64_t)> done) {
+void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   run_ = 0;
   if (!has_checkpoint_folder(context_.settings)) return done(0);
   resumption_.emplace(context_, store_, [this, done](const DiskResumption::Outcome& found) {
@@ -87,7 +87,7 @@ void Protection::begin_run(std::function<void(std::uint64_t)> done) {
 
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
-  if (phase == Phase::prepare) return prepare(plan, attempt, std::move(done));
+  if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return files_.undo(plan, current_->lifetime, finishing(done));
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
                    current_->restore ? current_->restore->restore(done) : done({});
@@ -95,7 +95,7 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
 }
 
 void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
-                         std::function<void(PhaseResult)> done) {
+                         const std::function<void(PhaseResult)>& done) {
   current_.reset(
       new Current{attempt, {context_.loop, std::bind_front(&Protection::on_report, this)}});
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));

@@ -44,8 +44,9 @@ class Protection final : public Rollback {
 
   void settle(store::Stamp next, const std::function<void(std::uint64_t)>& done);
   void on_unavailable(const std::string& reason);
-  void begin_run(std::function<void(std::uint64_t)> done);
-  void prepare(const protocol::Plan& plan, Attempt& attempt, std::function<void(PhaseResult)> done);
+  void begin_run(const std::function<void(std::uint64_t)>& done);
+  void prepare(const protocol::Plan& plan, Attempt& attempt,
+               const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
