@@ -36,8 +36,23 @@ void await_input(int socket) {
   }
 }
 
+// A valid version of millions of shards is work for minutes, which the fuzzer would take for a
+// hang.
+void shrink_versions(Watermarks& watermarks) {
+  for (DecisionId* id : {&watermarks.encoding.id, &watermarks.committed.id, &watermarks.adoption.id,
+                         &watermarks.adoption.source.layout.id}) {
+    id->version.shard_count %= 256;
+  }
+}
+
 Bytes draw_frame(fuzz::Input& input, std::uint64_t number) {
-  const auto message = input.draw<PeerMessage>();
+  auto message = input.draw<PeerMessage>();
+  if (auto* watermarks = std::get_if<Watermarks>(&message)) shrink_versions(*watermarks);
+  if (auto* report = std::get_if<Report>(&message)) {
+    shrink_versions(report->watermarks);
+    report->progress.loaded_layout.id.version.shard_count %= 256;
+    for (Holding& holding : report->progress.held) holding.version.shard_count %= 256;
+  }
   const auto payload = input.draw<Bytes>();
   Bytes frame = encode_frame(number, wire::encode(message), payload);
   frame.insert(frame.end(), payload.begin(), payload.end());
