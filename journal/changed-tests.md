@@ -251,3 +251,14 @@ Reviewed by a reader who had made none of these changes.
 | *Only the sick are excluded*, **after it failed** (seed 7112011, and `program: overwritten` in every run) | Yes: [a host that cannot start ranks](../docs/recovery.md) is now excluded at once, and the check demanded three deaths | Yes: it excuses only a cause that names a file which the trial had changed, or a mount that it had stalled for 40 s on that node |
 | *No silent wait* counts from the end of a hostile load, **after it failed** in 2 jobs of 120 | Yes: it counted time under load, in which no report is due | Yes for every kind of fault without a load |
 | `ShortStallsOnALossyNetwork…` and `ALinkThatKeepsTrickling…` also block a call | No, but the joining of stalls is gone | **Narrower.** The assertions are the same, but nothing now demands a report of short stalls that hold up no call |
+
+## The tests of `--protect` on a busy machine
+
+dcc9df3 changed four tests, none of which had failed. Reviewed by a reader who had not made the change.
+
+| Change | As strict? |
+|---|---|
+| A node's loss that is not proved is tried with open files only | **Narrower**, and rightly: promise 19 lets a call by path end such a job. The protected history keeps that case, and accepts only an end that names the file |
+| `test_what_cannot_be_saved…` ignores reports of waits | Yes: it still demands one message, and now its wording too |
+| All of `test_protect.py` is skipped under the sanitizers | Yes where it runs. Its tests that need no image no longer run sanitized |
+| `check_model` reads a missing file as empty | **Not quite**: a model that left neither `latest` nor `records` would now pass that line |
