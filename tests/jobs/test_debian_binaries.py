@@ -12,6 +12,7 @@ from harness import SANITIZED
 SCALAPACK = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "scalapack/mpich-tests")
 QUICK_TESTERS = ["xdlu", "xdllt", "xdqr", "xzinv"]
 TESTERS = sorted({*QUICK_TESTERS, *(path.name for path in SCALAPACK.glob("x[sdcz]*"))})
+OPENCOARRAYS = next(SCALAPACK.parents[1].glob("open-coarrays/mpich/bin/OpenCoarrays-*-tests"), None)
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="the sanitizer's runtime is not in these programs")
 needs_scalapack = pytest.mark.skipif(not SCALAPACK.exists(), reason="scalapack-mpi-test is missing")
@@ -65,3 +66,11 @@ def test_parallel_hdf5_writes_what_a_serial_reader_expects(job):
     assert job.wait() == 0
     dump = subprocess.run(["ncdump", job.folder / "depth.h5"], stdout=subprocess.PIPE, text=True, check=True).stdout
     assert [int(number) for number in re.findall(r"\d+", dump.split("depth =")[-1])] == list(range(64 * 16 * 6))
+
+
+@pytest.mark.skipif(not OPENCOARRAYS, reason="libcoarrays-mpich-dev is missing")
+@pytest.mark.parametrize("nodes", [1, 2])
+@pytest.mark.parametrize("name", ["atomics", "strided_get"])
+def test_an_opencoarrays_test_passes(run, name, nodes):
+    job = run(OPENCOARRAYS / name, ranks=4, nodes=nodes)
+    assert job.status == 0 and "test passed" in job.stdout.lower()

@@ -3,7 +3,6 @@
 #include <poll.h>
 
 #include <mutex>
-#include <thread>
 
 #include "base/scoped_value.hpp"
 #include "board/wakeups.hpp"
@@ -38,7 +37,10 @@ ProgressThread::ProgressThread(Engine& engine) : engine_(engine) {
   start_library_thread("tocsin-progress", [this] { run(); });
 }
 
+// The thread may share its core with one that computes. So it never yields, which would cost it a
+// whole time slice, and it asks to preempt when it wakes.
 void ProgressThread::run() {
+  board::wakeups::shorten_slice();
   while (true) {
     demands_.wait(0);
     std::optional<int> watched = no_descriptor;
@@ -47,13 +49,10 @@ void ProgressThread::run() {
       if (engine_.finalized_) return;
       watched = work();
     }
-    if (watched) {
-      // The watch must end after a tick: a call by the program may have silenced the doorbell.
-      pollfd links{.fd = *watched, .events = POLLIN};
-      ::poll(&links, 1, tick_ms);
-    } else {
-      std::this_thread::yield();  // The program may be waiting for the lock.
-    }
+    if (!watched) continue;
+    // The watch must end after a tick: a call by the program may have silenced the doorbell.
+    pollfd links{.fd = *watched, .events = POLLIN};
+    ::poll(&links, 1, tick_ms);
   }
 }
 

@@ -8,9 +8,16 @@ thread_local int depth = 0;
 
 }  // namespace
 
+void ThreadGate::take_mutex() {
+  if (mutex_.try_lock()) return;
+  ++contenders_;
+  mutex_.lock();
+  --contenders_;
+}
+
 void ThreadGate::enter() {
   if (depth++ > 0) return;
-  mutex_.lock();
+  take_mutex();
   give_way();
 }
 
@@ -27,7 +34,7 @@ void ThreadGate::enable_and_hold() {
 
 bool ThreadGate::lock_if_unattended() {
   std::unique_lock lock(mutex_);
-  if (has_sleeper_ || is_wanted_) return false;
+  if (has_sleeper_ || is_wanted_ || contenders_ > 0) return false;
   ++depth;
   lock.release();
   return true;
@@ -53,7 +60,7 @@ void ThreadGate::run_unlocked(const std::function<void()>& pause) {
   const bool held = enabled_ && depth > 0;
   if (held) mutex_.unlock();
   pause();
-  if (held) mutex_.lock();
+  if (held) take_mutex();
 }
 
 void ThreadGate::sleep_as_leader(const std::function<void()>& sleep) {

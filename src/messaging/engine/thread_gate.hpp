@@ -41,7 +41,7 @@ class ThreadGate {
   void sleep_as_leader(const std::function<void()>& sleep);
   void wait_as_follower();
 
-  // Takes the lock, unless another thread sleeps as the leader or wants to seize the lock.
+  // Takes the lock, unless another thread sleeps as the leader or is waiting for the lock.
   [[nodiscard]] bool lock_if_unattended();
   // Takes the lock ahead of all other threads, and returns once none of them is asleep on the
   // doorbell either. Each is then outside the library, or waits for the lock.
@@ -57,6 +57,7 @@ class ThreadGate {
 
  private:
   void await_seizure();
+  void take_mutex();
   void enter();
   void leave();
 
@@ -64,6 +65,7 @@ class ThreadGate {
   bool enabled_ = false;
   bool has_sleeper_ = false;
   std::atomic<bool> is_wanted_ = false;
+  std::atomic<int> contenders_ = 0;  // Threads that are blocked on the mutex.
   std::mutex mutex_;
   std::condition_variable_any seized_;
   std::condition_variable_any sleeper_woke_;

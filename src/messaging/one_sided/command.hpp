@@ -21,6 +21,10 @@ inline constexpr std::size_t batch_alignment = alignof(std::max_align_t);
   return (size + batch_alignment - 1) / batch_alignment * batch_alignment;
 }
 
+// The target stages one command's data at a time. Longer contiguous accesses are cut into pieces of
+// this size, which is a multiple of every element's, and stays in the cache.
+inline constexpr std::size_t piece_size = std::size_t{512} << 10;
+
 struct Command {
   enum class Kind : std::uint8_t { access, lock, unlock, flush };
   static constexpr std::size_t inline_data_max = std::size_t{16} << 10;
@@ -29,10 +33,10 @@ struct Command {
   LockMode lock_mode = LockMode::none;
   Update update;
   bool fetches = false;
+  bool is_atomic = false;
   // The target's datatype is either `element`, or the last layout that this origin has sent.
   bool has_derived_type = false;
   Predefined element = Predefined::byte;
-  std::uint8_t padding = 0;
   std::uint64_t address = 0;
   std::uint64_t count = 0;
   std::uint64_t data_size = 0;

@@ -15,7 +15,18 @@ ByteView take_part(std::span<std::byte>& batch, std::size_t size) {
   return std::exchange(batch, batch.subspan(padded(size))).first(size);
 }
 
+bool is_long_copy(const Command& command) {
+  return !command.is_atomic && !command.has_derived_type &&
+         command.count > Command::inline_data_max;
+}
+
 }  // namespace
+
+CommandServer::CommandServer(Communicator& comm, int origin, ReaderWriterLock& lock)
+    : comm_(comm),
+      origin_(origin),
+      is_on_same_node_(comm.members()[origin].node == comm.engine().self().node),
+      lock_(lock) {}
 
 void CommandServer::accept(std::unique_ptr<UnexpectedMessage> batch) {
   Message<Receive>& message = batches_.emplace_back();
@@ -43,7 +54,8 @@ bool CommandServer::advance() {
 bool CommandServer::execute(const Command& command, ByteView layout, ByteView data) {
   switch (command.kind) {
     case Command::Kind::access:
-      return access(command, layout, data);
+      return is_on_same_node_ && is_long_copy(command) ? transfer_in_place(command)
+                                                       : access(command, layout, data);
     case Command::Kind::lock:
       if (!lock_.try_lock(command.lock_mode)) return false;
       confirm();
@@ -80,6 +92,23 @@ bool CommandServer::access(const Command& command, ByteView layout, ByteView dat
   return true;
 }
 
+// The command is not done until the transfer is, so a later unlock cannot overtake it.
+bool CommandServer::transfer_in_place(const Command& command) {
+  const std::span window(reinterpret_cast<std::byte*>(command.address), command.count);
+  if (command.fetches) {
+    if (!std::exchange(is_replying_in_place_, true)) {
+      replies_.emplace_back().bytes = window;
+      send_reply();
+    }
+    is_replying_in_place_ = !replies_.empty();
+    return !is_replying_in_place_;
+  }
+  if (!data_) data_.emplace().transfer.start(comm_, {origin_, data_tag}, window);
+  if (!data_->has_succeeded()) return false;
+  data_.reset();
+  return true;
+}
+
 void CommandServer::confirm() {
   replies_.emplace_back();
   send_reply();
@@ -87,12 +116,13 @@ void CommandServer::confirm() {
 
 void CommandServer::prepare_reply(const ConstBuffer& fetched) {
   pack(fetched, replies_.emplace_back().allocate(fetched.size()));
-  reply_bytes_ += fetched.size();
 }
 
 void CommandServer::send_reply() {
   Message<Send>& message = replies_.back();
-  message.transfer.start(comm_, {origin_, reply_tag}, message.bytes, SendMode::fresh);
+  reply_bytes_ += message.bytes.size();
+  message.transfer.start(comm_, {origin_, reply_tag}, message.bytes,
+                         message.staging ? SendMode::fresh : SendMode::standard);
   retire_replies();
 }
 

@@ -11,20 +11,21 @@
 #include "messaging/engine/unexpected_message.hpp"
 #include "messaging/one_sided/command.hpp"
 #include "messaging/one_sided/reader_writer_lock.hpp"
+#include "messaging/one_sided/staging_buffer.hpp"
 
 namespace tocsin::messaging::one_sided {
 
 // The target's side of command.hpp, for one origin. It runs under the library's lock, which makes
 // every access atomic.
 //
-// No link ever touches the window. A link writes a record before it checks the checksum, so data is
-// staged until all of it has arrived. A link may also read a buffer again, to resend it, so a reply
-// is a copy that later commands cannot change.
+// No link between nodes ever touches the window. It writes a record before it checks the checksum,
+// so data is staged until all of it has arrived. It may also read a buffer again, to resend it, so
+// a reply is a copy that later commands cannot change. Within a node neither applies, and a long
+// contiguous put or get is transferred in place.
 class CommandServer : public ListHook<CommandServer> {
  public:
   // `lock` is this process's lock in the window.
-  CommandServer(Communicator& comm, int origin, ReaderWriterLock& lock)
-      : comm_(comm), origin_(origin), lock_(lock) {}
+  CommandServer(Communicator& comm, int origin, ReaderWriterLock& lock);
 
   void accept(std::unique_ptr<UnexpectedMessage> batch);
   // Carries out commands until one has to wait. Returns whether there were any.
@@ -35,12 +36,11 @@ class CommandServer : public ListHook<CommandServer> {
   template <typename Transfer>
   struct Message {
     std::span<std::byte> allocate(std::size_t size) {
-      memory = std::make_unique_for_overwrite<std::byte[]>(size);
-      return bytes = {memory.get(), size};
+      return bytes = staging.emplace(size).bytes();
     }
     [[nodiscard]] bool has_succeeded() const { return transfer.done() && transfer.status().ok(); }
 
-    std::unique_ptr<std::byte[]> memory;
+    std::optional<StagingBuffer> staging;  // None if `bytes` are the window's.
     std::span<std::byte> bytes;
     Transfer transfer;  // Last, so that it is destroyed before its buffer.
   };
@@ -48,6 +48,7 @@ class CommandServer : public ListHook<CommandServer> {
   // These return false if the command must be tried again later.
   [[nodiscard]] bool execute(const Command& command, ByteView layout, ByteView data);
   [[nodiscard]] bool access(const Command& command, ByteView layout, ByteView data);
+  [[nodiscard]] bool transfer_in_place(const Command& command);
   void confirm();
   void prepare_reply(const ConstBuffer& fetched);
   void send_reply();
@@ -55,11 +56,13 @@ class CommandServer : public ListHook<CommandServer> {
 
   Communicator& comm_;
   int origin_;
+  bool is_on_same_node_;
   ReaderWriterLock& lock_;
   std::deque<Message<Receive>> batches_;  // The first's `bytes` begin at the next command.
   std::optional<Message<Receive>> data_;  // Of the next command.
   std::deque<Message<Send>> replies_;
   std::size_t reply_bytes_ = 0;
+  bool is_replying_in_place_ = false;  // To the next command.
   DatatypeRef layout_;
 };
 

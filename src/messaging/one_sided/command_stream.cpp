@@ -10,9 +10,6 @@ namespace {
 
 // A batch is sent once it is this long, so that it still fits in an eager message.
 constexpr std::size_t full_batch = transport::payload_max / 2;
-// The target stages one command's data at a time. Longer contiguous accesses are cut into pieces of
-// this size, which is a multiple of every element's, and stays in the cache.
-constexpr std::size_t piece_size = std::size_t{512} << 10;
 
 template <typename Byte>
 std::span<Byte> piece_of(std::span<Byte> bytes, std::size_t offset) {
@@ -26,7 +23,8 @@ bool has_succeeded(const Request& transfer) { return transfer.done() && transfer
 
 std::shared_ptr<Request> CommandStream::start(const Access& access) {
   const Buffer& target = access.target;
-  Command command{.update = access.update, .fetches = access.result.count > 0};
+  Command command{
+      .update = access.update, .fetches = access.result.count > 0, .is_atomic = access.is_atomic};
   // Short data is copied into the batch, so it need not outlast this call.
   std::shared_ptr<Operation> operation;
   SendBytes short_data;
@@ -117,11 +115,11 @@ void CommandStream::send_batch() {
 
 template <typename Transfer>
 Transfer& CommandStream::add(std::deque<Pending<Transfer>>& queue,
-                             std::shared_ptr<Operation> operation) {
+                             const std::shared_ptr<Operation>& operation) {
   if (operation) ++operation->transfers_left;
   Pending<Transfer>& pending = queue.emplace_back();
   pending.number = issued_;
-  pending.operation = std::move(operation);
+  pending.operation = operation;
   return pending.transfer;
 }
 

@@ -69,7 +69,7 @@ class CommandStream : public ListHook<CommandStream> {
   void append(const Command& command, ByteView layout = {}, ByteView data = {});
   void send_batch();
   template <typename Transfer>
-  Transfer& add(std::deque<Pending<Transfer>>& queue, std::shared_ptr<Operation> operation);
+  Transfer& add(std::deque<Pending<Transfer>>& queue, const std::shared_ptr<Operation>& operation);
   // Returns the number of the last command retired, or 0.
   template <typename Transfer>
   static Number retire(std::deque<Pending<Transfer>>& queue);

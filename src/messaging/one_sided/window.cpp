@@ -9,7 +9,7 @@
 namespace tocsin::messaging::one_sided {
 namespace {
 
-constexpr unsigned calls_between_polls = 32;
+constexpr unsigned calls_between_polls = 256;
 
 }  // namespace
 

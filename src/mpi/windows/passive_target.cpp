@@ -18,14 +18,12 @@ bool is_null(int rank, const Window& win) {
 }
 
 Result open_epoch(Window& win, int rank, LockMode mode, int assertions) {
-  Status status = win.memory->health();
-  if (!status.ok()) return outcome(*win.comm, status);
+  if (win.memory->has_failed()) return outcome(*win.comm, win.memory->health());
   win.epochs.check_may_lock(rank);
-  if ((assertions & MPI_MODE_NOCHECK) != 0) {
-    mode = LockMode::none;
-  } else {
-    status = rank == every_rank ? win.memory->lock_all() : win.memory->lock(rank, mode);
-  }
+  if ((assertions & MPI_MODE_NOCHECK) != 0) mode = LockMode::none;
+  const Status status = mode == LockMode::none ? win.memory->health()
+                        : rank == every_rank   ? win.memory->lock_all()
+                                               : win.memory->lock(rank, mode);
   if (status.ok()) win.epochs.locks.push_back({rank, mode});
   return outcome(*win.comm, status);
 }

@@ -24,7 +24,7 @@ struct Window {
     void* base = nullptr;  // In this process if the window is mapped, and otherwise in the owner.
   };
   struct Free {
-    void operator()(void* memory) const { std::free(memory); }
+    void operator()(void* block) const { std::free(block); }
   };
 
   // A private communicator, which holds the window's error handler. It is revoked with its parent
