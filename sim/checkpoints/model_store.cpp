@@ -12,7 +12,7 @@ namespace {
 
 template <typename Message>
 Message over_the_wire(const Message& message) {
-  const Message decoded = wire::decode<Message>(wire::encode(message)).value();
+  Message decoded = wire::decode<Message>(wire::encode(message)).value();
   TOCSIN_ASSERT(decoded.is_valid());
   return decoded;
 }

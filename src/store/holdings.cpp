@@ -25,8 +25,8 @@ const Manifest* Seat::manifest_of(NodeId owner) const {
 }
 
 void Holdings::add(Shard shard) {
-  const ShardKey key = shard.info.key;
-  shards_.try_emplace(key, std::move(shard));
+  const auto [entry, is_new] = shards_.try_emplace(shard.info.key);
+  if (is_new) entry->second = std::move(shard);
 }
 
 void Holdings::add_loaded(Seat seat) {

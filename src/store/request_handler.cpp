@@ -235,7 +235,7 @@ std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {
 // Some of them may have been rebuilt elsewhere before their parity was lost.
 ShardRanges RequestHandler::lost_shards() const {
   const Layout& committed = context_.watermarks().committed;
-  const ShardRanges failed = fetcher_.lost_shards(committed.version());
+  ShardRanges failed = fetcher_.lost_shards(committed.version());
   if (committed.id.view == context_.view.number()) return failed;
   return unite(ParitySets(committed).lost_shards(std::bind_front(&View::is_live, &context_.view)),
                failed);
