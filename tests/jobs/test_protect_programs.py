@@ -55,13 +55,14 @@ def run_through_faults(job, *command):
     await_checkpoint(job)
     kill_nodes(job, 0)
     await_checkpoint(job)
+    job.wait_until(lambda: text_of(job.folder / "records") or text_of(job.folder / "steps.0"), "a step")
     (job.folder / "stop").touch()
     assert job.wait() == 0
 
 
 def check_model(job):
-    steps = [str(step + 1) for step in range(int(text_of(job.folder / "latest") or 0))]
-    assert text_of(job.folder / "records").split() == steps
+    steps = [str(step + 1) for step in range(int((job.folder / "latest").read_text()))]
+    assert (job.folder / "records").read_text().split() == steps
     return steps
 
 
