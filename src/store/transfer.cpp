@@ -159,7 +159,10 @@ void Transfer::on_rebuilt(std::optional<Chains::Break> broken) {
   Rebuild& rebuild = *rebuild_;
   if (broken) {
     rebuild.hosts.erase(broken->seat);
-    return rebuild_from(broken->done);
+    // That node may have been the one with the damaged bytes, and have dropped them since.
+    const bool had_suspect = std::exchange(rebuild.suspect, std::nullopt).has_value();
+    rebuild.cleared.clear();
+    return rebuild_from(had_suspect ? 0 : broken->done);
   }
   if (!shard_.is_intact()) return try_next_suspect();
   if (rebuild.suspect) {
