@@ -5,7 +5,7 @@
 #include <utility>
 
 #include "base/overloaded.hpp"
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 #include "sim/cluster.hpp"
 #include "sim/describe.hpp"
 
@@ -180,7 +180,8 @@ void Machine::act_on(const Event& event) {
                  },
                  [&](const TcpTestWanted& wanted) {
                    cluster_.network().exchange(
-                       id(), wanted.node, timing::tcp_test_timeout, [this, wanted](bool is_intact) {
+                       id(), wanted.node, thresholds::tcp_test_timeout,
+                       [this, wanted](bool is_intact) {
                          submit([wanted, is_intact](Node& node, Instant now) {
                            node.on_tcp_test_ended(now, wanted.node, is_intact);
                          });

@@ -1,5 +1,7 @@
 #include "sim/scenarios/ring_workload.hpp"
 
+#include <map>
+
 namespace tocsin::sim {
 namespace {
 
@@ -9,7 +11,8 @@ constexpr Duration report_after = 2s;
 
 }  // namespace
 
-RingWorkload::RingWorkload(Cluster& cluster) : cluster_(cluster) {
+RingWorkload::RingWorkload(Cluster& cluster, Senders senders)
+    : cluster_(cluster), senders_(senders) {
   for (const NodeId node : cluster.all_nodes()) {
     links_.push_back({successor_of(node), cluster.now()});
     cluster.scheduler().after(cluster.random().up_to(step_interval), [this, node] { step(node); });
@@ -30,6 +33,7 @@ void RingWorkload::step(NodeId node) {
   const NodeId peer = successor_of(node);
   if (peer != link.peer || peer == node) link = {peer, cluster_.now()};
   if (peer == node || !machine.is_running()) return;
+  publish_calls(node);
   // A link with nothing on its way waits for a hold to end, and has not stalled.
   if (cluster_.now() < machine.traffic_held_until() && stall_of(node) < report_after) {
     link.last_delivery = cluster_.now();
@@ -38,9 +42,24 @@ void RingWorkload::step(NodeId node) {
   cluster_.network().exchange(node, peer, redial_after, [this, &link, peer](bool is_intact) {
     if (is_intact && link.peer == peer) link.last_delivery = cluster_.now();
   });
-  if (stall_of(node) < report_after) return;
+  if (stall_of(node) < report_after || senders_ == Senders::compute) return;
   machine.submit([peer, stall = stall_of(node)](protocol::Node& self, Instant now) {
     self.report_stalled_link(now, peer, now - stall);
+  });
+}
+
+// The node's rank is blocked for as long as the data of its predecessor does not arrive.
+void RingWorkload::publish_calls(NodeId node) {
+  std::map<NodeId, Duration> waits;
+  for (const NodeId sender : cluster_.all_nodes()) {
+    const DataLink& link = links_[index_of(sender)];
+    const Duration wait = cluster_.now() - link.last_delivery;
+    if (link.peer == node && wait >= report_after) waits[sender] = wait;
+  }
+  cluster_.machine(node).submit([waits](protocol::Node& self, Instant now) {
+    protocol::Workload workload{.survives_evictions = true};
+    for (const auto& [sender, wait] : waits) workload.awaited[sender] = now - wait;
+    self.set_workload(now, workload);
   });
 }
 

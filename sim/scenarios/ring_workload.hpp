@@ -10,7 +10,10 @@ namespace tocsin::sim {
 // its view, and tells its agent while they do not get through, as a rank does.
 class RingWorkload {
  public:
-  explicit RingWorkload(Cluster& cluster);
+  // A sender that computes has left its data to the kernel, so only its receiver notices a stall.
+  enum class Senders { wait, compute };
+
+  explicit RingWorkload(Cluster& cluster, Senders senders = Senders::wait);
   RingWorkload(const RingWorkload&) = delete;
   RingWorkload& operator=(const RingWorkload&) = delete;
 
@@ -24,9 +27,11 @@ class RingWorkload {
   };
 
   void step(NodeId node);
+  void publish_calls(NodeId node);
   [[nodiscard]] NodeId successor_of(NodeId node) const;
 
   Cluster& cluster_;
+  Senders senders_;
   std::vector<DataLink> links_;  // By sender.
 };
 

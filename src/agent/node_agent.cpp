@@ -190,7 +190,11 @@ void NodeAgent::flush() {
 void NodeAgent::refresh() {
   refresh_.start(refresh_interval);
   node_.set_inventory(checkpoint_server_.inventory());
-  if (!is_over()) network_wait_.update(Clock::now());
+  const Instant now = Clock::now();
+  node_.set_workload(now, {.awaited = job_.attempt().awaited_hosts(now),
+                           .is_port_busy = port_meter_.is_busy(now),
+                           .survives_evictions = job_.survives_evictions()});
+  if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());
   if (resources_.output_busy_since) output_wait_.update(resources_.output_busy_since());
 }

@@ -7,6 +7,7 @@
 #include "agent/job/job.hpp"
 #include "agent/job/shutdown_handshake.hpp"
 #include "agent/network/datagram_socket.hpp"
+#include "agent/network/port_meter.hpp"
 #include "agent/network/prober.hpp"
 #include "agent/network/sentinel_connections.hpp"
 #include "agent/network/tcp_tester.hpp"
@@ -98,6 +99,7 @@ class NodeAgent {
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;
+  PortMeter port_meter_;
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;
   bool protocols_stopped_ = false;

@@ -43,6 +43,8 @@ inline bool shorten_retransmission_timeout(int socket) {
 // each of the connections that share a full port keeps megabytes, and after the job has stopped
 // sending, the port stays full for many seconds. Call it now and then while the socket is in use.
 inline void limit_unsent_bytes(int socket) {
+  // The rate of a connection with nothing to send says little of what its next burst will meet.
+  if (int unsent = 0; ::ioctl(socket, SIOCOUTQNSD, &unsent) < 0 || unsent == 0) return;
   constexpr std::uint64_t bytes_min = 32 << 10;
   constexpr std::uint64_t bytes_max = 1 << 30;
   const tcp_info info = tcp_info_of(socket);

@@ -18,15 +18,12 @@ WaitRegistry::Registration WaitRegistry::insert(Entry entry) {
   return {this, Remover{last_id_}};
 }
 
-WaitRegistry::Registration WaitRegistry::resume(Entry entry) {
+void WaitRegistry::revise(Registration& registration, Entry entry) {
   const std::lock_guard lock(mutex_);
-  records_.emplace(++last_id_, Record{std::move(entry), State::reported});
-  return {this, Remover{last_id_}};
-}
-
-bool WaitRegistry::was_reported(const Registration& registration) const {
-  const std::lock_guard lock(mutex_);
-  return records_.at(registration.get_deleter().id).state != State::brief;
+  if (!registration) registration = {this, Remover{++last_id_}};
+  const Record listed_again{.state = State::reported};
+  records_.try_emplace(registration.get_deleter().id, listed_again).first->second.entry =
+      std::move(entry);
 }
 
 void WaitRegistry::remove(std::uint64_t id) {

@@ -57,9 +57,9 @@ class WaitRegistry {
   // A wait of kind `rank` is reported at once, since its caller applies a threshold of its own.
   // Waits that overlap and have the same `what` are reported as one.
   [[nodiscard]] Registration add(WaitKind kind, std::string what, Instant began = Clock::now());
-  // Registers a wait that has been reported already, under this or another description.
-  [[nodiscard]] Registration resume(Entry entry);
-  [[nodiscard]] bool was_reported(const Registration& registration) const;
+  // Keeps the description of a wait current, without reporting it again. If the registration
+  // is empty, a wait that has been reported and seemed to be over is listed again.
+  void revise(Registration& registration, Entry entry);
   // The time during which a reported wait explains this one does not count.
   [[nodiscard]] Registration add_indirect(WaitKind kind, std::string what);
 

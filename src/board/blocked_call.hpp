@@ -29,8 +29,8 @@ struct BlockedCall {
   static auto fields(auto& self) { return std::tie(self.kind, self.peers, self.milliseconds); }
 };
 
-// Where a process publishes a long wait, for `tocsin status` and the no-progress warning. It is
-// only for display, so a reader may safely see a mix of two writes.
+// Where a process publishes a long wait, for `tocsin status`, the no-progress warning and the
+// choice of paths to test. A reader may safely see a mix of two writes.
 class BlockedCallRecord {
  public:
   static constexpr std::size_t peers_max = 8;

@@ -11,6 +11,7 @@ void ProcessSlot::reset() {
   priority_boosted = false;
   liveness_lock.reset();
   wait.erase();
+  network_call.erase();
   std::ranges::uninitialized_value_construct(counters_);
   newest_ = 0;
 }

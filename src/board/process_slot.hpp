@@ -21,7 +21,10 @@ class ProcessSlot {
   // The agent adds one after each write to the channel, so that polling costs no system call.
   alignas(64) std::atomic<std::uint64_t> reply_count;
   LivenessLock liveness_lock;
-  alignas(64) BlockedCallRecord wait;
+  alignas(64) BlockedCallRecord wait;  // Since data last moved.
+  // Since the call or the run of failed tests began. It names only peers on other nodes, and none
+  // if it may be waiting for any.
+  BlockedCallRecord network_call;
   // The value of `reply_count` when the process last emptied its channel.
   std::atomic<std::uint64_t> replies_read;
 

@@ -89,7 +89,7 @@ struct ProbeWanted {
 enum class ProbeResult : std::uint8_t { accepted, refused, silent };
 
 // Connect to that node's agent, and exchange full-sized TCP segments with it. If they arrive within
-// `timing::tcp_test_timeout`, call `Node::on_tcp_test_ended`.
+// `thresholds::tcp_test_timeout`, call `Node::on_tcp_test_ended`.
 struct TcpTestWanted {
   NodeId node{};
 };
@@ -135,7 +135,7 @@ struct NetworkWait {
     majority,
     silent_node,  // A neighbor does not answer, and has not been evicted yet.
     data_link,
-    network,  // Links stall, and most paths from this node are bad.
+    network,  // The same, and most paths from this node are bad.
   };
   Kind kind = Kind::majority;
   NodeId peer{};  // The silent node, or the far end of the data link.

@@ -7,12 +7,6 @@
 #include "base/overloaded.hpp"
 
 namespace tocsin::protocol {
-namespace {
-
-// A control message that is unacknowledged for this long counts as a stalled link.
-constexpr Duration control_stall_min = 2s;
-
-}  // namespace
 
 Node::Node(const Settings& settings, ByteView secret, Instant now)
     : settings_(settings),
@@ -29,7 +23,7 @@ Node::Node(const Settings& settings, ByteView secret, Instant now)
 
 void Node::flush(Instant now, Effects& out) {
   if (!has_stopped_) {
-    for (const auto& [peer, since] : links_.stuck_since(now - control_stall_min)) {
+    for (const auto& [peer, since] : links_.stuck_since(now - thresholds::suspicious_delay)) {
       membership_.paths().on_link_stalled(now, peer, since);
     }
     membership_.advance(now);
@@ -319,6 +313,11 @@ void Node::leave() {
 
 void Node::report_stalled_link(Instant now, NodeId node, Instant since) {
   membership_.paths().on_link_stalled(now, node, since);
+}
+
+void Node::set_workload(Instant now, const Workload& workload) {
+  membership_.paths().set_workload(now, workload);
+  membership_.consensus().set_survives_evictions(workload.survives_evictions);
 }
 
 bool Node::is_dead(ProcessId process) const {

@@ -108,6 +108,8 @@ class Node final : private Flood::NoticeSender,
   // progress. The path is then tested, and a node is evicted if it is to blame (see
   // paths/blame.hpp).
   void report_stalled_link(Instant now, NodeId node, Instant since);
+  // Call it a few times a second. The paths that ranks wait on are tested too.
+  void set_workload(Instant now, const Workload& workload);
   // Keep this up to date, so that the last copy of a checkpoint is not evicted for a bad path.
   void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));

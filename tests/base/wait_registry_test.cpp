@@ -27,15 +27,12 @@ TEST(WaitRegistry, ALongWaitIsReportedOnceAndListedWhileItLasts) {
   EXPECT_THAT(waits.reported(), IsEmpty());
 }
 
-TEST(WaitRegistry, AResumedWaitIsListedWithItsNewTextButNotReportedAgain) {
+TEST(WaitRegistry, ARevisedWaitIsListedWithItsNewTextButNotReportedAgain) {
   WaitRegistry waits;
   auto wait = waits.add(WaitKind::link, "node 1", start);
-  EXPECT_FALSE(waits.was_reported(wait));
   EXPECT_THAT(waits.take_unreported(start + 10s), ElementsAre(waits_for("node 1")));
 
-  EXPECT_TRUE(waits.was_reported(wait));
-  wait.reset();
-  wait = waits.resume({WaitKind::link, "node 2", start + 1s});
+  waits.revise(wait, {WaitKind::link, "node 2", start + 1s});
   EXPECT_THAT(waits.take_unreported(start + 60s), IsEmpty());
   EXPECT_THAT(waits.reported(), ElementsAre(waits_for("node 2")));
 }

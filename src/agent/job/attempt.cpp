@@ -99,7 +99,24 @@ void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_h
   if (Process* process = local_processes_.find(dialled_here ? link.from : link.to)) {
     const ProcessId peer = names().for_ranks(dialled_here ? link.to : link.from);
     process->send(board::LinkOpened{peer, dialled_here, link.number}, std::array{socket.get()});
+    linked_hosts_.insert((dialled_here ? link.to : link.from).node);
   }
+}
+
+std::map<NodeId, Instant> Attempt::awaited_hosts(Instant now) {
+  std::map<NodeId, Instant> hosts;
+  for (const auto& [index, process] : local_processes_.processes()) {
+    if (process.has_ended()) continue;
+    const auto call = local_processes_.board().slot(index).network_call.read(now);
+    if (!call) continue;
+    const auto add = [&, began = now - std::chrono::milliseconds(call->milliseconds)](NodeId host) {
+      Instant& oldest = hosts.try_emplace(host, began).first->second;
+      oldest = std::min(oldest, began);
+    };
+    for (const ProcessId peer : call->peers) add(names().for_agents(peer).node);
+    if (call->peers.empty()) std::ranges::for_each(linked_hosts_, add);
+  }
+  return hosts;
 }
 
 void Attempt::on_request(Process& process, board::AgentRequest request,

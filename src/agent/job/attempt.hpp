@@ -54,6 +54,9 @@ class Attempt final : Process::Observer {
   [[nodiscard]] ConnectReply admit(ProcessId local);
   void on_link(const ProcessLink& link, Descriptor socket, bool dialled_here);
 
+  // The hosts that blocked calls of local processes wait for, and since when.
+  [[nodiscard]] std::map<NodeId, Instant> awaited_hosts(Instant now);
+
   [[nodiscard]] std::uint16_t number() const { return number_; }
   [[nodiscard]] const protocol::Placement& placement() const { return placement_; }
   // Ranks whose original process was reported dead, on any node. Evictions are not included.
@@ -95,6 +98,7 @@ class Attempt final : Process::Observer {
   protocol::Placement placement_;
   std::map<std::uint32_t, ExitRecord> deaths_here_;
   std::set<std::uint32_t> dead_ranks_;
+  std::set<NodeId> linked_hosts_;  // Those to which a local process has had a link.
   std::set<ProcessId> ended_after_abort_;
   CrashLoopDetector crash_loops_;
   LocalProcesses local_processes_;

@@ -69,6 +69,11 @@ protocol::Recovery::HostState Job::state() {
           .is_gone = processes.is_gone()};
 }
 
+bool Job::survives_evictions() const {
+  return rollback_ != nullptr || attempt_->number() < context_.settings.max_restarts ||
+         attempt_->attribution().status_flags().has(protocol::StatusFlag::handles_errors);
+}
+
 bool Job::take_spawn_requested() { return attempt_->spawner().take_spawn_requested(); }
 
 void Job::agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,

@@ -32,6 +32,8 @@ class Job final : protocol::Recovery::Host {
   }
   void on_spawn_request(const SpawnRequest& request);
 
+  // Whether the job would go on if it lost nodes now.
+  [[nodiscard]] bool survives_evictions() const;
   [[nodiscard]] Attempt& attempt() { return *attempt_; }
 
  private:

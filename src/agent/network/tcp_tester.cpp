@@ -8,7 +8,7 @@
 #include <cerrno>
 
 #include "agent/network/connector.hpp"
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -31,7 +31,7 @@ TcpTester::Exchange::Exchange(TcpTester& owner, NodeId peer, bool caller)
     : node(peer),
       is_caller(caller),
       timeout(owner.context_.loop, [&owner, this] { owner.finish(*this); }) {
-  timeout.start(protocol::timing::tcp_test_timeout);
+  timeout.start(protocol::thresholds::tcp_test_timeout);
 }
 
 void TcpTester::test(NodeId node) {

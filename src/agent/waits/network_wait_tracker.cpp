@@ -1,31 +1,25 @@
 #include "agent/waits/network_wait_tracker.hpp"
 
+#include <utility>
+
 namespace tocsin::agent {
 
 using Kind = protocol::NetworkWait::Kind;
 
 void NetworkWaitTracker::update(Instant now) {
   const std::optional<protocol::NetworkWait> wait = context_.node.network_wait(now);
-  const bool is_reported = registration_ && context_.waits.was_reported(registration_);
-  if (is_reported) reported_at_ = added_at_;
-  if (!wait) return registration_.reset();
-
-  const WaitKind kind = wait->kind == Kind::majority ? WaitKind::majority : WaitKind::link;
-  const bool is_long = now - wait->since >= WaitRegistry::long_wait;
-  // Overlapping long waits count as one outage. It is reported once, and once more if it comes to
-  // cost the majority. Its description is kept current for `tocsin status`. When the longest stall
-  // ends, another may be heard of only a second later, so a report also covers those begun before.
-  const bool lost_majority = kind == WaitKind::majority && registered_kind_ != kind;
-  if (lost_majority) reported_at_ = Instant::min();
-  if (is_long && !lost_majority && (is_reported || wait->since < reported_at_)) {
-    registration_ = context_.waits.resume({kind, describe(*wait), wait->since});
+  // Evidence comes in reports, so it may lag by their lifetime.
+  constexpr Duration lag = protocol::thresholds::report_lifetime;
+  if (!wait || now - wait->since < WaitRegistry::long_wait) {
+    if (now > last_long_wait_ + lag) outage_.reset();
     return;
   }
-  // If this one were registered, it might become long and be reported before the next update.
-  if (wait->since < reported_at_) return registration_.reset();
-  registered_kind_ = kind;
-  added_at_ = now;
-  registration_ = context_.waits.add(kind, describe(*wait), wait->since);
+  const WaitKind kind = wait->kind == Kind::majority ? WaitKind::majority : WaitKind::link;
+  const bool overlaps = wait->since + lag < std::exchange(last_long_wait_, now);
+  if (!overlaps || kind > reported_kind_) {
+    outage_ = context_.waits.add(reported_kind_ = kind, describe(*wait), wait->since);
+  }
+  context_.waits.revise(outage_, {kind, describe(*wait), wait->since});
 }
 
 std::string NetworkWaitTracker::describe(const protocol::NetworkWait& wait) const {

@@ -6,7 +6,8 @@
 
 namespace tocsin::agent {
 
-// Keeps the protocols' longest wait for the network in the registry of waits.
+// Keeps the protocols' longest wait for the network in the registry of waits. Long waits that
+// overlap are one outage, which is reported once, and once more if it comes to cost the majority.
 class NetworkWaitTracker {
  public:
   explicit NetworkWaitTracker(const AgentContext& context) : context_(context) {}
@@ -18,12 +19,9 @@ class NetworkWaitTracker {
   [[nodiscard]] std::string describe(const protocol::NetworkWait& wait) const;
 
   const AgentContext& context_;
-  WaitKind registered_kind_ = WaitKind::link;  // When `registration_` was added.
-  WaitRegistry::Registration registration_;
-  Instant added_at_;  // Until a wait is reported, each update adds it anew.
-  // The latest update at which the registered wait had already been reported. A long wait that
-  // began before then is part of the same outage, and is not reported again.
-  Instant reported_at_ = Instant::min();
+  WaitRegistry::Registration outage_;
+  WaitKind reported_kind_ = WaitKind::link;
+  Instant last_long_wait_ = Instant::min();
 };
 
 }  // namespace tocsin::agent

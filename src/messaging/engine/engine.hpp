@@ -67,6 +67,8 @@ class Engine {
   bool progress();
   // Progress for a program that tests in a loop: if nothing happened, it may yield the core.
   void poll();
+  // The outcome of a test or a probe. A run of failed ones counts as a blocked call.
+  void note_test(bool succeeded) { succeeded ? end_call() : note_failed_test(); }
   // Applies new revokes and failures, and blocks while the node's lease is expired. Cheap if there
   // are none. Point-to-point transfers begin with this; so should collectives, and calls that
   // report revokes or failures.
@@ -179,7 +181,16 @@ class Engine {
   bool sleep_unless(const std::function<bool()>& condition, bool urgent);
 
   // long_wait.cpp
+  static constexpr Duration long_wait = 500ms;  // Shorter waits are not recorded on the board.
+  void for_each_operation(
+      const std::function<void(board::BlockedCall::Kind, std::optional<ProcessId>)>& visit);
   void note_wait(Instant now, Duration so_far);
+  void note_call(Instant now, Instant began);
+  void note_failed_test();
+  void end_call() {
+    last_failed_test_ = {};
+    if (std::exchange(next_call_note_, {}) != Instant()) agent_client_->slot().network_call.erase();
+  }
 
   board::AgentClient* agent_client_;
   std::unique_ptr<transport::LinkManager> links_;
@@ -196,6 +207,9 @@ class Engine {
 
   FailedSet failed_set_;
   Instant last_tick_;
+  Instant first_failed_test_;  // Of the current run.
+  Instant last_failed_test_;
+  Instant next_call_note_;  // Zero unless the current call has been recorded.
   std::uint64_t generation_seen_ = 0;
   std::size_t failures_seen_ = 0;
   std::uint64_t last_request_id_ = 0;

@@ -12,9 +12,6 @@
 namespace tocsin::messaging {
 namespace {
 
-// A wait longer than this is recorded on the board for `tocsin status`.
-constexpr Duration long_wait = 500ms;
-
 long involuntary_switches() {
   rusage usage{};
   getrusage(RUSAGE_THREAD, &usage);
@@ -57,6 +54,7 @@ void Engine::block(const std::function<bool()>& condition) {
   thread_gate_.wake_sleeper();  // This thread may have satisfied the sleeper's condition.
   const bool oversubscribed = allows_threads_ || agent_client_->board().oversubscribed();
   std::optional<Instant> idle_since;
+  std::optional<Instant> began;
   bool noted = false;
   for (bool moved = progress(); !condition();) {
     moved |= thread_gate_.give_way();
@@ -69,6 +67,7 @@ void Engine::block(const std::function<bool()>& condition) {
     const Instant now = Clock::now();
     if (!idle_since) {
       idle_since = now;
+      if (!began) began = now;
       board::wakeups::acknowledge(agent_client_->board(), agent_client_->slot());
       if (!wait_policy_.follows_failure(now)) board::wakeups::restore_slice();
     }
@@ -83,6 +82,7 @@ void Engine::block(const std::function<bool()>& condition) {
         moved = progress();
         break;
       case WaitPolicy::Step::sleep:
+        note_call(now, *began);
         if (now - *idle_since > long_wait) {
           // After a restore on another host, only the coarse clock is still the agent's too.
           note_wait(coarse_now(), now - *idle_since);
@@ -94,6 +94,7 @@ void Engine::block(const std::function<bool()>& condition) {
     }
   }
   if (noted) agent_client_->slot().wait.erase();
+  end_call();
 }
 
 // Yields, and returns whether another process may have run. Elapsed time cannot show that: a

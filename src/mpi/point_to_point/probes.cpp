@@ -49,9 +49,10 @@ Result probe_message(Communicator& comm, int source, int tag, Blocking wait, int
   comm.engine().check_for_faults();
   if (!search() || !found->ok()) {
     comm.engine().poll();
-    if (!search() && wait == Blocking::no) return {};
-    comm.engine().wait_until(search);
+    if (!search() && wait == Blocking::yes) comm.engine().wait_until(search);
   }
+  comm.engine().note_test(found.has_value());
+  if (!found) return {};
 
   flag = found->ok();
   if (flag && message != nullptr) {

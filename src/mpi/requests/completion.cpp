@@ -185,6 +185,7 @@ Result waitany(Handles array_of_requests, int& index, MPI_Status* status) {
 
 Result testany(Handles array_of_requests, int& index, int& flag, MPI_Status* status) {
   if (std::ranges::none_of(array_of_requests, is_done)) engine().poll();
+  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
   return conclude_any(array_of_requests, index, flag, status);
 }
 
@@ -196,6 +197,7 @@ Result waitall(Handles array_of_requests, MPI_Status* array_of_statuses) {
 Result testall(Handles array_of_requests, int& flag, MPI_Status* array_of_statuses) {
   if (std::ranges::any_of(array_of_requests, is_unfinished)) engine().poll();
   flag = std::ranges::none_of(array_of_requests, is_unfinished);
+  engine().note_test(flag != 0);
   if (!flag && std::ranges::none_of(array_of_requests, has_failed_or_stalled)) return {};
   return conclude_all(array_of_requests, array_of_statuses);
 }
@@ -211,12 +213,14 @@ Result waitsome(Handles array_of_requests, int& outcount, std::span<int> array_o
 Result testsome(Handles array_of_requests, int& outcount, std::span<int> array_of_indices,
                 MPI_Status* array_of_statuses) {
   engine().poll();
+  engine().note_test(std::ranges::any_of(array_of_requests, is_done));
   return conclude_some(array_of_requests, outcount, array_of_indices, array_of_statuses);
 }
 
 Result request_get_status(MPI_Request request, int& flag, MPI_Status* status) {
   if (is_unfinished(request)) engine().poll();
   flag = !is_unfinished(request);
+  engine().note_test(flag != 0);
   if (!is_active(request)) describe_empty(status);
   if (!has_report(request)) return {};
   RequestObject& object = *requests.at(request, "request");

@@ -4,7 +4,6 @@
 
 #include "base/overloaded.hpp"
 #include "protocol/detector/timing.hpp"
-#include "protocol/paths/timing.hpp"
 
 namespace tocsin::protocol {
 
@@ -75,21 +74,13 @@ Instant Membership::next_deadline() const {
 
 std::optional<NetworkWait> Membership::network_wait(Instant now) const {
   using enum NetworkWait::Kind;
-  std::optional<NetworkWait> longest;
+  std::optional<NetworkWait> longest = paths_.longest_wait(now);
   if (const auto suspect = detector_.oldest_suspect()) {
-    longest = {silent_node, suspect->first, suspect->second};
-  }
-  for (const auto& [peer, stall] : paths_.stalled_links().joined()) {
-    const bool goes_on = paths_.stalled_links().all().contains(peer) ||
-                         now - stall.last_report <= timing::stall_report_lifetime;
-    if (!goes_on) continue;
-    if (!longest || stall.since < longest->since) longest = {data_link, peer, stall.since};
+    const auto& [node, since] = *suspect;
+    if (!longest || since < longest->since) longest = {silent_node, node, since};
   }
   if (const std::optional<Instant> since = consensus_.quorum_loss().since(now)) {
     return NetworkWait{.kind = majority, .since = std::min(*since, longest ? longest->since : now)};
-  }
-  if (const std::optional<Instant> since = paths_.degraded_since()) {
-    return NetworkWait{.kind = network, .since = std::min(*since, longest ? longest->since : now)};
   }
   return longest;
 }

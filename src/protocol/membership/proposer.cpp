@@ -24,10 +24,6 @@ constexpr Duration suspicion_report_lifetime = 3 * resend_all_interval + 50ms;
 constexpr Duration phase_timeout = 1500ms;
 constexpr Duration idle_ballot_duration_max = 3 * resend_all_interval;
 
-// A checkpoint may have been committed since the nodes reported their inventories. Any checkpoint
-// survives the loss of two nodes.
-constexpr std::size_t blamed_per_view_max = 2;
-
 }  // namespace
 
 Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
@@ -172,16 +168,15 @@ std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
       suspicion_reports_.size() == members.size() || now - phase_began_ > phase_timeout;
   if (!all_have_reported || now < next_blame_ || quorum_loss_.is_recent(now)) return {};
   next_blame_ = now + resend_all_interval;
-  hold_order_ = has_bad_path() ? HoldOrder::none : HoldOrder::end;
-  return place_blame(health_, members, [this](const std::vector<Eviction>& chosen, NodeId node) {
-    if (may_be_only_full(health_, node)) {
-      hold_order_ = HoldOrder::begin;
-      return false;
-    }
+  const auto may_evict = [this](const std::vector<Eviction>& chosen, NodeId node) {
     std::set<NodeId> others;
     for (const Eviction& eviction : chosen) others.insert(eviction.node);
-    return chosen.size() < blamed_per_view_max && !might_lose_checkpoint(health_, others, node);
-  });
+    return !might_lose_checkpoint(health_, others, node);
+  };
+  Verdict verdict = place_blame(health_, members, may_evict);
+  hold_order_ = has_bad_path() ? HoldOrder::none : HoldOrder::end;
+  if (verdict.needs_hold) hold_order_ = HoldOrder::begin;
+  return std::move(verdict.evictions);
 }
 
 bool Proposer::has_bad_path() const {

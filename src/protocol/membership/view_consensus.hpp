@@ -48,6 +48,7 @@ class ViewConsensus {
   void set_path_reports(std::vector<PathReport> paths) { health_.paths = std::move(paths); }
   // A node that holds back its traffic needs a proposer, to end that as soon as possible.
   void set_holding(bool is_holding) { is_holding_ = is_holding; }
+  void set_survives_evictions(bool survives) { health_.survives_evictions = survives; }
   void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
   void leave();
 

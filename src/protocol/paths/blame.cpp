@@ -1,7 +1,7 @@
 #include "protocol/paths/blame.hpp"
 
 #include <algorithm>
-#include <optional>
+#include <compare>
 #include <ranges>
 #include <set>
 #include <utility>
@@ -9,88 +9,30 @@
 namespace tocsin::protocol {
 namespace {
 
-// A path is good if its loss exceeds the network's baseline by at most this.
-constexpr int good_percent_max = 12;
-// Well above the 19% that a path loses between two ports which each lose a tolerated 10%.
-constexpr int lossy_pair_percent = 27;
-// If the median node's best path loses more, the network is too lossy for any comparison.
-constexpr int baseline_percent_max = 20;
+bool are_mostly_usable(const Edges& edges) {
+  const auto usable = static_cast<std::size_t>(std::ranges::count_if(edges, &Edge::is_usable));
+  return usable > 0 && 3 * usable >= 2 * edges.size();
+}
 
-// Both ends' reports of one path.
-struct Edge {
-  NodeId low{};
-  NodeId high{};
-  PathState state = PathState::unknown;
-  LossRate loss;  // After `subtract_baseline`, only the excess over the baseline.
-  bool has_stalled_link = false;
-  bool corrupts = false;
+void remove_node(Edges& edges, NodeId node) {
+  std::erase_if(edges, [node](const Edge& edge) { return edge.touches(node); });
+}
 
-  [[nodiscard]] bool touches(NodeId node) const { return low == node || high == node; }
-  [[nodiscard]] bool is_good() const {
-    return state == PathState::working_throughout && loss.mean <= good_percent_max;
-  }
-  // Weaker than `is_good`: enough to clear the ports at its own ends, but not to blame another
-  // path.
-  [[nodiscard]] bool seems_good() const { return state != PathState::unknown && !is_doubtful(); }
-  [[nodiscard]] bool is_doubtful() const {
-    return state >= PathState::failing || loss.mean > good_percent_max;
-  }
-  [[nodiscard]] bool is_bad(int lossy_percent) const {
-    return state == PathState::broken || loss.sustained >= lossy_percent;
-  }
-};
-
-using Edges = std::vector<Edge>;
-
-Edges merge_reports(const HealthReports& reports, const std::vector<NodeId>& members) {
-  std::map<std::pair<NodeId, NodeId>, Edge> by_ends;
-  for (const auto& [reporter, report] : reports) {
-    for (const PathReport& path : report.paths) {
-      if (path.peer == reporter || !std::ranges::binary_search(members, path.peer)) continue;
-      const std::pair<NodeId, NodeId> ends = std::minmax(reporter, path.peer);
-      Edge& edge = by_ends.try_emplace(ends, Edge{ends.first, ends.second}).first->second;
-      // A firewall may block connections one way only, so the worse report counts.
-      edge.state = std::max(edge.state, path.state);
-      edge.loss = edge.loss.worse_of(path.loss);
-      edge.has_stalled_link |= path.has_stalled_link;
-      edge.corrupts |= path.corrupts;
+// Removes and returns the nodes that have more bad paths than others, as those behind a bad uplink
+// do. The worst goes first, since each bad path counts against its healthy end too.
+std::vector<NodeId> remove_cut_off_nodes(Edges& edges) {
+  std::vector<NodeId> removed;
+  for (;;) {
+    std::map<NodeId, int> excess_of_bad;
+    for (const Edge& edge : edges) {
+      for (const NodeId end : {edge.low, edge.high}) excess_of_bad[end] += edge.is_bad() ? 1 : -1;
     }
+    const auto worst = std::ranges::max_element(
+        excess_of_bad, {}, [](const auto& entry) { return std::pair(entry.second, entry.first); });
+    if (worst == excess_of_bad.end() || worst->second <= 0) return removed;
+    removed.push_back(worst->first);
+    remove_node(edges, worst->first);
   }
-  Edges edges;
-  for (const auto& [ends, edge] : by_ends) edges.push_back(edge);
-  return edges;
-}
-
-// The loss on the median node's best path. Empty unless half of the nodes have a working path.
-std::optional<int> baseline_loss(const Edges& edges, std::size_t member_count) {
-  std::map<NodeId, int> best;
-  for (const Edge& edge : edges) {
-    if (edge.state != PathState::working_throughout) continue;
-    for (const NodeId end : {edge.low, edge.high}) {
-      int& loss = best.try_emplace(end, edge.loss.mean).first->second;
-      loss = std::min<int>(loss, edge.loss.mean);
-    }
-  }
-  const auto best_losses = best | std::views::values;
-  std::vector<int> losses(best_losses.begin(), best_losses.end());
-  const std::size_t median = (member_count - 1) / 2;
-  if (median >= losses.size()) return std::nullopt;
-  std::ranges::sort(losses);
-  return losses[median];
-}
-
-// Losses in series multiply the delivered fractions, so the baseline is divided out.
-void subtract_baseline(Edges& edges, int baseline) {
-  const auto excess = [baseline](int loss) {
-    return static_cast<std::uint8_t>(
-        std::clamp(100 * (loss - baseline) / (100 - baseline), 0, 100));
-  };
-  for (Edge& edge : edges) edge.loss = {excess(edge.loss.mean), excess(edge.loss.sustained)};
-}
-
-bool are_mostly_good(const Edges& edges) {
-  const auto good = static_cast<std::size_t>(std::ranges::count_if(edges, &Edge::is_good));
-  return good > 0 && 3 * good >= 2 * edges.size();
 }
 
 std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
@@ -117,11 +59,11 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
     for (const auto& [end, peer] : {std::pair(edge.low, edge.high), {edge.high, edge.low}}) {
       // A path to a node that is paused or dead is neither good nor doubtful.
       if (with_good_path.contains(end) || !edge.is_doubtful()) continue;
-      const bool is_bad = edge.is_bad(PathReport::lossy_percent);
+      const bool is_bad = edge.is_bad(thresholds::bad_port_loss);
       PathCounts& counts = counts_by_node[end];
       ++counts.doubtful;
       counts.bad += is_bad ? 1 : 0;
-      counts.lossy += edge.loss.sustained >= PathReport::lossy_percent ? 1 : 0;
+      counts.lossy += edge.loss.sustained >= thresholds::bad_port_loss ? 1 : 0;
       counts.corrupting += edge.corrupts ? 1 : 0;
       counts.fails_a_good_port |= is_bad && with_good_path.contains(peer);
     }
@@ -136,74 +78,125 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
   std::erase_if(edges, [&](const Edge& edge) {
     return !with_good_path.contains(edge.low) || !with_good_path.contains(edge.high);
   });
-  if (2 * found.size() > member_count || !are_mostly_good(edges)) return {};
+  if (found.empty() || 2 * found.size() > member_count) return {};
+  const std::size_t also_sick = remove_cut_off_nodes(edges).size();
+  if (2 * (found.size() + also_sick) > member_count || !are_mostly_usable(edges)) return {};
   return found;
 }
 
-// Evicting any one of the returned nodes removes all bad paths. The first is preferred.
-std::vector<NodeId> find_bad_pair(const Edges& edges) {
-  Edges doubtful;
-  Edges others;
-  for (const Edge& edge : edges) (edge.is_doubtful() ? doubtful : others).push_back(edge);
-  const auto blocking = std::ranges::find_if(doubtful, [](const Edge& edge) {
-    return edge.has_stalled_link && edge.is_bad(lossy_pair_percent);
-  });
-  if (blocking == doubtful.end() || !are_mostly_good(others)) return {};
-
-  // Spare nodes have the highest indices, and are the cheapest to lose.
-  std::vector<NodeId> ends{blocking->high, blocking->low};
-  const auto has_good_path = [&](NodeId node) {
-    return std::ranges::any_of(
-        others, [&](const Edge& edge) { return edge.touches(node) && edge.is_good(); });
-  };
-  // An end with no good path may have a bad port, which takes a little longer to establish.
-  if (!std::ranges::all_of(ends, has_good_path)) return {};
-  std::erase_if(ends, [&](NodeId node) {
-    return !std::ranges::all_of(doubtful, [&](const Edge& edge) { return edge.touches(node); });
-  });
-  return ends;
+// Removes one end of each bad path in use: the greedy approximation of a minimum vertex cover.
+// Returns false if both ends of such a path must stay.
+bool cover_paths_in_use(Edges& edges, std::vector<Eviction>& chosen,
+                        const EvictionCheck& may_evict) {
+  while (std::ranges::any_of(edges, &Edge::stops_the_job)) {
+    struct Gain {
+      int in_use = 0;
+      int bad = 0;
+      NodeId node{};  // Spare nodes have the highest indices, and are the cheapest to lose.
+      auto operator<=>(const Gain&) const = default;
+    };
+    std::map<NodeId, Gain> gains;
+    for (const Edge& edge : edges | std::views::filter(&Edge::is_doubtful)) {
+      for (const NodeId end : {edge.low, edge.high}) {
+        Gain& gain = gains[end];
+        gain = {gain.in_use + (edge.stops_the_job() ? 1 : 0), gain.bad + 1, end};
+      }
+    }
+    std::set<Gain, std::greater<>> best_first;
+    for (const auto& [node, gain] : gains) {
+      if (gain.in_use > 0) best_first.insert(gain);
+    }
+    const auto best = std::ranges::find_if(
+        best_first, [&](const Gain& gain) { return may_evict(chosen, gain.node); });
+    if (best == best_first.end()) return false;
+    chosen.push_back({best->node, EvictionCause::unreachable});
+    remove_node(edges, best->node);
+  }
+  return true;
 }
 
-}  // namespace
+std::vector<Eviction> blame_pair(const Edges& edges, const EvictionCheck& may_evict) {
+  const auto blocking = std::ranges::find_if(edges, &Edge::stops_the_job);
+  if (blocking == edges.end()) return {};
+  const auto has_good_path = [&](NodeId node) {
+    return std::ranges::any_of(
+        edges, [&](const Edge& edge) { return edge.touches(node) && edge.is_good(); });
+  };
+  // An end with no good path may have a bad port, which takes a little longer to establish.
+  if (!has_good_path(blocking->low) || !has_good_path(blocking->high)) return {};
 
-std::vector<Eviction> place_blame(const HealthReports& reports, const std::vector<NodeId>& members,
-                                  const EvictionCheck& may_evict) {
-  Edges edges = merge_reports(reports, members);
-  if (members.size() == 2) {
-    const bool is_bad = !edges.empty() && edges[0].is_bad(lossy_pair_percent);
-    if (is_bad && may_evict({}, members[1])) return {{members[1], EvictionCause::unreachable}};
-    return {};
-  }
-
-  const std::optional<int> baseline = baseline_loss(edges, members.size());
-  if (!baseline || *baseline > baseline_percent_max) return {};
-  subtract_baseline(edges, *baseline);
-
-  std::vector<Eviction> chosen;
-  for (const Eviction& port : find_bad_ports(edges, members.size())) {
-    if (may_evict(chosen, port.node)) chosen.push_back(port);
-  }
-  if (!chosen.empty()) return chosen;
-  for (const NodeId end : find_bad_pair(edges)) {
-    if (may_evict({}, end)) return {{end, EvictionCause::unreachable}};
+  Edges others;
+  Edges troubled;
+  for (const Edge& edge : edges)
+    (edge.is_doubtful() && !edge.is_usable() ? troubled : others).push_back(edge);
+  if (!are_mostly_usable(others)) return {};
+  for (const NodeId end : {blocking->high, blocking->low}) {
+    const bool explains_all =
+        std::ranges::all_of(troubled, [end](const Edge& edge) { return edge.touches(end); });
+    if (explains_all && may_evict({}, end)) return {{end, EvictionCause::unreachable}};
   }
   return {};
 }
 
-bool may_be_only_full(const HealthReports& reports, NodeId accused) {
-  std::set<NodeId> bad;  // Both by the other end of the path.
-  std::set<NodeId> bad_when_idle;
-  bool loses_packets = false;
-  for (const auto& [reporter, report] : reports) {
-    for (const PathReport& path : report.paths) {
-      if (!path.is_bad() || (reporter != accused && path.peer != accused)) continue;
-      const NodeId other = reporter == accused ? path.peer : reporter;
-      bad.insert(other);
-      if (path.was_bad_when_idle) bad_when_idle.insert(other);
-      loses_packets |= path.loss.mean > 0;
-    }
+std::vector<Eviction> last_resort(Edges edges, std::size_t member_count,
+                                  const EvictionCheck& may_evict) {
+  std::vector<Eviction> chosen;
+  // Covering only their paths in use might cost the healthy ends, and the moved ranks would then
+  // meet the same fault on other paths.
+  for (const NodeId node : remove_cut_off_nodes(edges)) {
+    if (!may_evict(chosen, node)) return {};
+    chosen.push_back({node, EvictionCause::unreachable});
   }
-  return loses_packets && 2 * bad_when_idle.size() <= bad.size();
+  const bool is_cure = cover_paths_in_use(edges, chosen, may_evict) && are_mostly_usable(edges);
+  return is_cure && 2 * chosen.size() < member_count ? chosen : std::vector<Eviction>{};
+}
+
+struct Job {
+  const std::vector<NodeId>& members;
+  bool survives_evictions = false;
+};
+
+std::vector<Eviction> blame(Edges edges, const Job& job, const EvictionCheck& may_evict) {
+  if (job.members.size() == 2) {
+    const bool is_bad = !edges.empty() && edges[0].is_bad();
+    if (is_bad && may_evict({}, job.members[1]))
+      return {{job.members[1], EvictionCause::unreachable}};
+    return {};
+  }
+  if (!subtract_baseline(edges, job.members.size())) return {};
+
+  std::vector<Eviction> chosen;
+  for (const Eviction& port : find_bad_ports(edges, job.members.size())) {
+    if (chosen.size() < thresholds::ports_per_view_max && may_evict(chosen, port.node))
+      chosen.push_back(port);
+  }
+  if (chosen.empty()) chosen = blame_pair(edges, may_evict);
+  const auto is_overdue = [](const Edge& edge) { return edge.is_overdue && edge.is_bad(); };
+  if (chosen.empty() && job.survives_evictions && std::ranges::any_of(edges, is_overdue)) {
+    chosen = last_resort(std::move(edges), job.members.size(), may_evict);
+  }
+  return chosen;
+}
+
+}  // namespace
+
+Verdict place_blame(const HealthReports& reports, const std::vector<NodeId>& members,
+                    const EvictionCheck& may_evict) {
+  const Job job{members, std::ranges::any_of(reports | std::views::values,
+                                             &HealthReport::survives_evictions)};
+  const auto accuses_somebody = [&job](const Edges& edges) {
+    return !blame(edges, job, [](const auto&, NodeId) { return true; }).empty();
+  };
+  Edges edges = merge_reports(reports, members);
+  if (!accuses_somebody(edges)) return {};
+
+  // A path that may be only full stays doubtful, but does not count as bad.
+  for (Edge& edge : edges | std::views::filter(&Edge::may_be_only_full)) {
+    edge.state = std::min(edge.state, PathState::failing);
+    edge.loss.sustained = 0;
+  }
+  if (!accuses_somebody(edges)) return {.needs_hold = true};
+  return {.evictions = blame(std::move(edges), job, may_evict)};
 }
 
 }  // namespace tocsin::protocol

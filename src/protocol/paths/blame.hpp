@@ -1,16 +1,13 @@
 #pragma once
 
 #include <functional>
-#include <map>
 #include <vector>
 
 #include "base/ids.hpp"
 #include "protocol/effects.hpp"
-#include "protocol/paths/messages.hpp"
+#include "protocol/paths/path_graph.hpp"
 
 namespace tocsin::protocol {
-
-using HealthReports = std::map<NodeId, HealthReport>;  // By reporter.
 
 // Decides which nodes to evict for bad network paths. A node is blamed only by comparison: its
 // paths were bad for a whole test window in which other paths were good. "Port" means the node's
@@ -18,8 +15,11 @@ using HealthReports = std::map<NodeId, HealthReport>;  // By reporter.
 //
 //   bad port     All of a node's paths are bad, and those between the other nodes are not. At
 //                least one of its bad paths leads to a node that has a good one.
-//   bad pair     All bad paths have one end in common, and a data link needs one of them.
+//   bad pair     All bad paths have one end in common, and the job uses one of them.
 //   two nodes    There is nothing to compare with, so the node with the higher id is evicted.
+//   last resort  A path in use has been bad for long, the job can survive evictions, and a minority
+//                would cure it: the nodes with mostly bad paths, and one end of each bad path in
+//                use.
 //   otherwise    The network as a whole is at fault, and no node is blamed.
 //
 // Like Rapid (ATC 2018), it acts on many observers' reports together and not on single ones. Unlike
@@ -28,12 +28,12 @@ using HealthReports = std::map<NodeId, HealthReport>;  // By reporter.
 //
 // `may_evict` can veto each candidate. It is also given the evictions already chosen.
 using EvictionCheck = std::function<bool(const std::vector<Eviction>& chosen, NodeId node)>;
-[[nodiscard]] std::vector<Eviction> place_blame(const HealthReports& reports,
-                                                const std::vector<NodeId>& members,
-                                                const EvictionCheck& may_evict);
-
-// Whether the job's own traffic could explain what `accused` is blamed for: its bad paths lose
-// packets, and no majority of them has stayed bad through a hold (traffic_hold.hpp).
-[[nodiscard]] bool may_be_only_full(const HealthReports& reports, NodeId accused);
+struct Verdict {
+  std::vector<Eviction> evictions;
+  // A node would be blamed, but for loss that the job's own traffic may explain (traffic_hold.hpp).
+  bool needs_hold = false;
+};
+[[nodiscard]] Verdict place_blame(const HealthReports& reports, const std::vector<NodeId>& members,
+                                  const EvictionCheck& may_evict);
 
 }  // namespace tocsin::protocol

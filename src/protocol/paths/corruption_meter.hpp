@@ -4,6 +4,7 @@
 #include <deque>
 
 #include "base/time.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
 
@@ -42,13 +43,12 @@ class CorruptionMeter {
     }
     if (corrupt == 0) return Level::none;
     if (4 * corrupt < total) return Level::occasional;
-    const bool lasts = total >= tests_min && 2 * corrupt > total && was_early && was_late;
+    const bool lasts =
+        total >= thresholds::corruption_tests_min && 2 * corrupt > total && was_early && was_late;
     return lasts ? Level::lasting : Level::frequent;
   }
 
  private:
-  static constexpr std::size_t tests_min = 12;
-
   struct Test {
     Instant ended;
     bool is_intact = true;

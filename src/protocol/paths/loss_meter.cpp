@@ -2,24 +2,16 @@
 
 #include <algorithm>
 
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
-namespace {
-
-// A train is counted only after this long, since jitter spreads it out.
-constexpr Duration train_spread_max = 400ms;
-
-constexpr int samples_per_third_min = 48;
-
-}  // namespace
 
 void LossMeter::on_probe(Instant now, const LossProbe& probe) {
   if (probe.index >= probe.train_length || probe.train_length > LossProbe::train_length_max) return;
   const auto train = trains_.try_emplace(probe.stamp.round, Train{now, probe.train_length}).first;
   if (probe.index < train->second.length) train->second.arrived.set(probe.index);
 
-  const auto trains_max = static_cast<std::size_t>((window_ + 1s) / timing::path_round);
+  const auto trains_max = static_cast<std::size_t>((window_ + 1s) / thresholds::round);
   if (trains_.size() > trains_max) trains_.erase(trains_.begin());
 }
 
@@ -28,7 +20,7 @@ LossRate LossMeter::rate(Instant now) const {
   const Duration third = window_ / 3;
   const auto include_third_until = [&](Instant end) {
     const Count part = last_third(end);
-    sustained = std::min(sustained, part.sent < samples_per_third_min ? 0 : part.percent());
+    sustained = std::min(sustained, part.sent < thresholds::samples_min ? 0 : part.percent());
   };
   for (const Instant end : {now, now - third, now - 2 * third}) include_third_until(end);
   // The idle time at the end of a hold would otherwise be split between two thirds as they move on.
@@ -41,7 +33,7 @@ LossRate LossMeter::rate(Instant now) const {
 bool LossMeter::has_clean_interval(Instant now) const {
   int complete_in_a_row = 0;
   for (const auto& [round, train] : trains_) {
-    if (train.first_arrival < now - train_spread_max - window_) continue;
+    if (train.first_arrival < now - thresholds::train_spread_max - window_) continue;
     const bool is_complete = static_cast<int>(train.arrived.count()) == train.length;
     complete_in_a_row = is_complete ? complete_in_a_row + 1 : 0;
     if (complete_in_a_row == 3) return true;
@@ -50,7 +42,7 @@ bool LossMeter::has_clean_interval(Instant now) const {
 }
 
 LossMeter::Count LossMeter::count(Instant end, Duration length) const {
-  const Instant start = end - train_spread_max - length;
+  const Instant start = end - thresholds::train_spread_max - length;
   Count sum;
   for (const auto& [round, train] : trains_) {
     if (train.first_arrival < start || train.first_arrival >= start + length) continue;

@@ -31,6 +31,7 @@ class LossMeter {
   [[nodiscard]] Count total(Instant now) const { return count(now, window_); }
   [[nodiscard]] LossRate rate(Instant now) const;
   [[nodiscard]] Count last_third(Instant now) const { return count(now, window_ / 3); }
+  [[nodiscard]] bool has_clean_interval(Instant now) const;
 
  private:
   struct Train {
@@ -39,7 +40,6 @@ class LossMeter {
     std::bitset<LossProbe::train_length_max> arrived;
   };
 
-  [[nodiscard]] bool has_clean_interval(Instant now) const;
   [[nodiscard]] Count count(Instant end, Duration length) const;
 
   Duration window_;

@@ -8,6 +8,7 @@
 
 #include "base/ids.hpp"
 #include "protocol/checkpoints/inventory.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
 
@@ -38,8 +39,13 @@ struct RoundStamp {
   std::uint64_t echo = 0;  // The latest round heard from the receiver, or 0.
   LossRate loss;           // Of the receiver's probes.
   HoldPhase hold = HoldPhase::none;
+  bool is_busy = false;           // The sender's port is moving much data.
+  bool has_stalled_link = false;  // A link of the sender's to the receiver.
 
-  static auto fields(auto& self) { return std::tie(self.round, self.echo, self.loss, self.hold); }
+  static auto fields(auto& self) {
+    return std::tie(self.round, self.echo, self.loss, self.hold, self.is_busy,
+                    self.has_stalled_link);
+  }
 };
 
 // Sent once in each round of a test. It travels on the control link, so it can be relayed.
@@ -53,7 +59,7 @@ struct PathPing {
 
 // One datagram of a train that is sent back to back, and never resent or relayed.
 struct LossProbe {
-  static constexpr std::uint8_t train_length_max = 32;
+  static constexpr std::uint8_t train_length_max = 2 * thresholds::train_length;
 
   RoundStamp stamp;
   std::uint8_t index = 0;
@@ -63,7 +69,7 @@ struct LossProbe {
 };
 
 // Whether TCP gets through to a peer. Only time in which the peer answers pings counts, so that a
-// paused peer does not look like a bad path. The window is `timing::path_window`.
+// paused peer does not look like a bad path. The window is `thresholds::window`.
 enum class PathState : std::uint8_t {
   unknown,             // Nothing can be said yet, or the peer does not answer.
   working_recently,    // It works, but has not done so for a whole window yet.
@@ -73,23 +79,20 @@ enum class PathState : std::uint8_t {
 };
 
 struct PathReport {
-  // Between the 10% that must be tolerated and the 25% that must lead to an eviction (promises 6
-  // and 15 in docs/promises.md).
-  static constexpr int lossy_percent = 17;
-
   NodeId peer{};
   PathState state = PathState::unknown;
-  LossRate loss;                  // In the worse direction.
-  bool has_stalled_link = false;  // Ranks use this path: their link stalled within the last window.
-  bool corrupts = false;          // The path is broken because most TCP tests come back corrupt.
+  LossRate loss;            // In the worse direction.
+  bool is_in_use = false;   // Within the last window a link on it stalled, or a call waited on it.
+  bool is_overdue = false;  // It is in use, and has been bad for `thresholds::patience`.
+  bool corrupts = false;    // The path is broken because most TCP tests come back corrupt.
   bool was_bad_when_idle = false;  // It stayed bad while the job's traffic was held back.
 
   [[nodiscard]] bool is_bad() const {
-    return state == PathState::broken || loss.sustained >= lossy_percent;
+    return state == PathState::broken || loss.sustained >= thresholds::bad_port_loss;
   }
   static auto fields(auto& self) {
-    return std::tie(self.peer, self.state, self.loss, self.has_stalled_link, self.corrupts,
-                    self.was_bad_when_idle);
+    return std::tie(self.peer, self.state, self.loss, self.is_in_use, self.is_overdue,
+                    self.corrupts, self.was_bad_when_idle);
   }
 };
 
@@ -97,11 +100,14 @@ struct PathReport {
 struct HealthReport {
   std::vector<PathReport> paths;  // Empty unless some are being tested.
   checkpoints::Inventory inventory;
+  bool survives_evictions = false;  // The job, as far as this node knows.
 
   [[nodiscard]] bool has_bad_path() const {
     return std::ranges::any_of(paths, &PathReport::is_bad);
   }
-  static auto fields(auto& self) { return std::tie(self.paths, self.inventory); }
+  static auto fields(auto& self) {
+    return std::tie(self.paths, self.inventory, self.survives_evictions);
+  }
 };
 
 }  // namespace tocsin::protocol

@@ -3,7 +3,7 @@
 #include <algorithm>
 #include <cmath>
 
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
 namespace {
@@ -11,50 +11,41 @@ namespace {
 using Corruption = CorruptionMeter::Level;
 
 // In rounds. An older echo sat in a queue while one of the two nodes was paused.
-constexpr std::uint64_t echo_age_max = 8;
-constexpr Duration answer_gap_max = 3 * timing::path_round + 50ms;
-
-// Just enough probes to notice that loss has begun.
-constexpr std::uint8_t short_train_length = 2;
-constexpr std::uint8_t usual_train_length = 16;
-
-// Time for a data link to reconnect twice, since a new connection may take a working route.
-constexpr Duration stuck_link_min = 10s;
-// Less loss than this does not leave a link stalled after the loss has ended.
-constexpr int stalling_percent_min = 5;
-
-constexpr Duration early_judgment_after = 2s;
-constexpr int early_samples_min = 32;
-constexpr int good_percent_max = 13;
+constexpr std::uint64_t echo_age_max = thresholds::suspicious_delay / thresholds::round;
 
 // The loss must exceed the tolerated 10% by six standard deviations, so that a network with that
 // loss seldom triggers a survey.
 bool is_clearly_lossy(LossMeter::Count count) {
-  constexpr double harmless = 0.1;
+  constexpr double harmless = thresholds::tolerated_loss / 100.0;
   const double deviation = std::sqrt(count.sent * harmless * (1 - harmless));
-  return count.percent() >= PathReport::lossy_percent &&
+  return count.percent() >= thresholds::bad_port_loss &&
          count.lost > count.sent * harmless + 6 * deviation;
 }
 
 }  // namespace
 
-Path::Path(Instant now, std::uint64_t round, Duration window)
-    : window_(window), began_(now), first_round_(round), inbound_(window), corruption_(window) {}
+Path::Path(Instant now, std::uint64_t round, const Settings& settings)
+    : window_(thresholds::window(settings)),
+      patience_(thresholds::patience(settings)),
+      began_(now),
+      first_round_(round),
+      inbound_(window_),
+      corruption_(window_) {}
 
 void Path::on_probe(Instant now, std::uint64_t round, const LossProbe& probe) {
   // Probes bypass the link's replay protection, so accept only those that echo a round of this
   // test.
-  if (probe.stamp.echo < first_round_ || probe.stamp.round + echo_age_max < peer_round_) return;
+  if (probe.stamp.echo < first_round_ || probe.stamp.round + echo_age_max < peer_stamp_.round)
+    return;
   inbound_.on_probe(now, probe);
   on_stamp(now, round, probe.stamp);
 }
 
 void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
-  if (stamp.round <= peer_round_) return;
-  peer_round_ = stamp.round;
-  outbound_ = stamp.loss;
-  if (loss(now).mean >= stalling_percent_min) last_loss_ = now;
-  follow_hold(now, stamp.hold);
+  if (stamp.round <= peer_stamp_.round) return;
+  peer_stamp_ = stamp;
+  if (loss(now).mean >= thresholds::stalling_loss_min) last_loss_ = now;
+  follow_hold(now);
   last_heard_ = now;
 
   const bool is_answer = stamp.echo > echoed_round_ && stamp.echo >= first_round_ &&
@@ -65,16 +56,19 @@ void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
   last_answer_ = now;
 }
 
-void Path::follow_hold(Instant now, HoldPhase peer_hold) {
-  peer_hold_ = peer_hold;
-  const bool is_blocked = tcp_failing_for(now) >= window_;
-  if (own_hold_ == HoldPhase::holding && peer_hold_ == HoldPhase::holding) {
+void Path::follow_hold(Instant now) {
+  if (own_hold_ == HoldPhase::holding && peer_stamp_.hold == HoldPhase::holding) {
     inbound_.on_traffic_held(now);
-    was_bad_in_hold_ =
-        is_blocked || inbound_.last_third(now).percent() >= PathReport::lossy_percent;
-  } else if (!is_blocked && loss(now).mean <= good_percent_max) {
+    const bool is_lossy = inbound_.last_third(now).percent() >= thresholds::bad_port_loss &&
+                          !inbound_.has_clean_interval(now);
+    was_bad_in_hold_ = is_lossy || is_blocked(now);
+  } else if (!is_blocked(now) && loss(now).mean <= thresholds::good_loss_max) {
     was_bad_in_hold_ = false;
   }
+  // An end that has missed the order to stop completes its hold alone, which proves nothing.
+  const bool was_held =
+      own_hold_ == HoldPhase::completed && peer_stamp_.hold == HoldPhase::completed;
+  was_bad_when_idle_ = was_bad_in_hold_ && (was_bad_when_idle_ || was_held);
 }
 
 void Path::on_tcp_test_ended(Instant now, bool is_intact) {
@@ -88,40 +82,54 @@ void Path::on_tcp_test_ended(Instant now, bool is_intact) {
 void Path::on_link_stalled(Instant now, Instant since) {
   stalled_since_ = since;
   last_stall_report_ = now;
+  on_used(now);
+}
+
+void Path::on_round(Instant now, HoldPhase own_hold) {
+  own_hold_ = own_hold;
+  const PathReport current = report(now, {});
+  if (current.is_bad()) {
+    bad_since_ = std::min(bad_since_, now);
+  } else if (looks_good(now)) {
+    bad_since_ = Instant::max();
+  }
 }
 
 RoundStamp Path::stamp(Instant now, std::uint64_t round) const {
-  return {round, peer_round_, inbound_.rate(now), own_hold_};
+  return {round, peer_stamp_.round, inbound_.rate(now), own_hold_};
 }
 
 std::uint8_t Path::train_length(Instant now) const {
   // Many nodes may be testing one that is paused, and must not fill its socket buffer.
-  if (last_heard_ < now - early_judgment_after) return 0;
+  if (last_heard_ < now - thresholds::suspicious_delay) return 0;
   const LossMeter::Count count = inbound_.total(now);
-  const bool is_lossless = count.sent >= 8 && count.lost == 0 && outbound_.mean == 0;
-  if (is_lossless) return short_train_length;
+  const bool is_lossless = count.sent >= 8 && count.lost == 0 && peer_stamp_.loss.mean == 0;
+  if (is_lossless) return thresholds::short_train_length;
   // The verdict of a hold rests on a third of a window alone.
-  return own_hold_ == HoldPhase::holding ? LossProbe::train_length_max : usual_train_length;
+  return own_hold_ == HoldPhase::holding ? LossProbe::train_length_max : thresholds::train_length;
 }
 
 bool Path::take_tcp_test(Instant now) {
   // It takes many tests to tell occasional corruption from lasting.
-  const Duration interval =
-      corruption_.level(now) == Corruption::none ? timing::tcp_test_interval : timing::path_round;
-  if (now < last_tcp_test_ + interval - timing::path_round / 2) return false;
+  const Duration interval = corruption_.level(now) == Corruption::none
+                                ? thresholds::tcp_test_interval
+                                : thresholds::round;
+  if (now < last_tcp_test_ + interval - thresholds::round / 2) return false;
   if (!is_answering(now)) return false;
   if (!is_testing_tcp(now)) testing_tcp_since_ = now;
   last_tcp_test_ = now;
   return true;
 }
 
-bool Path::is_answering(Instant now) const { return last_answer_ >= now - answer_gap_max; }
+bool Path::is_answering(Instant now) const {
+  return last_answer_ >= now - thresholds::answer_gap_max;
+}
 
 bool Path::looks_good(Instant now) const {
-  const bool has_samples =
-      inbound_.total(now).sent >= early_samples_min || now - began_ >= early_judgment_after;
-  return has_samples && loss(now).mean <= good_percent_max &&
-         last_tcp_pass_ >= now - early_judgment_after &&
+  const bool has_samples = inbound_.total(now).sent >= thresholds::samples_min ||
+                           now - began_ >= thresholds::suspicious_delay;
+  return has_samples && loss(now).mean <= thresholds::good_loss_max &&
+         last_tcp_pass_ >= now - thresholds::suspicious_delay &&
          corruption_.level(now) < Corruption::frequent;
 }
 
@@ -129,14 +137,19 @@ bool Path::looks_bad(Instant now) const {
   if (!is_answering(now)) return false;
   // The peer measures outbound loss. Even tolerated loss slows TCP tests, so allow them longer.
   const LossMeter::Count inbound = inbound_.total(now);
-  const Duration tcp_grace = loss(now).mean == 0 ? early_judgment_after : window_;
+  const Duration tcp_grace = loss(now).mean == 0 ? thresholds::suspicious_delay : window_;
   return is_clearly_lossy(inbound) || tcp_failing_for(now) >= tcp_grace ||
-         link_stalled_for(now) >= early_judgment_after ||
+         link_stalled_for(now) >= thresholds::suspicious_delay ||
          corruption_.level(now) >= Corruption::frequent;
 }
 
+bool Path::is_blocked(Instant now) const {
+  return is_answering(now) && tcp_failing_for(now) >= window_;
+}
+
 PathReport Path::report(Instant now, NodeId peer) const {
-  PathReport report{.peer = peer, .has_stalled_link = last_stall_report_ >= now - window_};
+  PathReport report{.peer = peer, .is_in_use = last_used_ >= now - window_};
+  report.is_overdue = report.is_in_use && bad_since_ <= now - patience_;
   if (!is_answering(now)) return report;
 
   report.loss = loss(now);
@@ -144,15 +157,14 @@ PathReport Path::report(Instant now, NodeId peer) const {
   // A data link can be stuck for a reason that the tests do not show. That counts only for the time
   // in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
   const Instant clean_since = std::max({tcp_working_since_, last_recovery_, last_loss_});
-  const bool is_stuck =
-      report.loss.mean == 0 && link_stalled_for(now) >= std::max(window_, stuck_link_min) &&
-      last_tcp_pass_ >= now - window_ / 2 && now - clean_since >= std::max(window_, stuck_link_min);
+  const bool is_stuck = report.loss.mean == 0 &&
+                        link_stalled_for(now) >= std::max(window_, thresholds::stuck_link_min) &&
+                        last_tcp_pass_ >= now - window_ / 2 &&
+                        now - clean_since >= std::max(window_, thresholds::stuck_link_min);
   const Duration failing_for = tcp_failing_for(now);
   const Corruption corruption = corruption_.level(now);
   report.corrupts = corruption == Corruption::lasting;
-  // An end that has missed the order to stop completes its hold alone, which proves nothing.
-  const bool was_held = own_hold_ == HoldPhase::completed && peer_hold_ == HoldPhase::completed;
-  report.was_bad_when_idle = (was_held && was_bad_in_hold_) || report.corrupts;
+  report.was_bad_when_idle = was_bad_when_idle_;
   if (failing_for >= window_ || is_stuck || report.corrupts) {
     report.state = PathState::broken;
   } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||
@@ -166,11 +178,11 @@ PathReport Path::report(Instant now, NodeId peer) const {
   return report;
 }
 
-LossRate Path::loss(Instant now) const { return inbound_.rate(now).worse_of(outbound_); }
+LossRate Path::loss(Instant now) const { return inbound_.rate(now).worse_of(peer_stamp_.loss); }
 
 // A node that only answers another's pings starts no TCP tests.
 bool Path::is_testing_tcp(Instant now) const {
-  return last_tcp_test_ >= now - 2 * timing::tcp_test_interval;
+  return last_tcp_test_ >= now - 2 * thresholds::tcp_test_interval;
 }
 
 Duration Path::tcp_failing_for(Instant now) const {
@@ -179,7 +191,7 @@ Duration Path::tcp_failing_for(Instant now) const {
 }
 
 Duration Path::link_stalled_for(Instant now) const {
-  if (last_stall_report_ < now - timing::stall_report_lifetime) return 0s;
+  if (last_stall_report_ < now - thresholds::report_lifetime) return 0s;
   return last_stall_report_ - std::max(stalled_since_, answering_since_);
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 
 #include "base/time.hpp"
@@ -15,13 +16,14 @@ namespace tocsin::protocol {
 // dead, which is the failure detector's concern. When it answers again, the test starts over.
 class Path {
  public:
-  // `round` numbers the current probe interval (`timing::path_round`) by this node's clock.
-  Path(Instant now, std::uint64_t round, Duration window);
+  // `round` numbers the current probe interval (`thresholds::round`) by this node's clock.
+  Path(Instant now, std::uint64_t round, const Settings& settings);
 
   void on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp);
   void on_probe(Instant now, std::uint64_t round, const LossProbe& probe);
   void on_tcp_test_ended(Instant now, bool is_intact);
-  void set_hold_phase(HoldPhase phase) { own_hold_ = phase; }
+  void on_round(Instant now, HoldPhase own_hold);
+  void on_used(Instant now) { last_used_ = std::max(last_used_, now); }
   // A data link on this path has delivered nothing since then.
   void on_link_stalled(Instant now, Instant since);
 
@@ -35,34 +37,38 @@ class Path {
   // Early estimates, used only to decide how much more to test. Both may be false.
   [[nodiscard]] bool looks_good(Instant now) const;
   [[nodiscard]] bool looks_bad(Instant now) const;
+  // No TCP test has passed for a whole window.
+  [[nodiscard]] bool is_blocked(Instant now) const;
 
+  [[nodiscard]] Instant began() const { return began_; }
+  [[nodiscard]] const RoundStamp& peer_stamp() const { return peer_stamp_; }  // The latest.
   [[nodiscard]] PathReport report(Instant now, NodeId peer) const;
 
  private:
-  void follow_hold(Instant now, HoldPhase peer_hold);
+  void follow_hold(Instant now);
   [[nodiscard]] LossRate loss(Instant now) const;
   [[nodiscard]] bool is_testing_tcp(Instant now) const;
   [[nodiscard]] Duration tcp_failing_for(Instant now) const;
   [[nodiscard]] Duration link_stalled_for(Instant now) const;
 
   Duration window_;
+  Duration patience_;
   Instant began_;
   std::uint64_t first_round_;
 
-  std::uint64_t peer_round_ = 0;
+  RoundStamp peer_stamp_;
   std::uint64_t echoed_round_ = 0;
   Instant last_heard_ = Instant::min();
   Instant last_answer_ = Instant::min();
   Instant answering_since_;
 
   LossMeter inbound_;
-  LossRate outbound_;  // As the peer has measured it.
   Instant last_loss_ = Instant::min();
 
   HoldPhase own_hold_ = HoldPhase::none;
-  HoldPhase peer_hold_ = HoldPhase::none;
   // At the last moment when both ends held back their traffic. It is reset when the path recovers.
   bool was_bad_in_hold_ = false;
+  bool was_bad_when_idle_ = false;  // And both ends have completed that hold.
 
   Instant testing_tcp_since_;
   Instant last_tcp_test_ = Instant::min();
@@ -73,6 +79,8 @@ class Path {
 
   Instant stalled_since_;
   Instant last_stall_report_ = Instant::min();
+  Instant last_used_ = Instant::min();
+  Instant bad_since_ = Instant::max();
 };
 
 }  // namespace tocsin::protocol

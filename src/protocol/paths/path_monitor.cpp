@@ -2,61 +2,52 @@
 
 #include <algorithm>
 
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
-namespace {
-
-// When every link of a large job stalls, a few paths tell as much as all would.
-constexpr std::ptrdiff_t suspects_max = 8;
-constexpr std::size_t tests_max = 96;
-
-// Over twice the diameter of the overlay at 10,000 nodes.
-constexpr std::uint8_t survey_hops_max = 12;
-constexpr Duration request_lifetime = 1500ms;
-
-constexpr Duration background_test_timeout = 2s;
-constexpr Duration loss_test_interval = 2s;
-constexpr Duration silent_suspect_lifetime = 3s;
-constexpr int inconclusive_windows_max = 4;
-constexpr Duration backoff_max = 10min;
-
-}  // namespace
 
 PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Instant now)
     : settings_(settings),
       overlay_(overlay),
-      window_(timing::path_window(settings)),
-      start_(now),
+      window_(thresholds::window(settings)),
+      // The nodes of a job start together, and their trains would all meet in one queue.
+      start_(now - thresholds::round * static_cast<int>(index_of(settings.self)) /
+                       static_cast<int>(settings.node_count)),
       next_round_(now),
       hold_(settings),
       loss_test_allowed_(now),
-      next_background_test_(now + timing::background_test_interval(settings)),
+      next_background_test_(now + thresholds::background_test_interval(settings)),
       background_tests_begun_(index_of(settings.self)) {}
 
 void PathMonitor::on_heartbeat_lost(Instant now, NodeId peer) {
   if (now < loss_test_allowed_) return;
-  loss_test_allowed_ = now + loss_test_interval;
+  loss_test_allowed_ = now + thresholds::suspicious_delay;
   suspect(now, peer);
 }
 
 void PathMonitor::on_link_stalled(Instant now, NodeId peer, Instant since) {
-  if (peer != settings_.self && overlay_.contains(peer)) stalled_links_.report(now, peer, since);
+  if (is_peer(peer)) stalled_links_.report(now, peer, since);
+}
+
+void PathMonitor::set_workload(Instant now, const Workload& workload) {
+  awaited_ = workload.awaited;
+  std::erase_if(awaited_, [this](const auto& entry) { return !is_peer(entry.first); });
+  if (workload.is_port_busy) last_busy_ = now;
 }
 
 void PathMonitor::on_tcp_test_ended(Instant now, NodeId peer, bool is_intact) {
   if (!is_intact) suspect(now, peer);
-  if (background_test_ && background_test_->peer == peer) background_test_.reset();
+  spot_tests_.erase(peer);
   if (tests_.contains(peer)) tests_.at(peer).path.on_tcp_test_ended(now, is_intact);
 }
 
 void PathMonitor::on_ping(Instant now, NodeId from, const PathPing& ping) {
-  const bool may_join = ping.is_request && tests_.size() < tests_max;
+  const bool may_join = ping.is_request && tests_.size() < thresholds::tests_max;
   if (!tests_.contains(from) && !may_join) return;
   Test& test = test_of(now, from);
   test.path.on_stamp(now, round_at(now), ping.stamp);
   if (ping.is_request) test.last_request = now;
-  test.survey_hops = std::min(ping.survey_hops, survey_hops_max);
+  test.survey_hops = std::min(ping.survey_hops, thresholds::survey_hops_max);
 }
 
 void PathMonitor::on_probe(Instant now, NodeId from, const LossProbe& probe) {
@@ -69,21 +60,21 @@ void PathMonitor::on_evicted(NodeId node) {
   // to compare it with. The results so far may reflect a fault of the whole network, so discard
   // them.
   if (overlay_.neighbors().size() == 1) tests_.clear();
-  degraded_since_.reset();
   backoffs_.erase(node);
-  stalled_links_.forget(node);
+  awaited_.erase(node);
+  stalled_links_.all().erase(node);
 }
 
 bool PathMonitor::advance(Instant now, Effects& out) {
-  run_background_test(now, out);
+  run_spot_tests(now, out);
   if (now < next_deadline()) return false;
-  next_round_ = start_ + static_cast<Duration::rep>(round_at(now)) * timing::path_round;
+  next_round_ = start_ + static_cast<Duration::rep>(round_at(now)) * thresholds::round;
   run_round(now, out);
   return true;
 }
 
 Instant PathMonitor::next_deadline() const {
-  return tests_.empty() && stalled_links_.joined().empty() ? Instant::max() : next_round_;
+  return tests_.empty() && stalled_links_.all().empty() ? Instant::max() : next_round_;
 }
 
 std::vector<PathReport> PathMonitor::reports(Instant now) const {
@@ -94,20 +85,61 @@ std::vector<PathReport> PathMonitor::reports(Instant now) const {
   return reports;
 }
 
-std::optional<Instant> PathMonitor::degraded_since() const {
-  return degraded_since_ && last_stall_ >= *degraded_since_ ? degraded_since_ : std::nullopt;
+std::optional<NetworkWait> PathMonitor::longest_wait(Instant now) const {
+  std::optional<NetworkWait> longest;
+  const auto consider = [&](NodeId peer, Instant since) {
+    if ((longest && longest->since <= since) || !holds_up_data(now, peer)) return;
+    longest = {NetworkWait::Kind::data_link, peer, since};
+  };
+  for (const auto& [peer, stall] : stalled_links_.all()) consider(peer, stall.since);
+  for (const auto& [peer, call_began] : awaited_) {
+    if (!tests_.contains(peer)) continue;
+    // Before the path can have gone bad, the call was only waiting for the other rank.
+    const Duration unnoticed =
+        thresholds::awaited_test_interval(settings_) + thresholds::suspicious_delay;
+    consider(peer, std::max(call_began, tests_.at(peer).path.began() - unnoticed));
+  }
+  const auto bad = static_cast<std::size_t>(std::ranges::count_if(
+      tests_, [now](const auto& entry) { return entry.second.path.looks_bad(now); }));
+  if (longest && bad >= 2 && 2 * bad > tests_.size()) longest->kind = NetworkWait::Kind::network;
+  return longest;
 }
 
-// Heartbeats are small datagrams, so without this an idle spare's bad port would go unnoticed.
-void PathMonitor::run_background_test(Instant now, Effects& out) {
-  if (background_test_ && now - background_test_->began >= background_test_timeout) {
-    suspect(now, std::exchange(background_test_, {})->peer);
-  }
+// Links stall and probes are lost on a sound path too, if it leads through a busy port.
+bool PathMonitor::holds_up_data(Instant now, NodeId peer) const {
+  const bool has_stalled_link = stalled_links_.all().contains(peer);
+  if (!tests_.contains(peer)) return has_stalled_link && !is_busy(now);
+  const Path& path = tests_.at(peer).path;
+  if (path.is_blocked(now)) return true;
+  if (is_busy(now) || (path.is_answering(now) && path.peer_stamp().is_busy)) return false;
+  return has_stalled_link || path.peer_stamp().has_stalled_link || path.looks_bad(now);
+}
+
+// A single TCP test, which has its path suspected unless it passes soon. Heartbeats are small
+// datagrams, so without these nobody would notice an idle spare's bad port, or a bad path on which
+// a rank only waits to receive.
+void PathMonitor::run_spot_tests(Instant now, Effects& out) {
+  std::erase_if(spot_tests_, [&](const auto& entry) {
+    const auto& [peer, began] = entry;
+    const bool is_late = now - began >= thresholds::suspicious_delay;
+    if (is_late) suspect(now, peer);
+    return is_late;
+  });
+  const auto begin_test = [&](NodeId peer) {
+    if (spot_tests_.try_emplace(peer, now).second) out.tcp_tests.push_back(peer);
+  };
   const std::span<const NodeId> neighbors = overlay_.neighbors();
-  if (now < next_background_test_ || neighbors.empty()) return;
-  next_background_test_ = now + timing::background_test_interval(settings_);
-  background_test_ = {neighbors[background_tests_begun_++ % neighbors.size()], now};
-  out.tcp_tests.push_back(background_test_->peer);
+  if (now >= next_background_test_ && !neighbors.empty()) {
+    next_background_test_ = now + thresholds::background_test_interval(settings_);
+    begin_test(neighbors[background_tests_begun_++ % neighbors.size()]);
+  }
+  if (now < next_awaited_test_) return;
+  for (const auto& [peer, call_began] : awaited_) {
+    if (now - call_began < thresholds::suspicious_delay) continue;
+    next_awaited_test_ = now + thresholds::awaited_test_interval(settings_);
+    backoffs_.erase(peer);
+    if (spot_tests_.size() < thresholds::tests_max) begin_test(peer);
+  }
 }
 
 void PathMonitor::run_round(Instant now, Effects& out) {
@@ -120,9 +152,8 @@ void PathMonitor::run_round(Instant now, Effects& out) {
     for (const NodeId neighbor : overlay_.neighbors()) test_of(now, neighbor).is_active = true;
   }
   std::erase_if(tests_, [now](const auto& entry) {
-    return !entry.second.is_active && entry.second.last_request < now - request_lifetime;
+    return !entry.second.is_active && entry.second.last_request < now - thresholds::report_lifetime;
   });
-  track_degradation(now);
   for (auto& [peer, test] : tests_) probe(now, peer, test, hops, out);
 }
 
@@ -135,7 +166,7 @@ void PathMonitor::follow_stalled_links(Instant now, Effects& out) {
     Path& path = tests_.at(peer).path;
     path.on_link_stalled(stall.last_report, stall.since);
     // A peer that does not answer is subject to the stall timeout instead, which may be infinite.
-    if (path.is_answering(now)) stall.while_answering += timing::path_round;
+    if (path.is_answering(now)) stall.while_answering += thresholds::round;
     if (stall.while_answering >= settings_.outage_timeout) {
       stall.while_answering = 0s;
       out.outage = peer;
@@ -143,43 +174,32 @@ void PathMonitor::follow_stalled_links(Instant now, Effects& out) {
   }
 }
 
-void PathMonitor::track_degradation(Instant now) {
-  const auto bad = static_cast<std::size_t>(std::ranges::count_if(
-      tests_, [now](const auto& entry) { return entry.second.path.looks_bad(now); }));
-  if (bad < std::min<std::size_t>(2, overlay_.neighbors().size()) || 2 * bad <= tests_.size()) {
-    degraded_since_.reset();
-  } else if (!degraded_since_) {
-    // It takes about this long to tell that a path is bad.
-    degraded_since_ = now - 2s;
-  }
-  if (!stalled_links_.all().empty()) last_stall_ = now;
-}
-
 void PathMonitor::suspect(Instant now, NodeId peer) {
-  if (peer == settings_.self || !overlay_.contains(peer)) return;
+  if (!is_peer(peer)) return;
   if (backoffs_.contains(peer) && now < backoffs_.at(peer).until) return;
-  const auto is_suspect = [](const auto& entry) {
-    return entry.second.suspected_since.has_value();
+  const auto is_suspect = [now](const auto& entry) {
+    return entry.second.suspected_since && !entry.second.path.looks_good(now);
   };
-  if (std::ranges::count_if(tests_, is_suspect) >= suspects_max) return;
+  if (std::ranges::count_if(tests_, is_suspect) >= thresholds::suspects_max) return;
   Test& test = test_of(now, peer);
   if (!test.suspected_since) test.suspected_since = now;
 }
 
 void PathMonitor::review_suspicion(Instant now, NodeId peer, Test& test) {
   if (test.path.looks_good(now)) backoffs_.erase(peer);
+  if (awaited_.contains(peer)) test.path.on_used(now);
   if (!test.suspected_since) return;
   const Duration age = now - *test.suspected_since;
-  if (stalled_links_.all().contains(peer)) {
+  if (stalled_links_.all().contains(peer) || awaited_.contains(peer)) {
     test.suspected_since = now;
   } else if (test.path.looks_good(now) ||
-             (!test.path.is_answering(now) && age >= silent_suspect_lifetime)) {
+             (!test.path.is_answering(now) && age >= thresholds::report_lifetime)) {
     test.suspected_since.reset();
-  } else if (age >= inconclusive_windows_max * window_) {
+  } else if (age >= thresholds::inconclusive_windows_max * window_) {
     test.suspected_since.reset();
     Backoff& backoff = backoffs_[peer];
-    backoff.length =
-        std::clamp<Duration>(2 * backoff.length, std::min(window_, backoff_max), backoff_max);
+    backoff.length = std::clamp<Duration>(
+        2 * backoff.length, std::min(window_, thresholds::backoff_max), thresholds::backoff_max);
     backoff.until = now + backoff.length;
   }
 }
@@ -188,16 +208,19 @@ void PathMonitor::review_suspicion(Instant now, NodeId peer, Test& test) {
 std::uint8_t PathMonitor::survey_hops(Instant now) const {
   int hops = 0;
   for (const auto& [peer, test] : tests_) {
-    if (test.suspected_since && test.path.looks_bad(now)) return survey_hops_max;
-    if (test.last_request >= now - request_lifetime) hops = std::max(hops, test.survey_hops - 1);
+    if (test.suspected_since && test.path.looks_bad(now)) return thresholds::survey_hops_max;
+    if (test.last_request >= now - thresholds::report_lifetime)
+      hops = std::max(hops, test.survey_hops - 1);
   }
   return static_cast<std::uint8_t>(hops);
 }
 
 void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
                         Effects& out) const {
-  test.path.set_hold_phase(hold_.phase(now));
-  const RoundStamp stamp = test.path.stamp(now, round_at(now));
+  test.path.on_round(now, hold_.phase(now));
+  RoundStamp stamp = test.path.stamp(now, round_at(now));
+  stamp.is_busy = is_busy(now);
+  stamp.has_stalled_link = stalled_links_.all().contains(peer);
   out.pings.emplace_back(peer, PathPing{stamp, test.is_active, hops});
   const std::uint8_t length = test.path.train_length(now);
   for (std::uint8_t index = 0; index < length; ++index) {
@@ -207,12 +230,12 @@ void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
 }
 
 PathMonitor::Test& PathMonitor::test_of(Instant now, NodeId peer) {
-  return tests_.try_emplace(peer, Test{Path(now, round_at(now), window_)}).first->second;
+  return tests_.try_emplace(peer, Test{Path(now, round_at(now), settings_)}).first->second;
 }
 
 // Counts from 1.
 std::uint64_t PathMonitor::round_at(Instant now) const {
-  return static_cast<std::uint64_t>((now - start_) / timing::path_round) + 1;
+  return static_cast<std::uint64_t>((now - start_) / thresholds::round) + 1;
 }
 
 }  // namespace tocsin::protocol

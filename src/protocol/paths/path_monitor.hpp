@@ -8,11 +8,13 @@
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "protocol/effects.hpp"
 #include "protocol/overlay.hpp"
 #include "protocol/paths/messages.hpp"
 #include "protocol/paths/path.hpp"
 #include "protocol/paths/stalled_links.hpp"
 #include "protocol/paths/traffic_hold.hpp"
+#include "protocol/paths/workload.hpp"
 #include "protocol/settings.hpp"
 
 namespace tocsin::protocol {
@@ -23,7 +25,7 @@ namespace tocsin::protocol {
 // This follows Pingmesh (SIGCOMM 2015) in testing a mesh of paths with the kind of traffic that
 // matters, and departs from it in doing so only on demand:
 //
-//   idle         one TCP test to one neighbor every few seconds
+//   idle         every few seconds one TCP test to a neighbor, and to the nodes that calls wait for
 //   suspicion    a lost heartbeat, a slow TCP test or a stalled data link: that path is tested
 //   survey       the path looks bad: every node tests all its overlay links, for comparison
 //
@@ -44,6 +46,7 @@ class PathMonitor {
   void on_heartbeat_lost(Instant now, NodeId peer);
   void on_link_stalled(Instant now, NodeId peer, Instant since);
   void on_corrupt_record(Instant now, NodeId peer) { suspect(now, peer); }
+  void set_workload(Instant now, const Workload& workload);
   void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
   void on_ping(Instant now, NodeId from, const PathPing& ping);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
@@ -56,10 +59,8 @@ class PathMonitor {
 
   [[nodiscard]] std::vector<PathReport> reports(Instant now) const;
   [[nodiscard]] TrafficHold& hold() { return hold_; }
-  [[nodiscard]] const StalledLinks& stalled_links() const { return stalled_links_; }
-  // Since when most of the paths under test have looked bad, if a link has stalled in that time.
-  // Under heavy loss the job all but stops, though no single link stays stalled for long.
-  [[nodiscard]] std::optional<Instant> degraded_since() const;
+  // The oldest call or stalled link that a path is holding up, going by fresh evidence.
+  [[nodiscard]] std::optional<NetworkWait> longest_wait(Instant now) const;
 
  private:
   struct Test {
@@ -75,15 +76,17 @@ class PathMonitor {
     Instant until;
     Duration length{};
   };
-  struct BackgroundTest {
-    NodeId peer{};
-    Instant began;
-  };
 
-  void run_background_test(Instant now, Effects& out);
+  [[nodiscard]] bool is_peer(NodeId node) const {
+    return node != settings_.self && overlay_.contains(node);
+  }
+  [[nodiscard]] bool is_busy(Instant now) const {
+    return last_busy_ >= now - thresholds::busy_port_memory;
+  }
+  [[nodiscard]] bool holds_up_data(Instant now, NodeId peer) const;
+  void run_spot_tests(Instant now, Effects& out);
   void run_round(Instant now, Effects& out);
   void follow_stalled_links(Instant now, Effects& out);
-  void track_degradation(Instant now);
   void suspect(Instant now, NodeId peer);
   void review_suspicion(Instant now, NodeId peer, Test& test);
   [[nodiscard]] std::uint8_t survey_hops(Instant now) const;
@@ -100,12 +103,13 @@ class PathMonitor {
   std::map<NodeId, Backoff> backoffs_;
   StalledLinks stalled_links_;
   TrafficHold hold_;
-  std::optional<Instant> degraded_since_;
-  Instant last_stall_ = Instant::min();
+  std::map<NodeId, Instant> awaited_;  // See Workload.
+  Instant last_busy_ = Instant::min();
   Instant loss_test_allowed_;
   Instant next_background_test_;
   std::size_t background_tests_begun_;
-  std::optional<BackgroundTest> background_test_;
+  Instant next_awaited_test_;
+  std::map<NodeId, Instant> spot_tests_;  // When each began.
 };
 
 }  // namespace tocsin::protocol

@@ -1,9 +1,11 @@
 #pragma once
 
+#include <algorithm>
 #include <map>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
+#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
 
@@ -18,20 +20,25 @@ class StalledLinks {
     Duration while_answering{};  // How much of it the peer has spent answering pings.
   };
 
-  void report(Instant now, NodeId peer, Instant since);
+  void report(Instant now, NodeId peer, Instant since) {
+    Stall& stall = stalls_.try_emplace(peer, Stall{since, now}).first->second;
+    // Reports of one stall give slightly different times, since each is delayed on its way here.
+    if (since > stall.since + 1s) return;
+    stall.since = std::min(stall.since, since);
+    stall.last_report = now;
+  }
   // Forgets the stalls that are no longer being reported.
-  void expire(Instant now);
-  void forget(NodeId peer);
+  void expire(Instant now) {
+    std::erase_if(stalls_, [now](const auto& entry) {
+      return now - entry.second.last_report > thresholds::report_lifetime;
+    });
+  }
 
   [[nodiscard]] std::map<NodeId, Stall>& all() { return stalls_; }
   [[nodiscard]] const std::map<NodeId, Stall>& all() const { return stalls_; }
-  // The same, but with stalls that follow each other closely joined into one. On a very slow path
-  // each is short, and yet the program waits throughout. This is for telling the user only.
-  [[nodiscard]] const std::map<NodeId, Stall>& joined() const { return joined_; }
 
  private:
   std::map<NodeId, Stall> stalls_;
-  std::map<NodeId, Stall> joined_;
 };
 
 }  // namespace tocsin::protocol

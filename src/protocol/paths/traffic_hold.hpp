@@ -4,7 +4,7 @@
 
 #include "base/time.hpp"
 #include "protocol/paths/messages.hpp"
-#include "protocol/paths/timing.hpp"
+#include "protocol/paths/thresholds.hpp"
 #include "protocol/settings.hpp"
 
 namespace tocsin::protocol {
@@ -20,11 +20,11 @@ namespace tocsin::protocol {
 // The hold never waits for traffic to drain, which through a bad port could take minutes.
 class TrafficHold {
  public:
-  explicit TrafficHold(const Settings& settings) : length_(timing::hold_length(settings)) {}
+  explicit TrafficHold(const Settings& settings) : length_(thresholds::hold_length(settings)) {}
 
   // Returns whether a hold began, or ended early.
   bool obey(Instant now, HoldOrder order) {
-    if (order == HoldOrder::begin && (!until_ || now >= *until_ + timing::hold_gap_min)) {
+    if (order == HoldOrder::begin && (!until_ || now >= *until_ + thresholds::hold_gap_min)) {
       until_ = now + length_;
     } else if (order == HoldOrder::end && phase(now) == HoldPhase::holding) {
       until_.reset();

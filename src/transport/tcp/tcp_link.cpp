@@ -71,7 +71,7 @@ std::size_t TcpLink::send_zero_copy(const FrameHeader& header, ByteView payload)
 
 bool TcpLink::has_room(std::size_t window) {
   if (highest_opened_ == 0) dial();
-  return socket_ >= 0 && !is_held_ && writer_.queue().all_sent() && writer_.queue().cost() < window;
+  return socket_ >= 0 && writer_.queue().all_sent() && writer_.queue().cost() < window;
 }
 
 void TcpLink::push(RecordKind kind, const FrameHeader& header, ByteView payload) {
@@ -80,8 +80,12 @@ void TcpLink::push(RecordKind kind, const FrameHeader& header, ByteView payload)
   write();
 }
 
+void TcpLink::hold(bool is_held) {
+  if (std::exchange(is_held_, is_held)) write();
+}
+
 void TcpLink::write() {
-  if (socket_ < 0 || writer_.queue().all_sent()) return;
+  if (socket_ < 0 || is_held_ || writer_.queue().all_sent()) return;
   settled_ = false;
   // A broken connection stays open until what had arrived on it has been read.
   if (!writer_.write_to(socket_)) socket_ = -1;
@@ -118,7 +122,7 @@ void TcpLink::on_tick(Instant now) {
     return;
   }
   // A new connection has another port, and so may take another route.
-  if (stall_.take_redial(now)) {
+  if (!is_held_ && stall_.take_redial(now)) {
     read_connections(true);
     dial();
   }

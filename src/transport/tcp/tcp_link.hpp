@@ -68,8 +68,8 @@ class TcpLink final : public Link,
 
   // Call a few times a second: replaces a broken or silent connection, and sends overdue acks.
   void on_tick(Instant now);
-  // While it is held, the link takes no frames.
-  void hold(bool is_held) { is_held_ = is_held; }
+  // While it is held, the link writes nothing, not even the rest of a record.
+  void hold(bool is_held);
 
   // These are for checkpoints, as in LinkManager. A restore is like the loss of every connection.
   void list_descriptors(std::vector<int>& descriptors) const;

@@ -6,6 +6,7 @@ from functools import partial
 from typing import Callable
 
 from . import host_faults as host
+from . import lasting_faults as lasting
 from . import loads
 from . import network_faults as net
 from .program import can_stall_opens
@@ -89,6 +90,9 @@ FAULTS = {fault.name: fault for fault in [
     Fault("outage: network", net.lasting_outage, fewest_nodes=3, outlasts_timeout=True),
     Fault("outage: holder of the last copy", net.lasting_outage_of_last_copy, fewest_nodes=5,
           needs=net.holders_of_some_shard, outlasts_timeout=True),
+    Fault("lasting: several", lasting.several_at_once, 0.5, 7),
+    Fault("lasting: two pairs", partial(lasting.several_at_once, parts=[lasting.PAIR] * 2), 0.2, 5),
+    Fault("lasting: rack and port", partial(lasting.several_at_once, parts=[lasting.RACK, lasting.BAD_PORT]), 0.2, 7),
     Fault("load: gather", loads.full_ports, fewest_nodes=4, load=loads.gather),
     Fault("load: all-to-all", loads.full_ports, fewest_nodes=4, load=loads.all_to_all),
     Fault("load: checkpoints", loads.full_ports, fewest_nodes=4, load=loads.checkpoints),

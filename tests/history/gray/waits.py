@@ -15,6 +15,7 @@ class Waits:
         self.events = []
         self._line_counts = []  # The time, and how many lines standard error had by then.
         self._forbidden = None  # Unless the job is under load.
+        self._load_ended_at = 0
         self.begin_fault()
 
     @contextlib.contextmanager
@@ -24,7 +25,7 @@ class Waits:
         try:
             yield
         finally:
-            self._forbidden = None
+            self._forbidden, self._load_ended_at = None, time.time()
 
     def begin_fault(self):
         """Reports about earlier faults do not count for waits from now on.
@@ -52,7 +53,7 @@ class Waits:
         """Call at each poll while something has been blocked since `since`. If `node` is None, any node may
         report it.
         """
-        seconds = time.time() - since
+        seconds = time.time() - max(since, self._load_ended_at)
         if seconds < LONG_WAIT or self._forbidden is not None:
             return
 

@@ -1,5 +1,6 @@
 // Promises 15 and 16: only nodes with a faulty port or path are evicted, and every long wait is
 // reported.
+#include "sim/scenarios/fault_mix.hpp"
 #include "sim/scenarios/gray_failures.hpp"
 #include "sim/scenarios/ring_workload.hpp"
 #include "tests/protocol/membership/scenario.hpp"
@@ -23,6 +24,41 @@ TEST_P(EveryGrayFailure, EvictsTheFaultyAndNobodyElse) {
   }
 }
 
+TEST(SeveralLastingFaults, CostOnlyTheirOwnNodesAndTheJobGoesOn) {
+  for (std::size_t run = 0; run < 12; ++run) {
+    const sim::FaultMixOutcome outcome =
+        sim::run_fault_mix({.nodes = 12, .seed = sim::test_seed() + run});
+    EXPECT_EQ(outcome.healthy_evicted, 0U) << outcome.faults;
+    EXPECT_TRUE(outcome.goes_on) << outcome.faults;
+  }
+}
+
+TEST(TwoBadPairs, CostNobodyIfTheJobWouldNotSurviveThat) {
+  sim::Cluster cluster({.nodes = 8, .seed = sim::test_seed()});
+  const Nodes senders{node_at(1), node_at(4)};
+  cluster.network().cut_one_way({senders[0]}, {node_at(2)}, 1, {Kind::tcp});
+  cluster.network().cut_one_way({senders[1]}, {node_at(5)}, 1, {Kind::tcp});
+  for (Duration stall = 1s; stall <= 120s; stall += 1s) {
+    cluster.run_for(1s);
+    for (const NodeId node : senders) {
+      cluster.machine(node).submit([=](Node& self, Instant now) {
+        self.report_stalled_link(now, node_at(index_of(node) + 1), now - stall);
+      });
+    }
+  }
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+}
+
+TEST(APathThatOnlyAReceiverWaitsOn, IsReportedAndCostsOneEnd) {
+  sim::Cluster cluster({.nodes = 32, .seed = sim::test_seed()});
+  const sim::RingWorkload workload(cluster, sim::RingWorkload::Senders::compute);
+  cluster.network().cut_one_way({node_at(4)}, {node_at(5)}, 1, {Kind::large});
+  cluster.run_for(11s);
+  EXPECT_GE(cluster.machine(node_at(5)).network_wait_length(), 10s);
+  cluster.run_for(19s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(5)));
+}
+
 class BadPort : public Scenario {
  protected:
   void block_tcp(NodeId node) { cluster.network().cut_off({node}, 1, {Kind::tcp}); }
@@ -37,6 +73,12 @@ class BadPort : public Scenario {
         .owners = checkpoints::Directory(checkpoints::ShardsByNode{{node_at(gone), {{0, 1}}}})};
     cluster.machine(node).submit([layout, shards](Node& self, Instant) {
       self.set_inventory({layout, shards});
+    });
+  }
+
+  void block_a_call(NodeId node, NodeId awaited) {
+    cluster.machine(node).submit([awaited](Node& self, Instant now) {
+      self.set_workload(now, {.awaited = {{awaited, now}}});
     });
   }
 
@@ -146,6 +188,7 @@ TEST_P(BadPort, ANetworkThatNoDataLinkNeedsIsNoOutage) {
 
 TEST_P(BadPort, ShortStallsOnALossyNetworkAddUpToOneWait) {
   cluster.network().set_conditions({.loss = 0.35});
+  block_a_call(first, second);
   for (int stall = 0; stall < 4; ++stall) {
     cluster.machine(first).submit(
         [this](Node& node, Instant now) { node.report_stalled_link(now, second, now - 1s); });
@@ -155,6 +198,7 @@ TEST_P(BadPort, ShortStallsOnALossyNetworkAddUpToOneWait) {
 }
 
 TEST_P(BadPort, ALinkThatKeepsTricklingIsOneWaitAndCostsNoNode) {
+  block_a_call(first, second);
   for (int report = 0; report < 10; ++report) {
     cluster.run_for(2s);
     cluster.machine(first).submit(
@@ -163,6 +207,18 @@ TEST_P(BadPort, ALinkThatKeepsTricklingIsOneWaitAndCostsNoNode) {
   cluster.run_for(1s);
   EXPECT_GE(cluster.machine(first).network_wait_length(), 18s);
   expect_final_losses({});
+  EXPECT_EQ(cluster.machine(first).network_wait_length(), 0s);
+}
+
+TEST_P(BadPort, ALinkThatTricklesBehindABusyPortIsNoWait) {
+  block_a_call(first, second);
+  for (int report = 0; report < 20; ++report) {
+    cluster.machine(second).submit(
+        [](Node& node, Instant now) { node.set_workload(now, {.is_port_busy = true}); });
+    cluster.machine(first).submit(
+        [this](Node& node, Instant now) { node.report_stalled_link(now, second, now); });
+    cluster.run_for(1s);
+  }
   EXPECT_EQ(cluster.machine(first).network_wait_length(), 0s);
 }
 
