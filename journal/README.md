@@ -24,6 +24,8 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [death-signal](death-signal.md) | The earliest sign that a rank has died |
 | [detector](detector.md) | The failure detector, compared with a ring and with SWIM |
 | [blame](blame.md) | Fault localisation: telling a bad port from a bad pair, and both from a bad network |
+| [full-ports](full-ports.md) | Telling a port that the job keeps full from a bad one, by holding traffic back |
+| [last-resort](last-resort.md) | Leaving out a few nodes for several bad paths, and timing waits by the blocked call |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
 | [cold-paths](cold-paths.md) | Keepalives, to evict in time on a network that forgets idle peers |

@@ -82,13 +82,13 @@ the checksum was that of a run without faults ([the log](../docs/data/blame/mach
 - **Joining short stalls did not cure slow links.** At 500 kbit/s one send took over 18 s with no report, since each stall
   was short. Stalls under 4 s apart now count as one wait (b4a2b2c), but 4 of 597 slow ports were still reported late or left
   the status early. Whether a node waits is inferred from its links' reports, which have gaps. Timing the rank's blocked
-  call would be more direct, and has not been tried.
+  call is more direct, and [has since replaced it](last-resort.md#waits).
 
 ## Limits
 
 - Loss is measured with small datagrams. A port that loses part of its TCP alone is evicted only if a link stalls for 10 s.
 - A port that drops UDP alone looks like a frozen node, and goes after `--stall-timeout`.
-- Two pairs that break at once, with no node in common, count as the network at large, and the job waits.
+- Two pairs that break at once, with no node in common, count as the network at large until [the last resort](last-resort.md).
   In a small job, a share of paths that happens to break one pair costs one of its ends.
 - A bad port that also goes silent every few seconds is not evicted, since each silence starts its test again.
   At 90% loss, one job of three nodes in 15 took over 30 s.

@@ -262,3 +262,9 @@ dcc9df3 changed four tests, none of which had failed. Reviewed by a reader who h
 | `test_what_cannot_be_saved…` ignores reports of waits | Yes: it still demands one message, and now its wording too |
 | All of `test_protect.py` is skipped under the sanitizers | Yes where it runs. Its tests that need no image no longer run sanitized |
 | `check_model` reads a missing file as empty | **Not quite**: a model that left neither `latest` nor `records` would now pass that line |
+## Waits are timed by the blocked call
+
+None of these had failed. `ShortStallsOnALossyNetworkAddUpToOneWait` and `ALinkThatKeepsTricklingIsOneWaitAndCostsNoNode` relied on the joining of
+stalls, which is gone. Each now also publishes the blocked call that a real rank would, and asserts what it did before. The simulator's ring
+publishes its receivers' calls too. `AResumedWaitIsListed…` calls `WaitRegistry::revise`, which replaced `resume` and `was_reported`.
+The checker's *no silent wait* counts from the end of a hostile load, and not from a call that began under it; that failed twice in 120 such jobs.

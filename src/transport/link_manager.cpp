@@ -165,6 +165,7 @@ class NativeLinkManager final : public LinkManager {
   }
 
   bool resend() override {
+    follow_traffic_hold(coarse_now());  // The rank may be computing, and so have no ticks.
     bool more = fabric_ && fabric_->resend();
     for (TcpLink& link : tcp_links_) more |= link.resend();
     return more;

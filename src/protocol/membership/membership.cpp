@@ -129,6 +129,7 @@ void Membership::run_path_monitor(Instant now) {
   }
   for (const auto& [to, probe] : effects.probes) host_.send_probe(to, probe);
   for (const NodeId node : effects.tcp_tests) host_.report(TcpTestWanted{node});
+  if (effects.joined_hold) host_.report(TrafficHeld{hold.until()});
   if (effects.outage) host_.report(OutageTimedOut{*effects.outage});
 }
 

@@ -215,8 +215,11 @@ std::uint8_t PathMonitor::survey_hops(Instant now) const {
   return static_cast<std::uint8_t>(hops);
 }
 
-void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
-                        Effects& out) const {
+void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops, Effects& out) {
+  // A very lossy port can miss the proposer's order for seconds, but some probe gets through.
+  const bool peer_holds = test.path.peer_stamp().hold == HoldPhase::holding;
+  const bool has_begun = !std::exchange(test.peer_holds, peer_holds) && peer_holds;
+  if (has_begun && hold_.obey(now, HoldOrder::begin)) out.joined_hold = true;
   test.path.on_round(now, hold_.phase(now));
   RoundStamp stamp = test.path.stamp(now, round_at(now));
   stamp.is_busy = is_busy(now);

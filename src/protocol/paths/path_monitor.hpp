@@ -39,6 +39,7 @@ class PathMonitor {
     std::vector<NodeId> tcp_tests;
     // A link to that peer has been stalled for the outage timeout, and the peer is alive.
     std::optional<NodeId> outage;
+    bool joined_hold = false;  // Because a peer has begun one.
   };
 
   PathMonitor(const Settings& settings, const Overlay& overlay, Instant now);
@@ -68,6 +69,7 @@ class PathMonitor {
     std::optional<Instant> suspected_since;
     Instant last_request = Instant::min();  // From the peer.
     std::uint8_t survey_hops = 0;           // In that request.
+    bool peer_holds = true;  // As of the last round. A hold that is under way is not joined.
     bool is_active = false;  // This node reports the result, and is not only answering the peer.
   };
   // A bad path that no data link needs, and for which no node was blamed, is not tested again for a
@@ -90,7 +92,7 @@ class PathMonitor {
   void suspect(Instant now, NodeId peer);
   void review_suspicion(Instant now, NodeId peer, Test& test);
   [[nodiscard]] std::uint8_t survey_hops(Instant now) const;
-  void probe(Instant now, NodeId peer, Test& test, std::uint8_t hops, Effects& out) const;
+  void probe(Instant now, NodeId peer, Test& test, std::uint8_t hops, Effects& out);
   Test& test_of(Instant now, NodeId peer);
   [[nodiscard]] std::uint64_t round_at(Instant now) const;
 

@@ -23,7 +23,11 @@ class StalledLinks {
   void report(Instant now, NodeId peer, Instant since) {
     Stall& stall = stalls_.try_emplace(peer, Stall{since, now}).first->second;
     // Reports of one stall give slightly different times, since each is delayed on its way here.
-    if (since > stall.since + 1s) return;
+    if (since > stall.since + 1s) {
+      // The longer stall has missed its report, so a later one takes its place without a gap.
+      if (now - stall.last_report > 1500ms) stall = {since, now};
+      return;
+    }
     stall.since = std::min(stall.since, since);
     stall.last_report = now;
   }

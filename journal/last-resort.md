@@ -1,0 +1,59 @@
+# Leaving out a few nodes, and timing waits by the call
+
+[Blame](blame.md) evicts for a bad pair only if one node explains every doubtful path in the job. So two bad pairs, a bad uplink, or a bad pair beside
+an unused dead path or two mildly lossy ports all stopped the job until the outage timeout ended it, with healthy spares idle.
+
+## The last resort
+
+Two bad pairs cannot be told from a network that has lost a share of its paths and may heal, so we kept blame cautious and added one rule.
+Once a path in use has been bad for 45 s, and if the job can survive evictions, the proposer evicts
+
+1. the nodes that have more bad paths than others, worst first, and
+2. one end of each other bad path in use, by the greedy vertex cover,
+
+provided that they are a minority, that the paths among the rest mostly work, and that a whole checkpoint remains. A cover of the paths in use alone
+would be smaller, but in a ring it is as likely to take the two healthy neighbours of a bad rack, and the moved ranks would then meet the same uplink.
+Waiting for the whole outage timeout would be more cautious, but idles the job for five minutes. Mild loss no longer delays the blame of a single pair,
+and a bad uplink no longer hides a bad port.
+
+## Waits
+
+A rank publishes when its call, or its run of failed tests, began, and the nodes that it waits for. After 2 s the agent tests TCP to those, so
+a path on which a rank only waits to receive is tested, reported, and counts as in use. A wait is reported while the call lasts and the evidence is fresh.
+That replaced the joining of short stalls, and the separate clock for a degraded network.
+
+Links trickle and probes are lost behind a sound, full port too: 19 of 120 loaded jobs were told of a sick link. No measure of one link tells that from
+a slow port, so pings now say whether their sender's interfaces move over 2 MiB/s. If either end's do, only a window of failed TCP tests is evidence.
+At first a wait was reported again whenever its evidence lapsed for a moment, under heavy loss. A wait that began during a reported one is now the same outage.
+
+## Results
+
+On real processes, at default timeouts unless noted, on one overloaded machine. These ran before the last two small changes (joining a peer's hold, and how one stall replaces another).
+
+| | Jobs | Outcome |
+|---|--:|---|
+| Hostile load, TCP | 97 | No eviction, and no report of a link |
+| Hostile load, libfabric | 90 | The same |
+| Two or three lasting faults | 106 | No healthy node lost. One stayed stopped (see the limits) |
+| Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
+
+Two bad pairs stopped a job for 55 to 57 s. `tocsin-sim mix` ran 200 mixes of faults on 12 nodes, and all went on within 80 s with no healthy node lost.
+
+## Size
+
+It did not get smaller. These are `protocol/paths`, the tracker of network waits, the meters of ports and stalls, and the rank's record of its call.
+
+| | Lines | Named constants | Files that hold them |
+|---|--:|--:|--:|
+| 777ccc2 | 1,387 | 38 | 9 |
+| With corruption and holds (ec9e55b) | 1,588 | 42 | 10 |
+| With the last resort and blocked calls | 1,897 | 41 | 6 |
+
+Blame's numbers are now all in `protocol/paths/thresholds.hpp`. `TcpLink` and the checkpoint server's streams still detect stalls each in their own way.
+
+## Limits
+
+- The last resort may evict more than two nodes in one view. A checkpoint that was committed in the second before, on the stalled network, is not known to the guard.
+- On a very sparse overlay the survey may see too little. With `--overlay-degree 4`, 7 nodes, a rack of two and a port that lost 40%, nobody was evicted in 90 s (seed 122).
+- A wildcard receive or a probe counts as waiting on every node that its node has had a link to.
+- A link that is stuck on a lossy path whose tests pass is not covered.
