@@ -37,7 +37,7 @@ On real processes, at default timeouts unless noted, on one overloaded machine. 
 | Two or three lasting faults | 106 | No healthy node lost. One stayed stopped (see the limits) |
 | Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
 
-Two bad pairs stopped a job for 55 to 57 s. `tocsin-sim mix` ran 200 mixes of faults on 12 nodes, and all went on within 80 s with no healthy node lost.
+[The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 200 mixes of faults on 12 nodes, and all went on within 80 s with no healthy node lost.
 
 ## Size
 
