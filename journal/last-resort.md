@@ -32,9 +32,9 @@ On real processes, at default timeouts unless noted, on one overloaded machine. 
 
 | | Jobs | Outcome |
 |---|--:|---|
-| Hostile load, TCP | 97 | No eviction, and no report of a link |
+| Hostile load, TCP | 96 | No eviction, and no report of a link |
 | Hostile load, libfabric | 90 | The same |
-| Two or three lasting faults | 106 | No healthy node lost. One stayed stopped (see the limits) |
+| Two or three lasting faults | 104 | No healthy node lost. One stayed stopped (see the limits) |
 | Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
 
 [The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 200 mixes of faults on 12 nodes, and all went on within 80 s with no healthy node lost.
