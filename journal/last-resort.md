@@ -37,7 +37,8 @@ On real processes, at default timeouts unless noted, on one overloaded machine. 
 | Two or three lasting faults | 104 | No healthy node lost. One stayed stopped (see the limits) |
 | Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
 
-[The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 200 mixes of faults on 12 nodes, and all went on within 80 s with no healthy node lost.
+[The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 400 mixes of faults on 12 nodes, and all went on within 80 s.
+Two lost one healthy node, both with a rack of four beside a lossy port (seeds 118 and 161). The cause is not known.
 
 ## Size
 
