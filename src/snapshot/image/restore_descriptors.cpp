@@ -37,6 +37,17 @@ const Start::Inherited* find_inherited(std::int64_t number) {
   return found != start.descriptors.end() ? &*found : nullptr;
 }
 
+// A program may itself open a file that it has inherited, and then has two offsets in it. Only one
+// descriptor can take over the inherited offset: the one under the same number, or else the first.
+bool is_heir(const Description& image, const OpenFile& file) {
+  const auto is_rival = [&](const OpenFile& each) {
+    return each.kind == Kind::named && each.other == file.other;
+  };
+  const OpenFile* in_place = image.find_open_file(file.other);
+  if (in_place != nullptr && is_rival(*in_place)) return in_place->number == file.number;
+  return std::ranges::find_if(image.open_files, is_rival)->number == file.number;
+}
+
 }  // namespace
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file)
@@ -108,7 +119,7 @@ void DescriptorTable::open_named(const OpenFile& file) {
   const Start::Inherited* inherited = find_inherited(file.other);
   struct stat status {};
   const bool is_shared =
-      inherited != nullptr && ::stat(path.c_str(), &status) == 0 &&
+      inherited != nullptr && is_heir(image_, file) && ::stat(path.c_str(), &status) == 0 &&
       inherited->inode == Inode{status.st_dev, status.st_ino} &&
       ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
   const int descriptor = is_shared ? ::dup(inherited->number)

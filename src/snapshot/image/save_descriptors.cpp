@@ -84,7 +84,10 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
   const bool is_kernel_object = name.starts_with("anon_inode:");
 
   const int inherited_as = start.inherited_as(inode, file.number);
-  if (inherited_as >= 0 && !is_file && !is_kernel_object && can_be_inherited_again(draft, index)) {
+  // Standard input is often /dev/null, which the program may have opened too, in order to write.
+  const bool is_own_device = is_stateless_device(status) && inherited_as != file.number;
+  if (inherited_as >= 0 && !is_file && !is_kernel_object && !is_own_device &&
+      can_be_inherited_again(draft, index)) {
     file.kind = Kind::inherited;
     file.other = inherited_as;
     return std::nullopt;

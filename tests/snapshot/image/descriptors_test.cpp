@@ -72,6 +72,21 @@ TEST_F(Descriptors, FilesKeepTheirOffsetsFlagsAndDuplicates) {
   EXPECT_EQ(get(status, 5), "Name:");
 }
 
+TEST_F(Descriptors, AnInheritedFileThatIsOpenedAgainKeepsBothOffsets) {
+  const Descriptor own = open("/proc/self/exe", O_RDONLY);
+  ::lseek(own.get(), 5, SEEK_SET);
+  ::lseek(inherited_file, 1, SEEK_SET);
+  crash_and_restore();
+  EXPECT_EQ(::lseek(own.get(), 0, SEEK_CUR), 5);
+  EXPECT_EQ(::lseek(inherited_file, 0, SEEK_CUR), 1);
+}
+
+TEST_F(Descriptors, TheNullDeviceStaysWritableWhenItIsStandardInputToo) {
+  const Descriptor sink = open("/dev/null", O_WRONLY);
+  crash_and_restore();
+  put(sink, "text");
+}
+
 TEST_F(Descriptors, TheWorkingFolderAndOpenFoldersComeBack) {
   const auto before = std::filesystem::current_path();
   std::filesystem::current_path(folder);

@@ -34,6 +34,7 @@ int run_traced(char** arguments, const char* role) {
     if (::read(gate[0], &byte, 1) < 0) ::_exit(1);
     ::close(gate[0]);
     ::dup2(::open("/dev/null", O_RDONLY | O_CLOEXEC), STDIN_FILENO);
+    ::dup2(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC), inherited_file);
     ::setenv(role_variable, role, 1);
     ::execv("/proc/self/exe", arguments);
     ::_exit(1);

@@ -22,6 +22,10 @@ class ImageTest : public testing::Test {
   std::filesystem::path folder;
 };
 
+// Every process is started with its own executable open under this number, as if by a wrapper, and
+// with /dev/null for its standard input.
+inline constexpr int inherited_file = 99;
+
 // Holds the newest image.
 [[nodiscard]] int image_file();
 
