@@ -28,19 +28,21 @@ Duration processor_time() {
 }  // namespace
 
 Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& interval,
-                           std::uint64_t stamp, ConfirmationHandler on_confirmed)
+                           std::uint64_t stamp, std::uint64_t restored_stamp,
+                           ConfirmationHandler on_confirmed)
     : context_(services.context),
       services_(services),
       interval_(interval),
       on_confirmed_(std::move(on_confirmed)),
       stamp_(stamp),
+      confirmed_stamp_(restored_stamp),
       timer_(context_.loop, [this] { begin(); }) {
   timer_.start(interval.next_due(Clock::now()));
   on_demand();
 }
 
 void Checkpointer::on_demand() {
-  const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > stamp_;
+  const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > confirmed_stamp_;
   if (is_resting_ && is_wanted) timer_.start(Duration::zero());
 }
 
@@ -134,6 +136,7 @@ void Checkpointer::on_all_saved() {
 
 void Checkpointer::on_confirmed(const store::Version& version, const std::string& error) {
   if (!error.empty()) return note({false, error});
+  confirmed_stamp_ = version.stamp;
   // The store's work takes cores from the ranks, each of which loses its share.
   const std::size_t ranks = services_.attempt.local_processes().processes().size();
   const Duration work = processor_time() - processor_time_before_;

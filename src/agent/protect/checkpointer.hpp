@@ -27,9 +27,9 @@ class Checkpointer {
   // Gets the version, and the time at which its processes were parked.
   using ConfirmationHandler = std::function<void(const store::Version&, Instant taken)>;
 
-  // The checkpoints get the stamps after `stamp`.
+  // The checkpoints get the stamps after `stamp`. The generation began from `restored_stamp`.
   Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint64_t stamp,
-               ConfirmationHandler on_confirmed);
+               std::uint64_t restored_stamp, ConfirmationHandler on_confirmed);
 
   // Takes a checkpoint sooner, if one is demanded.
   void on_demand();
@@ -61,7 +61,8 @@ class Checkpointer {
   ConfirmationHandler on_confirmed_;
   std::uint64_t round_ = 0;  // Even for the agreement that begins a checkpoint, odd for its end.
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
-  bool is_resting_ = true;   // The timer runs for the interval, and not for another try.
+  std::uint64_t confirmed_stamp_;
+  bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
   bool halts_ = false;
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;

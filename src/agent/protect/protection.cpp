@@ -140,7 +140,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   current_->restore.reset();
   current_->checkpointer.emplace(services(), interval_,
                                  first_stamp_of(*run_, plan.generation) + label_of(plan.version),
-                                 std::bind_front(&Protection::on_confirmed, this));
+                                 plan.version, std::bind_front(&Protection::on_confirmed, this));
   if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
   if (plan.version != 0) log_resumption(plan);
   frozen_at_.reset();
