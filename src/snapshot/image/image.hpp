@@ -44,9 +44,6 @@ struct Saved {
 // such as a wrapper's, is an obstacle while its other end is open.
 void note_start(std::span<const ino_t> own_streams = {});
 
-// Roughly the size of an image, from the memory that the process has touched.
-[[nodiscard]] std::uint64_t estimate_size();
-
 // Stops every other thread. Call resume() afterwards, even if there is an obstacle.
 [[nodiscard]] std::optional<Obstacle> park();
 

@@ -206,11 +206,4 @@ MaybeObstacle list_memory(Draft& draft, const Exclusions& exclusions) {
   return MemoryLister(draft, exclusions).list();
 }
 
-std::uint64_t estimate_size() {
-  const auto kibibytes = [](std::string_view key) {
-    return read_field("/proc/self/status", key).value_or(0);
-  };
-  return (kibibytes("RssAnon:") + kibibytes("RssShmem:") + kibibytes("VmSwap:")) << 10;
-}
-
 }  // namespace tocsin::image
