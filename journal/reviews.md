@@ -91,6 +91,35 @@ truncation and delays, with one thread and with three.
   its own. `MPI_Testall` and `MPI_Waitany` look at every request in each call.
 - A plain scatter or gather whose counts disagree can still give wrong data with no error.
 
+## Protection
+
+`agent/protect`, `mpi/protect`, `snapshot/image`, `protocol/recovery`, the safe point, and `snapshot/files` but for its `tracing` and `recording` were read
+at ba5807b. Each finding in the two tables was reproduced with a small job.
+
+| Mended | Its test |
+|---|---|
+| An inherited descriptor was known by its inode alone. So a file that the program had opened, and that was also its standard input, came back with one offset for both, and the program **read wrong bytes** | `Descriptors.AnInheritedFile…` |
+| For the same reason, `/dev/null` opened for writing came back as the read-only standard input, and every write to it failed | `Descriptors.TheNullDevice…` |
+| A rollback made the job forget a `tocsin checkpoint` that was under way, which then waited for a whole interval | None. By hand: stop a rank, ask, kill the rank |
+
+| Left, and now documented | Why it was left |
+|---|---|
+| `rm -f log; exec >log; ./model; echo done` **loses `done`, and exits with 0**, against the promise on files. The undo takes away the file that the second run of the script has open. By reading, the copy that fences a silent node does the same to a plain `exec >log` | A refusal at the restore would also end jobs whose scripts write nothing more. The tracer should refuse the write itself |
+| `mkdir d && ./model` ends the job at its first rollback | Files are undone after the wrappers have run. They would have to go back to the start for them, and then forwards |
+| In `./model --version; ./model`, the first run is given the image, and the second fails | A process is restored as it loads, before it can be known to call `MPI_Init` |
+| Two `tocsin drain` at once, of three nodes, stop the job, and without a folder lose it | They look like a scheduler's signals. Telling them apart needs a rule for draining every node |
+| A socket never ends a job that calls MPI every 8 s. `ObstacleHistory` wants a call between every two tries | The job is right, and says that it takes no checkpoint |
+| A process that writes beside a rank was said to end the job at `--outage-timeout`. Nothing does that | The same |
+| A checkpoint shortened 5 of 67 reads of 16 MiB from `/dev/urandom`. Only `write` is finished by the handler | Any signal may do so |
+
+Suspected, by reading only:
+
+- `Journal::forget_before` renames the old versions away before it writes `oldest.VERSION`, and syncs neither. After a crash in between, a job that falls
+  back to an older checkpoint on disk would not notice that its records are gone.
+- An undo that continues an interrupted one does not look for other people's changes, so it would undo any that were made between the two.
+- A host that is not ready for a checkpoint, as when a rank never reaches the end of `MPI_Init`, polls in `Checkpointer::begin` and registers no wait.
+- Only tests read `Plan::lost`. The undo takes its lost hosts from `FileRollback::on_eviction`.
+
 ## First use
 
 Tocsin was tried from the README alone, with deliberate mistakes, in roots made by `debootstrap --variant=minbase bookworm`.
