@@ -54,6 +54,14 @@ See [performance](../docs/performance.md#checksums). The goals were 3% at 8 B an
 **The last is missed, at about 20%**: each end reads the mebibyte once more, for 27 µs, and loopback leaves neither end idle to do it.
 The other two are below what the busy machine could resolve. By the table above, the four sums of a short message take about 20 ns of its 5 to 10 µs.
 
+## A wrong byte that only reading found
+
+"An old connection must never write after a newer one has" was kept by marking a connection once a read on it had succeeded. A connection whose
+first read held a whole corrupt record was never marked, though it had written that record into the receiver's buffer. An older one, which had stalled
+within the same record, could then finish it. Its own running sum fitted, and the receive succeeded with the other's bytes. That takes a stall, a redial,
+and a corrupt long message whose last record is under 72 KiB, and a thousand random flips had not met it. A connection now counts from its first byte,
+sound or not (`AnOldConnectionCannotFinishARecordThatACorruptCopyHasOverwritten`).
+
 ## What the tests found
 
 With one packet in 20 corrupted, three ranks caught 1,057 bad records on TCP and over 1,000 on libfabric, and got no wrong byte

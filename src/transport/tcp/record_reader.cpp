@@ -41,6 +41,7 @@ RecordReader::ReadResult RecordReader::read(int socket, std::span<std::byte> scr
   const ssize_t result = receive_into(socket, direct, scratch);
   if (result < 0 && errno == EAGAIN) return ReadResult::nothing;
   if (result <= 0) return ReadResult::ended;
+  has_heard_ = true;
 
   const auto size = static_cast<std::size_t>(result);
   const std::size_t placed = std::min(size, direct.size());

@@ -47,6 +47,8 @@ class RecordReader {
   [[nodiscard]] bool consume(ByteView bytes, Sink& sink);
 
   [[nodiscard]] bool is_between_records() const { return header_.bytes_read == 0; }
+  // Whether `read` has found any byte, even a corrupt one.
+  [[nodiscard]] bool has_heard() const { return has_heard_; }
 
  private:
   [[nodiscard]] bool is_zero_copy() const { return header_.value.kind >= RecordKind::zero_copy; }
@@ -58,6 +60,7 @@ class RecordReader {
   bool finish(ByteView payload, Sink& sink);
 
   bool has_checksums_;
+  bool has_heard_ = false;
   Partial<RecordHeader> header_;
   std::size_t payload_read_ = 0;
   RunningChecksum payload_checksum_;  // Of those bytes.

@@ -165,13 +165,12 @@ bool TcpLink::read_connections(bool to_the_end) {
   using ReadResult = RecordReader::ReadResult;
   bool any = false;
   for (Connection& connection : connections_) {
-    // An older connection could write over a part of the payload that a newer one has checked.
+    // Two connections must not share a payload: each sums only the bytes that it wrote itself.
     if (connection.number < highest_heard()) continue;
     ReadResult result = ReadResult::more;
     while (result == ReadResult::more || (result == ReadResult::drained && to_the_end)) {
       result = connection.reader.read(connection.socket.get(), poller_.scratch(), *this);
       any |= result != ReadResult::nothing;
-      connection.heard |= result == ReadResult::more || result == ReadResult::drained;
     }
     connection.ended = result == ReadResult::ended;
   }
@@ -184,7 +183,7 @@ bool TcpLink::read_connections(bool to_the_end) {
 std::uint32_t TcpLink::highest_heard() const {
   std::uint32_t highest = 0;
   for (const Connection& connection : connections_) {
-    if (connection.heard) highest = connection.number;
+    if (connection.reader.has_heard()) highest = connection.number;
   }
   return highest;
 }

@@ -81,7 +81,6 @@ class TcpLink final : public Link,
     Descriptor socket;
     std::uint32_t number = 0;
     RecordReader reader;
-    bool heard = false;
     bool ended = false;
   };
 

@@ -153,6 +153,44 @@ TEST(TcpLink, AThousandFlippedBitsDeliverNoWrongByte) {
   }
 }
 
+TEST(TcpLink, AnOldConnectionCannotFinishARecordThatACorruptCopyHasOverwritten) {
+  Pair pair;
+  Pair::End& receiver = pair.second;
+  const auto connect = [&](std::uint32_t number) {
+    int sockets[2];
+    socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets);
+    std::vector<Descriptor> descriptors;
+    descriptors.emplace_back(sockets[1]);
+    receiver.link.open({.dial_number = number}, std::move(descriptors));
+    return Descriptor(sockets[0]);
+  };
+  const auto deliver = [&](const Descriptor& socket, ByteView bytes) {
+    send(socket.get(), bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    static_cast<void>(receiver.link.receive());
+  };
+
+  const ByteView payload = payload_of(0);
+  RecordWriter::Record record{{.kind = RecordKind::last_zero_copy,
+                               .size = static_cast<std::uint32_t>(payload.size()),
+                               .frame = header_of(0)},
+                              payload};
+  record.compute_checksums();
+  Bytes sound(sizeof record.header + payload.size());
+  std::ranges::copy(payload, std::ranges::copy(bytes_of(record.header), sound.begin()).out);
+  Bytes corrupt = sound;
+  corrupt[sizeof record.header] ^= std::byte{1};
+
+  const Descriptor slow = connect(1);
+  deliver(slow, ByteView(sound).first(sound.size() - 1));
+  deliver(connect(3), corrupt);
+  deliver(slow, ByteView(sound).last(1));
+  EXPECT_EQ(receiver.corruptions, 1);
+  EXPECT_EQ(receiver.inbox.count(), 0U);
+
+  deliver(connect(5), sound);
+  EXPECT_EQ(receiver.inbox.count(), 1U);
+}
+
 TEST(TcpLink, ABufferThatChangesWhileItIsSentStillArrives) {
   Pair pair;
   Bytes buffer(payload_of(0).size());
