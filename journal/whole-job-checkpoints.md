@@ -44,4 +44,6 @@ So neither added a phase to [the recovery protocol](one-recovery.md). Hosts with
 - A rank that maps a window opens it through its creator's pid. That fails if the creator has just died, which would have ended the job as a lack of memory, or has been restored.
 - The demo failed because `mpiexec` had inherited a pipe from its shell, which every rank then held. Protected ranks now inherit none.
 - libfabric's endpoint is closed for each checkpoint, because we found no way to tell the provider's descriptors from the program's. In one run of nine its TCP
-  provider leaked a socket as it closed, which we now close ourselves. Opening the endpoint again is not counted in the cost that `auto` measures.
+  provider leaked a socket as it closed, which we now close ourselves. That socket is known only by its address, under every provider. One
+  that numbers its ports apart from TCP's, such as `verbs` or `udp`, may by chance share its port with a TCP socket of the rank, which would be closed instead.
+  That was found by reading, and is not mended. Opening the endpoint again is not counted in the cost that `auto` measures.
