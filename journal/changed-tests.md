@@ -268,3 +268,13 @@ None of these had failed. `ShortStallsOnALossyNetworkAddUpToOneWait` and `ALinkT
 stalls, which is gone. Each now also publishes the blocked call that a real rank would, and asserts what it did before. The simulator's ring
 publishes its receivers' calls too. `AResumedWaitIsListed…` calls `WaitRegistry::revise`, which replaced `resume` and `was_reported`.
 The checker's *no silent wait* counts from the end of a hostile load, and not from a call that began under it; that failed twice in 120 such jobs.
+
+## A replacement that is stuck in execve
+
+`home: frozen, and a rank dies` **failed** once in CI with its fault uncounted, and in 1 of 16 trials by hand. A frozen disk counts only once
+a process of the node is seen to wait for it, and the trial looked at the agent, its supervisor and the children named `history-client`.
+Usually the agent's check of the program's files blocks. If the kernel still has their attributes cached, that check passes and the
+replacement blocks in `execve`, where it still has the agent's name. The trial saw nothing for 15 s and gave up, while the job had
+reported the wait after 10 s and went on after the thaw. So the test was wrong.
+
+It now looks at all of the node's processes. That is stricter: such a stall is now held, and its reports are demanded. No limit, seed or workload changed.

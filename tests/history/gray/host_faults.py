@@ -33,7 +33,8 @@ def hold_stall(injector, is_stalled, what, kinds, node=None):
 
 
 def disk_is_busy(cluster, node):
-    return any(map(waits_for_file_server, cluster.node_pids([node])))
+    """Looks at every process of the node, since a replacement that is stuck in execve lacks a rank's name."""
+    return any(map(waits_for_file_server, processes.family(cluster.launchers[node].pid)))
 
 
 def frozen_disks(injector, are_all=False, ends_job=False, kills_rank=False):
