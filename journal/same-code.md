@@ -85,7 +85,8 @@ Where it is too close to tell, the file counts as installed, so the error ends a
 Two gaps were found by reading, and remain. A relative path is made absolute only when it is reported, so after a `chdir` the plugin seems removed, and so
 generated. And the rule can end a healthy job: a spawned process or a replacement that opens one package's `_utils.so`, which nobody has loaded, seems to
 displace another package's that only other processes have. A parent that opened `a/_utils.so` and spawned a child that opened `b/_utils.so` ended with
-status 127, with no fault and no change. Matching by path let that job run, but missed the shadowed plugin.
+status 127, with no fault and no change. So until a process has died, plugins are matched by path again. After a death the gap
+remains, since matching by path misses the shadowed plugin.
 
 NFS was not at hand. The check for a file that the server has freed, which opens it again through `/proc`, is untested.
 [The cost](stalled-files.md#what-it-costs) was measured together with that of moving the start off the agent's loop, and

@@ -71,3 +71,10 @@ def test_an_unchanged_plugin_does_not_end_the_job(model, mode):
     os.kill(start(model, "./plugin.so", mode)[1]["pid"], signal.SIGKILL)
     model.wait_until_running()
     assert model.finish() == 0
+
+
+def test_a_spawned_child_may_have_a_plugin_with_the_name_of_its_parents(model):
+    model.build_library(2, model.job.folder / "package" / "plugin.so")
+    subprocess.run([tool("mpicc"), SOURCES / "plugin_parent.c", "-ldl", "-o", "parent"], cwd=model.job.folder, check=True)
+    model.job.start("./parent", ranks=1)
+    assert model.job.wait() == 0

@@ -56,7 +56,8 @@ bool CodeRegistry::insert(const CodeFile& file) {
   return true;
 }
 
-const CodeFile* CodeRegistry::find_mismatch(std::span<const CodeFile> files) const {
+const CodeFile* CodeRegistry::find_mismatch(std::span<const CodeFile> files,
+                                            bool may_replace) const {
   const auto is_missing = [&](const Build& build) {
     return std::ranges::find(files, build.build_id, &CodeFile::build_id) == files.end();
   };
@@ -64,9 +65,11 @@ const CodeFile* CodeRegistry::find_mismatch(std::span<const CodeFile> files) con
     const auto is_this = [&](const Build& build) { return build.build_id == file.build_id; };
     if (generated_paths_.contains(file.path) || std::ranges::any_of(installed_, is_this)) continue;
     // A compiler's cache has many files of one name, so a generated file displaces only its path.
+    const bool is_known_by_path = file.kind == CodeFile::Kind::generated ||
+                                  (file.kind == CodeFile::Kind::plugin && !may_replace);
     const auto namesakes = std::ranges::equal_range(installed_, file.name(), {}, &Build::name);
     for (const Build& build : namesakes) {
-      const bool competes = file.kind != CodeFile::Kind::generated || file.path == build.path;
+      const bool competes = !is_known_by_path || file.path == build.path;
       if (competes && is_missing(build)) return &file;
     }
   }

@@ -29,7 +29,9 @@ class CodeRegistry {
 
   // The first of a later process's `files` that displaces the job's code, or null. A build that the
   // job has never loaded displaces any of the same name that the job has and this process has not.
-  [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files) const;
+  // Unless the process `may_replace` a dead one, it has plugins of its own, known by their paths.
+  [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files,
+                                                     bool may_replace) const;
 
   // The paths of those that the job's processes run. A job that resumes another adds that one's.
   [[nodiscard]] std::set<std::string>& executables() { return executables_; }

@@ -249,7 +249,8 @@ void Attempt::stop_for_host(const std::string& error) {
 void Attempt::on_code_loaded(const Process& process, std::span<const board::CodeFile> files) {
   CodeRegistry& code = services_.program.code();
   const bool is_original = number_ == 0 && placement_.rank_of(process.id());
-  const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files);
+  const bool may_replace = number_ > 0 || !local_processes_.board().failures().empty();
+  const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files, may_replace);
   if (other == nullptr) return code.add(files);
 
   const std::string cause = other->path + " is another build than the job loaded";
