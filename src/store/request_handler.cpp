@@ -203,7 +203,15 @@ std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const 
   }
   context_.commit.merge({.reload_requested = request.next});
   if (watermarks.reload_begun < request.next || watermarks.is_searching()) return std::nullopt;
-  return Reply{{.failure_text = failure_of(watermarks.search_result), .version = version}};
+  const SearchResult& result = watermarks.search_result;
+  // A node that heard of the loss sooner may have asked for an older version, and this search is
+  // then that node's.
+  if (result.version && result.version < version) {
+    return Reply{{.failure_text = fmt::format("checkpoint {} is lost, and {} was read from disk",
+                                              version.label, result.version.label),
+                  .version = version}};
+  }
+  return Reply{{.failure_text = failure_of(result), .version = version}};
 }
 
 std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) const {

@@ -400,6 +400,22 @@ TEST_P(CheckpointServerTest, ARollbackReadsTheDiskWhenTooMuchIsLostInMemory) {
   EXPECT_TRUE(has_all(servers, 3, version(1, 6)));
 }
 
+TEST_P(CheckpointServerTest, ANodeThatSettlesAfterAnOlderVersionWasLoadedHearsOfTheLoss) {
+  static_cast<void>(flush_to(folder_, version(1, 6)));
+  ServerCluster servers(6, "");  // Without a folder for now, so that version 2 is never flushed.
+  save(servers, version(2, 6));
+  ASSERT_EQ(servers.await(0, version(2, 6), memory), confirmed);
+  for (const std::size_t node : {0, 2, 4}) servers.crash(node);
+  for (const std::size_t node : {0, 2, 4}) servers.evict(node);
+  servers.ask(1, UseFolder{folder_, folder_});
+
+  EXPECT_THAT(servers.ask(1, Settle{2000}).response.failure_text,
+              HasSubstr("checkpoint 2 is lost"));
+  ASSERT_EQ(servers.ask(3, LoadFromDisk{2000, true}).response.version, version(1, 6));
+  EXPECT_THAT(servers.ask(3, Settle{2000}).response.failure_text,
+              HasSubstr("checkpoint 2 is lost"));
+}
+
 TEST_P(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) {
   std::ofstream(scratch_ + "/made") << "a file, in the way";
   ServerCluster servers(4, folder_);
