@@ -9,10 +9,6 @@
 namespace tocsin::checkpoints {
 namespace {
 
-bool is_complete(const Progress& job, const Version& version) {
-  return job.shards_held(version) == all_shards(version.shard_count);
-}
-
 bool is_in_place(const RootStep& step, const Layout& layout) {
   return layout.id && layout.id.view == step.view.number() && step.job.encoded == layout.id &&
          choose_owners(step.job, layout.version(), layout.owners) == layout.owners;
@@ -83,6 +79,10 @@ bool lay_out(RootStep& step, const Version& version) {
 }
 
 }  // namespace
+
+bool is_complete(const Progress& job, const Version& version) {
+  return job.shards_held(version) == all_shards(version.shard_count);
+}
 
 Directory choose_owners(const Progress& job, const Version& version, const Directory& preferred) {
   ShardsByNode owners;

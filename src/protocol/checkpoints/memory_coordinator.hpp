@@ -16,6 +16,9 @@ inline constexpr std::uint64_t copied_bytes_max = 4 << 20;
 // Commits and confirms layouts, and issues new ones.
 void coordinate_memory(RootStep& step);
 
+// Whether every shard of `version` is on some live node.
+[[nodiscard]] bool is_complete(const Progress& job, const Version& version);
+
 // Gives each shard of `version` to one of the nodes that hold it; to the same as `preferred` does,
 // where it can.
 [[nodiscard]] Directory choose_owners(const Progress& job, const Version& version,

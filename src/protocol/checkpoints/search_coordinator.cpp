@@ -1,6 +1,7 @@
 #include "protocol/checkpoints/search_coordinator.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/checkpoints/adoption.hpp"
 #include "protocol/checkpoints/memory_coordinator.hpp"
@@ -89,6 +90,13 @@ void SearchCoordinator::step(RootStep& step) {
     // The rollback that preceded this search could not name the version that it would restore.
     watermarks.merge({.rollback = {watermarks.rollback.next, flush.version}});
     break;
+  }
+  // The committed version may have been rebuilt before its parity was lost. It is then about to get
+  // new parity, and a job that went back further would be given it at the next rollback.
+  if (!result.version && result.failure.empty() && result.lost &&
+      result.lost == watermarks.committed.version() && is_complete(step.job, result.lost)) {
+    result.version = std::exchange(result.lost, {});
+    result.holders = choose_owners(step.job, result.version);
   }
   if (!result.version && result.failure.empty()) {
     // A stalled disk may hold what is missing. It reports a failure once it has been given up on.

@@ -66,6 +66,19 @@ TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWhoseRedundancyCann
   EXPECT_EQ(watermarks().state_of(version, StorageLevel::memory), VersionState::confirmed);
 }
 
+// This happens if a node is lost after shards were rebuilt, but before they have new parity.
+TEST_F(CommitProtocolOfThree, ASearchFindsAVersionThatIsWholeInMemoryAndOnNoDisk) {
+  commit();
+  commit_.merge({.search = {1}});
+  const auto listed = [](std::size_t node) {
+    return Progress{.disks = {{.node = node_at(node), .listed = 1}}};
+  };
+  step(1s, {listed(0), listed(1), listed(2)});
+  EXPECT_FALSE(watermarks().is_searching());
+  EXPECT_EQ(watermarks().search_result.version, version);
+  EXPECT_FALSE(watermarks().search_result.lost);
+}
+
 TEST_F(CommitProtocolOfThree, TheCauseOfAFailedFlushOutlastsItsConsequences) {
   begin_flush();
   Progress cause = at(begun);
