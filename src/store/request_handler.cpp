@@ -96,8 +96,8 @@ Reply RequestHandler::reserve(Requester requester, std::uint64_t size) {
   } catch (const NoRoom& problem) {
     return {
         {.failure_text = fmt::format(
-             "node {} {}. Checkpoints need up to 2.5 times what a node's ranks save (6 times in "
-             "a job of under four nodes), and one rank saves {}. Give --checkpoint-spill a "
+             "node {} {}. Checkpoints need up to 2.5 times what a node's ranks save (4 times on "
+             "under ten nodes, 6 on under four), and one rank saves {}. Give --checkpoint-spill a "
              "folder on the node's own disk, raise --checkpoint-memory, or use more nodes",
              index_of(context_.self), problem.what(), describe_size(size))}};
   }
