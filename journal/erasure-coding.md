@@ -95,6 +95,29 @@ The other two, committing an abandoned version and settling a rollback early, ea
 It missed a real one, because its model did not demand it: a rollback just after a resume went back to the start, since a version from disk is
 committed only once it has new parity. The history checker found that within minutes. `Settle` now keeps that version, and a server test holds it.
 
+## What a second reading found
+
+Two bugs, both where more nodes are lost than promise 12 covers and `--protect` falls back on the disk. Each has a test that failed before its fix.
+
+- **A late node missed the loss.** The first node to hear that the newest version was lost had an older one loaded. A node whose `Settle` was
+  answered after that took this search for its own, and was given the lost version with no error. The nodes then disagreed, which may end the job.
+- **A whole version was called lost**, with "0 of its shards" missing, if its shards had been rebuilt, a further node then took the old parity with it,
+  and no disk had it. By the code, the job would go back further while the root gave that version new parity, and a second rollback
+  would restore it over older files. A search now ends with the committed version if that is whole in memory.
+
+These come from reading alone. None was reproduced or mended.
+
+| Suspected | Effect |
+|---|---|
+| Without a folder there is no search, so `Settle` still calls such a whole version lost. | An error where the job could go on |
+| With a folder, a rebuild that ends just after the search has failed still makes the version whole. Nothing retracts a committed version that the job has gone back past. | The second bug, in a far narrower window |
+| `Settle` counts the rebuilds that failed on its own node, which other nodes do not know of. With a damaged shard beyond repair, only some nodes fall back on the disk. | The nodes disagree, and the job ends |
+| The root takes the highest `loaded_layout` of all reports, but waits only for the nodes that read the present flush. A slow node that read only the last one still reports that one's layout. | A flush that needs its parity is passed over as lost |
+| The shards of a flush that could not be completed stay in memory, until a rollback or a newer confirmation. | Room for a third version |
+| A node's refusal of a version lasts as long as the version, even if memory becomes free. | It is no heir for that version |
+| With a shard that cannot be rebuilt and no rank dead, no flush begins and none fails. | A wait for the disk does not end |
+| A rank that cannot map its buffer fails `tocsin_checkpoint` alone, after the ranks have agreed to go on. | The others wait until it revokes or gives up |
+
 ## Not tried
 
 - A real cgroup limit. The tests show the job a folder in place of the cgroup's files, and set a real limit on address space.
