@@ -38,7 +38,11 @@ On real processes, at default timeouts unless noted, on one overloaded machine. 
 | Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
 
 [The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 400 mixes of faults on 12 nodes, and all went on within 80 s.
-Two lost one healthy node, both with a rack of four beside a lossy port (seeds 118 and 161). The cause is not known.
+Two lost one healthy node, both with a rack of four beside a lossy port (seeds 118 and 161).
+
+The last resort was not the cause. A port was blamed once it failed a peer that had one good path, and one good path proves little. In 161 a healthy
+node's four neighbours were the lossy port and three nodes of the rack, which reach each other. In 118 a full port's neighbours included a port that lost 15%, one of whose paths measured 12%.
+Leaving out the cut-off peers mended only 161. The peer's other paths must now be mostly good, and with that seeds 1 to 800 lost no healthy node.
 
 ## Size
 

@@ -35,19 +35,41 @@ std::vector<NodeId> remove_cut_off_nodes(Edges& edges) {
   }
 }
 
-std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
+// One good path does not show that a node is sound: those behind a bad uplink reach each other, and
+// a mildly lossy port has a path that measures as good by chance.
+std::set<NodeId> with_mostly_good_paths(const Edges& edges) {
+  std::map<NodeId, int> excess_of_good;
+  for (const Edge& edge : edges) {
+    if (!edge.seems_good() && !edge.is_doubtful()) continue;
+    for (const NodeId end : {edge.low, edge.high})
+      excess_of_good[end] += edge.seems_good() ? 1 : -1;
+  }
+  std::set<NodeId> nodes;
+  for (const auto& [node, excess] : excess_of_good) {
+    if (excess > 0) nodes.insert(node);
+  }
+  return nodes;
+}
+
+std::vector<Eviction> find_bad_ports(const Edges& edges, std::size_t member_count) {
   std::set<NodeId> with_good_path;
   for (const Edge& edge : edges) {
     if (edge.seems_good()) with_good_path.insert({edge.low, edge.high});
   }
+  Edges others = edges;
+  std::erase_if(others, [&](const Edge& edge) {
+    return !with_good_path.contains(edge.low) || !with_good_path.contains(edge.high);
+  });
+  const std::size_t cut_off_count = remove_cut_off_nodes(others).size();
+  const std::set<NodeId> sound = with_mostly_good_paths(others);
 
   struct PathCounts {
     int doubtful = 0;
     int bad = 0;
     int lossy = 0;
     int corrupting = 0;
-    // If not, bad ports at its peers may explain all its bad paths.
-    bool fails_a_good_port = false;
+    // If not, faults at its peers may explain all its bad paths.
+    bool fails_a_sound_peer = false;
 
     [[nodiscard]] EvictionCause cause() const {
       if (2 * corrupting >= bad) return EvictionCause::port_corrupting;
@@ -65,22 +87,17 @@ std::vector<Eviction> find_bad_ports(Edges edges, std::size_t member_count) {
       counts.bad += is_bad ? 1 : 0;
       counts.lossy += edge.loss.sustained >= thresholds::bad_port_loss ? 1 : 0;
       counts.corrupting += edge.corrupts ? 1 : 0;
-      counts.fails_a_good_port |= is_bad && with_good_path.contains(peer);
+      counts.fails_a_sound_peer |= is_bad && sound.contains(peer);
     }
   }
 
   std::vector<Eviction> found;
   for (const auto& [node, counts] : counts_by_node) {
-    if (counts.bad < 2 || 2 * counts.bad <= counts.doubtful || !counts.fails_a_good_port) continue;
+    if (counts.bad < 2 || 2 * counts.bad <= counts.doubtful || !counts.fails_a_sound_peer) continue;
     found.push_back({node, counts.cause()});
   }
   // Where a large share of all paths is bad, some nodes have only bad ones by chance.
-  std::erase_if(edges, [&](const Edge& edge) {
-    return !with_good_path.contains(edge.low) || !with_good_path.contains(edge.high);
-  });
-  if (found.empty() || 2 * found.size() > member_count) return {};
-  const std::size_t also_sick = remove_cut_off_nodes(edges).size();
-  if (2 * (found.size() + also_sick) > member_count || !are_mostly_usable(edges)) return {};
+  if (2 * (found.size() + cut_off_count) > member_count || !are_mostly_usable(others)) return {};
   return found;
 }
 

@@ -14,7 +14,7 @@ namespace tocsin::protocol {
 // network interface, with its cable and switch port.
 //
 //   bad port     All of a node's paths are bad, and those between the other nodes are not. At
-//                least one of its bad paths leads to a node that has a good one.
+//                least one of its bad paths leads to a node whose other paths are mostly good.
 //   bad pair     All bad paths have one end in common, and the job uses one of them.
 //   two nodes    There is nothing to compare with, so the node with the higher id is evicted.
 //   last resort  A path in use has been bad for long, the job can survive evictions, and a minority

@@ -33,6 +33,15 @@ TEST(SeveralLastingFaults, CostOnlyTheirOwnNodesAndTheJobGoesOn) {
   }
 }
 
+// With these seeds, a healthy node's bad paths all lead into a rack of four or to a lossy port.
+TEST(SeveralLastingFaults, DoNotCostANodeThatOnlyFaultyPeersCannotReach) {
+  for (const std::uint64_t seed : {118U, 161U}) {
+    const sim::FaultMixOutcome outcome = sim::run_fault_mix({.nodes = 12, .seed = seed});
+    EXPECT_EQ(outcome.healthy_evicted, 0U) << outcome.faults;
+    EXPECT_TRUE(outcome.goes_on) << outcome.faults;
+  }
+}
+
 TEST(TwoBadPairs, CostNobodyIfTheJobWouldNotSurviveThat) {
   sim::Cluster cluster({.nodes = 8, .seed = sim::test_seed()});
   const Nodes senders{node_at(1), node_at(4)};
