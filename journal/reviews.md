@@ -100,11 +100,12 @@ at ba5807b. Each finding in the two tables was reproduced with a small job.
 |---|---|
 | An inherited descriptor was known by its inode alone. So a file that the program had opened, and that was also its standard input, came back with one offset for both, and the program **read wrong bytes** | `Descriptors.AnInheritedFile…` |
 | For the same reason, `/dev/null` opened for writing came back as the read-only standard input, and every write to it failed | `Descriptors.TheNullDevice…` |
+| `rm -f log; exec >log; ./model; echo done` **lost `done`, and exited with 0**: the undo takes away the file that the second run of the script has open. That write now ends the job. Refusing it always was wrong, since a shell also writes after its program has been killed, and that must be rolled back | `test_protect_wrappers.py` |
+| After such a rollback, the rank's `log` no longer counted as inherited. So after the next, the script had an offset of its own, and **wrote `done` over the first line** | The same |
 | A rollback made the job forget a `tocsin checkpoint` that was under way, which then waited for a whole interval | None. By hand: stop a rank, ask, kill the rank |
 
 | Left, and now documented | Why it was left |
 |---|---|
-| `rm -f log; exec >log; ./model; echo done` **loses `done`, and exits with 0**, against the promise on files. The undo takes away the file that the second run of the script has open. By reading, the copy that fences a silent node does the same to a plain `exec >log` | A refusal at the restore would also end jobs whose scripts write nothing more. The tracer should refuse the write itself |
 | `mkdir d && ./model` ends the job at its first rollback | Files are undone after the wrappers have run. They would have to go back to the start for them, and then forwards |
 | In `./model --version; ./model`, the first run is given the image, and the second fails | A process is restored as it loads, before it can be known to call `MPI_Init` |
 | Two `tocsin drain` at once, of three nodes, stop the job, and without a folder lose it | They look like a scheduler's signals. Telling them apart needs a rule for draining every node |

@@ -393,6 +393,11 @@ void NodeAgent::on_supervisor_gone() {
 
 void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
   if (is_over()) return;
+  // A shell also writes when its program has been killed, which must not prevent the rollback.
+  if (refusal.writes_orphan && job_.attempt().local_processes().is_doomed(refusal.pid)) {
+    ::kill(refusal.pid, SIGKILL);
+    return;
+  }
   const std::optional<std::uint32_t> rank =
       job_.attempt().local_processes().rank_above(refusal.pid);
   job_.attempt().attribution().stop(

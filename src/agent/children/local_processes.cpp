@@ -311,6 +311,12 @@ std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
   return child == children_.end() ? std::nullopt : child->second->rank();
 }
 
+bool LocalProcesses::is_doomed(pid_t thread) const {
+  if (terminated_ || ::getpgid(thread) < 0) return true;
+  const auto child = children_.find(child_above(thread));
+  return child != children_.end() && child->second->failure_behind_wrapper().has_value();
+}
+
 std::vector<Process*> LocalProcesses::newborn() {
   std::vector<Process*> found;
   for (Process& process : processes_ | std::views::values) {

@@ -55,6 +55,8 @@ class LocalProcesses {
   [[nodiscard]] Process* find(ProcessId process);
   // The rank whose process, or whose descendant, has this thread.
   [[nodiscard]] std::optional<std::uint32_t> rank_above(pid_t thread) const;
+  // Whether this thread is gone, or belongs to a run that can no longer succeed.
+  [[nodiscard]] bool is_doomed(pid_t thread) const;
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   // Includes dead processes, which may still be members of a group.
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }

@@ -87,7 +87,10 @@ void Process::on_child_reaped(ExitStatus status) {
   stall_detector_.stop();
   wrapper_grace_.stop();
   if (!exit_record_.status) exit_record_.status = status;
-  see_past_wrapper();
+  if (const std::optional<ExitStatus> failure = failure_behind_wrapper()) {
+    exit_record_.status = failure;
+    exit_record_.is_status_the_programs = true;
+  }
   if (status.as_number() != 0 && !dumping_core_) group_.kill();
 
   if (has_ended()) {
@@ -103,8 +106,8 @@ void Process::on_child_reaped(ExitStatus status) {
 
 // A script may turn a kill into an error of its own, or an error into success. Under --protect that
 // decides whether the job is rolled back, and the tracer has seen how the program really ended.
-void Process::see_past_wrapper() {
-  if (context_.watcher == nullptr) return;
+std::optional<ExitStatus> Process::failure_behind_wrapper() const {
+  if (context_.watcher == nullptr) return std::nullopt;
   const auto is_of_program = [&](const snapshot::files::Exit& exit) {
     if (stage() != Stage::started) return exit_record_.wrapped && exit.pid == exit_record_.pid;
     // The program has not yet said which of the wrapper's descendants it is.
@@ -113,15 +116,16 @@ void Process::see_past_wrapper() {
   };
   const auto& exits = context_.watcher->recent_exits();
   const auto exit = std::ranges::find_if(exits, is_of_program);
-  if (exit == exits.end()) return;
+  if (exit == exits.end()) return std::nullopt;
 
   const int status = exit->wait_status;
   // After MPI_Finalize, the script may yet fail, or forgive an error. SIGTERM is what a wrapper
   // such as timeout(1) sends on purpose.
-  if (WIFEXITED(status) ? stage() == Stage::finalized : WTERMSIG(status) == SIGTERM) return;
-  exit_record_.status = WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
-                                          : ExitStatus{.signal = WTERMSIG(status)};
-  exit_record_.is_status_the_programs = true;
+  if (WIFEXITED(status) ? stage() == Stage::finalized : WTERMSIG(status) == SIGTERM) {
+    return std::nullopt;
+  }
+  return WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
+                           : ExitStatus{.signal = WTERMSIG(status)};
 }
 
 void Process::send(const board::AgentReply& reply, std::span<const int> descriptors) {

@@ -82,6 +82,8 @@ class Process {
   // The process's own end of the channel, until it has attached. After that, -1.
   [[nodiscard]] int unclaimed_channel() const { return own_end_.get(); }
   [[nodiscard]] ExitRecord::Stage stage() const { return exit_record_.stage; }
+  // How a wrapped program has ended, if that is a failure whatever its wrapper makes of it.
+  [[nodiscard]] std::optional<ExitStatus> failure_behind_wrapper() const;
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_starting() const { return start_wait_ && !has_ended(); }
   // Until it has, it has had no contact with any peer.
@@ -99,7 +101,6 @@ class Process {
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
   void on_liveness_lock_released();
-  void see_past_wrapper();
   void start_wrapper_grace();
   void end();
   void kill_if_still_running();

@@ -104,8 +104,9 @@ struct Answer {
 struct Refusal {
   int pid = 0;
   std::string reason;
+  bool writes_orphan = false;  // See orphans.hpp. That matters only if the run is not rolled back.
 
-  static auto fields(auto& self) { return std::tie(self.pid, self.reason); }
+  static auto fields(auto& self) { return std::tie(self.pid, self.reason, self.writes_orphan); }
 };
 
 // A signal has stopped a process, or continued it. /proc does not tell this from a trapped call.

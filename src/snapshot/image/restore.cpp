@@ -57,7 +57,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   }
 
   DescriptorTable descriptors(image, file);
-  Arrival arrival{.start = start};
+  Arrival arrival{};
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
   std::vector<int> sources;  // Each mapped file, and then the image's.
   for (const Descriptor& mapped : open_mapped_files(image)) {
@@ -65,6 +65,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   }
   sources.push_back(descriptors.keep(file));
   descriptors.open_all();
+  arrival.start = start;  // Only now, since opening may change what counts as inherited.
   const std::string folder = image.text(image.header.working_folder);
   checked(::chdir(folder.c_str()), fmt::format("work in {} again", folder));
 

@@ -32,9 +32,14 @@ constexpr int lasting_flags =
 constexpr unsigned long set_timer_ticks = _IOW('T', 0, std::uint64_t);  // TFD_IOC_SET_TICKS.
 
 // The descriptor that this process was started with under `number`, or null.
-const Start::Inherited* find_inherited(std::int64_t number) {
+Start::Inherited* find_inherited(std::int64_t number) {
   const auto found = std::ranges::find(start.descriptors, number, &Start::Inherited::number);
   return found != start.descriptors.end() ? &*found : nullptr;
+}
+
+bool is_regular(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
 }
 
 // A program may itself open a file that it has inherited, and then has two offsets in it. Only one
@@ -116,12 +121,16 @@ void DescriptorTable::open(const OpenFile& file) {
 void DescriptorTable::open_named(const OpenFile& file) {
   const std::string path = image_.text(file.path);
   // A wrapper that redirected the program's output shares the offset, and may write after it.
-  const Start::Inherited* inherited = find_inherited(file.other);
+  Start::Inherited* inherited = find_inherited(file.other);
   struct stat status {};
+  const bool inherits =
+      inherited != nullptr && is_heir(image_, file) && ::stat(path.c_str(), &status) == 0;
+  const Inode inode{status.st_dev, status.st_ino};
   const bool is_shared =
-      inherited != nullptr && is_heir(image_, file) && ::stat(path.c_str(), &status) == 0 &&
-      inherited->inode == Inode{status.st_dev, status.st_ino} &&
+      inherits && inherited->inode == inode &&
       ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
+  // An undo may have taken the file from this wrapper. The next one must still share the offset.
+  if (inherits && is_regular(inherited->number)) inherited->inode = inode;
   const int descriptor = is_shared ? ::dup(inherited->number)
                                    : ::open(path.c_str(), file.status_flags & lasting_flags);
   hold(file.number, descriptor, fmt::format("open {} again", path));

@@ -111,13 +111,18 @@ void Tracer::on_trap(pid_t thread) {
         watched->decode(Tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}));
     if (!change) return resume(thread);
     if (holds_ || recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    const auto* write = std::get_if<change::Write>(&*change);
+    if (const std::string reason = write != nullptr ? orphans_.find(write->file) : "";
+        !reason.empty()) {
+      return handlers_.on_refusal({.pid = thread, .reason = reason, .writes_orphan = true});
+    }
     Recorder::Call call = recorder_.before(*change);
     const auto* open = std::get_if<change::Open>(&*change);
     if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
       handlers_.on_opened(open->file);
     }
     if (call.is_empty()) return resume(thread);
-    if (std::holds_alternative<change::Write>(*change)) {
+    if (write != nullptr) {
       companions_.on_write(thread, *call.written, recorder_.contents().path_of(*call.written));
     }
     calls_.emplace(thread, std::move(call));
@@ -144,6 +149,11 @@ bool Tracer::complete_call(pid_t thread, bool failed) {
 
 void Tracer::hold(bool holds) {
   holds_ = holds;
+  if (holds) {
+    orphans_.before_undo(processes_);
+  } else {
+    orphans_.after_undo();
+  }
   retry_waiting();
 }
 

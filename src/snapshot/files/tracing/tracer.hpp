@@ -6,6 +6,7 @@
 
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/companions.hpp"
+#include "snapshot/files/tracing/orphans.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -33,7 +34,7 @@ class Tracer {
   // Handles the threads that have stopped or ended. Call it on SIGCHLD. False if more may be left.
   bool poll();
 
-  // While set, threads wait at the start of their calls.
+  // While set, threads wait at the start of their calls, and an undo may run. Throws Error.
   void hold(bool holds);
 
   // No recorded change is under way.
@@ -61,6 +62,7 @@ class Tracer {
   std::set<pid_t> processes_;
   std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   Companions companions_;
+  Orphans orphans_;
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and held or behind another's call by path.
