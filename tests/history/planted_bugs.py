@@ -96,7 +96,8 @@ BUGS = {
 
     # Promise 15.
     "loss-only": ("Only loss makes a path bad, and not that TCP fails on it", [
-        ("protocol/paths/blame.cpp", "return state == PathState::broken ||", "return false ||")]),
+        ("protocol/paths/messages.hpp", "return state == PathState::broken ||", "return false ||"),
+        ("protocol/paths/path_graph.hpp", "return state == PathState::broken ||", "return false ||")]),
     "no-comparison": ("A bad path costs a node, though all other paths are bad too", [
         ("protocol/paths/blame.cpp", "members.size() == 2", "members.size() >= 2")]),
     "last-copy": ("A node is evicted though it holds the last copy of a checkpoint", [
@@ -107,9 +108,9 @@ BUGS = {
     "silent-wait": ("A long wait is logged, but not printed", [
         ("agent/waits/wait_reporter.cpp", "    arbiter_.add(std::move(wait));\n", "")]),
     "nagging": ("A long wait for the network is reported again and again", [
-        ("agent/waits/network_wait_tracker.cpp", "= registration_ && context_", "= false && context_")]),
+        ("agent/waits/network_wait_tracker.cpp", "if (!overlaps ||", "if (overlaps || !overlaps ||")]),
     "stale-wait": ("A wait for the network stays in the status when it has ended", [
-        ("agent/waits/network_wait_tracker.cpp", "if (!wait) return registration_.reset();", "if (!wait) return;")]),
+        ("agent/waits/network_wait_tracker.cpp", "if (now > last_long_wait_ + lag) outage_.reset();", "")]),
     "leaked-socket": ("A link does not close the socket of a connection that has broken", [
         ("transport/tcp/tcp_link.cpp", "poller_.remove(connection->socket.get());",
          "poller_.remove(connection->socket.release());")]),
