@@ -51,8 +51,8 @@ A test is at least two packets, so the line lies at 30% of packets, and lower wh
 ## What it costs
 
 See [performance](../docs/performance.md#checksums). The goals were 3% at 8 B and in the flood model's step, and 15% at 1 MiB over loopback.
-**The last is missed, at about 20%**: each end reads the mebibyte once more, for 27 µs, and loopback leaves neither end idle to do it.
-The other two are below what the busy machine could resolve. By the table above, the four sums of a short message take about 20 ns of its 5 to 10 µs.
+**The last is missed**: `be29644` on an idle machine pays 29% for a stream, and 7% one way (36% in the fast jobs). A busy machine had shown about 20%. Each end reads the mebibyte once more, for 27 µs, and loopback leaves neither end idle to do it.
+At 8 B the idle machine shows no cost. The flood model ran only on the busy one, which could not resolve 3%. By the table above, the four sums of a short message take about 20 ns of its 5 to 10 µs.
 
 ## A wrong byte that only reading found
 

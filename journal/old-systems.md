@@ -59,19 +59,23 @@ wrongly evicted, while the host's load was over four times its cores.
 ## Speed
 
 `bench/archive.py`, 200 rounds in turn on a busy machine: the archive's time over the ordinary build's, as the median of the rounds with
-its 95% interval. [Samples](../docs/data/portable/speed.csv).
+its 95% interval. [Samples](../docs/data/portable/speed.csv). The last column is `be29644` on eight cores of its own, in
+[three runs of 45 rounds](../docs/data/one-machine/idle-be29644.txt).
 
-| Case | Ratio |
-|---|--:|
-| 8 B latency, shared memory | 0.97 (0.94 to 1.01) |
-| 1 MiB streamed, shared memory | 1.00 (0.97 to 1.04) |
-| Piles of 8 B messages | 0.99 (0.93 to 1.03) |
-| 8 B latency, TCP | 1.01 (0.99 to 1.03) |
-| 1 MiB streamed, TCP | 1.00 (0.90 to 1.11) |
-| 8 B allreduce, 4 ranks on 2 nodes | 0.95 (0.85 to 1.04) |
-| 1 MiB allreduce | 1.01 (0.94 to 1.05) |
-| Uneven step | 1.01 (0.91 to 1.09) |
-| Start and end of a job | 0.84 (0.80 to 0.90) |
+| Case | Busy machine | Its own cores |
+|---|--:|--:|
+| 8 B latency, shared memory | 0.97 (0.94 to 1.01) | 1.081, 1.013, 0.984 |
+| 1 MiB streamed, shared memory | 1.00 (0.97 to 1.04) | 1.007, 0.992, 0.988 |
+| Piles of 8 B messages | 0.99 (0.93 to 1.03) | 1.030, 1.035, 1.055 |
+| 8 B latency, TCP | 1.01 (0.99 to 1.03) | 1.004, 1.034, 0.910 |
+| 1 MiB streamed, TCP | 1.00 (0.90 to 1.11) | 0.968, 1.021, 0.852 |
+| 8 B allreduce, 4 ranks on 2 nodes | 0.95 (0.85 to 1.04) | 1.064, 0.963, 1.103 |
+| 1 MiB allreduce | 1.01 (0.94 to 1.05) | 0.972, 0.975, 1.006 |
+| Uneven step | 1.01 (0.91 to 1.09) | 0.981, 0.996, 1.002 |
+| Start and end of a job | 0.84 (0.80 to 0.90) | 0.806, 0.786, 0.849 |
 
-Each median is within the goal of 3%, but five intervals are too wide to prove it. These take each run's fastest batch. Two earlier
+On the busy machine each median is within the goal of 3%, but five intervals are too wide to prove it. These take each run's fastest batch. Two earlier
 series, kept beside the samples, took the median batch: 0.96 to 1.05 in 60 rounds, and 0.98 to 1.11 in 300 under heavier load, where every interval included 1.
+
+On its own cores, **piles of short messages are 3 to 5.5% slower, which just misses the goal**: all three intervals lie above 1. Every other interval
+includes 1 or lies below it, but those of the latencies, the TCP stream and the short allreduce reach 10% or more to a side.
