@@ -261,7 +261,7 @@ dcc9df3 changed four tests, none of which had failed. Reviewed by a reader who h
 | A node's loss that is not proved is tried with open files only | **Narrower**, and rightly: promise 19 lets a call by path end such a job. The protected history keeps that case, and accepts only an end that names the file |
 | `test_what_cannot_be_saved…` ignores reports of waits | Yes: it still demands one message, and now its wording too |
 | All of `test_protect.py` is skipped under the sanitizers | Yes where it runs. Its tests that need no image no longer run sanitized |
-| `check_model` reads a missing file as empty | **Not quite**: a model that left neither `latest` nor `records` would now pass that line |
+| `check_model` reads a missing file as empty | **Not quite**: a model that left neither `latest` nor `records` would pass that line. 03e2160 demands both again |
 ## Waits are timed by the blocked call
 
 None of these had failed. `ShortStallsOnALossyNetworkAddUpToOneWait` and `ALinkThatKeepsTricklingIsOneWaitAndCostsNoNode` relied on the joining of
@@ -278,3 +278,16 @@ replacement blocks in `execve`, where it still has the agent's name. The trial s
 reported the wait after 10 s and went on after the thaw. So the test was wrong.
 
 It now looks at all of the node's processes. That is stricter: such a stall is now held, and its reports are demanded. No limit, seed or workload changed.
+
+## The last changes
+
+Reviewed by a reader who had made none of them.
+
+| Change | As strict? |
+|---|---|
+| e6a2794, **after it failed**: a frozen disk is seen through any process of the node | Stricter: more stalls are held, and their reports demanded |
+| 4b83b3c: the frozen writer also has a mapping; every mount of a cached folder is listed | Stricter; and the same assertions |
+| 4b83b3c: somebody else's append is dated a second later | **Narrower**: an append within one tick of the job's own write is no longer tried |
+| 1f801ba: the stage for threads leaves out `tests/snapshot` | Yes: it had no driver for them, and both main stages collect them |
+| 7b3bf6c: another call stands for one that is missing | Yes |
+| 6240d0e: three planted bugs are aimed anew | By reading, they plant what they say. Nobody has searched for them since |
