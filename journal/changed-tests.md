@@ -291,3 +291,26 @@ Reviewed by a reader who had made none of them.
 | 1f801ba: the stage for threads leaves out `tests/snapshot` | Yes: it had no driver for them, and both main stages collect them |
 | 7b3bf6c: another call stands for one that is missing | Yes |
 | 6240d0e: three planted bugs are aimed anew | By reading, they plant what they say. Nobody has searched for them since |
+
+## The delay line, starved
+
+`test_every_rank_that_returns_has_the_same_result` failed twice in one whole run at 8c6225f, at a load of 150, while the host withheld about 40% of the cores.
+It asks a Python relay for 100 ms of delay. Of the agents' datagrams 40 to 65% never arrived, no node had a majority, none was evicted, and all exited with 75.
+
+| Tried | Result |
+|---|---|
+| The relay held to about 2,000 packets a second, with one stall of 2 s | The same failure: 3 of 3, and 2 of 2 with the agents of 777ccc2. So it is not new |
+| Real-time priority for the relay | 4 of 4 failed at a load of 200, and a fifth test had not ended. One run passed afterwards. Dropped |
+
+That the relay was starved is inferred; its lateness was not measured. The fault that it then injects is beyond promise 6, but **the agents keep the queue full**:
+each sent 300 to 380 datagrams a second while it had no majority. They should back off, and do not. That is open, and in the list of promises.
+
+No test was changed, but `scripts/test` now runs that one file last, so **it meets less load than it did, and its passing proves no cure**. Moving all
+job tests so was reviewed, and refused as a loosening. The other tests with a delay still run beside everything else. The reviewer also asked that the relay
+check its own loss and lateness, which it does not yet do.
+
+## A writer that lives through an undo
+
+Once writes to a file that an undo has removed were refused, `test_a_process_that_lives_through_an_undo_changes_nothing_during_it` hung in 8 of 12 runs: its writer
+is often held between its `open` and its `write`. It was first seen on Debian 11. The writer and the assertions stay. If the write is refused, the test now
+demands that reason, checks again that the folder is empty, and starts another writer. It passed 40 of 40 runs.
