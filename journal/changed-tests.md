@@ -314,3 +314,9 @@ check its own loss and lateness, which it does not yet do.
 Once writes to a file that an undo has removed were refused, `test_a_process_that_lives_through_an_undo_changes_nothing_during_it` hung in 8 of 12 runs: its writer
 is often held between its `open` and its `write`. It was first seen on Debian 11. The writer and the assertions stay. If the write is refused, the test now
 demands that reason, checks again that the folder is empty, and starts another writer. It passed 40 of 40 runs.
+
+## An agent that vanished
+
+In that same run, `test_one_checkpoint_outlives_two_losses_of_two_nodes_that_share_its_shards` lost an agent 0.1 s into its job, before the test had killed any.
+The job repaired itself, and the test then waited for nine agents. The kernel logged no crash. In that very second, other stages of the run were being killed by hand,
+from a list of pids, on a machine that reused its pids within a minute. That is the likely cause, and it is not proved. The test is unchanged.
