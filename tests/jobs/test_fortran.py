@@ -22,6 +22,11 @@ def test_an_interface_works_across_nodes(run, tmp_path, name, survivors):
     assert (job.status, job.stdout) == (0, "passed\n" * survivors)
 
 
+def test_the_clock_is_right_when_default_reals_are_widened(run, tmp_path):
+    subprocess.run([tool("mpifort"), "-fdefault-real-8", SOURCES / "clock.f90", "-o", "clock"], cwd=tmp_path, check=True)
+    assert run(tmp_path / "clock").stdout == "passed\n"
+
+
 def test_the_recovery_module_passes_strings_both_ways(run, tmp_path):
     job = run(compiled(tool("mpifort"), "recovery_module.f90", tmp_path))
     assert (job.status, job.stdout) == (0, "passed\n")

@@ -45,7 +45,7 @@ KINDS = {
     "large_count": Kind("MPI_Count", "integer(kind=MPI_COUNT_KIND)"),
     "offset": Kind("MPI_Offset", "integer(kind=MPI_OFFSET_KIND)"),
     "fint": Kind("MPI_Fint"),
-    "double": Kind("double", "double precision"),
+    "double": Kind("double", "real(kind=8)"),  # Flags such as -fdefault-real-8 widen DOUBLE PRECISION.
     # Numbers that are checked.
     "count": checked("count"),  # Not negative, or MPI_ERR_COUNT.
     "natural": checked("natural"),  # Not negative, or MPI_ERR_ARG.
