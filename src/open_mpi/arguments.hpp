@@ -19,6 +19,14 @@ extern "C" tocsin::open_mpi::Status::Theirs mpi_fortran_status_ignore_,
 
 namespace tocsin::open_mpi {
 
+template <typename Converter>
+void convert_back(typename Converter::Core ours, typename Converter::Theirs& theirs) {
+  if constexpr (requires { Converter::before_replacing(theirs, ours); }) {
+    Converter::before_replacing(theirs, ours);
+  }
+  theirs = Converter::from_core(ours);
+}
+
 // `Theirs` is const for an input. A null pointer stays null.
 template <typename Converter, typename Theirs>
 class Converted {
@@ -29,7 +37,7 @@ class Converted {
   Converted(const Converted&) = delete;
   ~Converted() {
     if constexpr (!std::is_const_v<Theirs>) {
-      if (theirs_ != nullptr) *theirs_ = Converter::from_core(core_);
+      if (theirs_ != nullptr) convert_back<Converter>(core_, *theirs_);
     }
   }
 
@@ -50,7 +58,9 @@ class ConvertedArray {
   ConvertedArray(const ConvertedArray&) = delete;
   ~ConvertedArray() {
     if constexpr (!std::is_const_v<Theirs>) {
-      std::ranges::transform(core_, theirs_.begin(), Converter::from_core);
+      for (std::size_t index = 0; index < core_.size(); ++index) {
+        convert_back<Converter>(core_[index], theirs_[index]);
+      }
     }
   }
 

@@ -30,6 +30,13 @@ def open_mpis_headers():
     return subprocess.run(["mpicc.openmpi", "--showme:compile"], stdout=subprocess.PIPE, text=True, check=True).stdout.split()
 
 
+def built_for_open_mpi(name, folder):
+    subprocess.run(["c++", "-std=c++20", "-DOMPI_SKIP_MPICXX", *open_mpis_headers(), "-include",
+                    PROGRAMS / "third_party/open_mpi_ulfm.h", PROGRAMS / f"{name}.cpp", BUILD / "lib/libmpi.so.40",
+                    "-o", folder / name], check=True)
+    return folder / name
+
+
 def test_each_constant_is_converted_from_open_mpis_value(job):
     table = (ROOT / "src/mpi/api/open_mpi.table").read_text()
     numbers = dict(re.findall(r"^\w+ +(MPI_\w+) +(-?\d+)$", table, re.MULTILINE))
@@ -46,12 +53,16 @@ def test_each_constant_is_converted_from_open_mpis_value(job):
     ("requests", 2, ["cancel", "persistent", "buffered", "probes", "some_and_any", "replace", "generalized"]),
 ])
 def test_our_own_programs_pass_with_open_mpis_header(run, tmp_path, name, ranks, scenarios):
-    subprocess.run(["c++", "-std=c++20", "-DOMPI_SKIP_MPICXX", *open_mpis_headers(), "-include",
-                    PROGRAMS / "third_party/open_mpi_ulfm.h", PROGRAMS / f"{name}.cpp", BUILD / "lib/libmpi.so.40",
-                    "-o", tmp_path / name], check=True)
+    built = built_for_open_mpi(name, tmp_path)
     for scenario in scenarios:
-        job = run(tmp_path / name, scenario, 1, ranks=ranks, nodes=2)
+        job = run(built, scenario, 1, ranks=ranks, nodes=2)
         assert (job.status, len(job.records("passed"))) == (0, ranks)
+
+
+@pytest.mark.parametrize("scenario", ["error_classes", "duplication_fails"])
+def test_a_death_is_reported_in_open_mpis_terms(run, tmp_path, scenario):
+    job = run(built_for_open_mpi("late_failures", tmp_path), scenario, ranks=2, nodes=2)
+    assert (job.status, len(job.records("passed"))) == (0, 1)
 
 
 @pytest.mark.parametrize("name", ["include_file.f", "module.f90"])

@@ -30,6 +30,8 @@ def handle_converter(kind_name, is_c):
 def converter_of(call, parameter, is_c):
     """None if the value is the same in both interfaces."""
     kind = "info" if parameter.kind_name == "hints" else parameter.kind_name
+    if kind == "request" and call.name.startswith(("Wait", "Test")):
+        return f"Awaited<{handle_converter(kind, is_c)}>"
     if kind in OBJECT_SIZES:
         return handle_converter(kind, is_c)
     if kind == "status":
@@ -92,6 +94,14 @@ def argument(call, parameter, families, is_c):
     return declared, name
 
 
+def invocation(call, actuals, is_c):
+    outputs = [p for p in call.parameters if p.direction == "out"]
+    if [p.kind_name for p in outputs] != ["comm", "request"]:
+        return f"core::{call.name}({', '.join(actuals)})"
+    converters = ", ".join(handle_converter(p.kind_name, is_c) for p in outputs)
+    return f"create_later<{converters}>(core::{call.name}, {actuals[0]}, {', '.join(p.name for p in outputs)})"
+
+
 def definition(names, returns, formals, body):
     """Our header has declared the C names with other types, so the symbols are given by labels."""
     defined, *aliases = sorted(names, key=lambda name: name[0] not in "Pp")
@@ -110,7 +120,7 @@ def c_call(call, families):
         return definition(symbols(call), f"{target}::Theirs", f"{source}::Theirs handle",
                           [f"return {target}::from_core({source}::to_core(handle));"])
     arguments = [argument(call, parameter, families, is_c=True) for parameter in call.parameters]
-    result = f"core::{call.name}({', '.join(actual for _, actual in arguments)})"
+    result = invocation(call, [actual for _, actual in arguments], is_c=True)
     return definition(symbols(call), call.returns.c if call.returns else "int", ", ".join(each for each, _ in arguments),
                       [f"return {result};" if call.returns else f"return Error::from_core({result});"])
 
@@ -120,7 +130,7 @@ def fortran_call(call, families):
     formals = [declared for declared, _ in arguments.values()] + ["int* ierror"] * has_ierror(call)
     formals += [f"std::size_t {p.name}_length" for p in call.parameters if p.kind_name == "string"]
     actuals = [arguments[p.name][1] if p.name in arguments else "nullptr" for p in call.parameters]
-    result = f"core::{call.name}({', '.join(actuals)})"
+    result = invocation(call, actuals, is_c=False)
     body = [f"*ierror = Error::from_core({result});" if has_ierror(call) else f"return {result};"]
     body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, *ierror);"
              for p in call.parameters if p.kind_name == "index"]
@@ -130,7 +140,8 @@ def fortran_call(call, families):
 
 
 def source(definitions):
-    includes = "".join(f'#include "{name}.hpp"\n' for name in ("fortran/strings", "open_mpi/arguments", "open_mpi/callbacks"))
+    headers = ("fortran/strings", "open_mpi/arguments", "open_mpi/callbacks", "open_mpi/pending_comms")
+    includes = "".join(f'#include "{name}.hpp"\n' for name in headers)
     listed = "\n".join(definitions)
     return f"{NOTICE}{includes}\nnamespace tocsin::open_mpi {{\n\n{listed}\n}}  // namespace tocsin::open_mpi\n"
 

@@ -1,0 +1,48 @@
+// MPI_Comm_idup and MPIX_Comm_ishrink keep the address of the new handle, and set it to null if
+// they fail later. So our form of that handle must live until the request completes, and is then
+// converted again.
+#pragma once
+
+#include <mpi.h>
+
+#include <functional>
+#include <memory>
+
+#include "open_mpi/arguments.hpp"
+
+namespace tocsin::open_mpi {
+
+struct PendingComm {
+  std::unique_ptr<MPI_Comm> handle;
+  std::function<void()> report_failure;
+};
+
+void add_pending_comm(MPI_Request request, PendingComm pending);
+// Does nothing for a request of another kind.
+void complete_pending_comm(MPI_Request request);
+
+template <typename CommConverter, typename RequestConverter>
+int create_later(decltype(core::Comm_idup) start, MPI_Comm parent,
+                 typename CommConverter::Theirs* newcomm,
+                 typename RequestConverter::Theirs* request) {
+  auto handle = std::make_unique<MPI_Comm>(MPI_COMM_NULL);
+  MPI_Request started = MPI_REQUEST_NULL;
+  const int error = start(parent, newcomm != nullptr ? handle.get() : nullptr,
+                          request != nullptr ? &started : nullptr);
+  if (newcomm == nullptr || request == nullptr) return error;
+  *newcomm = CommConverter::from_core(*handle);
+  *request = RequestConverter::from_core(started);
+  const auto report_failure = [newcomm] { *newcomm = CommConverter::from_core(MPI_COMM_NULL); };
+  if (started != MPI_REQUEST_NULL) add_pending_comm(started, {std::move(handle), report_failure});
+  return error;
+}
+
+// Converts the requests of a wait or a test.
+template <typename Converter>
+struct Awaited : Converter {
+  static void before_replacing(typename Converter::Theirs old, MPI_Request now) {
+    if (now == MPI_REQUEST_NULL) complete_pending_comm(Converter::to_core(old));
+  }
+};
+
+}  // namespace tocsin::open_mpi
