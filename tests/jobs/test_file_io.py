@@ -1,5 +1,7 @@
 """MPI's file I/O, with and without faults."""
 
+import os
+import shutil
 import struct
 import subprocess
 
@@ -28,6 +30,31 @@ def test_the_shared_pointer_orders_writes_and_leaves_no_file(run):
 def test_a_death_ends_a_collective_write_and_what_was_synced_stays(run, victim):
     job = run(program("file_io"), "death_while_writing", victim, victim, ranks=4, nodes=2)
     assert job.status == 0 and len(job.records("passed")) == 3
+
+
+def test_a_large_etype_lies_far_into_a_file(run_scenario):
+    run_scenario("file_io", "large_etype", ranks=2, nodes=1)
+
+
+def test_collective_writes_end_when_a_restart_has_cut_the_blocks_anew(job):
+    job.start(program("file_io"), "writes_after_a_restart", ranks=8, nodes=4, flags=["--max-restarts", 1])
+    job.wait_for_output("^waiting", count=8)
+    (job.folder / "restarted").touch()
+    job.kill_nodes(3)
+    assert job.wait() == 0
+    assert (job.folder / "data").read_bytes() == struct.pack("8i", *range(8)) * 3000
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or not shutil.which("bindfs"), reason="needs root and bindfs")
+def test_no_rank_reads_old_bytes_from_its_nodes_cache(job):
+    for name in ("server", "mount0", "mount1"):
+        (job.folder / name).mkdir()
+    (job.folder / "server" / "data").write_bytes(bytes(8000))
+    # The mounts' servers end with their namespace of processes.
+    mounted = ["unshare", "--pid", "--fork", "--mount-proc", "sh", "-ec",
+               'for m in mount0 mount1; do bindfs -o attr_timeout=600 server $m; done; "$@"', "sh"]
+    job.start(program("file_io"), "caching_mounts", ranks=2, nodes=2, under=mounted)
+    assert job.wait() == 0 and len(job.records("passed")) == 2
 
 
 def test_fortran_writes_external32(job):

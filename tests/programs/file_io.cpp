@@ -287,6 +287,83 @@ void revoke_ends_a_collective() {
   check_works(MPI_COMM_WORLD);
 }
 
+// The offset of the last block, times the etype's size, is over 2^63. The file is sparse.
+void large_etype() {
+  constexpr int block = 8 << 20;
+  constexpr MPI_Aint apart = MPI_Aint{2} << 40;
+  const MPI_Aint offset = world_rank * apart;
+  MPI_Datatype placed = MPI_DATATYPE_NULL;
+  MPI_Type_create_hindexed(1, &block, &offset, MPI_BYTE, &placed);
+  MPI_File file = open_file("data", MPI_MODE_CREATE | MPI_MODE_RDWR | MPI_MODE_DELETE_ON_CLOSE);
+  CHECK_OK(MPI_File_set_view(file, 0, committed(placed), placed, "native", MPI_INFO_NULL));
+  MPI_Offset found = -1;
+  CHECK_OK(MPI_File_get_byte_offset(file, 0, &found));
+  CHECK_EQ(found, offset);
+  CHECK_OK(MPI_File_close(&file));
+  MPI_Type_free(&placed);
+}
+
+// The first attempt waits to lose a node.
+void writes_after_a_restart() {
+  if (access("restarted", F_OK) != 0) {
+    std::puts("waiting");
+    std::fflush(stdout);
+    MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+    receive_nothing(MPI_COMM_WORLD, world_size - 1);
+  }
+  MPI_File file = open_file("data");
+  set_cyclic_view(file, 1);
+  const std::vector<int> values(100, world_rank);
+  for (int step = 0; step < 30; ++step) {
+    CHECK_OK(MPI_File_write_all(file, values.data(), 100, MPI_INT, MPI_STATUS_IGNORE));
+  }
+  CHECK_OK(MPI_File_close(&file));
+}
+
+// Each rank has its own mount, which caches pages and sizes.
+void caching_mounts() {
+  CHECK(chdir(("mount" + std::to_string(world_rank)).c_str()) == 0);
+  MPI_File file = open_file("data", MPI_MODE_RDWR);
+  constexpr int count = 1000;
+  const auto write = [&](auto call, int value, MPI_Offset offset = 0) {
+    CHECK_OK(
+        call(file, offset, std::vector(count, value).data(), count, MPI_INT, MPI_STATUS_IGNORE));
+  };
+  const auto expect = [&](auto call, int value, MPI_Offset offset = 0) {
+    std::vector found(count, -1);
+    CHECK_OK(call(file, offset, found.data(), count, MPI_INT, MPI_STATUS_IGNORE));
+    CHECK(found == std::vector(count, value));
+  };
+  set_cyclic_view(file, 1);
+  expect(MPI_File_read_at, 0);
+  write(MPI_File_write_at_all, 1);
+  expect(MPI_File_read_at, 1);
+  write(MPI_File_write_at, 2);
+  expect(MPI_File_read_at_all, 2);
+
+  CHECK_OK(MPI_File_set_view(file, 0, MPI_INT, MPI_INT, "native", MPI_INFO_NULL));
+  for (const MPI_Offset offset : {0, 5 * count}) {
+    if (world_rank == 0) write(MPI_File_write_at, 3, offset);
+    CHECK_OK(MPI_File_sync(file));
+    synchronize();
+    CHECK_OK(MPI_File_sync(file));
+    expect(MPI_File_read_at, 3, offset);
+    synchronize();
+  }
+
+  for (int turn = 0; turn < 4; ++turn) {
+    if (turn % world_size == world_rank) {
+      CHECK_OK(MPI_File_write_shared(file, &turn, 1, MPI_INT, MPI_STATUS_IGNORE));
+    }
+    synchronize();
+    MPI_Offset position = 0;
+    CHECK_OK(MPI_File_get_position_shared(file, &position));
+    CHECK_EQ(position, turn + 1);
+    synchronize();
+  }
+  CHECK_OK(MPI_File_close(&file));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -294,5 +371,6 @@ int main(int argc, char** argv) {
                       {SCENARIO(random_views), SCENARIO(shared_pointer),
                        SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
                        SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
-                       SCENARIO(revoke_ends_a_collective)});
+                       SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype),
+                       SCENARIO(writes_after_a_restart), SCENARIO(caching_mounts)});
 }

@@ -23,7 +23,8 @@ Status allreduce_maximum(Communicator& comm, std::int64_t& value) {
   Collective collective(comm.collectives());
   collective.schedule().use_shared_reduction(comm.collectives().shared_reduction());
   collective.schedule().reduce_with(*Reduction::of(Operator::maximum, type));
-  allreduce(collective.schedule(), comm.collectives().local(), &value, {&value, 1, &type});
+  // The shared reduction is among the ranks of one home node, so the layout must be that one too.
+  allreduce(collective.schedule(), comm.collectives().by_home(), &value, {&value, 1, &type});
   return collective.run();
 }
 

@@ -5,17 +5,24 @@
 
 #include <cerrno>
 
+#include "messaging/io/client_cache.hpp"
+
 namespace tocsin::io {
 
 Outcome SharedPointer::fetch_add(std::int64_t amount) {
   if (!file_) {
-    file_.reset(::open(path_.c_str(), O_RDWR | O_CLOEXEC | (amount != 0 ? O_CREAT : 0), 0600));
+    is_cached_ = may_cache_old_bytes(path_);
+    const int flags = O_RDWR | O_CLOEXEC | (is_cached_ ? O_DSYNC : 0);
+    // A node may also have cached that the name was missing, which only a creation looks past.
+    file_.reset(::open(path_.c_str(), flags | (amount != 0 || is_cached_ ? O_CREAT : 0), 0600));
+    if (!file_ && amount == 0) file_.reset(::open(path_.c_str(), flags));
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }
   const RangeLock lock(file_.get(), {0, sizeof(Record)}, true);
   if (lock.error() != 0) return {.error = lock.error()};
 
+  if (is_cached_) drop_client_cache(file_.get());
   Record record;
   const auto bytes = std::as_writable_bytes(std::span(&record, 1));
   if (const Outcome outcome = read(file_.get(), 0, bytes); !outcome.ok()) return outcome;

@@ -32,6 +32,7 @@ class SharedPointer {
 
   std::string path_;
   Descriptor file_;
+  bool is_cached_ = false;  // See client_cache.hpp.
   Record initial_;
 };
 

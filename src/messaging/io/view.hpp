@@ -28,7 +28,10 @@ class View {
     std::int64_t in_file = 1;
     std::int64_t in_memory = 1;
 
-    [[nodiscard]] std::int64_t of(std::int64_t bytes) const { return bytes * in_file / in_memory; }
+    // An offset in a large file, times the size of a large etype, needs more than 64 bits.
+    [[nodiscard]] std::int64_t of(std::int64_t bytes) const {
+      return static_cast<std::int64_t>(static_cast<__int128>(bytes) * in_file / in_memory);
+    }
   };
 
   View(std::int64_t displacement, const messaging::Datatype& filetype, Scale scale);

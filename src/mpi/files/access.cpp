@@ -56,14 +56,22 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
   io::Extents extents =
       file.view.bytes.extents(offset.size * file.view.etype_size, std::ssize(data));
   const int descriptor = file.descriptor.get();
+  constexpr bool is_read = !std::is_const_v<Byte>;
   if (access == Access::collective && !file.is_atomic) {
+    if (is_read && file.is_cached_anywhere) {
+      // An aggregator may read what another rank has written just before this call.
+      const messaging::Status status = synchronize(*file.comm);
+      if (!status.ok()) return {.status = status};
+      see_others_writes(file);
+    }
     return direction.collective(*file.comm, descriptor, file.buffering, std::move(extents), data);
   }
 
   io::Outcome result;
   {
     const io::RangeLock lock(descriptor, file.is_atomic ? io::span_of(extents) : io::Extent(),
-                             std::is_const_v<Byte>);
+                             !is_read);
+    if (is_read) see_others_writes(file);
     result.error = lock.error();
     if (result.ok()) result = direction.independent(descriptor, extents, data);
   }

@@ -6,6 +6,7 @@
 #include <charconv>
 #include <system_error>
 
+#include "messaging/io/client_cache.hpp"
 #include "mpi/calls/errors.hpp"
 #include "mpi/calls/files.hpp"
 #include "mpi/communicators/handles.hpp"
@@ -141,6 +142,12 @@ void file_revoke(File& fh) { fh.comm->revoke(); }
 void file_get_group(File& fh, MPI_Group& group) { group = add_group(fh.comm->group()); }
 
 void file_get_amode(File& fh, int& amode) { amode = fh.amode; }
+
+void see_others_writes(const File& file) {
+  if (file.is_cached_here && (file.amode & MPI_MODE_RDONLY) == 0) {
+    io::drop_client_cache(file.descriptor.get());
+  }
+}
 
 void apply_hints(File& file, const Info& info) {
   io::Buffering& buffering = file.buffering;

@@ -44,6 +44,8 @@ struct File {
   FileView view{0, MPI_BYTE, MPI_BYTE, find_representation("native")};
   io::Buffering buffering;
   bool is_atomic = false;
+  bool is_cached_here = false;             // See client_cache.hpp.
+  bool is_cached_anywhere = false;         // The same for all ranks.
   bool has_unsynced_name = false;          // This rank may have created the file.
   std::optional<MPI_Status> split_status;  // Between the halves of a split collective.
 };
@@ -63,6 +65,10 @@ inline constexpr int null_file_handle = 0x10000000;
 
 // The handler of MPI_FILE_NULL, which takes the errors that have no file, and which files inherit.
 [[nodiscard]] Errhandler& default_file_errhandler();
+
+// Comes before each read of the file or of its size. Another rank may have changed an open file
+// only if it is writable, or else before MPI_File_sync.
+void see_others_writes(const File& file);
 
 void apply_hints(File& file, const Info& info);
 

@@ -10,6 +10,7 @@
 
 #include "messaging/groups/creation.hpp"
 #include "messaging/groups/plain_collectives.hpp"
+#include "messaging/io/client_cache.hpp"
 #include "mpi/calls/files.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/files/access.hpp"
@@ -52,6 +53,8 @@ int open_here(File& file, bool may_create) {
     flags |= O_CREAT | (has(MPI_MODE_EXCL) ? O_EXCL : 0);
     file.has_unsynced_name = true;
   }
+  file.is_cached_here = io::may_cache_old_bytes(file.path);
+  if (file.is_cached_here && !has(MPI_MODE_RDONLY)) flags |= O_DSYNC;
   file.descriptor.reset(::open(file.path.c_str(), flags | O_CLOEXEC, 0666));
   return error_of(file.descriptor.get());
 }
@@ -102,6 +105,10 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
+  std::int64_t is_cached = file->is_cached_here ? 1 : 0;
+  status = allreduce_maximum(*file->comm, is_cached);
+  if (!status.ok()) return outcome(*file->comm, status);
+  file->is_cached_anywhere = is_cached != 0;
 
   file->shared_pointer = io::SharedPointer(
       fs::path(file->path).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
@@ -143,6 +150,7 @@ Result file_preallocate(File& fh, MPI_Offset size) {
 }
 
 Result file_get_size(File& fh, MPI_Offset& size) {
+  see_others_writes(fh);
   const io::Outcome result = io::size_of(fh.descriptor.get());
   size = result.size;
   return outcome(fh, result);
@@ -157,7 +165,9 @@ Result file_sync(File& fh) {
     const Descriptor folder(::open(fs::path(fh.path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
     if (folder && ::fsync(folder.get()) < 0 && errno != EINVAL) error = std::max(error, errno);
   }
-  return outcome(fh, io::share_error(*fh.comm, error));
+  const io::Outcome synced = io::share_error(*fh.comm, error);
+  if (fh.is_cached_here) io::drop_client_cache(fh.descriptor.get());
+  return outcome(fh, synced);
 }
 
 Result file_set_atomicity(File& fh, int flag) {

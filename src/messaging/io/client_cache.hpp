@@ -1,0 +1,17 @@
+// NFS and its like keep pages and sizes on each node, and check them only when a file is opened. A
+// node may then read old bytes, or write them back with the rest of a page. MPI's rules of
+// consistency allow neither, so such a file is written through, and its cache dropped before reads.
+#pragma once
+
+#include <string>
+
+namespace tocsin::io {
+
+// False only for the file systems that are known to show every write to every reader at once. The
+// file need not exist yet.
+[[nodiscard]] bool may_cache_old_bytes(const std::string& path);
+
+// Makes this node ask the server again for the file's size and contents.
+void drop_client_cache(int file);
+
+}  // namespace tocsin::io
