@@ -88,13 +88,14 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   fuzz::Input input(data, size);
   fuzz::check_decoder<Record>(std::as_bytes(std::span(data, size)));
   const Sandbox sandbox;
-  Journal journal(join(sandbox.root(), "journal"), writer_name(job, NodeId{0}), false);
+  Journal journal(JournalFolder::make(join(sandbox.root(), "journal")).value(),
+                  writer_name(job, NodeId{0}), false);
   const std::string folder = journal.make_version_folder(0);
   const Undo request{.lost = {{NodeId{1}, input.draw<bool>()}}};
   for (const NodeId host : {NodeId{0}, NodeId{1}}) {
     write_log(join(folder, fmt::format("log.{}.0", writer_name(job, host))), input, sandbox);
   }
-  if (input.below(4) == 1) write_log(join(journal.folder(), "progress.other.0"), input, sandbox);
+  if (input.below(4) == 1) write_log(journal.path("progress.other.0"), input, sandbox);
   // Records that come from raw bytes are not confined, and so are only read.
   const std::string noise = join(folder, "log.noise.0");
   write_at(open_file(noise, O_WRONLY | O_CREAT).get(), 0, input.take_rest(), noise);

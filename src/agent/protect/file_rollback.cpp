@@ -4,7 +4,7 @@
 
 #include "agent/topics.hpp"
 #include "base/error.hpp"
-#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/journal/names.hpp"
 
 namespace tocsin::agent {
 
@@ -16,15 +16,17 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
   const std::filesystem::path folder = std::filesystem::current_path(error);
   if (error) throw Error("cannot find the working folder: " + error.message());
   const std::filesystem::path kept = settings.protect->folder;
+  const Bytes key = files::naming_key(settings.key);
   return std::make_unique<files::Watcher>(
       loop,
-      files::Settings{
-          .job = settings.job,
-          .host = settings.self,
-          .journal = kept.empty() ? folder / files::journal_name(settings.job) : kept / "undo",
-          .durable = !kept.empty(),
-          .drops_sigterm = !kept.empty(),
-          .ignored = settings.protect->ignored_paths},
+      files::Settings{.job = settings.job,
+                      .host = settings.self,
+                      .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
+                                              : (kept / "undo").string(),
+                      .naming_key = key,
+                      .durable = !kept.empty(),
+                      .drops_sigterm = !kept.empty(),
+                      .ignored = settings.protect->ignored_paths},
       std::move(handlers));
 }
 

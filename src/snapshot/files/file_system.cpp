@@ -18,6 +18,8 @@
 namespace tocsin::snapshot::files {
 namespace {
 
+constexpr std::string_view own_descriptors = "/proc/self/fd/";
+
 std::optional<Status> query(int folder, const char* path, int flags) {
   struct statx found {};
   if (::statx(folder, path, flags, STATX_BASIC_STATS, &found) != 0) return std::nullopt;
@@ -89,7 +91,16 @@ bool is_at_or_under(std::string_view path, std::string_view folder) {
          (path.size() == folder.size() || folder.ends_with('/') || path[folder.size()] == '/');
 }
 
-std::string path_through(int file) { return fmt::format("/proc/self/fd/{}", file); }
+std::string path_through(int file) { return fmt::format("{}{}", own_descriptors, file); }
+
+std::string shown(std::string_view path) {
+  if (!path.starts_with(own_descriptors)) return std::string(path);
+  const int error = errno;
+  const std::string link(path.substr(0, path.find('/', own_descriptors.size())));
+  std::string name = read_link(link).value_or(link).append(path.substr(link.size()));
+  errno = error;
+  return name;
+}
 
 std::optional<std::string> read_link(const std::string& path) {
   std::array<char, PATH_MAX> target;
@@ -101,19 +112,19 @@ std::optional<std::string> read_link(const std::string& path) {
 std::vector<std::string> list_folder(const std::string& folder) {
   const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(folder.c_str()), ::closedir);
   if (!stream && (errno == ENOENT || errno == ENOTDIR || errno == ESTALE)) return {};
-  if (!stream) throw_system_error("list " + folder);
+  if (!stream) throw_system_error("list " + shown(folder));
   std::vector<std::string> names;
   while (const dirent* entry = (errno = 0, ::readdir(stream.get()))) {
     const std::string_view name = entry->d_name;
     if (name != "." && name != "..") names.emplace_back(name);
   }
-  if (errno != 0 && errno != ENOENT && errno != ESTALE) throw_system_error("list " + folder);
+  if (errno != 0 && errno != ENOENT && errno != ESTALE) throw_system_error("list " + shown(folder));
   return names;
 }
 
 Descriptor open_file(const std::string& path, int flags) {
   Descriptor file(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
-  if (!file) throw_system_error("open " + path);
+  if (!file) throw_system_error("open " + shown(path));
   return file;
 }
 
@@ -122,7 +133,7 @@ Bytes read_at(int file, std::uint64_t offset, std::size_t size, std::string_view
   std::size_t done = 0;
   while (done < size) {
     const ssize_t count = ::pread(file, &bytes[done], size - done, offset + done);
-    if (count < 0) throw_system_error(fmt::format("read {}", path));
+    if (count < 0) throw_system_error("read " + shown(path));
     if (count == 0) break;
     done += count;
   }
@@ -133,7 +144,7 @@ Bytes read_at(int file, std::uint64_t offset, std::size_t size, std::string_view
 void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view path) {
   while (!bytes.empty()) {
     const ssize_t count = ::pwrite(file, bytes.data(), bytes.size(), offset);
-    if (count < 0) throw_system_error(fmt::format("write {}", path));
+    if (count < 0) throw_system_error("write " + shown(path));
     offset += count;
     bytes = bytes.subspan(count);
   }
@@ -142,7 +153,7 @@ void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view p
 void sync_file(int file, std::string_view path) {
   // EINVAL: this file system has nothing to sync for such a file. ESTALE: another node removed it.
   if (::fsync(file) != 0 && errno != EINVAL && errno != ESTALE) {
-    throw_system_error(fmt::format("sync {}", path));
+    throw_system_error("sync " + shown(path));
   }
 }
 

@@ -67,6 +67,8 @@ struct Status {
 [[nodiscard]] bool is_at_or_under(std::string_view path, std::string_view folder);
 // A path that leads to what this process has open under that number, even if it has no name.
 [[nodiscard]] std::string path_through(int file);
+// For a message: such a path, or one that starts so, by the name that it has now. Keeps errno.
+[[nodiscard]] std::string shown(std::string_view path);
 [[nodiscard]] std::optional<std::string> read_link(const std::string& path);
 // Empty if there is no such folder.
 [[nodiscard]] std::vector<std::string> list_folder(const std::string& folder);

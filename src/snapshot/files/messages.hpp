@@ -19,13 +19,14 @@ struct Settings {
   NodeId host{};
   // The absolute path of the journal: the same folder on every node, if they share one.
   std::string journal;
+  Bytes naming_key;                  // See journal/names.hpp.
   bool durable = false;              // The journal must survive a loss of power.
   bool drops_sigterm = false;        // From outside the job, since the job saves itself for that.
   std::vector<std::string> ignored;  // Files at or under these paths are not rolled back.
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.host, self.journal, self.durable, self.drops_sigterm,
-                    self.ignored);
+    return std::tie(self.job, self.host, self.journal, self.naming_key, self.durable,
+                    self.drops_sigterm, self.ignored);
   }
 };
 

@@ -99,7 +99,7 @@ def test_a_file_on_another_file_system_has_its_own_journal(new_cluster, folder):
     finally:
         cluster.all("finish")
         subprocess.run(["rm", "-f", elsewhere], check=True)
-    assert not os.path.exists(f"/dev/shm/.tocsin-undo-{os.getpid():016x}")
+    assert not any(name.startswith(f".tocsin-undo-{os.getpid():016x}") for name in os.listdir("/dev/shm"))
 
 
 @pytest.mark.parametrize("statements, named", [

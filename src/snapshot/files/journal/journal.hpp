@@ -3,14 +3,11 @@
 #include <set>
 
 #include "base/error.hpp"
-#include "base/ids.hpp"
+#include "snapshot/files/journal/journal_folder.hpp"
 #include "snapshot/files/journal/log.hpp"
+#include "snapshot/files/journal/names.hpp"
 
 namespace tocsin::snapshot::files {
-
-// Name a job, and one of its hosts, in the names of a journal's files. The first starts the second.
-[[nodiscard]] std::string job_name(JobId job);
-[[nodiscard]] std::string writer_name(JobId job, NodeId host);
 
 // A hidden folder with the undo records of one file system. It is on that file system, so a record
 // outlives a node, or a loss of power, exactly when its file does, and every node that can change
@@ -28,10 +25,16 @@ namespace tocsin::snapshot::files {
 // No node ever waits for another, since that one may be frozen.
 class Journal {
  public:
-  // Makes the folder, unless another node has.
-  Journal(std::string folder, std::string writer, bool durable);
+  Journal(JournalFolder folder, std::string writer, bool durable);
 
-  [[nodiscard]] const std::string& folder() const { return folder_; }
+  // These are JournalFolder's. Paths that other members return are under `path()`.
+  [[nodiscard]] const std::string& folder() const { return folder_.name(); }
+  [[nodiscard]] std::string path() const { return folder_.path(); }
+  [[nodiscard]] std::string path(std::string_view entry) const { return folder_.path(entry); }
+  [[nodiscard]] std::string reach(const std::string& named) const { return folder_.reach(named); }
+  [[nodiscard]] std::string name_of(const std::string& path) const { return folder_.name_of(path); }
+  void remove() const { folder_.remove(); }
+
   [[nodiscard]] const std::string& writer() const { return writer_; }
   [[nodiscard]] bool is_networked() const { return networked_; }
   // Whether a write has to be synced in order to outlive this node.
@@ -47,7 +50,7 @@ class Journal {
   // Records are undone on the assumption that all changes by path before the last one happened. So
   // a durable journal syncs this folder before its next commit.
   void on_folder_changed(std::string folder);
-  // Gives the file behind `handle` a name in the journal, if the file system can.
+  // Gives the file behind `handle` a name in the journal, for a record, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
 
   void check_fence() const;
@@ -73,9 +76,10 @@ class Journal {
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
 
  private:
+  [[nodiscard]] std::string fence_path(const std::string& writer) const;
   [[nodiscard]] std::uint64_t tick() const;
 
-  std::string folder_;
+  JournalFolder folder_;
   std::string writer_;
   bool durable_;
   bool networked_ = false;
@@ -85,8 +89,5 @@ class Journal {
   std::optional<LogWriter> log_;
   std::set<std::string> unsynced_;
 };
-
-// Removes a folder with all that is in it, as far as it can. Other nodes may be doing the same.
-void remove_folder(const std::string& folder);
 
 }  // namespace tocsin::snapshot::files

@@ -12,6 +12,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view listing_prefix = "other.";
+constexpr std::uint32_t naming_attempts_max = 16;
 
 bool is_kernel_interface(const std::string& path) {
   return is_at_or_under(path, "/proc") || is_at_or_under(path, "/sys") ||
@@ -39,31 +40,57 @@ std::optional<std::string> path_behind_root(const std::string& path) {
 
 }  // namespace
 
-std::string journal_name(JobId job) { return std::string(journal_prefix) + job_name(job); }
-
 Journals::Journals(const Settings& settings)
-    : writer_(writer_name(settings.job, settings.host)),
-      hidden_name_(journal_name(settings.job)),
+    : job_(settings.job),
+      naming_key_(settings.naming_key),
+      writer_(writer_name(settings.job, settings.host)),
       durable_(settings.durable),
       home_(&open_home(settings)) {
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
-  if (const auto status = cached_status_of(home_->folder())) by_device_[status->id.device] = home_;
+  if (const auto status = cached_status_of(home_->path())) by_device_[status->id.device] = home_;
 }
 
 // It is made now and never again, so a node that wakes after the job's end finds itself fenced.
 Journal& Journals::open_home(const Settings& settings) {
-  if (settings.durable || ::access(parent_of(settings.journal).c_str(), W_OK) == 0) {
-    return open(settings.journal);
+  const std::string parent = parent_of(settings.journal);
+  if (!durable_ && ::access(parent.c_str(), W_OK) != 0) {
+    std::error_code unusable;
+    const std::string temporary = std::filesystem::temp_directory_path(unusable);
+    return make_in(unusable ? "/tmp" : temporary);
   }
-  std::error_code unusable;
-  const std::string temporary = std::filesystem::temp_directory_path(unusable);
-  return open(join(unusable ? "/tmp" : temporary, hidden_name_));
+  if (Journal* journal = make(settings.journal)) return *journal;
+  if (!durable_) return make_in(parent);
+  throw Error(
+      fmt::format("{} is in the way of the job's undo records\n"
+                  "  Move it, or name another --checkpoint-dir.",
+                  settings.journal));
 }
 
-Journal& Journals::open(const std::string& folder) {
-  const auto [entry, is_new] = by_folder_.try_emplace(folder, folder, writer_, durable_);
+Journal& Journals::adopt(JournalFolder folder) {
+  const std::string name = folder.name();
+  const auto [entry, is_new] = by_folder_.try_emplace(name, std::move(folder), writer_, durable_);
   if (is_new) entry->second.start_log(version_);
   return entry->second;
+}
+
+Journal* Journals::open(const std::string& folder) {
+  if (const auto found = by_folder_.find(folder); found != by_folder_.end()) return &found->second;
+  std::optional<JournalFolder> opened = JournalFolder::open(folder);
+  return opened ? &adopt(std::move(*opened)) : nullptr;
+}
+
+Journal* Journals::make(const std::string& folder) {
+  if (Journal* journal = open(folder)) return journal;
+  std::optional<JournalFolder> made = JournalFolder::make(folder);
+  return made ? &adopt(std::move(*made)) : nullptr;
+}
+
+// Somebody who has seen a name on one host's disk can take it on another's.
+Journal& Journals::make_in(const std::string& parent) {
+  for (std::uint32_t attempt = 0; attempt < naming_attempts_max; ++attempt) {
+    if (Journal* journal = make(journal_in(parent, job_, naming_key_, attempt))) return *journal;
+  }
+  throw Error(fmt::format("no folder that only this user can enter can be made in {}", parent));
 }
 
 bool Journals::is_ignored(const std::string& path) const {
@@ -104,33 +131,34 @@ Journal& Journals::choose_for(const std::string& folder, std::uint64_t device) {
   }
   if (highest.empty()) return *home_;
 
-  const std::string own = join(highest, hidden_name_);
-  const std::string agreed = list(root, own);
+  const std::string agreed = list(root, journal_in(highest, job_, naming_key_));
   // Another host may have a disk of its own at the same place, with other folders on it.
   const std::optional<Status> holder = cached_status_of(parent_of(agreed));
   const bool is_usable =
       holder && holder->id.device == device && ::access(parent_of(agreed).c_str(), W_OK) == 0;
-  return open(is_usable ? agreed : list(own, own));
+  if (Journal* journal = is_usable ? make(agreed) : nullptr) return *journal;
+  Journal& own = make_in(highest);
+  std::ignore = list(own.folder(), own.folder());
+  return own;
 }
 
 // Returns the journal that was listed first under `key`.
 std::string Journals::list(const std::string& key, const std::string& folder) {
-  const std::string entry =
-      join(home_->folder(),
-           fmt::format("{}{:016x}", listing_prefix, checksum(std::as_bytes(std::span(key)))));
+  const std::string entry = home_->path(
+      fmt::format("{}{:016x}", listing_prefix, checksum(std::as_bytes(std::span(key)))));
   if (::symlink(folder.c_str(), entry.c_str()) != 0 && errno != EEXIST) {
-    throw_system_error("make " + entry);
+    throw_system_error("make " + home_->name_of(entry));
   }
-  if (durable_) sync_path(home_->folder());
+  if (durable_) sync_path(home_->path());
   const std::optional<std::string> listed = status_of(entry) ? read_link(entry) : std::nullopt;
-  if (!listed) throw_system_error("read " + entry);
+  if (!listed) throw_system_error("read " + home_->name_of(entry));
   return *listed;
 }
 
 void Journals::open_listed() {
-  for (const std::string& entry : Journal::files_in(home_->folder(), listing_prefix)) {
+  for (const std::string& entry : Journal::files_in(home_->path(), listing_prefix)) {
     const std::optional<std::string> folder = read_link(entry);
-    if (folder && status_of(*folder)) open(*folder);
+    if (folder && status_of(*folder)) std::ignore = open(*folder);
   }
 }
 
@@ -146,17 +174,17 @@ void Journals::leave() {
   const auto is_fenced = [this](const std::string& writer) { return home_->is_fenced(writer); };
   if (durable_ || !std::ranges::all_of(writers, is_fenced)) return;
   // If no other node has seen the home journal, the job may go on, and need the other journals.
-  writers.size() > 1 ? remove_all() : remove_folder(home_->folder());
+  writers.size() > 1 ? remove_all() : home_->remove();
 }
 
 void Journals::remove_all() {
   start_logs(version_);  // NFS cannot remove a file that is open.
-  for (const std::string& entry : Journal::files_in(home_->folder(), listing_prefix)) {
+  for (const std::string& entry : Journal::files_in(home_->path(), listing_prefix)) {
     const std::optional<std::string> folder = read_link(entry);
-    const std::optional<Status> status = folder ? status_of(*folder) : std::nullopt;
-    if (status && status->is_folder()) remove_folder(*folder);
+    if (!folder || by_folder_.contains(*folder) || !status_of(*folder)) continue;
+    if (const std::optional<JournalFolder> other = JournalFolder::open(*folder)) other->remove();
   }
-  for (const std::string& folder : by_folder_ | std::views::keys) remove_folder(folder);
+  for (const Journal& journal : by_folder_ | std::views::values) journal.remove();
 }
 
 }  // namespace tocsin::snapshot::files

@@ -20,7 +20,8 @@ class Journals {
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
 
-  Journal& open(const std::string& folder);
+  // Null if this host sees no journal of this user there.
+  Journal* open(const std::string& folder);
   // Opens those in the home journal's list that this host can see.
   void open_listed();
   void start_logs(std::uint64_t version);
@@ -29,12 +30,17 @@ class Journals {
   void remove_all();
 
  private:
+  Journal& adopt(JournalFolder folder);
+  // Null if something else has that name.
+  Journal* make(const std::string& folder);
+  Journal& make_in(const std::string& parent);
   Journal& open_home(const Settings& settings);
   Journal& choose_for(const std::string& folder, std::uint64_t device);
   [[nodiscard]] std::string list(const std::string& key, const std::string& folder);
 
+  JobId job_;
+  Bytes naming_key_;
   std::string writer_;
-  std::string hidden_name_;
   bool durable_;
   std::vector<std::string> ignored_;
   std::uint64_t version_ = 0;
@@ -42,9 +48,5 @@ class Journals {
   std::map<std::uint64_t, Journal*> by_device_;
   Journal* home_;
 };
-
-inline constexpr std::string_view journal_prefix = ".tocsin-undo-";
-// The name of a job's journal, in whichever folder holds it.
-[[nodiscard]] std::string journal_name(JobId job);
 
 }  // namespace tocsin::snapshot::files

@@ -44,7 +44,7 @@ void LogWriter::commit() {
 
 void LogWriter::retract() {
   size_ = committed_ = committed_before_;
-  checked(::ftruncate(file_.get(), size_), "shorten " + path_);
+  checked(::ftruncate(file_.get(), size_), "shorten " + shown(path_));
 }
 
 LogReader::LogReader(std::string path) : path_(std::move(path)), file_(open_file(path_, O_RDONLY)) {
@@ -86,7 +86,7 @@ std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const 
 }
 
 void LogReader::throw_damaged() const {
-  throw Error(fmt::format("the undo log {} is damaged", path_));
+  throw Error(fmt::format("the undo log {} is damaged", shown(path_)));
 }
 
 }  // namespace tocsin::snapshot::files

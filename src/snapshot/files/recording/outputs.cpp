@@ -59,9 +59,9 @@ void take_over(ByteView manifest, Journals& journals) {
   const auto entries = wire::decode<std::vector<ManifestEntry>>(manifest);
   if (!entries) throw Error("a checkpoint's list of files is damaged");
   for (const auto& [writer, journal, file] : *entries) {
-    if (Journal::has_writer(journal, writer)) {
-      journals.open(journal);
-    } else if (!file.empty()) {
+    const bool is_reached =
+        Journal::has_writer(journal, writer) && journals.open(journal) != nullptr;
+    if (!is_reached && !file.empty()) {
       throw Error(fmt::format(
           "a lost node held the only copy of {}\n"
           "  Write to a file system that all nodes share, or name it with --protect-ignore.",

@@ -6,7 +6,7 @@
 
 #include <cstring>
 
-#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 
 namespace tocsin::snapshot::files {

@@ -12,7 +12,7 @@ using Remainders = std::map<std::string, std::uint64_t>;
 
 Remainders read_progress(const Journal& journal, std::uint64_t version, History& history) {
   Remainders remainders;
-  for (const std::string& log : Journal::files_in(journal.folder(), "progress.")) {
+  for (const std::string& log : Journal::files_in(journal.path(), "progress.")) {
     History::Interruption interruption{.log = log};
     LogReader(log).for_each([&](const Record& record, std::uint64_t) {
       if (const auto* call = std::get_if<CallStart>(&record.entry)) interruption.path = call->path;
@@ -82,7 +82,7 @@ History read_history(const Journal& journal, std::uint64_t version) {
   const Remainders remainders = read_progress(journal, version, history);
   for (const std::string& folder : journal.versions(version)) {
     for (const std::string& log : Journal::files_in(folder, "log.")) {
-      const auto found = remainders.find(log);
+      const auto found = remainders.find(journal.name_of(log));
       read_log(log, found == remainders.end() ? UINT64_MAX : found->second, history);
     }
   }

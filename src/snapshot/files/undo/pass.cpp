@@ -19,8 +19,7 @@ Pass::Pass(const Journal& journal, const History& history, std::uint64_t version
       history_(history),
       version_(version),
       may_wake_(std::move(may_wake)),
-      progress_path_(
-          join(journal.folder(), fmt::format("progress.{}.{}", journal.writer(), round))) {
+      progress_path_(journal.path(fmt::format("progress.{}.{}", journal.writer(), round))) {
   for (const History::Interruption& interruption : history.interruptions) {
     predecessors_.push_back(Journal::writer_of(interruption.log));
   }
@@ -41,8 +40,8 @@ void Pass::run() {
   for (const History::Interruption& interruption : history_.interruptions) {
     ::unlink(interruption.log.c_str());
   }
-  checked(::unlink(progress_path_.c_str()), "remove " + progress_path_);
-  if (journal_.is_synchronous()) sync_path(journal_.folder());
+  checked(::unlink(progress_path_.c_str()), "remove " + shown(progress_path_));
+  if (journal_.is_synchronous()) sync_path(journal_.path());
 }
 
 template <typename Kind>
@@ -57,7 +56,8 @@ void Pass::undo(const Step& step) {
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
                  [&](const OldBytes&) { undo_bytes(step); },
                  [&](const Locked& locked) { free_lock(step, locked.path); },
-                 [&](const Removed& removed) {
+                 [&](Removed removed) {
+                   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
                    // The file was never removed, and the link that was kept is to the original.
                    if (!removed.kept || !is_copy(removed.path)) undo_by_path(removed);
                  },
@@ -70,7 +70,7 @@ void Pass::undo(const Step& step) {
 }
 
 void Pass::undo_burst(const Step& step, const BurstStart& burst) {
-  for (const std::string& path : find(step, burst.path, burst.inode)) {
+  for (const std::string& path : find(step, journal_.reach(burst.path), burst.inode)) {
     undo_contents(step, path, burst.before.size, [&](int file) { reverse(burst, file); });
   }
 }
@@ -78,8 +78,8 @@ void Pass::undo_burst(const Step& step, const BurstStart& burst) {
 void Pass::undo_bytes(const Step& step) {
   const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
   const auto* old = std::get_if<OldBytes>(&record.entry);
-  if (old == nullptr) throw Error(history_.logs[step.log] + " has changed");
-  for (const std::string& path : find(step, old->path, old->inode)) {
+  if (old == nullptr) throw Error(shown(history_.logs[step.log]) + " has changed");
+  for (const std::string& path : find(step, journal_.reach(old->path), old->inode)) {
     undo_contents(step, path, UINT64_MAX, [&](int file) { reverse(*old, file); });
   }
 }
@@ -180,7 +180,7 @@ void Pass::log_progress() {
   }
   Progress progress{version_};
   for (const auto& [log, size] : std::exchange(remainders_, {})) {
-    progress.remainders.push_back({history_.logs[log], size});
+    progress.remainders.push_back({journal_.name_of(history_.logs[log]), size});
   }
   progress_->append(0, 0, std::move(progress));
 }
@@ -189,7 +189,8 @@ void Pass::remove_history() {
   for (const std::string& folder : journal_.versions(version_)) {
     for (const std::string_view kind : {"log.", "kept."}) {
       for (const std::string& path : Journal::files_in(folder, kind)) {
-        if (::unlink(path.c_str()) != 0 && errno != ENOENT) throw_system_error("remove " + path);
+        if (::unlink(path.c_str()) != 0 && errno != ENOENT)
+          throw_system_error("remove " + shown(path));
       }
     }
     if (journal_.is_synchronous()) sync_path(folder);

@@ -125,7 +125,7 @@ void reverse(const Removed& record) {
     return reverse(OldAttributes{path, record.attributes});
   }
   const std::optional<Status> kept = status_of(*record.kept);
-  if (!kept) throw_system_error(fmt::format("restore {} from {}", path, *record.kept));
+  if (!kept) throw_system_error(fmt::format("restore {} from {}", path, shown(*record.kept)));
   if (present && present->id == kept->id) return;
   // Nodes that raced for one name may have left another file there.
   if (present) checked(::unlink(path.c_str()), "restore " + path);

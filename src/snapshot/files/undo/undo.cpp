@@ -11,11 +11,11 @@ namespace tocsin::snapshot::files {
 namespace {
 
 bool claim(const Journal& journal, JobId job, std::uint64_t round) {
-  const std::string path = join(journal.folder(), fmt::format("claim.{}.{}", job_name(job), round));
+  const std::string path = journal.path(fmt::format("claim.{}.{}", job_name(job), round));
   const Descriptor claimed(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
   if (!claimed && errno == EEXIST) return false;
-  if (!claimed) throw_system_error("make " + path);
-  for (const std::string& other : Journal::files_in(journal.folder(), "claim.")) {
+  if (!claimed) throw_system_error("make " + journal.name_of(path));
+  for (const std::string& other : Journal::files_in(journal.path(), "claim.")) {
     if (other != path) ::unlink(other.c_str());
   }
   return true;

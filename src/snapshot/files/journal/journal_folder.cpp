@@ -1,0 +1,101 @@
+#include "snapshot/files/journal/journal_folder.hpp"
+
+#include <fcntl.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdlib>
+#include <functional>
+
+#include "base/error.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr mode_t open_to_others = S_IRWXG | S_IRWXO;
+
+bool is_writer(std::string_view entry) { return entry.starts_with(writer_prefix); }
+
+// journal.hpp says what these are.
+bool belongs_to_journal(std::string_view entry) {
+  constexpr auto kinds = std::to_array<std::string_view>(
+      {"claim", "clock", "oldest", "other", "probe", "progress", "removed", "writer"});
+  return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
+         entry.find_first_not_of("0123456789") == entry.npos;
+}
+
+void remove_entry(const std::string& path) {
+  if (::unlink(path.c_str()) != 0 && errno == EISDIR) remove_folder(path);
+}
+
+}  // namespace
+
+std::optional<JournalFolder> JournalFolder::open(std::string name) {
+  Descriptor handle(::open(name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!handle) {
+    constexpr std::array absent{ENOENT, ENOTDIR, ELOOP, EACCES, ESTALE};
+    if (std::ranges::count(absent, errno) == 0) throw_system_error("open " + name);
+    return std::nullopt;
+  }
+  JournalFolder folder(std::move(name), std::move(handle));
+  if (!folder.is_private() || !folder.is_empty_or_journal()) return std::nullopt;
+  return folder;
+}
+
+std::optional<JournalFolder> JournalFolder::make(std::string name) {
+  if (::mkdir(name.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
+    throw_system_error("make the folder " + name);
+  }
+  return open(std::move(name));
+}
+
+bool JournalFolder::is_private() const {
+  const std::optional<Status> status = status_of(handle_.get());
+  if (!status) return false;
+  const Attributes& found = status->attributes;
+  const bool is_closed = (found.mode & open_to_others) == 0;
+  if (found.owner == ::geteuid() && is_closed) return true;
+  if (!is_networked(path())) return false;
+
+  // A file server may map our user id, or keep no modes. A new private file shows what it does.
+  std::string probe_path = path("probe.XXXXXX");
+  Descriptor probe(::mkostemp(probe_path.data(), O_CLOEXEC));
+  if (!probe) return false;
+  const std::optional<Status> made = status_of(probe.get());
+  probe.reset();
+  ::unlink(probe_path.c_str());
+  return made && made->attributes.owner == found.owner &&
+         (is_closed || (made->attributes.mode & open_to_others) != 0);
+}
+
+// It is listed twice, since another node may be making its first files during the first listing.
+bool JournalFolder::is_empty_or_journal() const {
+  const auto is_probe = [](std::string_view entry) { return entry.starts_with("probe."); };
+  return std::ranges::all_of(list_folder(path()), is_probe) ||
+         std::ranges::any_of(list_folder(path()), is_writer);
+}
+
+std::string JournalFolder::reach(const std::string& named) const {
+  return is_at_or_under(named, name_) ? path() + named.substr(name_.size()) : named;
+}
+
+std::string JournalFolder::name_of(const std::string& reached) const {
+  return is_at_or_under(reached, path()) ? name_ + reached.substr(path().size()) : reached;
+}
+
+void JournalFolder::remove() const {
+  std::vector<std::string> entries = list_folder(path());
+  // What is left by a removal that is cut short must still count as a journal.
+  std::ranges::partition(entries, std::not_fn(is_writer));
+  for (const std::string& entry : entries) {
+    if (belongs_to_journal(entry)) remove_entry(path(entry));
+  }
+  ::rmdir(read_link(path()).value_or(name_).c_str());  // Somebody may have renamed it.
+}
+
+void remove_folder(const std::string& folder) {
+  for (const std::string& name : list_folder(folder)) remove_entry(join(folder, name));
+  ::rmdir(folder.c_str());
+}
+
+}  // namespace tocsin::snapshot::files
