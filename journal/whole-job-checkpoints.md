@@ -18,8 +18,9 @@ without delivering anything, since delivery can run the program's own reduction.
 
 ## No draining
 The first seam for checkpoints, [`Engine::try_detach`](engine-seam.md), needed every link to be empty. But links already keep each frame until it is
-acknowledged. So images are consistent if no rank resumes before all have parked, and one agreement after the copy ensures it. A second, before the
-parking, lets every host fault in its buffers first. Neither has a coordinator: each host votes when its own interval has passed.
+acknowledged. So images are consistent if no rank resumes before all have parked, and one agreement after the copy ensures it. Files are shared
+between hosts, so a second keeps any host from saving until all have parked. A third, before the parking, lets every host fault in its buffers first.
+None has a coordinator: each host votes when its own interval has passed.
 
 The agents had to hold nothing that belongs in a version:
 - **Context ids** come from the rank's logical id and a counter in its image. That is safe only because nothing is revoked, so ULFM's revoke and agreements are refused.

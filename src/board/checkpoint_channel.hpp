@@ -7,7 +7,7 @@
 //   A checkpoint                                 A restore
 //   order   park, with a file for the image      order   restore, with the image
 //   report  parked                               report  shared: its shared regions are mapped
-//   order   save, once the whole host is parked  order   renew, once the whole host has shared
+//   order   save, once the whole job is parked   order   renew, once the whole host has shared
 //   report  saved                                report  restored
 //   order   resume, once the whole job is saved  order   resume, once the whole job is restored
 #pragma once

@@ -15,9 +15,10 @@ constexpr Duration readiness_interval = 10ms;
 constexpr Duration retry_delay_min = 20ms;
 constexpr Duration retry_delay_max = 2s;
 
-// The flags of the vote that ends a checkpoint. Each holds for the job if it holds on every host.
+// The flags of the votes. Each holds for the job if it holds on every host.
 constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t may_go_on = 2;
+constexpr std::uint64_t has_parked = 4;
 
 Duration processor_time() {
   timespec time{};
@@ -89,12 +90,15 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
       })) {
     return;
   }
-  if (round_++ % 2 == 0) return on_all_ready(decided.decision);
-  pause_ = Clock::now() - parked_at_;
-  const bool all_saved = (decided.decision.flags & has_saved) != 0;
-  halts_ = all_saved && (decided.decision.flags & may_go_on) == 0;
-  if (!halts_) snapshot_->resume();
-  all_saved ? on_all_saved() : postpone();
+  ++round_;
+  switch (std::exchange(question_, Question::ready)) {
+    case Question::ready:
+      return on_all_ready(decided.decision);
+    case Question::parked:
+      return on_parking_decided(decided.decision);
+    case Question::saved:
+      return on_saving_decided(decided.decision);
+  }
 }
 
 void Checkpointer::on_all_ready(const Decision& decision) {
@@ -108,9 +112,26 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   }
   std::ranges::sort(roster_.spawned);
 
+  question_ = Question::parked;
   if (is_past_finalize()) return vote({.flags = 0});
-  snapshot_->save(stamp_, std::max(retry_delay_, retry_delay_min),
-                  std::bind_front(&Checkpointer::on_saved, this));
+  snapshot_->park(std::max(retry_delay_, retry_delay_min),
+                  std::bind_front(&Checkpointer::on_parked, this));
+}
+
+void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
+  has_obstacle_ = obstacle && !is_past_finalize();
+  if (has_obstacle_) note(*obstacle);
+  vote({.flags = obstacle || is_past_finalize() ? 0 : has_parked});
+}
+
+void Checkpointer::on_parking_decided(const Decision& decision) {
+  if ((decision.flags & has_parked) == 0) {
+    if (!has_obstacle_) obstacles_.clear();
+    snapshot_->resume();
+    return postpone();
+  }
+  question_ = Question::saved;
+  snapshot_->save(stamp_, std::bind_front(&Checkpointer::on_saved, this));
 }
 
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
@@ -121,6 +142,14 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   }
   const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
   vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? 0 : may_go_on)});
+}
+
+void Checkpointer::on_saving_decided(const Decision& decision) {
+  pause_ = Clock::now() - parked_at_;
+  const bool all_saved = (decision.flags & has_saved) != 0;
+  halts_ = all_saved && (decision.flags & may_go_on) == 0;
+  if (!halts_) snapshot_->resume();
+  all_saved ? on_all_saved() : postpone();
 }
 
 void Checkpointer::on_all_saved() {

@@ -16,7 +16,9 @@ namespace tocsin::agent {
 //   wait     until the interval has passed and every process here is between MPI_Init and its end
 //   reserve  buffers for the images
 //   agree    so that all hosts park at once, and all know which processes have been spawned
-//   save     park the processes, write their images, cut the files
+//   park     the processes
+//   agree    on whether every host has parked. Until then, a process elsewhere may change the files
+//   save     write the images, cut the files
 //   agree    on whether every host has saved. No process runs until then, so the cut is consistent
 //   resume   and publish the images. The store confirms the version while the program runs
 //
@@ -42,13 +44,19 @@ class Checkpointer {
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
 
  private:
+  // What the agreement that comes next is about.
+  enum class Question : std::uint8_t { ready, parked, saved };
+
   void begin();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_past_finalize() const;
   [[nodiscard]] bool must_halt() const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
-  void on_saved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);
+  void on_parked(const std::optional<Obstacle>& obstacle);
+  void on_parking_decided(const Decision& decision);
+  void on_saved(const std::optional<Obstacle>& obstacle);
+  void on_saving_decided(const Decision& decision);
   void on_all_saved();
   void on_confirmed(const store::Version& version, const std::string& error);
   void postpone();
@@ -59,10 +67,12 @@ class Checkpointer {
   ProtectServices services_;
   CheckpointInterval& interval_;
   ConfirmationHandler on_confirmed_;
-  std::uint64_t round_ = 0;  // Even for the agreement that begins a checkpoint, odd for its end.
+  Question question_ = Question::ready;
+  std::uint64_t round_ = 0;  // How many agreements have been decided.
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
   std::uint64_t confirmed_stamp_;
   bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
+  bool has_obstacle_ = false;  // This host's processes could not all be parked at this try.
   bool halts_ = false;
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;

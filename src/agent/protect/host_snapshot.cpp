@@ -40,9 +40,8 @@ void HostSnapshot::reserve(Handler done) {
   count_down();
 }
 
-void HostSnapshot::save(std::uint64_t stamp, Duration patience, Handler done) {
-  stamp_ = stamp;
-  begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
+void HostSnapshot::park(Duration patience, Handler done) {
+  begin_step(parts_.size() + 1, std::move(done));
   // Otherwise one end of a new link could be saved with its memory, and the other without.
   services_.attempt.hold_new_links();
   for (auto& [id, part] : parts_) {
@@ -51,7 +50,7 @@ void HostSnapshot::save(std::uint64_t stamp, Duration patience, Handler done) {
                             std::array{part.buffer.file.get()});
   }
   parking_timeout_.start(patience + parking_max);
-  if (parts_.empty()) on_all_parked();
+  count_down();
 }
 
 board::RegionsPlaced HostSnapshot::place(ProcessId process, const board::PlaceRegions& request) {
@@ -78,13 +77,14 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
     count_down(Obstacle{report.kind == Kind::postponed,
                         fmt::format("{} {}", name_process(process, placement()), report.text()),
                         report.number});
-  } else if (done_ && all_at(Stage::parked)) {
-    on_all_parked();
+  } else {
+    count_down();
   }
 }
 
 // Only now does nobody write to the shared regions, or to the files.
-void HostSnapshot::on_all_parked() {
+void HostSnapshot::save(std::uint64_t stamp, Handler done) {
+  begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
   const InputFeed* input = services_.attempt.local_processes().input_feed();
@@ -93,7 +93,7 @@ void HostSnapshot::on_all_parked() {
     part.stage = Stage::saving;
     services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0});
   }
-  snapshot::files::Cut cut{stamp_};
+  snapshot::files::Cut cut{stamp};
   for (const Process& process :
        services_.attempt.local_processes().processes() | std::views::values) {
     cut.ranks.push_back(process.pid());

@@ -21,9 +21,10 @@ class HostSnapshot {
 
   // Fresh memory is slow, so the buffers are made ready while the program still runs.
   void reserve(Handler done);
-  // Parks the processes, and when all are parked, has them write their images and cuts the files.
   // A process waits up to `patience` for an obstacle to pass.
-  void save(std::uint64_t stamp, Duration patience, Handler done);
+  void park(Duration patience, Handler done);
+  // Once every host has parked: has the processes write their images, and cuts the files.
+  void save(std::uint64_t stamp, Handler done);
   void resume();
   // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
   void publish(const store::Version& version, const Roster& roster, Handler done);
@@ -48,7 +49,6 @@ class HostSnapshot {
     std::uint64_t size = 0;    // Of the image.
   };
 
-  void on_all_parked();
   void on_parking_timeout();
   void publish_roster(const store::Version& version, const Roster& roster);
   void begin_step(std::size_t unfinished, Handler done);
@@ -63,7 +63,6 @@ class HostSnapshot {
   std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
-  std::uint64_t stamp_ = 0;
   bool has_resumed_ = false;
 
   Handler done_;                // Of the step that is under way.

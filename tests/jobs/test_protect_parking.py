@@ -1,0 +1,23 @@
+"""Every rank is parked before any is saved, a dying one is never saved, and a healthy one cannot tell."""
+
+from harness import program
+from protecting import finish, kill_rank, needs_images, tocsin
+
+pytestmark = needs_images
+
+PARKING = program("parking")
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+
+
+def checkpoint(job):
+    assert tocsin(job, "checkpoint").returncode == 0
+
+
+def test_a_host_is_not_saved_while_another_still_writes(job):
+    (job.folder / "counters").write_bytes(bytes(4096))
+    job.start(PARKING, "late_writer", ranks=2, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    (job.folder / "asked").touch()
+    checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 2)

@@ -1,0 +1,72 @@
+// Ordinary programs that are hard to park, or to save at one moment. tests/jobs/test_protect_parking.py
+#include <sys/mman.h>
+
+#include <atomic>
+#include <thread>
+
+#include "scenario.hpp"
+
+namespace {
+
+using namespace scenario;
+
+bool exists(const char* name) { return access(name, F_OK) == 0; }
+
+void say(const char* word) {
+  std::printf("%s rank=%d\n", word, world_rank);
+  std::fflush(stdout);
+}
+
+// Rank 1 cannot be parked while MPI has called it back. It stays there until rank 0 stands still,
+// and then changes the file that both have mapped.
+void late_writer() {
+  static volatile long* shared = nullptr;  // Rank 0's steps, and rank 1's writes.
+  static long writes = 0;
+  shared = static_cast<long*>(
+      mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, open("counters", O_RDWR), 0));
+  if (world_rank == 0) {
+    for (; !exists("stop"); usleep(1000)) shared[0] = shared[0] + 1;
+    return;
+  }
+  const auto write_late = [](void*, void*, int*, MPI_Datatype*) {
+    say("ready");
+    for (long seen = -1; seen != shared[0] || !exists("asked"); usleep(500'000)) seen = shared[0];
+    shared[1] = ++writes;
+  };
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(write_late, 1, &op);
+  int values[2] = {};
+  MPI_Reduce_local(&values[0], &values[1], 1, MPI_INT, op);
+  await_file("stop");
+  CHECK_EQ(shared[1], writes);
+}
+
+// Every open stops for the tracer, which must get round to rank 0 all the same.
+void polling() {
+  MPI_Barrier(MPI_COMM_WORLD);
+  if (world_rank == 0) {
+    for (int line = 0; line < 200; ++line) signal_file("draft");
+    CHECK(rename("draft", "mesh") == 0);
+  }
+  while (open("mesh", O_RDONLY) < 0) continue;
+}
+
+// The odd ranks leave the links that the even ones have asked for unread in their channels.
+void late_half() {
+  if (world_rank % 2 == 1) await_file("stop");
+  std::vector<int> numbers(world_size);
+  std::vector<MPI_Request> requests(2 * world_size);
+  for (int peer = 0; peer < world_size; ++peer) {
+    MPI_Irecv(&numbers[peer], 1, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[peer]);
+    MPI_Isend(&world_rank, 1, MPI_INT, peer, 0, MPI_COMM_WORLD, &requests[world_size + peer]);
+  }
+  say("ready");
+  MPI_Waitall(2 * world_size, requests.data(), MPI_STATUSES_IGNORE);
+  for (int peer = 0; peer < world_size; ++peer) CHECK_EQ(numbers[peer], peer);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_scenario(argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(late_half)});
+}
