@@ -21,3 +21,15 @@ def test_a_host_is_not_saved_while_another_still_writes(job):
     checkpoint(job)
     kill_rank(job, 0)
     finish(job, 2)
+
+
+def test_ranks_that_poll_for_a_file_do_not_starve_its_writer(job):
+    job.start(PARKING, "polling", ranks=16, flags=ON_DEMAND)
+    assert job.wait() == 0
+
+
+def test_a_crowded_node_is_saved(job):
+    job.start(PARKING, "idle", ranks=96, flags=ON_DEMAND)
+    for _ in range(3):
+        checkpoint(job)
+    finish(job, 96)

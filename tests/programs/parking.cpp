@@ -1,4 +1,4 @@
-// Ordinary programs that are hard to park, or to save at one moment. tests/jobs/test_protect_parking.py
+// Ordinary programs that are hard to park, or to save at one moment.
 #include <sys/mman.h>
 
 #include <atomic>
@@ -51,6 +51,10 @@ void polling() {
   while (open("mesh", O_RDONLY) < 0) continue;
 }
 
+void idle() {
+  while (!exists("stop")) usleep(100'000);
+}
+
 // The odd ranks leave the links that the even ones have asked for unread in their channels.
 void late_half() {
   if (world_rank % 2 == 1) await_file("stop");
@@ -68,5 +72,5 @@ void late_half() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(late_half)});
+  return run_scenario(argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half)});
 }

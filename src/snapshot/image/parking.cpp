@@ -19,6 +19,9 @@ using namespace std::chrono_literals;
 
 // A thread that is held in the kernel for longer, as by a file server, puts the checkpoint off.
 constexpr auto patience = 5s;
+// Each look at /proc stops for the node's tracer, which must also pass on the signals.
+constexpr long poll_interval_min_ns = 200'000;
+constexpr long poll_interval_max_ns = 20'000'000;
 
 // The head of the list is this while no park is under way. A late signal then parks nothing.
 Thread closed_mark;
@@ -150,7 +153,8 @@ MaybeObstacle park_threads() {
   head = nullptr;
   const long own_id = system_call(SYS_gettid);
   const auto deadline = running_clock::now() + patience;
-  while (true) {
+  for (long interval_ns = poll_interval_min_ns;;
+       interval_ns = std::min(2 * interval_ns, poll_interval_max_ns)) {
     // A thread may start another until it is parked, so only a listing that began later counts.
     const std::uint32_t parked_before = parked_count;
     std::uint32_t count = 0;
@@ -171,7 +175,7 @@ MaybeObstacle park_threads() {
     if (running_clock::now() > deadline) return stuck_thread_obstacle(running);
     awaited_count = count;
     // Threads that exit or decline wake nobody.
-    const timespec interval{.tv_nsec = 200'000};
+    const timespec interval{.tv_nsec = interval_ns};
     const std::uint32_t parked = parked_count;
     if (parked < count) wait_while_equal(parked_count, parked, &interval);
   }

@@ -62,9 +62,10 @@ void Tracer::attach(pid_t child) {
 
 bool Tracer::poll() {
   for (int count = 0; count < stops_per_poll; ++count) {
-    int status = 0;
-    const pid_t thread = ::waitpid(-1, &status, WNOHANG | __WALL);
-    if (thread <= 0) return true;
+    if (round_.empty()) begin_round();
+    if (round_.empty()) return true;
+    const auto [thread, status] = round_.front();
+    round_.pop_front();
     if (WIFSTOPPED(status)) {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
@@ -75,6 +76,15 @@ bool Tracer::poll() {
     }
   }
   return false;
+}
+
+// The kernel always reports the newest thread that has stopped, so a few that keep stopping would
+// starve the others. None goes on before it is handled, so each is in a round at most once.
+void Tracer::begin_round() {
+  int status = 0;
+  for (pid_t thread = 0; (thread = ::waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
+    round_.emplace_back(thread, status);
+  }
 }
 
 void Tracer::on_stop(pid_t thread, int signal, int event) {

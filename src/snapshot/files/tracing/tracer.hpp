@@ -43,6 +43,7 @@ class Tracer {
   [[nodiscard]] const Companions& companions() const { return companions_; }
 
  private:
+  void begin_round();
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
   void on_call_returned(pid_t thread);
@@ -59,6 +60,7 @@ class Tracer {
   bool drops_sigterm_;
   Handlers handlers_;
   bool holds_ = false;
+  std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;
   std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   Companions companions_;
