@@ -26,7 +26,7 @@ std::string_view CheckpointMessage::text() const {
   return {characters.data(), ::strnlen(characters.data(), characters.size())};
 }
 
-void CheckpointChannel::send(const CheckpointMessage& message,
+bool CheckpointChannel::send(const CheckpointMessage& message,
                              std::span<const int> descriptors) const {
   iovec data{const_cast<CheckpointMessage*>(&message), sizeof message};
   msghdr header{.msg_iov = &data, .msg_iovlen = 1};
@@ -41,8 +41,10 @@ void CheckpointChannel::send(const CheckpointMessage& message,
                 .cmsg_type = SCM_RIGHTS};
     std::memcpy(CMSG_DATA(control), descriptors.data(), descriptors.size_bytes());
   }
-  if (::sendmsg(socket_.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0) return;
+  if (::sendmsg(socket_.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0) return true;
+  if (errno == ETOOMANYREFS) return false;
   if (errno != EPIPE && errno != ECONNRESET) throw_system_error("coordinate a checkpoint");
+  return true;
 }
 
 std::optional<CheckpointChannel::Received> CheckpointChannel::receive() const {

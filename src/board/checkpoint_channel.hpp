@@ -5,7 +5,7 @@
 // The agent answers each report with one order. It answers `resume` to abandon a checkpoint.
 //
 //   A checkpoint                                 A restore
-//   order   park, with a file for the image      order   restore, with the image
+//   order   park                                 order   restore, with the image
 //   report  parked                               report  shared: its shared regions are mapped
 //   order   save, once the whole job is parked   order   renew, once the whole host has shared
 //   report  saved                                report  restored
@@ -34,7 +34,9 @@ struct CheckpointMessage {
   enum class Kind : std::uint8_t {
     // Orders.
     park,  // `number` is how many milliseconds to wait for an obstacle to pass.
-    save,  // `number` is how much of the agent's feed of standard input has been read.
+    // `number` is how much of the agent's feed of standard input has been read. It comes with the
+    // file for the image, since only parking makes a process take the descriptors sent before.
+    save,
     // `number` is the image's size. A second descriptor is the node's new file for shared regions.
     restore,
     renew,
@@ -69,7 +71,8 @@ class CheckpointChannel {
   explicit CheckpointChannel(Descriptor socket) : socket_(std::move(socket)) {}
 
   // It never blocks, since at most two messages are unread. A closed socket is not an error.
-  void send(const CheckpointMessage& message, std::span<const int> descriptors = {}) const;
+  // False if this user has too many descriptors in flight to send these.
+  bool send(const CheckpointMessage& message, std::span<const int> descriptors = {}) const;
   // Blocks until there is a message. Empty if the other end has closed.
   [[nodiscard]] std::optional<Received> receive() const;
 

@@ -1,5 +1,7 @@
 """Every rank is parked before any is saved, a dying one is never saved, and a healthy one cannot tell."""
 
+import os
+
 from harness import program
 from protecting import finish, kill_rank, needs_images, tocsin
 
@@ -24,12 +26,14 @@ def test_a_host_is_not_saved_while_another_still_writes(job):
 
 
 def test_ranks_that_poll_for_a_file_do_not_starve_its_writer(job):
-    job.start(PARKING, "polling", ranks=16, flags=ON_DEMAND)
+    job.start(PARKING, "polling", ranks=96, flags=ON_DEMAND)
     assert job.wait() == 0
 
 
-def test_a_crowded_node_is_saved(job):
-    job.start(PARKING, "idle", ranks=96, flags=ON_DEMAND)
-    for _ in range(3):
-        checkpoint(job)
-    finish(job, 96)
+def test_links_that_wait_for_computing_ranks_do_not_prevent_a_checkpoint(job):
+    # Without these capabilities, the limit applies to descriptors in flight too.
+    unprivileged = ["setpriv", "--bounding-set=-sys_admin,-sys_resource"] if os.geteuid() == 0 else []
+    job.start(PARKING, "late_half", ranks=64, flags=ON_DEMAND, under=[*unprivileged, "prlimit", "--nofile=2048"])
+    job.wait_for_output("^ready", count=32)
+    checkpoint(job)
+    finish(job, 64)

@@ -72,5 +72,6 @@ void late_half() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half)});
+  return run_scenario(
+      argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half)});
 }

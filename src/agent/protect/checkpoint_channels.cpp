@@ -11,10 +11,10 @@ void CheckpointChannels::add(ProcessId process, Descriptor socket) {
       IoWatcher(loop_, number, EPOLLIN, [this, process](std::uint32_t) { read(process); });
 }
 
-void CheckpointChannels::send(ProcessId process, const board::CheckpointMessage& order,
+bool CheckpointChannels::send(ProcessId process, const board::CheckpointMessage& order,
                               std::span<const int> descriptors) const {
   const auto end = ends_.find(process);
-  if (end != ends_.end()) end->second.channel.send(order, descriptors);
+  return end == ends_.end() || end->second.channel.send(order, descriptors);
 }
 
 void CheckpointChannels::read(ProcessId process) {

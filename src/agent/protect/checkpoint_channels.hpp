@@ -21,8 +21,8 @@ class CheckpointChannels {
   void add(ProcessId process, Descriptor socket);
   // False until the process has opened its channel, and again once it has ended.
   [[nodiscard]] bool is_open(ProcessId process) const { return ends_.contains(process); }
-  // Does nothing unless the channel is open.
-  void send(ProcessId process, const board::CheckpointMessage& order,
+  // Does nothing unless the channel is open. False if too many descriptors are in flight for now.
+  bool send(ProcessId process, const board::CheckpointMessage& order,
             std::span<const int> descriptors = {}) const;
 
  private:

@@ -71,7 +71,7 @@ class Checkpointer {
   std::uint64_t round_ = 0;  // How many agreements have been decided.
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
   std::uint64_t confirmed_stamp_;
-  bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
+  bool is_resting_ = true;     // The timer runs for the interval, and not for another try.
   bool has_obstacle_ = false;  // This host's processes could not all be parked at this try.
   bool halts_ = false;
   std::optional<store::Version> halted_at_;

@@ -15,6 +15,8 @@ namespace {
 using board::CheckpointMessage;
 using Kind = CheckpointMessage::Kind;
 
+constexpr Duration resend_interval = 10ms;
+
 std::optional<Roster> read_roster(const ImageStore::Shard& shard) {
   const Mapping contents = Mapping::read_only(shard.file.get(), shard.size);
   if (checksum(contents.bytes()) != shard.checksum) return std::nullopt;
@@ -79,9 +81,22 @@ void HostRestore::send_image(ProcessId process) {
   if (!regions) {
     regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
   }
-  const ImageStore::Shard image = std::move(parts_.at(process).image);
-  services_.channels.send(process, {Kind::restore, image.size, image.checksum},
-                          std::array{image.file.get(), regions.get()});
+  ImageStore::Shard& image = parts_.at(process).image;
+  if (services_.channels.send(process, {Kind::restore, image.size, image.checksum},
+                              std::array{image.file.get(), regions.get()})) {
+    image = {};
+    return;
+  }
+  unsent_.push_back(process);
+  resend_timer_.start(resend_interval);
+  if (resend_wait_) return;
+  resend_wait_ = services_.context.waits.add(
+      WaitKind::program, "this user's other processes to take the descriptors that are in flight");
+}
+
+void HostRestore::resend_images() {
+  for (const ProcessId process : std::exchange(unsent_, {})) send_image(process);
+  if (unsent_.empty()) resend_wait_.reset();
 }
 
 void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) {

@@ -40,6 +40,7 @@ class HostRestore {
   void start(const Roster& roster);
   void fetch_image(ProcessId process, std::function<void()> next);
   void send_image(ProcessId process);
+  void resend_images();
   void rewind_input(std::uint64_t position);
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();
@@ -52,6 +53,9 @@ class HostRestore {
   store::Version version_;
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, Descriptor> regions_;  // A file for the shared regions of each logical node.
+  std::vector<ProcessId> unsent_;  // Their images wait for room among the descriptors in flight.
+  Timer resend_timer_{services_.context.loop, [this] { resend_images(); }};
+  WaitRegistry::Registration resend_wait_;
 
   Handler done_;                // Of the step that is under way.
   std::size_t unfinished_ = 0;  // How many things that step still waits for.

@@ -46,8 +46,7 @@ void HostSnapshot::park(Duration patience, Handler done) {
   services_.attempt.hold_new_links();
   for (auto& [id, part] : parts_) {
     part.stage = Stage::parking;
-    services_.channels.send(id, {Kind::park, static_cast<std::uint64_t>(patience / 1ms)},
-                            std::array{part.buffer.file.get()});
+    services_.channels.send(id, {Kind::park, static_cast<std::uint64_t>(patience / 1ms)});
   }
   parking_timeout_.start(patience + parking_max);
   count_down();
@@ -66,7 +65,8 @@ void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report)
   Part& part = parts_.at(process);
   if (has_resumed_) {
     part.stage = Stage::running;
-    return services_.channels.send(process, {Kind::resume});
+    services_.channels.send(process, {Kind::resume});
+    return;
   }
   part.stage = report.kind == Kind::saved ? Stage::saved : Stage::parked;
   if (report.kind == Kind::saved) {
@@ -90,8 +90,12 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
   const InputFeed* input = services_.attempt.local_processes().input_feed();
   const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
+    if (!services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0},
+                                 std::array{part.buffer.file.get()})) {
+      return count_down(
+          Obstacle{true, "this user has too many descriptors in flight; raise `ulimit -Hn`"});
+    }
     part.stage = Stage::saving;
-    services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0});
   }
   snapshot::files::Cut cut{stamp};
   for (const Process& process :

@@ -44,14 +44,13 @@ image::Range range_of(std::span<const std::byte> bytes) {
 // One checkpoint of this process. All that needs memory is prepared before the threads are parked.
 class Checkpoint {
  public:
-  Checkpoint(messaging::Engine& engine, const board::CheckpointChannel& orders, Descriptor file)
+  Checkpoint(messaging::Engine& engine, const board::CheckpointChannel& orders)
       : orders_(orders),
-        file_(std::move(file)),
         safe_point_(engine),
         places_(safe_point_.place_regions()),
         descriptors_(safe_point_.descriptors()),
         omitted_{range_of(engine.agent_client().board().memory())} {
-    descriptors_.insert(descriptors_.end(), {orders.descriptor(), file_.get()});
+    descriptors_.push_back(orders.descriptor());
     auto place = places_.begin();
     for (const SharedRegion& region : SharedRegion::all()) {
       ((place++)->is_saved_here ? as_private_ : omitted_).push_back(range_of(region.bytes()));
@@ -70,14 +69,13 @@ class Checkpoint {
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save(Duration patience) {
     const std::optional<image::Obstacle> obstacle = park(patience);
-    const CheckpointMessage order =
-        ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
+    auto [order, files] = ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
     if (order.kind != Kind::save) return {};
 
-    const image::Saved saved = image::save(file_.get(), {descriptors_, omitted_, as_private_});
+    const image::Saved saved = image::save(files[0].get(), {descriptors_, omitted_, as_private_});
     switch (saved.kind) {
       case image::Saved::Kind::written:
-        file_.reset();
+        files[0].reset();
         ask({Kind::saved, saved.size});
         return {};
       case image::Saved::Kind::refused:
@@ -114,15 +112,14 @@ class Checkpoint {
   }
 
   // A process whose agent has gone must not run on: the job may have rolled back without it.
-  CheckpointMessage ask(const CheckpointMessage& report) {
+  board::CheckpointChannel::Received ask(const CheckpointMessage& report) {
     orders_.send(report);
-    const auto order = orders_.receive();
+    auto order = orders_.receive();
     if (!order) ::_exit(EXIT_FAILURE);
-    return order->message;
+    return std::move(*order);
   }
 
   const board::CheckpointChannel& orders_;
-  Descriptor file_;
   SafePoint safe_point_;
   std::vector<board::RegionPlace> places_;
   std::vector<int> descriptors_;
@@ -139,9 +136,8 @@ void resend(messaging::Engine& engine, const board::CheckpointChannel& orders) {
 }
 
 void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
-  while (auto order = orders.receive()) {
-    Checkpoint(engine, orders, std::move(order->descriptors[0]))
-        .take(std::chrono::milliseconds(order->message.number));
+  while (const auto order = orders.receive()) {
+    Checkpoint(engine, orders).take(std::chrono::milliseconds(order->message.number));
     resend(engine, orders);
   }
 }
