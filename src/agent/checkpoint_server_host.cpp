@@ -36,8 +36,14 @@ store::ServerInterface& CheckpointServerHost::server() {
     store::DiskTimeouts timeouts{.outage = settings.outage_timeout};
     if (settings.stall_timeout)
       timeouts.slow = std::min(timeouts.slow, *settings.stall_timeout / 3);
+    const store::FolderUser user{
+        .job = settings.job,
+        .checked_folder = settings.protect ? settings.protect->checked_folder : "",
+        .on_refusal = [this](const std::string& text) {
+          context_.loop.post([this, text] { stop_job_(text); });
+        }};
     server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
-                                  settings.checkpoint_room);
+                                  settings.checkpoint_room, user);
     for (const NodeId node : evicted_) server_->on_eviction(node);
   }
   return *server_;

@@ -15,10 +15,15 @@ namespace tocsin::agent {
 // checkpoints pays nothing for it.
 class CheckpointServerHost final : store::AgentInterface {
  public:
-  // `leave` is called on the agent's thread if the server fails.
+  // `leave` is called on the agent's thread if the server fails, and `stop_job` if another job
+  // holds its folder.
   CheckpointServerHost(const AgentContext& context, ConnectionManager& connections,
-                       std::function<void(const Error&)> leave)
-      : context_(context), connections_(connections), leave_(std::move(leave)) {}
+                       std::function<void(const Error&)> leave,
+                       std::function<void(const std::string&)> stop_job)
+      : context_(context),
+        connections_(connections),
+        leave_(std::move(leave)),
+        stop_job_(std::move(stop_job)) {}
 
   // Starts the server on first use.
   store::ServerInterface& server();
@@ -46,6 +51,7 @@ class CheckpointServerHost final : store::AgentInterface {
   const AgentContext& context_;
   ConnectionManager& connections_;
   std::function<void(const Error&)> leave_;
+  std::function<void(const std::string&)> stop_job_;
   std::atomic<Instant> traffic_held_until_;
   std::vector<NodeId> evicted_;  // In the order of the views.
   std::unique_ptr<store::ServerInterface> server_;

@@ -30,7 +30,13 @@ struct JobResult {
   std::uint8_t status = 0;
   std::string explanation;  // Empty if the job succeeded.
   NodeId reporter{};        // The one node that prints it.
-  static auto fields(auto& self) { return std::tie(self.status, self.explanation, self.reporter); }
+  bool is_agreed = false;   // If not, a node has given up waiting for the others' votes.
+
+  // MPI_Abort may have been given the status 0.
+  [[nodiscard]] bool is_success() const { return status == 0 && explanation.empty(); }
+  static auto fields(auto& self) {
+    return std::tie(self.status, self.explanation, self.reporter, self.is_agreed);
+  }
 };
 
 // See waits/progress_monitor.hpp.

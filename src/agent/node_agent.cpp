@@ -54,7 +54,10 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       prober_(context_, std::bind_front(&NodeAgent::on_probe_result, this)),
       tcp_tester_(context_, connections_),
       sentinels_(context_, connections_, prober_),
-      checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this)),
+      checkpoint_server_(context_, connections_, std::bind_front(&NodeAgent::give_up, this),
+                         [this](const std::string& text) {
+                           job_.attempt().attribution().stop({1, text});
+                         }),
       host_health_(context_, checkpoint_server_),
       status_history_(context_),
       status_server_(context_, std::bind_front(&NodeAgent::take_snapshot, this),
@@ -130,10 +133,11 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
 // While the job may go on elsewhere, the others need this node's undo records.
 void NodeAgent::close_watcher() {
   using namespace snapshot::files;
-  const std::string& folder = context_.settings.protect->folder;
+  const std::string& folder = context_.settings.protect->checked_folder;
+  const bool has_ended = shutdown_ && shutdown_->is_final();
   if (folder.empty()) {
-    watcher_->request(shutdown_ ? Request(Finish{}) : Leave{}, [](const Answer&) {});
-  } else if (shutdown_ && shutdown_->job_result().status == 0 &&
+    watcher_->request(has_ended ? Request(Finish{}) : Leave{}, [](const Answer&) {});
+  } else if (has_ended && shutdown_->job_result().is_success() &&
              leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
@@ -285,7 +289,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                  },
                  [&](const JobResult& result) {
                    conclude(result);
-                   if (shutdown_) shutdown_->mark_informed(from);
+                   if (shutdown_) shutdown_->on_result(from, result);
                  },
              },
              *message);

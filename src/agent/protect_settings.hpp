@@ -12,13 +12,15 @@ namespace tocsin::agent {
 // The exit status of a job that has saved itself to disk, and can go on in another.
 inline constexpr int saved_status = 85;
 // This file in the checkpoint folder says that the job has succeeded.
-inline constexpr const char* finished_mark = "finished";
+inline constexpr const char* finished_mark = ".tocsin-finished";
 
 // How `mpiexec --protect` checkpoints a job.
 struct ProtectSettings {
   std::optional<Duration> interval;        // Empty means that it follows the measured cost.
   std::vector<std::string> ignored_paths;  // Files at or under these are not rolled back.
   std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
+  // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
+  std::string checked_folder;
   std::uint16_t run = 0;               // How many jobs have used that folder, as this host sees it.
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };

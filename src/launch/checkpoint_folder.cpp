@@ -1,113 +1,193 @@
 #include "launch/checkpoint_folder.hpp"
 
 #include <fmt/format.h>
-#include <sys/file.h>
 #include <sys/stat.h>
 
+#include <algorithm>
 #include <filesystem>
-#include <thread>
 
+#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "launch/files.hpp"
+#include "launch/remote/launch_commands.hpp"
+#include "store/files.hpp"
+#include "store/folder.hpp"
+#include "store/lock_files.hpp"
 
 namespace tocsin::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
-// A job that was killed a moment ago holds its locks until the kernel has freed its memory.
-constexpr Duration lock_patience = 3s;
+constexpr const char* job_record = ".tocsin-job";
+constexpr std::string_view run_prefix = ".tocsin-run.";
+constexpr std::string_view working_folder_prefix = ".tocsin-wdir.";
 
 // The program is named as it was given, since that is what "the same command" means to the user.
 std::string describe(const RunOptions& options) {
   const std::size_t working_nodes = options.node_count() - options.job.spare_nodes;
-  return fmt::format("{} ranks on {} nodes: {}\n", options.job.rank_count,
-                     std::min<std::size_t>(working_nodes, options.job.rank_count),
-                     fmt::join(options.job.command, " "));
+  std::string text = fmt::format("{} ranks on {} nodes:", options.job.rank_count,
+                                 std::min<std::size_t>(working_nodes, options.job.rank_count));
+  for (const std::string& variable : options.job.environment) text += " -x " + shell_word(variable);
+  for (const std::string& word : options.job.command) text += " " + shell_word(word);
+  return text + "\n";
 }
 
-// A process image is code that will run as this user.
-void check_owner(const std::string& folder) {
+// Images hold absolute paths, so a job that resumed in a copy would write to the original.
+std::string mark_of_working_folder(const std::string& name) {
+  std::error_code ignored;
+  const std::string path = fs::canonical(name.empty() ? "." : name, ignored);
+  return fmt::format("{}{:016x}", working_folder_prefix, checksum(std::as_bytes(std::span(path))));
+}
+
+std::size_t count_names(const std::string& folder, std::string_view prefix) {
+  const store::OpenFolder opened = store::open_folder(folder, store::FolderUse::read);
+  return std::ranges::count_if(store::names_in(opened.handle.get()),
+                               [&](const std::string& name) { return name.starts_with(prefix); });
+}
+
+bool is_present(const fs::path& path) {
   struct stat status {};
-  if (::stat(folder.c_str(), &status) < 0) return;
-  if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
-  throw Error(
-      fmt::format("the --checkpoint-dir {0} must be yours, and writable by nobody else\n"
-                  "  Name a new folder, or run `chmod go-w {0}`.",
-                  folder));
+  return ::lstat(path.c_str(), &status) == 0;
 }
 
-void lock(const Descriptor& file, const std::string& folder) {
-  // A file system without locks cannot tell, and is not refused for that.
-  for (const Instant deadline = Clock::now() + lock_patience;
-       ::flock(file.get(), LOCK_EX | LOCK_NB) < 0 && errno == EWOULDBLOCK;) {
-    if (Clock::now() > deadline)
-      throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", folder));
-    std::this_thread::sleep_for(50ms);
+// Others may be able to rename the folder, or one above it. So it is opened first, and that is what
+// is checked and used.
+class CheckedFolder {
+ public:
+  explicit CheckedFolder(const RunOptions& options)
+      : options_(options),
+        name_(options.job.protect->folder),
+        handle_(store::open_folder(name_, store::FolderUse::read).handle) {
+    if (!handle_) return;
+    check_owner();
+    check_record();
   }
-}
 
-std::vector<fs::path> entries_of(const std::string& folder, std::string_view prefix) {
-  std::vector<fs::path> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
-       entry.increment(error)) {
-    if (entry->path().filename().string().starts_with(prefix)) paths.push_back(entry->path());
+  [[nodiscard]] int get() const { return handle_.get(); }
+  [[nodiscard]] Descriptor release() { return std::move(handle_); }
+  // Agents inherit the descriptor, and their threads can all reach it this way.
+  [[nodiscard]] fs::path route() const { return fmt::format("/proc/self/fd/{}", get()); }
+  [[nodiscard]] bool has(const std::string& name) const { return is_present(route() / name); }
+
+  [[nodiscard]] bool is_for_this_working_folder() const {
+    return has(mark_of_working_folder(options_.working_folder)) ||
+           count_names(route(), working_folder_prefix) == 0;
   }
-  return paths;
-}
 
-bool is_present(const fs::path& path) { return ::access(path.c_str(), F_OK) == 0; }
+ private:
+  // A process image is code that will run as this user.
+  void check_owner() const {
+    struct stat status {};
+    checked(::fstat(get(), &status), "examine " + name_);
+    if (status.st_uid == ::geteuid() && (status.st_mode & (S_IWGRP | S_IWOTH)) == 0) return;
+    throw Error(
+        fmt::format("the --checkpoint-dir {0} must be yours, and writable by nobody else\n"
+                    "  Name a new folder, or run `chmod go-w {0}`.",
+                    name_));
+  }
 
-}  // namespace
-
-bool has_finished(const RunOptions& options) {
-  if (!has_checkpoint_folder(options.job)) return false;
-  const fs::path folder = options.job.protect->folder;
-  check_owner(folder);
-  const std::string theirs = is_present(folder / "job") ? read_file(folder / "job") : "";
-  if (!theirs.empty() && theirs != describe(options)) {
+  // The record is made before all else, so another host may have made both since the first look.
+  void check_record() const {
+    const std::vector<store::Flush> flushes = store::flushes_in(get());
+    const std::string clash = has("undo")       ? "undo"
+                              : flushes.empty() ? ""
+                                                : store::name_of(flushes[0]);
+    if (!has(job_record)) {
+      if (clash.empty()) return;
+      throw Error(
+          fmt::format("the --checkpoint-dir {} already holds `{}`, which is not this job's and "
+                      "would be removed\n  Name another folder.",
+                      name_, clash));
+    }
+    const std::string theirs = read_file(route() / job_record);
+    if (theirs == describe(options_)) return;
     throw Error(
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
                     "  It holds    {}  and this is {}  Name another folder, or remove that one.",
-                    folder.string(), theirs, describe(options)));
+                    name_, theirs, describe(options_)));
   }
-  return is_present(folder / agent::finished_mark);
+
+  const RunOptions& options_;
+  std::string name_;
+  Descriptor handle_;
+};
+
+// Hosts that share the folder write the same text, each by way of a file of its own. Of two jobs
+// that start together, the link lets only one succeed.
+void write_record(const CheckedFolder& folder, const RunOptions& options, std::size_t first_node) {
+  const std::string action = "write to " + options.job.protect->folder;
+  std::string draft = folder.route() / fmt::format("{}.{}.XXXXXX", job_record, first_node);
+  const Descriptor file(checked(::mkostemp(draft.data(), O_CLOEXEC), action));
+  const std::string text = describe(options);
+  const std::string record = folder.route() / job_record;
+  const bool is_written =
+      ::write(file.get(), text.data(), text.size()) == std::ssize(text) &&
+      ::fsync(file.get()) == 0 &&
+      (::link(draft.c_str(), record.c_str()) == 0 || errno == EEXIST ||
+       ::rename(draft.c_str(), record.c_str()) == 0);  // For a file system without links.
+  const int error = errno;
+  ::unlink(draft.c_str());
+  errno = error;
+  if (!is_written) throw_system_error(action);
 }
 
-Descriptor claim_checkpoint_folder(const RunOptions& options, std::size_t first_node) {
-  const fs::path folder = options.job.protect->folder;
+}  // namespace
+
+// A launcher may know the working folder by another name than the hosts, so they judge that.
+bool has_finished(const RunOptions& options) {
+  if (!has_checkpoint_folder(options.job)) return false;
+  const CheckedFolder folder(options);
+  return folder.has(agent::finished_mark) && folder.is_for_this_working_folder();
+}
+
+void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
+  const std::string name = options.job.protect->folder;
   std::error_code ignored;
-  fs::create_directories(folder.parent_path(), ignored);
-  if (::mkdir(folder.c_str(), S_IRWXU) < 0 && errno != EEXIST)
-    throw_system_error("make the --checkpoint-dir " + folder.string());
+  fs::create_directories(fs::path(name).parent_path(), ignored);
+  if (::mkdir(name.c_str(), S_IRWXU) < 0 && errno != EEXIST)
+    throw_system_error("make the --checkpoint-dir " + name);
+  if (const CheckedFolder folder(options); !folder.has(job_record))
+    write_record(folder, options, first_node);
 
-  const std::string path = folder / fmt::format("lock.{}", first_node);
-  Descriptor file(
-      checked(::open(path.c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600), "open " + path));
-  lock(file, folder);
-  if (has_finished(options)) throw Error("the job in " + folder.string() + " has already finished");
+  CheckedFolder folder(options);
+  if (!folder.has(job_record)) throw Error("the --checkpoint-dir " + name + " has been replaced");
+  const auto stale_locks = store::await_vacancy(folder.get(), std::nullopt);
+  if (!stale_locks)
+    throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
+  if (!folder.is_for_this_working_folder()) {
+    throw Error(
+        fmt::format("the --checkpoint-dir {} belongs to another job, which ran in another working "
+                    "folder and would go on writing there\n"
+                    "  Run it where it ran before, or name another --checkpoint-dir.",
+                    name));
+  }
+  if (folder.has(agent::finished_mark)) throw Error("the job in " + name + " has already finished");
+  for (const std::string& lock : *stale_locks) ::unlinkat(folder.get(), lock.c_str(), 0);
 
-  if (is_present(folder / "job")) return file;
-  // Hosts that share the folder write the same text, each by way of a file of its own.
-  const std::string draft = folder / fmt::format("job.{}", first_node);
-  replace_file(draft, describe(options));
-  ::fsync(Descriptor(::open(draft.c_str(), O_RDONLY | O_CLOEXEC)).get());
-  checked(::rename(draft.c_str(), (folder / "job").c_str()), "write to " + folder.string());
-  return file;
+  options.job.protect->checked_folder = folder.route();
+  options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
 }
 
-std::uint16_t note_run(const std::string& folder, JobId job) {
-  if (!leave_mark(folder, fmt::format("run.{:016x}", static_cast<std::uint64_t>(job))))
-    throw_system_error("write to " + folder);
-  return static_cast<std::uint16_t>(entries_of(folder, "run.").size());
+std::uint16_t note_run(const agent::ProtectSettings& settings, JobId job) {
+  const std::string run = fmt::format("{}{:016x}", run_prefix, static_cast<std::uint64_t>(job));
+  for (const std::string& mark : {mark_of_working_folder(""), run}) {
+    if (!leave_mark(settings.checked_folder, mark))
+      throw_system_error("write to " + settings.folder);
+  }
+  return static_cast<std::uint16_t>(count_names(settings.checked_folder, run_prefix));
 }
 
-void remove_checkpoints_if_finished(const std::string& folder) {
-  if (!is_present(fs::path(folder) / agent::finished_mark)) return;
-  std::error_code ignored;
-  for (const fs::path& version : entries_of(folder, "version-")) fs::remove_all(version, ignored);
+void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
+  if (!is_present(fs::path(settings.checked_folder) / agent::finished_mark)) return;
+  try {
+    store::PrivateFileTable files;
+    const store::Folder folder(settings.checked_folder, files);
+    for (const store::FoundFlush& found : folder.list()) folder.remove(found.flush);
+  } catch (const Error&) {
+    // The job has succeeded all the same.
+  }
 }
 
 }  // namespace tocsin::launch

@@ -1,13 +1,15 @@
 // The folder of --checkpoint-dir, which passes a protected job from one run to the next:
 //
-//   job          The command and the shape. A run with others is refused.
-//   lock.N       Locked by the host whose first node is N, for as long as it runs.
-//   run.ID       One for each run.
-//   finished     The job has succeeded.
-//   version-...  Checkpoints (store/folder.hpp).
-//   undo         How to take the program's files back to them (snapshot/files/journal).
+//   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
+//   .tocsin-wdir.HASH   One for each working folder of the first run. A run in another is refused.
+//   .tocsin-run.ID      One for each run.
+//   .tocsin-finished    The job has succeeded.
+//   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
+//   version-...         Checkpoints (store/folder.hpp).
+//   undo                How to take the program's files back to them (snapshot/files/journal).
 //
-// Hosts may share it, or each have their own. These functions throw Error.
+// Anything else there is the user's. Hosts may share the folder, or each have their own. These
+// functions throw Error.
 #pragma once
 
 #include "launch/options.hpp"
@@ -17,13 +19,14 @@ namespace tocsin::launch {
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);
 
-// Makes the folder if need be. It stays locked while the result is open in any process.
-[[nodiscard]] Descriptor claim_checkpoint_folder(const RunOptions& options, std::size_t first_node);
+// Makes the folder if need be, checks it, and keeps it open in `options`. Call it before entering
+// the working folder. The nodes lock it once their job has an id.
+void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);
 
-// Returns how many runs the folder has seen, this one included.
-[[nodiscard]] std::uint16_t note_run(const std::string& folder, JobId job);
+// Returns how many runs the folder has seen, this one included. Call it in the working folder.
+[[nodiscard]] std::uint16_t note_run(const agent::ProtectSettings& settings, JobId job);
 
 // Frees the space of a finished job's checkpoints.
-void remove_checkpoints_if_finished(const std::string& folder);
+void remove_checkpoints_if_finished(const agent::ProtectSettings& settings);
 
 }  // namespace tocsin::launch

@@ -62,6 +62,11 @@ Words parse_flags(std::span<const Flag> flags, Words words) {
       }
       values.push_back(words.front());
     }
+    // As from a variable that is not set. Taken for a path, it would mean every file, or none.
+    if (flag.apply && !values.empty() && values.front().empty()) {
+      throw Error(
+          fmt::format("{0} was given an empty value: {0} {1}", name, fmt::join(flag.values, " ")));
+    }
     try {
       if (flag.apply) flag.apply(values);
     } catch (const Error& error) {

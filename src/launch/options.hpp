@@ -33,7 +33,7 @@ struct RunOptions {
   std::string output_folder;
   Binding binding = default_binding();
   bool libfabric = false;
-  std::shared_ptr<Descriptor> checkpoint_folder_lock;
+  std::shared_ptr<Descriptor> checkpoint_folder;  // Open, once it has been checked.
 
   // For starting the other hosts.
   bool through_slurm = false;

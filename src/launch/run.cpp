@@ -111,7 +111,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   }
   if (has_checkpoint_folder(settings))
-    settings.protect->run = note_run(settings.protect->folder, settings.job);
+    settings.protect->run = note_run(*settings.protect, settings.job);
   if (!options.output_folder.empty()) {
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index));
   }
@@ -153,10 +153,7 @@ std::vector<agent::NodeAddress> nodes_of(const RunOptions& options) {
 
 void prepare_to_run(RunOptions& options, std::size_t first) {
   agent::AgentSettings& job = options.job;
-  if (has_checkpoint_folder(job)) {
-    options.checkpoint_folder_lock =
-        std::make_shared<Descriptor>(claim_checkpoint_folder(options, first));
-  }
+  if (has_checkpoint_folder(job)) claim_checkpoint_folder(options, first);
   if (!job.events_path.empty()) job.events_path = std::filesystem::absolute(job.events_path);
   if (!options.output_folder.empty())
     options.output_folder = prepare_output_folder(options.output_folder);
@@ -188,8 +185,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
   const agent::NodeExit outcome =
       supervise_nodes(options.job, first, std::move(nodes),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
-  if (has_checkpoint_folder(options.job))
-    remove_checkpoints_if_finished(options.job.protect->folder);
+  if (has_checkpoint_folder(options.job)) remove_checkpoints_if_finished(*options.job.protect);
   return outcome;
 }
 

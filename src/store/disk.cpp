@@ -11,28 +11,44 @@ constexpr int health_checks_per_timeout = 10;
 
 }  // namespace
 
-Disk::Disk(const ServerContext& context, const DiskTimeouts& timeouts)
+Disk::Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUser user,
+           std::size_t node_count)
     : context_(context),
       timeouts_(timeouts),
+      user_(std::move(user)),
+      node_count_(node_count),
       bytes_left_(std::make_shared<std::atomic<std::int64_t>>()) {}
 
 void Disk::use_folder(const std::string& folder, bool is_local) {
   if (folder.empty()) return;
   if (is_local || folder_.empty()) folder_ = resolve_folder(folder);
+  locks_.try_emplace(folder_, folder_, user_, context_.self, node_count_);
   context_.commit.merge({.folder = folder});
+}
+
+void Disk::on_eviction(NodeId node) {
+  for (auto& [path, lock] : locks_) lock.on_eviction(node);
 }
 
 Disk::TaskId Disk::run(std::string_view purpose, Task task, Completion done) {
   if (!health_timer_.running()) health_timer_.start(timeouts_.slow / health_checks_per_timeout);
+  const FolderLock::Opener opener = has_folder() ? locks_.at(folder_).opener() : nullptr;
   // `this` is used only in the callback that is posted.
-  auto guarded = [this, self = context_.self, path = folder_, left = bytes_left_,
+  auto guarded = [this, self = context_.self, path = folder_, opener, left = bytes_left_,
                   task = std::move(task),
                   done = std::move(done)](const DiskThread::Context& thread) {
     const auto on_progress = [&](std::uint64_t bytes) {
       *left -= static_cast<std::int64_t>(bytes);
       thread.note_progress();
     };
-    Access access{Folder(path, thread.files(), on_progress), thread, *left};
+    const auto open = [&](FolderUse use) {
+      if (!opener) throw Error("it has no checkpoint folder");
+      return opener(use, [&] {
+        if (thread.stop_requested()) throw Error("the job is over");
+        thread.note_progress();
+      });
+    };
+    Access access{Folder(path, thread.files(), on_progress, open), thread, *left};
     std::string failure;
     try {
       task(access);

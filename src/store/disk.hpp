@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <functional>
+#include <map>
 #include <memory>
 #include <optional>
 #include <string>
@@ -9,7 +10,7 @@
 #include "base/wait_registry.hpp"
 #include "store/context.hpp"
 #include "store/disk_thread.hpp"
-#include "store/folder.hpp"
+#include "store/folder_lock.hpp"
 
 namespace tocsin::store {
 
@@ -29,11 +30,13 @@ class Disk {
   // `failure` is empty unless the task threw Error.
   using Completion = std::function<void(const std::string& failure)>;
 
-  Disk(const ServerContext& context, const DiskTimeouts& timeouts);
+  Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUser user,
+       std::size_t node_count);
 
   // The folder that a local process names takes precedence. Another node's is used only until then.
   void use_folder(const std::string& folder, bool is_local);
   [[nodiscard]] bool has_folder() const { return !folder_.empty(); }
+  void on_eviction(NodeId node);
 
   // `purpose` goes between "the disk, to" and the folder's name.
   TaskId run(std::string_view purpose, Task task, Completion done = {});
@@ -51,7 +54,10 @@ class Disk {
 
   const ServerContext& context_;
   DiskTimeouts timeouts_;
+  FolderUser user_;
+  std::size_t node_count_;
   std::string folder_;
+  std::map<std::string, FolderLock> locks_;  // Of each folder that has been named.
   std::shared_ptr<std::atomic<std::int64_t>> bytes_left_;
 
   Timer health_timer_{context_.loop, [this] { check_health(); }};

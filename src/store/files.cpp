@@ -6,6 +6,8 @@
 
 #include <cerrno>
 
+#include <filesystem>
+
 #include "base/error.hpp"
 
 namespace tocsin::store {
@@ -37,6 +39,24 @@ bool read_at(int file, std::uint64_t offset, std::span<std::byte> bytes, std::st
     bytes = bytes.subspan(result);
   }
   return true;
+}
+
+std::string path_through(int file) { return "/proc/thread-self/fd/" + std::to_string(file); }
+
+std::vector<std::string> names_in(int folder) {
+  std::vector<std::string> names;
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry(path_through(folder), error), end;
+       !error && entry != end; entry.increment(error)) {
+    names.push_back(entry->path().filename());
+  }
+  if (error && error != std::errc::no_such_file_or_directory) {
+    std::error_code ignored;
+    throw Error("cannot list " +
+                std::filesystem::read_symlink(path_through(folder), ignored).string() + ": " +
+                error.message());
+  }
+  return names;
 }
 
 }  // namespace tocsin::store

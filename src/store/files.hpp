@@ -3,7 +3,9 @@
 
 #include <cstdint>
 #include <span>
+#include <string>
 #include <string_view>
+#include <vector>
 
 #include "base/descriptor.hpp"
 #include "base/wire.hpp"
@@ -19,5 +21,9 @@ void append(int file, ByteView bytes, std::string_view action);
 // Returns false if the file ends before `bytes` is full.
 [[nodiscard]] bool read_at(int file, std::uint64_t offset, std::span<std::byte> bytes,
                            std::string_view action);
+
+// A path that leads the calling thread to an open file or folder, wherever that has been moved.
+[[nodiscard]] std::string path_through(int file);
+[[nodiscard]] std::vector<std::string> names_in(int folder);
 
 }  // namespace tocsin::store

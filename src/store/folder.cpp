@@ -24,20 +24,40 @@ constexpr std::uint64_t step_size = 4 << 20;
 constexpr std::uint64_t unsettled_max = 16 * step_size;
 
 // A checkpoint is the program's memory, so like a core dump it is private whatever the umask.
-Descriptor open_file(const fs::path& path, int flags) {
+// `path` is for messages: only its last name is looked up, in `folder`.
+Descriptor open_file(int folder, const fs::path& path, int flags) {
   const std::string action = "open " + path.string();
-  return Descriptor(checked(::open(path.c_str(), flags | O_CLOEXEC, 0600), action));
+  const std::string name = path.filename();
+  return Descriptor(checked(::openat(folder, name.c_str(), flags | O_CLOEXEC, 0600), action));
+}
+
+// Whoever can plant a checkpoint chooses what the job resumes from, and under --protect its code.
+void check_owner(const struct stat& status, uid_t user, const fs::path& path) {
+  if (status.st_uid == user) return;
+  throw Error(fmt::format("{} belongs to another user", path.string()));
+}
+
+// A file that was copied under a generous umask is still safe in a private folder.
+bool others_can_write(const struct stat& file, const struct stat& folder) {
+  return (file.st_mode & (S_IWGRP | S_IWOTH)) != 0 && (folder.st_mode & (S_IXGRP | S_IXOTH)) != 0;
+}
+
+struct stat status_of(const Descriptor& file, const fs::path& path) {
+  struct stat status {};
+  checked(::fstat(file.get(), &status), "examine " + path.string());
+  return status;
 }
 
 // A file that has no name until it is published, so that a crash leaves no partial file. Falls back
 // to a named file if the file system lacks O_TMPFILE.
 class PendingFile {
  public:
-  explicit PendingFile(fs::path path)
-      : path_(std::move(path)),
-        file_(::open(path_.parent_path().c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600)),
+  PendingFile(int folder, fs::path path)
+      : folder_(folder),
+        path_(std::move(path)),
+        file_(::openat(folder, ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600)),
         has_name_(!file_) {
-    if (has_name_) file_ = open_file(path_, O_WRONLY | O_CREAT | O_EXCL);
+    if (has_name_) file_ = open_file(folder, path_, O_WRONLY | O_CREAT | O_EXCL);
   }
 
   [[nodiscard]] int get() const { return file_.get(); }
@@ -45,12 +65,14 @@ class PendingFile {
 
   void publish() const {
     if (has_name_) return;
-    const std::string source = fmt::format("/proc/thread-self/fd/{}", get());
+    const std::string source = path_through(get());
+    const std::string name = path_.filename();
     const std::string action = "write " + path_.string();
-    checked(::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, path_.c_str(), AT_SYMLINK_FOLLOW), action);
+    checked(::linkat(AT_FDCWD, source.c_str(), folder_, name.c_str(), AT_SYMLINK_FOLLOW), action);
   }
 
  private:
+  int folder_;
   fs::path path_;
   Descriptor file_;
   bool has_name_;
@@ -63,9 +85,9 @@ void sync(int file, const fs::path& path) {
 
 // Some network file systems cannot sync a folder, and need not: the server changes it
 // synchronously.
-void sync_folder(const fs::path& path) {
+void sync_folder(int handle, const fs::path& path) {
   const std::string action = "sync " + path.string();
-  const Descriptor folder = open_file(path, O_RDONLY);
+  const Descriptor folder(checked(::openat(handle, ".", O_RDONLY | O_CLOEXEC), action));
   if (::fsync(folder.get()) < 0 && errno != EINVAL) throw_system_error(action);
 }
 
@@ -76,7 +98,8 @@ void make_folder(const fs::path& path) {
   if (std::error_code error; !fs::exists(parent, error) && parent != path) make_folder(parent);
   const std::string action = "make the folder " + path.string();
   if (::mkdir(path.c_str(), 0700) < 0 && errno != EEXIST) throw_system_error(action);
-  if (::access(parent.c_str(), R_OK) == 0) sync_folder(parent);
+  if (const Descriptor above{::open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)})
+    sync_folder(above.get(), parent);
 }
 
 // An error must be reported here, because fsync would not report it again.
@@ -132,6 +155,34 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
   return flush;
 }
 
+std::vector<Flush> flushes_in(int folder) {
+  std::vector<Flush> flushes;
+  for (const std::string& name : names_in(folder)) {
+    if (const std::optional<Flush> flush = parse_flush_name(name)) flushes.push_back(*flush);
+  }
+  return flushes;
+}
+
+OpenFolder open_folder(const fs::path& path, FolderUse use) {
+  if (use == FolderUse::write) make_folder(path);
+  Descriptor handle(::open(path.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  if (!handle && (errno != ENOENT || use == FolderUse::write))
+    throw_system_error("open " + path.string());
+  return {std::move(handle), ::geteuid()};
+}
+
+OpenFolder Folder::open(FolderUse use) const {
+  return opener_ ? opener_(use) : open_folder(path_, use);
+}
+
+// Never follows a link, which another user could have pointed at any folder of ours.
+Descriptor Folder::open_to_change(const OpenFolder& folder, const Flush& flush) const {
+  const fs::path path = path_of(flush);
+  Descriptor handle = open_file(folder.handle.get(), path, O_PATH | O_DIRECTORY | O_NOFOLLOW);
+  check_owner(status_of(handle, path), folder.user, path);
+  return handle;
+}
+
 void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
                    const std::function<bool()>& stop_requested) const {
   const Bytes head = encode_part_head(flush, seat);
@@ -146,16 +197,19 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
   for (const Parity& parity : seat.parity) add_piece(parity.bytes(), parity.checksum);
 
   files_.run([&] {
-    make_folder(path_);
-    make_folder(path_of(flush));
-    write_pieces(path_of(flush, seat.node), pieces, stop_requested);
-    sync_folder(path_of(flush));
+    const OpenFolder folder = open(FolderUse::write);
+    if (::mkdirat(folder.handle.get(), name_of(flush).c_str(), 0700) < 0 && errno != EEXIST)
+      throw_system_error("make the folder " + path_of(flush).string());
+    sync_folder(folder.handle.get(), path_);
+    const Descriptor own = open_to_change(folder, flush);
+    write_pieces(own.get(), path_of(flush, seat.node), pieces, stop_requested);
+    sync_folder(own.get(), path_of(flush));
   });
 }
 
-void Folder::write_pieces(const fs::path& path, const std::vector<ByteView>& pieces,
+void Folder::write_pieces(int folder, const fs::path& path, const std::vector<ByteView>& pieces,
                           const std::function<bool()>& stop_requested) const {
-  const PendingFile file(path);
+  const PendingFile file(folder, path);
   std::uint64_t written = 0;
   std::uint64_t settled = 0;
   // Waiting in steps shows progress, leaves fsync little to do, and keeps the page cache small.
@@ -187,54 +241,52 @@ void Folder::write_pieces(const fs::path& path, const std::vector<ByteView>& pie
 void Folder::record_commit(const Flush& flush) const {
   const fs::path path = path_of(flush) / commit_record;
   files_.run([&] {
-    sync(open_file(path, O_WRONLY | O_CREAT).get(), path);
-    sync_folder(path_of(flush));
+    const Descriptor own = open_to_change(open(FolderUse::write), flush);
+    sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
+    sync_folder(own.get(), path_of(flush));
   });
 }
 
 void Folder::remove(const Flush& flush) const {
-  // Never follow a symlink, which another user could have pointed at any folder of ours.
-  const Descriptor folder(
-      ::open(path_of(flush).c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  if (!folder) return;
-  // On a shared file system every node does this at once. A node that removed any file scans again,
-  // so a node that loses a race for a file can leave the rest to the others.
-  for (bool removed_any = true; std::exchange(removed_any, false);) {
-    std::error_code error;
-    for (fs::directory_iterator file(path_of(flush), error), end; !error && file != end;
-         file.increment(error)) {
-      if (::unlinkat(folder.get(), file->path().filename().c_str(), 0) == 0) {
-        removed_any = true;
-        on_progress_(0);
-      } else if (errno == ENOENT) {
-        break;
+  try {
+    const OpenFolder folder = open(FolderUse::remove);
+    const Descriptor own = open_to_change(folder, flush);
+    // On a shared file system every node does this at once. A node that removed any file scans
+    // again, so a node that loses a race for a file can leave the rest to the others.
+    for (bool removed_any = true; std::exchange(removed_any, false);) {
+      for (const std::string& name : names_in(own.get())) {
+        if (::unlinkat(own.get(), name.c_str(), 0) == 0) {
+          removed_any = true;
+          on_progress_(0);
+        } else if (errno == ENOENT) {
+          break;
+        }
       }
     }
+    ::unlinkat(folder.handle.get(), name_of(flush).c_str(), AT_REMOVEDIR);
+  } catch (const Error&) {
+    // It is gone already, or is not this node's to remove.
   }
-  ::rmdir(path_of(flush).c_str());
 }
 
 void Folder::remove_older_than(const Flush& flush) const {
-  for (const FoundFlush& found : list()) {
-    if (found.flush < flush) remove(found.flush);
+  for (const Flush& found : flushes_in(open(FolderUse::remove).handle.get())) {
+    if (found < flush) remove(found);
   }
 }
 
 std::vector<FoundFlush> Folder::list() const {
+  const OpenFolder folder = open(FolderUse::read);
   std::vector<FoundFlush> flushes;
-  std::error_code error;
-  for (fs::directory_iterator entry(path_, error), end; !error && entry != end;
-       entry.increment(error)) {
-    const auto flush = parse_flush_name(entry->path().filename().string());
-    if (!flush) continue;
+  for (const Flush& flush : flushes_in(folder.handle.get())) {
+    const fs::path route = fs::path(path_through(folder.handle.get())) / name_of(flush);
+    if (struct stat status{}; ::lstat(route.c_str(), &status) == 0)
+      check_owner(status, folder.user, path_of(flush));
     // If the lookup fails for another reason, the record may exist: assume that it does.
-    const bool is_committed = ::access((entry->path() / commit_record).c_str(), F_OK) == 0 ||
+    const bool is_committed = ::access((route / commit_record).c_str(), F_OK) == 0 ||
                               (errno != ENOENT && errno != ENOTDIR);
-    flushes.push_back({*flush, is_committed, list_seats(entry->path())});
+    flushes.push_back({flush, is_committed, list_seats(route)});
     on_progress_(0);
-  }
-  if (error && error != std::errc::no_such_file_or_directory) {
-    throw Error(fmt::format("cannot list {}: {}", path_.string(), error.message()));
   }
   return flushes;
 }
@@ -242,7 +294,14 @@ std::vector<FoundFlush> Folder::list() const {
 void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
                      std::span<std::byte> bytes) const {
   files_.run([&] {
-    const Descriptor file = open_file(path_of(flush, seat), O_RDONLY);
+    const fs::path path = path_of(flush, seat);
+    const OpenFolder folder = open(FolderUse::read);
+    const Descriptor own = open_file(folder.handle.get(), path_of(flush), O_PATH | O_DIRECTORY);
+    const Descriptor file = open_file(own.get(), path, O_RDONLY);
+    const struct stat status = status_of(file, path);
+    check_owner(status, folder.user, path);
+    if (others_can_write(status, status_of(own, path_of(flush))))
+      throw Error("other users can write to it");
     while (!bytes.empty()) {
       const std::span step = bytes.first(std::min(step_size, bytes.size()));
       if (!store::read_at(file.get(), offset, step, "read it")) throw Error("it is truncated");

@@ -4,8 +4,12 @@
 //                                        /committed   empty; made once enough parts are synced
 //
 // A node writes what it holds and reads any part that it can see, so it never needs to know whether
-// the file system is shared. These functions block, and throw Error.
+// the file system is shared. Other users may be able to rename or make things on the way to a
+// part, so it is reached through descriptors, and used only if it is this user's. These functions
+// block, and throw Error.
 #pragma once
+
+#include <sys/types.h>
 
 #include <filesystem>
 #include <functional>
@@ -22,15 +26,30 @@ namespace tocsin::store {
 [[nodiscard]] std::string name_of(const Flush& flush);
 [[nodiscard]] std::optional<Flush> parse_flush_name(std::string_view name);
 
+[[nodiscard]] std::vector<Flush> flushes_in(int folder);
+
+enum class FolderUse { read, write, remove };
+struct OpenFolder {
+  Descriptor handle;  // Empty if there is no such folder.
+  uid_t user = 0;     // The owner of the files that we make there. A file server may map our id.
+};
+// Makes the folder if it is to be written to.
+[[nodiscard]] OpenFolder open_folder(const std::filesystem::path& path, FolderUse use);
+
 class Folder {
  public:
   // Called whenever the file system has done a step of bounded size, with the bytes that it moved.
   using ProgressHandler = std::function<void(std::uint64_t bytes)>;
+  // Called for each operation, in place of `open_folder`.
+  using Opener = std::function<OpenFolder(FolderUse)>;
 
   Folder(
       std::filesystem::path path, PrivateFileTable& files,
-      ProgressHandler on_progress = [](std::uint64_t) {})
-      : path_(std::move(path)), files_(files), on_progress_(std::move(on_progress)) {}
+      ProgressHandler on_progress = [](std::uint64_t) {}, Opener opener = {})
+      : path_(std::move(path)),
+        files_(files),
+        on_progress_(std::move(on_progress)),
+        opener_(std::move(opener)) {}
 
   // When these return, what they wrote survives a loss of power.
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
@@ -48,13 +67,17 @@ class Folder {
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush, NodeId seat) const;
 
  private:
-  void write_pieces(const std::filesystem::path& path, const std::vector<ByteView>& pieces,
+  [[nodiscard]] OpenFolder open(FolderUse use) const;
+  [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
+  void write_pieces(int folder, const std::filesystem::path& path,
+                    const std::vector<ByteView>& pieces,
                     const std::function<bool()>& stop_requested) const;
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush) const;
 
   std::filesystem::path path_;
   PrivateFileTable& files_;  // Every regular file is opened there.
   ProgressHandler on_progress_;
+  Opener opener_;
 };
 
 }  // namespace tocsin::store

@@ -6,19 +6,16 @@
 #include <unistd.h>
 
 namespace tocsin::store {
-namespace {
 
 // If the kernel refuses, the table stays shared, and `tocsin doctor` says so. It also stays shared
 // under ThreadSanitizer, which tells descriptors apart by number alone.
-void unshare_and_empty_file_table() {
+void use_private_file_table() {
 #ifndef __SANITIZE_THREAD__
   if (!unshare_and_close_descriptors()) return;
   // Occupy descriptors 0 to 2, so that output to a standard stream cannot land in a checkpoint.
   for (int stream = 0; stream <= STDERR_FILENO; ++stream) ::open("/dev/null", O_RDWR | O_CLOEXEC);
 #endif
 }
-
-}  // namespace
 
 PrivateFileTable::PrivateFileTable()
     : thread_([this](const std::stop_token& stop) { work(stop); }) {}
@@ -33,7 +30,7 @@ void PrivateFileTable::run(const std::function<void()>& task) {
 }
 
 void PrivateFileTable::work(const std::stop_token& stop) {
-  unshare_and_empty_file_table();
+  use_private_file_table();
   std::unique_lock lock(mutex_);
   while (changed_.wait(lock, stop, [this] { return task_ != nullptr; })) {
     (*task_)();

@@ -8,6 +8,9 @@
 
 namespace tocsin::store {
 
+// Gives the calling thread a table of its own, with nothing open.
+void use_private_file_table();
+
 // A thread with its own file descriptor table. A process that the agent starts inherits the agent's
 // descriptors and has to close them, and on NFS or FUSE a close waits for the file server. So with
 // a checkpoint file in the agent's table, a stalled disk would block a replacement rank.

@@ -36,7 +36,7 @@ void give_way_to_ranks() {
 class CheckpointServer final : public ServerInterface {
  public:
   CheckpointServer(AgentInterface& agent, NodeId self, std::size_t node_count,
-                   const DiskTimeouts& timeouts, const RoomSettings& room);
+                   const DiskTimeouts& timeouts, const RoomSettings& room, const FolderUser& user);
 
   void adopt_process(ProcessId process, Descriptor socket) override;
   void submit(Operation operation, std::function<void(Reply)> on_reply) override;
@@ -109,13 +109,14 @@ class CheckpointServer final : public ServerInterface {
 };
 
 CheckpointServer::CheckpointServer(AgentInterface& agent, NodeId self, std::size_t node_count,
-                                   const DiskTimeouts& timeouts, const RoomSettings& room)
+                                   const DiskTimeouts& timeouts, const RoomSettings& room,
+                                   const FolderUser& user)
     : agent_(agent),
       self_(self),
       view_(node_count),
       commit_(self, view_, timeouts),
       buffers_(room),
-      disk_(context_, timeouts) {
+      disk_(context_, timeouts, user, node_count) {
   loop_.post(give_way_to_ranks);
 }
 
@@ -153,6 +154,7 @@ void CheckpointServer::on_eviction(NodeId node) {
     chains_.on_eviction(node);
     fetcher_.on_eviction(node);
     requests_.on_eviction(node);
+    disk_.on_eviction(node);
     has_changed_ = true;
   });
 }
@@ -284,8 +286,8 @@ bool CheckpointServer::would_lose_version(std::span<const NodeId> lost) const {
 
 std::unique_ptr<ServerInterface> start_server(AgentInterface& agent, NodeId self,
                                               std::size_t node_count, const DiskTimeouts& timeouts,
-                                              const RoomSettings& room) {
-  return std::make_unique<CheckpointServer>(agent, self, node_count, timeouts, room);
+                                              const RoomSettings& room, const FolderUser& user) {
+  return std::make_unique<CheckpointServer>(agent, self, node_count, timeouts, room, user);
 }
 
 }  // namespace tocsin::store

@@ -14,6 +14,7 @@ namespace tocsin::store {
 [[nodiscard]] std::unique_ptr<ServerInterface> start_server(AgentInterface& agent, NodeId self,
                                                             std::size_t node_count,
                                                             const DiskTimeouts& timeouts = {},
-                                                            const RoomSettings& room = {});
+                                                            const RoomSettings& room = {},
+                                                            const FolderUser& user = {});
 
 }  // namespace tocsin::store

@@ -1,8 +1,11 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
+
+#include "base/ids.hpp"
 
 namespace tocsin::store {
 
@@ -12,6 +15,15 @@ struct RoomSettings {
   std::uint64_t memory_max = UINT64_MAX;
   // --checkpoint-spill: the folder for what does not fit. Empty: find one. "": use none.
   std::optional<std::string> spill_folder;
+};
+
+// The job on whose behalf a node holds a checkpoint folder.
+struct FolderUser {
+  JobId job{};
+  // A path through a descriptor, if the launcher has opened and checked the folder already.
+  std::string checked_folder;
+  // Another job holds the folder, so this one must end. May be called on any thread.
+  std::function<void(const std::string& text)> on_refusal = [](const std::string&) {};
 };
 
 }  // namespace tocsin::store

@@ -17,6 +17,25 @@ void ShutdownHandshake::advance() {
   }
 }
 
+void ShutdownHandshake::on_result(NodeId node, const JobResult& result) {
+  informed_.insert(node);
+  stopped_.insert(node);
+  job_result_.is_agreed |= result.is_agreed;
+}
+
+bool ShutdownHandshake::is_final() const {
+  int lead = 0;  // Of the nodes that have stopped over the others.
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    if (context_.node.is_evicted(node)) continue;
+    lead += node == context_.settings.self || stopped_.contains(node) ? 1 : -1;
+  }
+  // On a tie, only the half with the lowest node could go on.
+  const NodeId lowest = context_.first_live_node();
+  const bool wins_tie = lowest == context_.settings.self || stopped_.contains(lowest);
+  return job_result_.is_agreed || lead > 0 || (lead == 0 && wins_tie);
+}
+
 bool ShutdownHandshake::is_done() const {
   return !timeout_.running() || std::ranges::all_of(context_.node.neighbors(), [&](NodeId node) {
     return told_.contains(node) && informed_.contains(node);

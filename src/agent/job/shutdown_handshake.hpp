@@ -19,10 +19,16 @@ class ShutdownHandshake {
 
   // `node` knows the result, or its agent has exited.
   void mark_informed(NodeId node) { informed_.insert(node); }
+  // `node` has sent its own result, so it will run no more ranks.
+  void on_result(NodeId node, const JobResult& result);
   // Sends the result to every neighbor that has not been sent it. Evictions create new neighbors.
   void advance();
 
   [[nodiscard]] bool is_done() const;
+  // Whether the job is over everywhere: the nodes have agreed on that, or a majority has stopped.
+  // If not, this node may be cut off from a job that goes on, and must remove nothing of that
+  // job's.
+  [[nodiscard]] bool is_final() const;
   [[nodiscard]] const JobResult& job_result() const { return job_result_; }
 
  private:
@@ -30,6 +36,7 @@ class ShutdownHandshake {
   JobResult job_result_;
   std::set<NodeId> told_;
   std::set<NodeId> informed_;
+  std::set<NodeId> stopped_;
   Timer timeout_;
 };
 

@@ -55,7 +55,8 @@ void Termination::conclude() {
   auto explanation = attribution_.explanation(*final_flags_);
   if (!explanation && !explanation_timed_out_) return;
   if (!explanation) explanation = {1, attribution_.crash()};
-  job_result_ = {explanation->status, std::move(explanation->text), reporter_};
+  job_result_ = {explanation->status, std::move(explanation->text), reporter_,
+                 recovery_.phase() == protocol::Phase::end};
 }
 
 void Termination::on_loss(ProcessId victim) {

@@ -1,0 +1,14 @@
+# A node that was cut off removed the live job's undo records
+
+**Showed.** A fenced node's write was refused. It ended its part, removed the shared journal, and so ended the healthy majority.
+
+**Cause.** A node gives up waiting for the others' votes a second after a fatal error, and took that for the end of the job.
+
+**Fix.** The result says whether it was agreed. A node removes the journal, or marks the job as finished, only after an agreed end, or when a majority has told it that they
+have stopped. Otherwise it only fences itself, and the last to leave removes the journal.
+
+**Test.** In `tests/jobs/test_checkpoint_folder.py`: `test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others`.
+
+**Cost.** `JobResult` has one more field. A node hears only from its neighbours, so a large job that is interrupted while a node is silent and not yet evicted may leave its journal behind.
+
+Reproducers: fenced-node-removes-the-journal

@@ -1,0 +1,248 @@
+#include "store/folder_lock.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <pthread.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <condition_variable>
+#include <csignal>
+#include <mutex>
+#include <random>
+#include <thread>
+
+#include "base/error.hpp"
+#include "store/lock_files.hpp"
+
+namespace tocsin::store {
+namespace {
+
+// How long a reader waits for the lock to be made, and the node's exit for it to be removed. A
+// frozen disk can still be read.
+constexpr Duration write_patience = 3s;
+constexpr Duration wait_notice_interval = 250ms;
+
+}  // namespace
+
+class FolderLock::Shared {
+ public:
+  Shared(const std::string& path, FolderUser user, NodeId self, std::size_t node_count)
+      : path_(path),
+        route_(user.checked_folder.empty() ? path : user.checked_folder),
+        user_(std::move(user)),
+        name_(lock_name(user_.job, self)),
+        node_count_(node_count) {}
+
+  // Takes the lock and holds flock. The renewals are another thread's, since one that is stuck in
+  // the disk could not let go.
+  void keep() {
+    use_private_file_table();
+    Descriptor file;
+    do {
+      try {
+        file = take();
+      } catch (const Error& error) {
+        enter(Stage::failed, error.what());
+      }
+    } while (await_retry());
+  }
+
+  void renew() {
+    use_private_file_table();
+    for (bool is_last = false; !is_last;) {
+      std::unique_lock lock(mutex_);
+      changed_.wait_for(lock, lock_renewal_interval,
+                        [this] { return is_released_ || !obsolete_.empty(); });
+      is_last = is_released_;
+      std::vector<std::string> obsolete = std::exchange(obsolete_, {});
+      const bool is_held = stage_ == Stage::held;
+      lock.unlock();
+      if (is_last && is_held) obsolete.push_back(name_);
+      const Descriptor folder = open_route();
+      for (const std::string& name : obsolete) ::unlinkat(folder.get(), name.c_str(), 0);
+      if (is_held) ::utimensat(folder.get(), name_.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+    }
+  }
+
+  void on_thread_done() {
+    const std::lock_guard lock(mutex_);
+    ++threads_done_;
+    changed_.notify_all();
+  }
+
+  // Returns whether the threads have ended.
+  bool release(std::size_t thread_count) {
+    std::unique_lock lock(mutex_);
+    is_released_ = true;
+    changed_.notify_all();
+    return changed_.wait_for(lock, write_patience, [&] { return threads_done_ == thread_count; });
+  }
+
+  void on_eviction(NodeId node) {
+    const std::lock_guard lock(mutex_);
+    obsolete_.push_back(lock_name(user_.job, node));
+    changed_.notify_all();
+  }
+
+  OpenFolder open(FolderUse use, const std::function<void()>& on_wait) {
+    for (bool may_retry = use == FolderUse::write;; may_retry = false) {
+      const auto [stage, problem, owner] = await_outcome(use, on_wait);
+      if (stage == Stage::refused) throw Error(problem);
+      OpenFolder folder{open_route(), owner};
+      if (!folder.handle && errno != ENOENT && stage != Stage::failed)
+        throw_system_error("open " + path_);
+      if (use == FolderUse::read && stage != Stage::held) return open_folder(route_, use);
+      if (stage == Stage::held && has_lock(folder, name_)) return folder;
+
+      const bool was_cleared = stage == Stage::held && is_cleared(folder);
+      if (use == FolderUse::read && was_cleared) return folder;
+      if (!may_retry || (stage == Stage::held && !was_cleared)) {
+        throw Error(stage == Stage::failed
+                        ? problem
+                        : path_ + " has been replaced, or taken from this node by another job");
+      }
+      enter(Stage::looking);
+    }
+  }
+
+ private:
+  enum class Stage { looking, making, held, failed, refused };
+
+  [[nodiscard]] Descriptor open_route() const {
+    return Descriptor(::open(route_.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  }
+
+  static bool has_lock(const OpenFolder& folder, const std::string& name) {
+    const Descriptor file(::openat(folder.handle.get(), name.c_str(),
+                                   O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    struct stat status {};
+    return ::fstat(file.get(), &status) == 0 && status.st_uid == folder.user;
+  }
+
+  // Whether this node's lock went only because somebody removed or emptied the folder.
+  [[nodiscard]] bool is_cleared(const OpenFolder& folder) const {
+    if (!folder.handle) return true;
+    const int handle = folder.handle.get();
+    return flushes_in(handle).empty() ||
+           foreign_locks(handle, std::nullopt).size() > foreign_locks(handle, user_.job).size();
+  }
+
+  // Each node makes its file and then looks for other jobs', so of two that start together at least
+  // one sees the other. That one steps back, for a random time.
+  Descriptor take() {
+    std::random_device random;
+    while (true) {
+      std::optional<std::vector<std::string>> stale = std::vector<std::string>();
+      if (const Descriptor folder = open_route()) {
+        stale = await_vacancy(folder.get(), user_.job, [this] {
+          if (!enter(Stage::looking)) throw Error("the job is over");
+        });
+      }
+      if (!stale) return refuse();
+      if (!enter(Stage::making)) return {};
+
+      const OpenFolder folder = open_folder(route_, FolderUse::write);
+      const int handle = folder.handle.get();
+      Descriptor file = make_lock(handle, name_, node_count_);
+      if (std::ranges::includes(*stale, foreign_locks(handle, user_.job))) {
+        for (const std::string& name : *stale) ::unlinkat(handle, name.c_str(), 0);
+        struct stat status {};
+        checked(::fstat(file.get(), &status), "examine its lock");
+        if (!enter(Stage::held, "", status.st_uid)) ::unlinkat(handle, name_.c_str(), 0);
+        return file;
+      }
+      file.reset();
+      ::unlinkat(handle, name_.c_str(), 0);
+      enter(Stage::looking);
+      std::this_thread::sleep_for(random() % 200 * 1ms);
+    }
+  }
+
+  Descriptor refuse() {
+    const std::string text = fmt::format(
+        "the checkpoint folder {} is held by a job that is running\n"
+        "  Give each job a folder of its own.",
+        path_);
+    if (const std::lock_guard lock(mutex_); !is_released_) user_.on_refusal(text);
+    enter(Stage::refused, text);
+    return {};
+  }
+
+  // Returns false once the lock is no longer wanted.
+  bool enter(Stage stage, const std::string& problem = "", uid_t owner = ::geteuid()) {
+    const std::lock_guard lock(mutex_);
+    stage_ = stage;
+    entered_ = Clock::now();
+    problem_ = stage == Stage::failed ? fmt::format("in {}: {}", path_, problem) : problem;
+    owner_ = owner;
+    changed_.notify_all();
+    return !is_released_;
+  }
+
+  bool await_retry() {
+    std::unique_lock lock(mutex_);
+    changed_.wait(lock, [this] { return is_released_ || stage_ == Stage::looking; });
+    return !is_released_;
+  }
+
+  std::tuple<Stage, std::string, uid_t> await_outcome(FolderUse use,
+                                                      const std::function<void()>& on_wait) {
+    std::unique_lock lock(mutex_);
+    while (stage_ == Stage::looking || stage_ == Stage::making) {
+      if (is_released_) throw Error("the job is over");
+      const bool is_stalled = Clock::now() - entered_ > write_patience;
+      const bool may_go_without = stage_ == Stage::making && use == FolderUse::read;
+      if (may_go_without && is_stalled) break;
+      const Instant seen = entered_;
+      changed_.wait_for(lock, wait_notice_interval);
+      if (entered_ == seen && !may_go_without) continue;
+      lock.unlock();
+      on_wait();
+      lock.lock();
+    }
+    return {stage_, problem_, owner_};
+  }
+
+  const std::string path_;
+  const std::string route_;
+  const FolderUser user_;
+  const std::string name_;
+  const std::size_t node_count_;
+
+  std::mutex mutex_;
+  std::condition_variable changed_;
+  Stage stage_ = Stage::looking;
+  Instant entered_ = Clock::now();
+  std::string problem_;
+  uid_t owner_ = ::geteuid();
+  std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
+  bool is_released_ = false;
+  std::size_t threads_done_ = 0;
+};
+
+FolderLock::FolderLock(const std::string& path, FolderUser user, NodeId self,
+                       std::size_t node_count)
+    : shared_(std::make_shared<Shared>(path, std::move(user), self, node_count)) {
+  for (const auto work : {&Shared::keep, &Shared::renew}) {
+    threads_.emplace_back([work, shared = shared_] {
+      sigset_t all;
+      ::sigfillset(&all);
+      ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
+      ::pthread_setname_np(::pthread_self(), "folder-lock");
+      std::invoke(work, *shared);
+      shared->on_thread_done();
+    });
+  }
+}
+
+FolderLock::~FolderLock() {
+  const bool are_done = shared_->release(threads_.size());
+  for (std::thread& thread : threads_) are_done ? thread.join() : thread.detach();
+}
+
+void FolderLock::on_eviction(NodeId node) { shared_->on_eviction(node); }
+
+FolderLock::Opener FolderLock::opener() const { return std::bind_front(&Shared::open, shared_); }
+
+}  // namespace tocsin::store

@@ -1,0 +1,128 @@
+#include "store/lock_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+#include <map>
+#include <thread>
+
+#include "base/error.hpp"
+#include "store/files.hpp"
+
+namespace tocsin::store {
+namespace {
+
+constexpr std::string_view lock_prefix = ".tocsin-lock.";
+// A job that is ending may still renew its files for a moment.
+constexpr Duration exit_patience = 3s;
+constexpr Duration lease_length = 4 * lock_renewal_interval;
+// Every node of a new job looks, so each examines only a sample of a large job's files.
+constexpr std::size_t sample_size_max = 16;
+
+std::string prefix_of(JobId job) {
+  return fmt::format("{}{:016x}.", lock_prefix, static_cast<std::uint64_t>(job));
+}
+
+std::string head_of(const Descriptor& file) {
+  std::array<char, 128> text{};
+  const ssize_t size = ::read(file.get(), text.data(), text.size());
+  return {text.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+}
+
+// Processes that get the same answer see each other's flock, whatever the file system.
+std::string identify_mount(const Descriptor& file) {
+  struct stat status {};
+  ::fstat(file.get(), &status);
+  const Descriptor boot(::open("/proc/sys/kernel/random/boot_id", O_RDONLY | O_CLOEXEC));
+  return fmt::format(" {} {}", status.st_dev, head_of(boot));
+}
+
+struct Sighting {
+  bool is_dead = false;
+  bool is_locked = false;
+  std::size_t node_count = 1;
+  std::pair<time_t, long> renewed;
+};
+
+// Opening the file, unlike stat, makes NFS ask the server.
+Sighting examine(int folder, const std::string& name) {
+  const Descriptor file(
+      ::openat(folder, name.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  struct stat status {};
+  if (::fstatat(folder, name.c_str(), &status, AT_SYMLINK_NOFOLLOW) < 0)
+    return {.is_dead = errno == ENOENT};
+  Sighting seen{.renewed = {status.st_mtim.tv_sec, status.st_mtim.tv_nsec}};
+  const std::string text = head_of(file);
+  const char* const end = text.data() + text.size();
+  const std::string_view mount(std::from_chars(text.data(), end, seen.node_count).ptr, end);
+  if (::flock(file.get(), LOCK_SH | LOCK_NB) == 0) {
+    seen.is_dead = mount == identify_mount(file);
+  } else {
+    seen.is_locked = errno == EWOULDBLOCK;
+  }
+  return seen;
+}
+
+}  // namespace
+
+std::string lock_name(JobId job, NodeId node) {
+  return prefix_of(job) + std::to_string(index_of(node));
+}
+
+std::vector<std::string> foreign_locks(int folder, std::optional<JobId> job) {
+  std::vector<std::string> names = names_in(folder);
+  std::erase_if(names, [&](const std::string& name) {
+    return !name.starts_with(lock_prefix) || (job && name.starts_with(prefix_of(*job)));
+  });
+  std::ranges::sort(names);
+  return names;
+}
+
+Descriptor make_lock(int folder, const std::string& name, std::size_t node_count) {
+  ::unlinkat(folder, name.c_str(), 0);
+  Descriptor file(checked(
+      ::openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "write there"));
+  // The text comes second, and may be missing: without it, nobody takes a free lock for a dead one.
+  if (::flock(file.get(), LOCK_EX) == 0) {
+    const std::string text = std::to_string(node_count) + identify_mount(file);
+    if (::write(file.get(), text.data(), text.size()) > 0)
+      ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
+  }
+  return file;
+}
+
+std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<JobId> job,
+                                                      const std::function<void()>& on_wait) {
+  const Instant began = Clock::now();
+  Instant deadline = began;
+  std::map<std::string, Sighting> first_seen;
+  for (Duration pause = 20ms;; pause = std::min<Duration>(2 * pause, 1s)) {
+    const Instant now = Clock::now();
+    const std::vector<std::string> names = foreign_locks(folder, job);
+    const std::size_t stride = names.size() / sample_size_max + 1;
+    bool all_are_dead = true;
+    std::size_t locked = 0;
+    std::size_t node_count = SIZE_MAX;
+    for (std::size_t index = 0; index < names.size(); index += stride) {
+      const Sighting seen = examine(folder, names[index]);
+      if (seen.is_dead) continue;
+      const auto [first, is_new] = first_seen.try_emplace(names[index], seen);
+      if (now > began + exit_patience && seen.renewed != first->second.renewed) return std::nullopt;
+      if (is_new) deadline = Clock::now() + lease_length;
+      all_are_dead = false;
+      if (seen.is_locked) locked += stride;
+      node_count = std::min(node_count, seen.node_count);
+    }
+    if (all_are_dead) return names;
+    if (now > deadline) return 2 * locked > node_count ? std::nullopt : std::optional(names);
+    on_wait();
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+}  // namespace tocsin::store

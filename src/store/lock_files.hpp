@@ -1,0 +1,42 @@
+// The files by which a job holds a checkpoint folder, and what another job may conclude from them.
+//
+// Each node keeps one, `.tocsin-lock.JOB.NODE`. It holds flock on it, and renews its modification
+// time like a lease. Neither would do alone: flock may be missing, or local to each machine, and a
+// node that froze and was evicted holds it for ever.
+//
+//   Another job's files                                         The folder is
+//   none is locked, and all were made through this very mount   vacant at once
+//   one is still being renewed                                  held
+//   none is, but most of its nodes hold flock: it is suspended  held
+//   none is, for four intervals                                 vacant
+//
+// No clocks are compared. The job that takes the folder removes the old files, and that fences
+// their nodes. These functions block, and throw Error.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "base/descriptor.hpp"
+#include "base/ids.hpp"
+#include "base/time.hpp"
+
+namespace tocsin::store {
+
+inline constexpr Duration lock_renewal_interval = 2s;
+
+[[nodiscard]] std::string lock_name(JobId job, NodeId node);
+// The names of the lock files of all jobs but `job`.
+[[nodiscard]] std::vector<std::string> foreign_locks(int folder, std::optional<JobId> job);
+
+// The result holds flock, where the file system has it.
+[[nodiscard]] Descriptor make_lock(int folder, const std::string& name, std::size_t node_count);
+
+// Waits until no job but `job` holds the folder, and returns the files that are left of those that
+// did. Returns nothing if one goes on holding it. `on_wait` is called now and then.
+[[nodiscard]] std::optional<std::vector<std::string>> await_vacancy(
+    int folder, std::optional<JobId> job, const std::function<void()>& on_wait = [] {});
+
+}  // namespace tocsin::store

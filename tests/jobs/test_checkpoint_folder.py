@@ -1,0 +1,237 @@
+"""A checkpoint folder has one job at a time, and Tocsin removes and trusts only what that job has made."""
+
+import os
+import shutil
+import signal
+import subprocess
+import sys
+
+import pytest
+import recovering
+from harness import tool
+from protecting import ORDINARY, check_files, finish, needs_images, tocsin
+from recovering import checkpoints, confirmed, wait_for_checkpoint
+
+SAVED = 85
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+STRANGER = 61002
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to act as another user")
+
+
+def on_disk(folder):
+    return [*ON_DEMAND, "--checkpoint-dir", folder]
+
+
+def save(job, folder, flags=()):
+    job.start(ORDINARY, "files", ranks=2, flags=[*on_disk(folder), *flags])
+    job.wait_for_output("^running", count=2)
+    job.launchers[0].terminate()
+    assert job.wait() == SAVED
+
+
+def next_run(new_job, job):
+    later = new_job()
+    later.folder = job.folder
+    (job.folder / "events.jsonl").unlink()
+    return later
+
+
+@needs_images
+def test_the_users_own_files_in_the_folder_stay(job):
+    names = ["version-2.1/results", "version-notes", "job", "job.0", "lock.0", "finished"]
+    job.folder.chmod(0o700)
+    (job.folder / "version-2.1").mkdir()
+    for name in names:
+        (job.folder / name).write_text("precious")
+    job.start(ORDINARY, "files", ranks=2, flags=on_disk("."))
+    job.wait_for_output("^running", count=2)
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    finish(job, 2)
+    assert all((job.folder / name).read_text() == "precious" for name in names)
+    assert not list(job.folder.glob("version-*.ranks-*"))
+
+
+def test_a_folder_with_an_undo_of_the_users_is_refused(run, tmp_path):
+    (tmp_path / "saved").mkdir(mode=0o700)
+    (tmp_path / "saved/undo").mkdir()
+    (tmp_path / "saved/undo/patch").write_text("precious")
+    job = run("true", flags=on_disk(tmp_path / "saved"))
+    assert job.status == 1 and "already holds `undo`" in job.stderr
+    assert [path.name for path in (tmp_path / "saved").rglob("*")] == ["undo", "patch"]
+
+
+@needs_images
+@pytest.mark.parametrize("flags", [["-x", "CASE=two"], ["-x", "CASE=one", "--wdir", "two"]], ids=["-x", "--wdir"])
+def test_another_case_is_neither_resumed_nor_called_finished(job, new_job, flags):
+    (job.folder / "two").mkdir()
+    (job.folder / "two/stop").touch()
+
+    def start(case):
+        return next_run(new_job, job).start(ORDINARY, "files", ranks=2, flags=[*on_disk("saved"), *case])
+
+    save(job, "saved", ["-x", "CASE=one"])
+    (job.folder / "stop").touch()
+    for _ in "stopped", "finished":
+        other = start(flags)
+        assert other.wait() == 1 and "belongs to another job" in other.stderr
+        (job.folder / "events.jsonl").touch()
+        assert start(["-x", "CASE=one"]).wait() == 0
+
+
+@needs_images
+def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
+    save(job, "saved")
+    (job.folder / "stop").touch()
+    copy = new_job()
+    shutil.copytree(job.folder, copy.folder, symlinks=True, dirs_exist_ok=True)
+    copy.start(ORDINARY, "files", ranks=2, flags=on_disk("saved"))
+    assert copy.wait() == 1 and "another working folder" in copy.stderr
+
+
+ABORTS = """
+#include <mpi.h>
+#include <stdio.h>
+#include <unistd.h>
+int main(void) {
+  MPI_Init(NULL, NULL);
+  dprintf(1, "running\\n");
+  while (access("go", F_OK) != 0) MPI_Barrier(MPI_COMM_WORLD), usleep(1000);
+  if (access("input", F_OK) != 0) MPI_Abort(MPI_COMM_WORLD, 0);
+  puts("done");
+  return MPI_Finalize();
+}"""
+
+
+@needs_images
+def test_an_abort_with_code_0_keeps_the_checkpoints(job, new_job):
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "aborts"], input=ABORTS, text=True, cwd=job.folder, check=True)
+    job.start("./aborts", flags=on_disk("saved"))
+    job.wait_for_output("^running")
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    (job.folder / "go").touch()
+    assert job.wait() == 0
+    (job.folder / "input").touch()
+    later = next_run(new_job, job).start("./aborts", flags=on_disk("saved"))
+    assert later.wait() == 0 and later.stdout == "done\n"
+
+
+@pytest.mark.parametrize("flag", ["--protect-ignore", "--checkpoint-dir", "--wdir", "--output-dir"])
+def test_an_empty_path_is_refused(run, flag):
+    job = run("true", flags=["--protect", flag, ""])
+    assert job.status == 1 and f"{flag} was given an empty value" in job.stderr
+
+
+@needs_images
+def test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others(job, new_network):
+    network = new_network(3)
+    job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, network=network, flags=ON_DEMAND)
+    job.wait_for_output("^running", count=3)
+    assert "in memory" in subprocess.run(
+        [*map(str, network.enter(0)), tool("tocsin"), "checkpoint", "--job", job.events("agent_start")[0]["job"],
+         "--timeout", "3m"], capture_output=True, text=True).stdout
+    network.isolate(2)
+    job.launchers[2].send_signal(signal.SIGINT)
+    job.wait_for_exit(job.launchers[2])
+    job.wait_until(lambda: [event for event in job.events("checkpoint") if event["state"] == "restored"], "the rollback")
+    check_files(job, 3, finish(job, 3))
+
+
+@needs_images
+def test_the_folder_stays_held_when_the_first_host_is_lost(job, new_job):
+    job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, flags=on_disk("saved"))
+    job.wait_for_output("^running", count=3)
+    job.launchers[0].terminate()
+    job.wait_for_exit(job.launchers[0])
+    second = new_job().start(ORDINARY, "files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
+    second.wait_until(lambda: "resuming" in second.stderr or not second.running(), "its answer")
+    assert "held by a job that is running" in second.stderr
+
+
+@pytest.mark.parametrize("is_suspended", [False, True], ids=["running", "suspended"])
+def test_a_second_program_that_names_the_folder_is_refused(job, run, tmp_path, is_suspended):
+    job.start(*checkpoints(folder=tmp_path / "saved", wait=2), ranks=3, nodes=3)
+    wait_for_checkpoint(job, "on_disk")
+    if is_suspended:
+        job.freeze_nodes(0, 1, 2)
+    second = run(*checkpoints(folder=tmp_path / "saved", steps=10), ranks=3, nodes=3)
+    assert second.status != 0 and "held by a job that is running" in second.stderr
+    assert not second.records("restored")
+
+
+RENEWS = """
+import os, sys, time
+while True:
+    os.utime(sys.argv[1])
+    time.sleep(0.01)"""
+
+
+def test_a_lease_holds_the_folder_where_flock_does_not_reach(job, run, tmp_path):
+    """The other job's node is on another machine, and its flock is not seen here."""
+    lock = tmp_path / "saved/.tocsin-lock.0123456789abcdef.0"
+    lock.parent.mkdir()
+    lock.write_text("1 0 another machine\n")
+    job.launch(sys.executable, "-c", RENEWS, lock)
+    assert "held by a job" in run(*checkpoints(folder=lock.parent, steps=10)).stderr
+    job.close()
+    assert run(*checkpoints(folder=lock.parent, steps=10, wait=2)).status == 0 and not lock.exists()
+
+
+@needs_images
+def test_an_evicted_node_keeps_no_later_job_out(job, new_job):
+    flags = [*on_disk("saved"), "--stall-timeout", "5s"]
+    job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, flags=flags)
+    job.wait_for_output("^running", count=3)
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    job.freeze_nodes(0)
+    job.wait_until(lambda: job.events("rollback"), "the rollback")
+    job.kill_nodes(1, 2)
+    later = new_job().start(ORDINARY, "files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
+    later.wait_for_output("resuming from checkpoint")
+
+
+def test_a_node_whose_lock_was_taken_touches_no_checkpoint(job, run, tmp_path):
+    """Its folder is removed while it is paused, and used by another job."""
+    folder = tmp_path / "saved"
+    job.start(*checkpoints(folder=folder, wait=2))
+    wait_for_checkpoint(job, "on_disk")
+    job.freeze_nodes(0)
+    folder.rename(tmp_path / "aside")
+    assert run(*checkpoints(folder=folder, steps=10, wait=2)).status == 0
+    before = sorted(folder.rglob("*"))
+    flushes = len(confirmed(job, "on_disk"))
+    job.thaw_nodes(0)
+    job.wait_until(lambda: job.records("undrained") or len(confirmed(job, "on_disk")) > flushes + 2, "a flush")
+    assert sorted(folder.rglob("*")) == before
+
+
+def test_a_folder_that_was_removed_is_made_again(job, tmp_path):
+    job.start(*checkpoints(folder=tmp_path / "saved", wait=2), ranks=3, nodes=3)
+    wait_for_checkpoint(job, "on_disk")
+    (tmp_path / "saved").rename(tmp_path / "aside")
+    for _ in range(3):
+        wait_for_checkpoint(job, "on_disk")
+    recovering.finish(job, 3)
+    assert job.status == 0 and list(tmp_path.glob("saved/version-*/committed"))
+
+
+@needs_root
+@pytest.mark.parametrize("pattern", ["version-*", "version-*/part-*"])
+def test_another_users_checkpoint_is_not_restored(run, tmp_path, pattern):
+    run(*checkpoints(folder=tmp_path / "saved", steps=10, wait=2))
+    for path in (tmp_path / "saved").glob(pattern):
+        os.chown(path, STRANGER, STRANGER)
+    job = run(*checkpoints(folder=tmp_path / "saved", steps=0))
+    assert job.status != 0 and not job.records("restored")
+
+
+@needs_images
+def test_a_job_keeps_to_the_folder_that_it_has_checked(job, new_job):
+    """The folder is swapped while the first host waits for the second."""
+    job.plan(ORDINARY, "files", ranks=2, nodes=2, flags=on_disk(job.folder / "saved"))
+    job.start_node(0)
+    job.wait_until(lambda: (job.folder / "events.jsonl").exists(), "the check of the folder")
+    (job.folder / "saved").rename(job.folder / "checked")
+    (job.folder / "saved").mkdir(mode=0o700)
+    job.start_node(1, flags=["--checkpoint-dir", "other"])
+    job.wait_until(lambda: list(job.folder.glob("*/*run.*"))[1:], "the job to form")
+    assert not list(job.folder.glob("saved/*run.*"))
