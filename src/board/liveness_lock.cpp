@@ -2,10 +2,10 @@
 
 #include <unistd.h>
 
-#include <csignal>
 #include <future>
-#include <thread>
+#include <memory>
 
+#include "base/detached_thread.hpp"
 #include "base/error.hpp"
 #include "base/thread_id.hpp"
 
@@ -23,16 +23,13 @@ void LivenessLock::reset() {
 void LivenessLock::hold_until_exit() {
   if (thread_id() == getpid()) return hold_in_this_thread();
   // The lock belongs to a thread, and this one may end long before the process does.
-  std::promise<void> locked;
-  std::future<void> done = locked.get_future();
-  std::thread([this, locked = std::move(locked)]() mutable {
-    sigset_t all;
-    sigfillset(&all);
-    pthread_sigmask(SIG_BLOCK, &all, nullptr);
+  const auto locked = std::make_shared<std::promise<void>>();
+  const std::future<void> done = locked->get_future();
+  start_detached_thread([this, locked] {
     hold_in_this_thread();
-    locked.set_value();
+    locked->set_value();
     while (true) pause();
-  }).detach();
+  });
   done.wait();
 }
 

@@ -1,9 +1,14 @@
 """Every rank is parked before any is saved, a dying one is never saved, and a healthy one cannot tell."""
 
 import os
+import signal
+import time
+from concurrent.futures import ThreadPoolExecutor
 
-from harness import program
-from protecting import finish, kill_rank, needs_images, tocsin
+import pytest
+from harness import processes, program
+from protecting import (PROTECT, await_fresh_checkpoint, await_rollback, finish, generation, kill_rank, needs_images,
+                        pid_of, tocsin)
 
 pytestmark = needs_images
 
@@ -37,3 +42,70 @@ def test_links_that_wait_for_computing_ranks_do_not_prevent_a_checkpoint(job):
     job.wait_for_output("^ready", count=32)
     checkpoint(job)
     finish(job, 64)
+
+
+def is_parked(pid):
+    """The handler blocks every signal that can be blocked."""
+    return "SigBlk:\tfffffffffffbfeff" in processes.read(pid, "status")
+
+
+@pytest.mark.parametrize("number", [signal.SIGUSR1, signal.SIGSEGV])
+def test_a_signal_that_kills_a_parked_rank_does_not_kill_it_again(job, new_job, number):
+    flags = [*ON_DEMAND, "--checkpoint-dir", job.folder / "saved"]
+    job.start(PARKING, "slow_to_park", ranks=2, flags=flags)
+    job.wait_for_output("^ready")
+    pid = pid_of(job, 0)
+    with ThreadPoolExecutor() as pool:
+        # After a stop no rank runs again, so the version is confirmed with the signal still waiting.
+        pool.submit(tocsin, job, "checkpoint", "--stop")
+        job.wait_until(lambda: is_parked(pid), "rank 0 to park")
+        os.kill(pid, number)
+        (job.folder / "parked").touch()
+    assert job.wait() == 85
+
+    resumed = new_job()
+    resumed.folder = job.folder
+    (job.folder / "events.jsonl").unlink()
+    resumed.start(PARKING, "slow_to_park", ranks=2, flags=flags)
+    resumed.wait_for_output("resuming from checkpoint")
+    finish(resumed, 2)
+    assert generation(resumed) == 0
+
+
+@pytest.mark.parametrize("flags", [0, 0x4000_0000], ids=["blocking", "nodefer"])
+def test_a_rank_is_not_saved_in_its_crash_handler(job, flags):
+    job.start("prlimit", "--core=0", PARKING, "crash_handler", flags, ranks=2, flags=PROTECT)
+    job.wait_for_output("^ready", count=2)
+    await_fresh_checkpoint(job)
+    os.kill(pid_of(job, 0), signal.SIGABRT)
+    job.wait_for_output("^reporting")
+    time.sleep(1)  # Several checkpoints fall due.
+    await_rollback(job, (job.folder / "reported").touch)
+    await_fresh_checkpoint(job)
+    finish(job, 2)
+    assert generation(job) == 1
+
+
+def test_a_rank_that_has_handled_a_fatal_signal_is_saved(job):
+    job.start(PARKING, "handled_signal", flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    finish(job, 1)
+
+
+def test_a_checkpoint_takes_nothing_of_a_coroutines_stack(job):
+    job.start(PARKING, "small_stack", flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    (job.folder / "sleep").touch()
+    for _ in range(3):
+        checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 1)
+
+
+def test_thread_local_storage_leaves_the_librarys_threads_their_stacks(job):
+    job.start("prlimit", "--stack=2097152", program("thread_storage"), flags=ON_DEMAND)
+    checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 1)

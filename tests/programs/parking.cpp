@@ -1,8 +1,9 @@
 // Ordinary programs that are hard to park, or to save at one moment.
 #include <sys/mman.h>
+#include <ucontext.h>
 
-#include <atomic>
-#include <thread>
+#include <algorithm>
+#include <array>
 
 #include "scenario.hpp"
 
@@ -69,9 +70,78 @@ void late_half() {
   for (int peer = 0; peer < world_size; ++peer) CHECK_EQ(numbers[peer], peer);
 }
 
+// Like gfortran's handler, it reports the signal for a while, and then dies of it.
+void crash_handler() {
+  struct sigaction action {};
+  action.sa_flags = static_cast<int>(numbers.at(0));
+  action.sa_handler = [](int number) {
+    say("reporting");
+    await_file("reported");
+    std::signal(number, SIG_DFL);
+    std::raise(number);
+  };
+  sigaction(SIGABRT, &action, nullptr);
+  say("ready");
+  idle();
+}
+
+// Rank 1 keeps the checkpoint open, with rank 0 parked, until the file `parked` exists.
+void slow_to_park() {
+  const auto wait = [](void*, void*, int*, MPI_Datatype*) {
+    say("ready");
+    await_file("parked");
+  };
+  MPI_Op op = MPI_OP_NULL;
+  MPI_Op_create(wait, 1, &op);
+  int values[2] = {};
+  if (world_rank == 1) MPI_Reduce_local(&values[0], &values[1], 1, MPI_INT, op);
+  idle();
+}
+
+// A handler that returns is no crash, though its frame stays behind in the program's stack.
+[[gnu::noinline]] void wait_over_old_frames() {
+  std::array<char, 64 << 10> unfilled;
+  asm volatile("" : : "r"(unfilled.data()) : "memory");
+  say("ready");
+  idle();
+}
+
+void handled_signal() {
+  std::signal(SIGINT, [](int) {});
+  std::raise(SIGINT);
+  wait_over_old_frames();
+}
+
+// The coroutine computes, and then sleeps, with a kilobyte of stack to spare.
+void small_stack() {
+  static struct {
+    std::array<char, 32 << 10> data;
+    std::array<char, 1 << 10> stack;
+  } task;
+  ucontext_t outer;
+  ucontext_t inner;
+  getcontext(&inner);
+  inner.uc_stack = {.ss_sp = task.stack.data(), .ss_size = task.stack.size()};
+  inner.uc_link = &outer;
+  const auto work = [] {
+    while (!exists("sleep")) continue;
+    idle();
+  };
+  makecontext(&inner, work, 0);
+  // The dynamic linker needs more stack than that, to bind these calls.
+  exists("sleep");
+  usleep(1);
+  task.data.fill('d');
+  say("ready");
+  swapcontext(&outer, &inner);
+  CHECK_EQ(std::ranges::count(task.data, 'd'), task.data.size());
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv, {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle),
+                       SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
+                       SCENARIO(handled_signal), SCENARIO(small_stack)});
 }

@@ -3,8 +3,8 @@
 #include <unistd.h>
 
 #include <cstdio>
-#include <thread>
 
+#include "base/detached_thread.hpp"
 #include "base/error.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
@@ -21,14 +21,14 @@ int exit_status(int code) { return code != 0 && (code & 0xff) == 0 ? 1 : code & 
 // deadlocks if MPI_Abort was called from within an I/O statement, so another thread does it.
 void finish_output(board::AgentClient& agent_client) {
   if (!has_fortran_units()) return agent_client.send(board::Finalizing{});
-  std::thread([&agent_client] {
+  start_detached_thread([&agent_client] {
     flush_fortran_units();
     try {
       agent_client.send(board::Finalizing{});
     } catch (const Error&) {
       // The agent is gone, and the calling thread is about to exit.
     }
-  }).detach();
+  });
 }
 
 [[noreturn]] void send_abort_and_exit(const board::Abort& request) {

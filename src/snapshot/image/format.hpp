@@ -58,6 +58,7 @@ struct Region {
     wipe_on_fork = 1 << 6,
     no_dump = 1 << 7,
     may_write = 1 << 8,  // For a shared mapping: its file was opened for writing.
+    guard = 1 << 9,      // A part of a mapping, under MADV_GUARD_INSTALL.
   };
 
   Range range;

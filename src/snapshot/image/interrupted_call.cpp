@@ -28,16 +28,21 @@ bool has_failed(Interruption interruption) {
 
 }  // namespace
 
-InterruptedCall::InterruptedCall(const siginfo_t& info, ucontext_t& context)
+InterruptedCall::InterruptedCall(const siginfo_t& info, ucontext_t& context,
+                                 std::uint64_t program_stack)
     : interruption_(std::bit_cast<Interruption>(info.si_errno)),
       context_(context),
+      program_stack_(program_stack),
       call_(call_in(context, interruption_)) {
   if (has_failed(interruption_)) timeout_ = CallTimeout(call_);
 }
 
+bool InterruptedCall::is_abandoned() const {
+  return is_in_unblocked_call(context_, has_failed(interruption_));
+}
+
 void InterruptedCall::finish() {
   greg_t* registers = context_.uc_mcontext.gregs;
-  abandon_unblocked_call(context_, has_failed(interruption_));
   if (registers[REG_RIP] == reinterpret_cast<greg_t>(tocsin_unblocked_call_return)) return;
 
   if (has_failed(interruption_)) {
@@ -63,7 +68,8 @@ long InterruptedCall::wait() {
     if (!unblocks_itself && claim_pending_signal(blocked).has_handler()) return -EINTR;
     const bool can_resume = interruption_.kind == Kind::resumable && !timeout_.spans_a_restore();
     const SystemCall call = can_resume ? SystemCall{SYS_restart_syscall} : timeout_.shorten(call_);
-    if (const auto result = call_unblocked(call, unblocks_itself ? all_signals : blocked)) {
+    if (const auto result =
+            call_unblocked(call, unblocks_itself ? all_signals : blocked, program_stack_)) {
       return *result;
     }
   }
@@ -75,8 +81,8 @@ long InterruptedCall::write_rest() {
       std::tie(call_.arguments[0], call_.arguments[1], call_.arguments[2]);
   long done = context_.uc_mcontext.gregs[REG_RAX];
   while (done > 0 && static_cast<std::uint64_t>(done) < size) {
-    const auto result =
-        call_unblocked({SYS_write, {file, bytes + done, size - done}}, blocked_in(context_));
+    const auto result = call_unblocked({SYS_write, {file, bytes + done, size - done}},
+                                       blocked_in(context_), program_stack_);
     if (result && *result <= 0) break;
     done += result.value_or(0);
   }

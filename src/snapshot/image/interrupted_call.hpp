@@ -39,10 +39,13 @@ struct Interruption {
 // Construct it on entering the handler of the park signal, and call finish() last.
 class InterruptedCall {
  public:
-  InterruptedCall(const siginfo_t& info, ucontext_t& context);
+  // `program_stack` is the interrupted code's stack pointer, if the handler runs on another stack.
+  InterruptedCall(const siginfo_t& info, ucontext_t& context, std::uint64_t program_stack);
 
-  // Other parks may come and go meanwhile. It does not return if this handler has interrupted an
-  // earlier one's finish(), which then goes on instead, so that handlers never pile up.
+  // Whether this handler has interrupted an earlier one's finish(), or another call_unblocked().
+  // That should then go on instead, so that handlers never pile up.
+  [[nodiscard]] bool is_abandoned() const;
+  // Other parks may come and go meanwhile.
   void finish();
 
  private:
@@ -52,6 +55,7 @@ class InterruptedCall {
 
   Interruption interruption_;
   ucontext_t& context_;
+  std::uint64_t program_stack_;
   SystemCall call_;
   CallTimeout timeout_;
 };

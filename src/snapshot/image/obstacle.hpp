@@ -11,7 +11,8 @@ namespace tocsin::image {
 
 // Why the process cannot be saved now.
 struct Obstacle {
-  bool may_pass = false;  // A child process may exit, for example. A socket is there to stay.
+  bool may_pass = false;     // A child process may exit, for example. A socket is there to stay.
+  bool never_lasts = false;  // It is waited for, even if the program goes on calling MPI.
   // Follows the words "rank N ", and names the thing and the cure. The next obstacle overwrites it.
   std::string_view text;
 };

@@ -8,9 +8,11 @@
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/park_stack.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/start.hpp"
+#include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -66,10 +68,11 @@ bool has_amx_state(const ucontext_t& interrupted) {
   return (sets >> amx_register_set & 1) != 0;
 }
 
-void stay_parked(const ucontext_t& interrupted) {
+void stay_parked(const ucontext_t& interrupted, const FatalHandler& fatal_handler) {
   Thread self;
   self.save();
   self.uses_amx = has_amx_state(interrupted);
+  if (fatal_handler.is_running(blocked_in(interrupted))) self.fatal_signal = fatal_handler.signal;
   volatile bool has_joined = false;
   ::getcontext(&self.context);
   if (!has_joined) {
@@ -105,10 +108,20 @@ void on_park_signal(int signal, siginfo_t* info, void* context) {
     return;
   }
   auto& interrupted = *static_cast<ucontext_t*>(context);
-  if (start.vdso.contains(interrupted.uc_mcontext.gregs[REG_RIP])) return decline();
-  InterruptedCall call(*info, interrupted);
-  stay_parked(interrupted);
+  auto& stack = *static_cast<ParkStack*>(info->si_value.sival_ptr);
+  stack.enter(interrupted);
+  if (start.vdso.contains(interrupted.uc_mcontext.gregs[REG_RIP])) {
+    stack.leave();
+    return decline();
+  }
+  InterruptedCall call(*info, interrupted, stack.notes().stack_pointer);
+  stay_parked(interrupted, stack.notes().fatal_handler);
+  if (call.is_abandoned()) {
+    stack.leave();
+    abandon_unblocked_call(interrupted);
+  }
   call.finish();
+  stack.leave();
 }
 
 bool is_parked(pid_t id) {
@@ -125,7 +138,10 @@ MaybeObstacle signal_once(pid_t id) {
   if (index == thread_count_max) return lasting("has more than {} threads; use fewer", index);
   signalled_count = std::max(signalled_count, index + 1);
   signalled[index] = id;
-  const long result = send_park_signal(id);
+  ParkStack* stack = ParkStack::take(id);
+  if (stack == nullptr) return cannot("map memory for parking a thread");
+  const long result = send_park_signal(id, stack);
+  if (result != 0) stack->put_back();
   if (result == 0 || result == -ESRCH) return std::nullopt;
   return passing("cannot signal its threads (errno {}); raise `ulimit -i`", -result);
 }
@@ -138,6 +154,17 @@ Obstacle stuck_thread_obstacle(pid_t id) {
     return lasting("has ended its main thread; have that thread wait for the others");
   }
   return passing("has a thread ({}) that does not stop for a signal; see what it waits for", id);
+}
+
+MaybeObstacle check_for_fatal_handlers() {
+  for (const Thread* thread = head; thread != nullptr; thread = thread->next) {
+    if (thread->fatal_signal == 0) continue;
+    Obstacle obstacle = passing("is in its handler of signal {}, and may be about to die of it",
+                                thread->fatal_signal);
+    obstacle.never_lasts = true;
+    return obstacle;
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -170,7 +197,8 @@ MaybeObstacle park_threads() {
     if (ids.failed()) return cannot("list /proc/self/task");
     // A listing can miss threads when one exits, so the kernel's own count must agree.
     if (running == 0 && read_field("/proc/self/status", "Threads:") == parked_before + 1) {
-      return std::nullopt;
+      ParkStack::reclaim(head);
+      return check_for_fatal_handlers();
     }
     if (running_clock::now() > deadline) return stuck_thread_obstacle(running);
     awaited_count = count;

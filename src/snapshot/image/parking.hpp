@@ -1,5 +1,5 @@
 // Stops the process's threads in a signal handler, where the kernel has put all their registers on
-// their own stacks. An image then holds them as it does any memory.
+// a stack (park_stack.hpp). An image then holds them as it does any memory.
 #pragma once
 
 #include "snapshot/image/obstacle.hpp"

@@ -5,8 +5,10 @@
 #include <algorithm>
 #include <atomic>
 
+#include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/running_clock.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -14,12 +16,22 @@ namespace {
 struct Held {
   std::atomic<bool> is_used = false;
   pid_t target = whole_process;
+  bool is_from_outside = false;
+  unsigned restore_count = 0;
   siginfo_t info{};
 };
 
 // Any more stay in the kernel, and a restored process does not get them.
 std::array<Held, 1024> table;
 std::size_t held_count = 0;
+
+bool is_from_outside(const siginfo_t& info) {
+  constexpr SignalSet of_timers = set_of(SIGALRM) | set_of(SIGVTALRM) | set_of(SIGPROF);
+  if (info.si_code == SI_KERNEL) return (of_timers & set_of(info.si_signo)) == 0;
+  const bool names_sender =
+      info.si_code == SI_USER || info.si_code == SI_TKILL || info.si_code == SI_QUEUE;
+  return names_sender && info.si_pid != real_pid() && info.si_pid != ::getpid();
+}
 
 }  // namespace
 
@@ -42,6 +54,8 @@ void hold_signals(pid_t target, SignalSet signals) {
     const bool names_sender = held.info.si_code == SI_USER || held.info.si_code == SI_TKILL;
     if (names_sender && held.info.si_pid == real_pid()) held.info.si_pid = ::getpid();
     held.target = target;
+    held.is_from_outside = is_from_outside(held.info);
+    held.restore_count = running_clock::restore_count;
     held.is_used = true;
     ++held_count;
     // A fast timer would keep its signal coming.
@@ -54,13 +68,14 @@ void requeue_signals(pid_t saved_id) {
   const pid_t pid = real_pid();
   const long id = system_call(SYS_gettid);
   for (Held& held : std::span(table).first(held_count)) {
-    if (!held.is_used) continue;
-    if (held.target == saved_id) {
-      system_call(SYS_rt_tgsigqueueinfo, pid, id, held.info.si_signo, &held.info);
-    } else if (held.target == whole_process && id == pid) {
-      system_call(SYS_rt_sigqueueinfo, pid, held.info.si_signo, &held.info);
-    } else {
+    if (!held.is_used || (held.target == whole_process ? id != pid : held.target != saved_id)) {
       continue;
+    }
+    const bool is_restored = held.restore_count != running_clock::restore_count;
+    if (!is_restored || !held.is_from_outside || disarm(held.info)) {
+      held.target == whole_process
+          ? system_call(SYS_rt_sigqueueinfo, pid, held.info.si_signo, &held.info)
+          : system_call(SYS_rt_tgsigqueueinfo, pid, id, held.info.si_signo, &held.info);
     }
     held.is_used = false;
   }

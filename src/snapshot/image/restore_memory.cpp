@@ -9,6 +9,7 @@ namespace tocsin::image {
 namespace {
 
 constexpr std::uint64_t populate_write = 23;  // MADV_POPULATE_WRITE, which Linux 5.14 added.
+constexpr int guard_install = 102;            // MADV_GUARD_INSTALL, which Linux 6.13 added.
 constexpr std::uint64_t huge_page_size = 2 << 20;
 constexpr std::uint64_t read_size_max = 1 << 30;  // A read returns less than 2 GiB.
 
@@ -30,6 +31,7 @@ class MemorySteps {
   // The runs' bytes are at `offset` in the image's file.
   void add_region(const Region& region, std::span<const Range> runs, std::uint64_t offset) {
     const Range range = region.range;
+    if ((region.flags & Region::guard) != 0) return add_guard(region);
     const std::uint64_t protection = runs.empty() ? region.protection : PROT_READ | PROT_WRITE;
     map(region, protection);
     // Most of a restore's time goes to faulting in fresh pages, and huge ones take far less.
@@ -46,6 +48,14 @@ class MemorySteps {
   }
 
  private:
+  // Under an older kernel, pages with no access do the same.
+  void add_guard(const Region& region) {
+    const bool has_guards = ::madvise(nullptr, 0, guard_install) == 0;
+    map(region, has_guards ? region.protection : PROT_NONE);
+    advise_as_saved(region);
+    if (has_guards) advise(region.range, guard_install);
+  }
+
   void map(const Region& region, std::uint64_t protection) {
     std::uint64_t flags = MAP_FIXED;
     flags |= (region.flags & Region::shared) != 0 ? MAP_SHARED : MAP_PRIVATE;

@@ -10,6 +10,7 @@
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -18,6 +19,9 @@ namespace {
 constexpr std::uint64_t page_present = 1ULL << 63;
 constexpr std::uint64_t page_swapped = 1ULL << 62;
 constexpr std::uint64_t page_of_file = 1ULL << 61;
+constexpr std::uint64_t page_of_guard = 1ULL << 58;
+
+constexpr int populate_read = 22;  // MADV_POPULATE_READ.
 
 enum class Pages : std::uint8_t { none, written, all };
 
@@ -37,6 +41,13 @@ bool is_anonymous_shared(std::string_view name) {
   return name == "/dev/zero (deleted)" || name.starts_with("[anon_shmem:");
 }
 
+// Pagemap shows a guard page as swapped, and Linux 6.13 shows no more. Reading it tells.
+bool is_guard(std::uint64_t page, std::uint64_t entry) {
+  if ((entry & page_swapped) == 0) return false;
+  return (entry & page_of_guard) != 0 ||
+         system_call(SYS_madvise, page, page_size, populate_read) == -EFAULT;
+}
+
 class MemoryLister {
  public:
   MemoryLister(Draft& draft, const Exclusions& exclusions)
@@ -53,6 +64,7 @@ class MemoryLister {
         has_written_pages_ |= take_number(rest) > 0;
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
+        is_marked_guarded_ = rest.find(" gu") != std::string_view::npos;
         if (auto obstacle = add_mapping()) return obstacle;
       }
     }
@@ -158,36 +170,51 @@ class MemoryLister {
                       protection != PROT_NONE ? Pages::all : Pages::written);
   }
 
+  // Guard pages split it, and are regions of their own.
   MaybeObstacle add_region(Region region, Pages pages) {
-    const std::size_t first_run = draft_.runs.size();
-    if (pages == Pages::all) draft_.add(draft_.runs, region.range);
-    if (pages == Pages::written && has_written_pages_ && !add_written_pages(region.range)) {
-      return cannot("read /proc/self/pagemap");
+    const bool needs_pagemap = is_marked_guarded_ || pages == Pages::all ||
+                               (pages == Pages::written && has_written_pages_);
+    if (!needs_pagemap) {
+      draft_.add(draft_.regions, region);
+      return std::nullopt;
     }
-    region.run_count = draft_.runs.size() - first_run;
+    const Range whole = region.range;
+    region.range.end = whole.start;
+    for (std::uint64_t page = whole.start; page < whole.end;) {
+      const std::size_t count = std::min(entries_.size(), (whole.end - page) / page_size);
+      const ssize_t size =
+          ::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
+      if (size <= 0) return cannot("read /proc/self/pagemap");
+      for (const std::uint64_t entry : std::span(entries_).first(size / 8)) {
+        const bool is_written =
+            (entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0;
+        add_page(region, is_guard(page, entry),
+                 pages == Pages::all || (pages == Pages::written && is_written));
+        page += page_size;
+      }
+    }
     draft_.add(draft_.regions, region);
     return std::nullopt;
   }
 
-  bool add_written_pages(Range range) {
-    Range run{range.start, range.start};
-    for (std::uint64_t page = range.start; page < range.end;) {
-      const std::size_t count = std::min(entries_.size(), (range.end - page) / page_size);
-      const ssize_t size =
-          ::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
-      if (size <= 0) return false;
-      for (const std::uint64_t entry : std::span(entries_).first(size / 8)) {
-        page += page_size;
-        if ((entry & (page_present | page_swapped)) != 0 && (entry & page_of_file) == 0) {
-          run.end = page;
-          continue;
-        }
-        if (run.size() > 0) draft_.add(draft_.runs, run);
-        run = {page, page};
-      }
+  // Extends `region` by a page, or adds it to the draft and begins the next with that page.
+  void add_page(Region& region, bool is_guard, bool is_saved) {
+    const Range page{region.range.end, region.range.end + page_size};
+    if (is_guard != ((region.flags & Region::guard) != 0)) {
+      if (region.range.size() > 0) draft_.add(draft_.regions, region);
+      region.flags ^= Region::guard;
+      region.file_offset += region.range.size();
+      region.range.start = page.start;
+      region.run_count = 0;
     }
-    if (run.size() > 0) draft_.add(draft_.runs, run);
-    return true;
+    region.range.end = page.end;
+    if (is_guard || !is_saved) return;
+    if (region.run_count > 0 && draft_.runs.back().end == page.start) {
+      draft_.runs.back().end = page.end;
+    } else {
+      draft_.add(draft_.runs, page);
+      ++region.run_count;
+    }
   }
 
   Draft& draft_;
@@ -195,7 +222,8 @@ class MemoryLister {
   Descriptor pagemap_{::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   MapsLine mapping_;
   bool has_written_pages_ = false;
-  std::uint64_t last_inode_ = 0;  // Of the newest mapped file in the draft.
+  bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
+  std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
   std::array<char, PATH_MAX> name_;
   std::array<std::uint64_t, 2048> entries_;
 };

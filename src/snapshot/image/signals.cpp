@@ -27,11 +27,12 @@ void handle_park_signal(void (*handler)(int, siginfo_t*, void*)) {
                            .mask = all_signals});
 }
 
-long send_park_signal(pid_t thread) {
+long send_park_signal(pid_t thread, void* stack) {
   siginfo_t info{};
   info.si_signo = park_signal;
   info.si_code = SI_QUEUE;
-  info.si_value.sival_int = park_signal_value;
+  info.si_uid = park_signal_sender;
+  info.si_value.sival_ptr = stack;
   return system_call(SYS_rt_tgsigqueueinfo, real_pid(), thread, park_signal, &info);
 }
 

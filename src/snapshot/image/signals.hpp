@@ -14,12 +14,12 @@ namespace tocsin::image {
 // The C library keeps this signal for setuid(), and lets a program neither block nor handle it.
 inline constexpr int park_signal = 33;
 
-// Tells our use of that signal from the C library's.
-inline constexpr int park_signal_value = 0x7061726b;
+// Tells our use of that signal from the C library's. The signal's value is a ParkStack, or null.
+inline constexpr uid_t park_signal_sender = 0x7061726b;
 
 [[nodiscard]] inline bool is_park_request(const siginfo_t& info) {
   return info.si_signo == park_signal && info.si_code == SI_QUEUE &&
-         info.si_value.sival_int == park_signal_value;
+         info.si_uid == park_signal_sender;
 }
 
 using SignalSet = std::uint64_t;
@@ -52,7 +52,7 @@ inline void set_action(int signal, const SignalAction& action) {
 void handle_park_signal(void (*handler)(int, siginfo_t*, void*));
 
 // Returns a negative error number on failure.
-long send_park_signal(pid_t thread);
+long send_park_signal(pid_t thread, void* stack = nullptr);
 
 // Returns the signals that the calling thread blocked before.
 inline SignalSet set_blocked(SignalSet blocked) {

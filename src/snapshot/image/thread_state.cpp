@@ -17,12 +17,6 @@ constexpr int rseq_unregister = 1;
 std::ptrdiff_t rseq_offset = 0;  // From the thread pointer.
 unsigned rseq_size = 0;          // Zero if it registers nothing.
 
-std::uint64_t own_thread_pointer() {
-  std::uint64_t pointer = 0;
-  system_call(SYS_arch_prctl, ARCH_GET_FS, &pointer);
-  return pointer;
-}
-
 // The kernel keeps the number of the thread's core there. It is negative while none does.
 std::int32_t& rseq_core(std::uint64_t thread_pointer) {
   return reinterpret_cast<std::int32_t*>(thread_pointer + rseq_offset)[1];
@@ -33,6 +27,12 @@ long call_rseq(std::uint64_t thread_pointer, int flags) {
 }
 
 }  // namespace
+
+std::uint64_t own_thread_pointer() {
+  std::uint64_t pointer = 0;
+  system_call(SYS_arch_prctl, ARCH_GET_FS, &pointer);
+  return pointer;
+}
 
 void locate_rseq() {
   const auto* offset = static_cast<const std::ptrdiff_t*>(::dlsym(RTLD_DEFAULT, "__rseq_offset"));

@@ -13,7 +13,7 @@
 
 namespace tocsin::image {
 
-// It lives on the stack of the thread that it describes, while that thread is parked or saving.
+// It lives on the stack that its thread runs on, while that thread is parked or saving.
 struct Thread {
   // What a parked thread is to do.
   enum Order : std::uint8_t { stay, hold_own_signals, go_on };
@@ -36,11 +36,14 @@ struct Thread {
   robust_list_head* robust_list = nullptr;
   bool has_rseq = false;
   bool uses_amx = false;
+  int fatal_signal = 0;  // If the thread was in the program's handler of one.
   stack_t signal_stack{};
   std::array<char, 16> name{};
   cpu_set_t cores{};
   int nice = 0;
 };
+
+[[nodiscard]] std::uint64_t own_thread_pointer();
 
 // Finds the C library's area for restartable sequences. It takes the dynamic linker's lock.
 void locate_rseq();

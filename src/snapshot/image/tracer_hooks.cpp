@@ -11,6 +11,7 @@
 
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/park_stack.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
@@ -60,6 +61,15 @@ Interruption interruption_of(pid_t thread) {
   return {Kind::returned, number};
 }
 
+void switch_stack(pid_t thread, std::uint64_t stack) {
+  user_regs_struct registers{};
+  if (stack == 0 || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return;
+  const std::uint64_t note = stack + offsetof(ParkStack::Notes, stack_pointer);
+  if (::ptrace(PTRACE_POKEDATA, thread, note, std::exchange(registers.rsp, stack)) == 0) {
+    ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  }
+}
+
 }  // namespace
 
 void on_signal_stop(pid_t thread, int signal) {
@@ -68,6 +78,7 @@ void on_signal_stop(pid_t thread, int signal) {
   if (signal == 0 || ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0) return;
   if (is_park_request(info)) {
     info.si_errno = std::bit_cast<int>(interruption);
+    switch_stack(thread, as_argument(info.si_value.sival_ptr));
   } else if (info.si_code == SI_TKILL || info.si_code == SI_USER) {
     // The C library ignores a cancellation whose sender is not getpid().
     const auto mailbox = read_mailbox(thread);

@@ -1,6 +1,6 @@
 #include "snapshot/image/unblocked_call.hpp"
 
-#include <csetjmp>
+#include <array>
 
 namespace tocsin::image {
 namespace {
@@ -9,7 +9,9 @@ struct UnblockedCall {
   SystemCall call;
   SignalSet blocked_during = 0;
   SignalSet blocked_after = all_signals;
-  std::jmp_buf abandon;
+  std::uint64_t stack_pointer = 0;
+  // For the compiler's own setjmp. A fortified C library refuses to jump between stacks.
+  std::array<void*, 5> abandon;
 };
 
 }  // namespace
@@ -36,7 +38,14 @@ tocsin_unblocked_call:
     push %rbx
     .cfi_def_cfa_offset 16
     .cfi_offset %rbx, -16
+    push %rbp
+    .cfi_def_cfa_offset 24
+    .cfi_offset %rbp, -24
+    mov %rsp, %rbp
+    .cfi_def_cfa_register %rbp
     mov %rdi, %rbx
+    cmpq $0, 72(%rbx)
+    cmovne 72(%rbx), %rsp
     set_blocked 56
 tocsin_unblocked_call_start:
     mov 0(%rbx), %rax
@@ -51,6 +60,8 @@ tocsin_unblocked_call_return:
     mov %rax, %r8
     set_blocked 64
     mov %r8, %rax
+    leave
+    .cfi_def_cfa %rsp, 16
     pop %rbx
     .cfi_def_cfa_offset 8
     ret
@@ -59,22 +70,26 @@ tocsin_unblocked_call_return:
 )");
 
 static_assert(offsetof(UnblockedCall, blocked_during) == 56 &&
-              offsetof(UnblockedCall, blocked_after) == 64);
+              offsetof(UnblockedCall, blocked_after) == 64 &&
+              offsetof(UnblockedCall, stack_pointer) == 72);
 
-std::optional<long> call_unblocked(const SystemCall& call, SignalSet blocked) {
-  UnblockedCall unblocked{.call = call, .blocked_during = blocked};
-  if (_setjmp(unblocked.abandon) != 0) return std::nullopt;
+std::optional<long> call_unblocked(const SystemCall& call, SignalSet blocked,
+                                   std::uint64_t stack_pointer) {
+  UnblockedCall unblocked{.call = call, .blocked_during = blocked, .stack_pointer = stack_pointer};
+  if (__builtin_setjmp(unblocked.abandon.data()) != 0) return std::nullopt;
   return tocsin_unblocked_call(&unblocked);
 }
 
-void abandon_unblocked_call(const ucontext_t& interrupted, bool has_failed) {
-  const greg_t* registers = interrupted.uc_mcontext.gregs;
+bool is_in_unblocked_call(const ucontext_t& interrupted, bool has_failed) {
   const auto start = reinterpret_cast<greg_t>(tocsin_unblocked_call_start);
   const auto end = reinterpret_cast<greg_t>(tocsin_unblocked_call_return);
-  const greg_t place = registers[REG_RIP];
-  if ((start <= place && place < end) || (place == end && has_failed)) {
-    _longjmp(reinterpret_cast<UnblockedCall*>(registers[REG_RBX])->abandon, 1);
-  }
+  const greg_t place = interrupted.uc_mcontext.gregs[REG_RIP];
+  return (start <= place && place < end) || (place == end && has_failed);
+}
+
+void abandon_unblocked_call(const ucontext_t& interrupted) {
+  auto* call = reinterpret_cast<UnblockedCall*>(interrupted.uc_mcontext.gregs[REG_RBX]);
+  __builtin_longjmp(call->abandon.data(), 1);
 }
 
 }  // namespace tocsin::image

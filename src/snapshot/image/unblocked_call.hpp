@@ -15,10 +15,13 @@ namespace tocsin::image {
 extern "C" const std::byte tocsin_unblocked_call_return[];
 
 // Only `blocked` is blocked during the call. Empty if a park interrupted it, or came just before.
-[[nodiscard]] std::optional<long> call_unblocked(const SystemCall& call, SignalSet blocked);
+// A handler that interrupts it runs below `stack_pointer`, unless that is zero.
+[[nodiscard]] std::optional<long> call_unblocked(const SystemCall& call, SignalSet blocked,
+                                                 std::uint64_t stack_pointer = 0);
 
-// For the end of the park signal's handler. If that has interrupted such a call, this does not
-// return. It jumps, because returning from a handler would discard the kernel's restart block.
-void abandon_unblocked_call(const ucontext_t& interrupted, bool has_failed);
+// For the park signal's handler: whether it has interrupted such a call before that was done.
+[[nodiscard]] bool is_in_unblocked_call(const ucontext_t& interrupted, bool has_failed);
+// It jumps, because returning from a handler would discard the kernel's restart block.
+[[noreturn]] void abandon_unblocked_call(const ucontext_t& interrupted);
 
 }  // namespace tocsin::image

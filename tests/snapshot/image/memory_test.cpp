@@ -93,6 +93,20 @@ TEST_F(Memory, PagesKeepTheirContentsBehindTheirProtection) {
   EXPECT_EQ(pages[page_size], 'r');
 }
 
+TEST_F(Memory, GuardPagesComeBack) {
+  constexpr int guard_install = 102;
+  for (const int sharing : {MAP_PRIVATE, MAP_SHARED}) {
+    char* pages = map(3 * page_size, sharing);
+    std::fill_n(pages, 3 * page_size, 'p');
+    if (::madvise(pages + page_size, page_size, guard_install) < 0) continue;  // An older kernel.
+    crash_and_restore();
+    EXPECT_EQ(pages[page_size - 1], 'p');
+    EXPECT_EQ(pages[2 * page_size], 'p');
+    EXPECT_EQ(::access(pages + page_size, F_OK) < 0 ? errno : 0, EFAULT);
+    ::munmap(pages, 3 * page_size);
+  }
+}
+
 TEST_F(Memory, AMappingOutlivesItsFile) {
   char* file = map_file(folder / "gone", 2 * page_size, MAP_PRIVATE);
   std::filesystem::remove(folder / "gone");

@@ -174,7 +174,9 @@ void Tracer::retry_waiting() {
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
 // such as epoll_wait, which never restart by themselves.
 void Tracer::on_signal(pid_t thread, int signal) {
-  const bool is_dropped = signal == SIGTERM && drops_sigterm_ && is_from_outside(thread);
+  const bool is_dropped = (signal == SIGTERM && drops_sigterm_ && is_from_outside(thread)) ||
+                          image::is_disarmed(thread);
+  if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   image::on_signal_stop(thread, is_dropped ? 0 : signal);
   std::optional<user_regs_struct> registers = registers_of(thread);
   attempt(thread, [&] {
@@ -213,6 +215,7 @@ void Tracer::on_gone(pid_t thread) {
   std::erase(waiting_, thread);
   processes_.erase(thread);
   companions_.on_gone(thread);
+  fatal_deliveries_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, false);
 }

@@ -7,6 +7,7 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/companions.hpp"
 #include "snapshot/files/tracing/orphans.hpp"
+#include "snapshot/image/fatal_signals.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -65,6 +66,7 @@ class Tracer {
   std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   Companions companions_;
   Orphans orphans_;
+  image::FatalDeliveries fatal_deliveries_;
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and held or behind another's call by path.
