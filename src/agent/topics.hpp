@@ -5,6 +5,7 @@
 #include <bit>
 #include <cstdint>
 
+#include "base/ids.hpp"
 #include "protocol/announcement.hpp"
 
 namespace tocsin::agent {
@@ -20,6 +21,8 @@ enum class Topic : std::uint8_t {
   bad_exit,
   blamed_death,
 
+  told_of_death,  // job/death_ledger.hpp
+  residents,      // job/death_ledger.hpp
   exclusion,      // job/host_health.hpp
   wait_line,      // waits/wait_arbiter.hpp
   loaded_code,    // code/code_registry.hpp
@@ -34,6 +37,11 @@ using BigEndian = std::array<std::byte, 8>;
 
 [[nodiscard]] inline BigEndian big_endian(std::uint64_t number) {
   return std::bit_cast<BigEndian>(htobe64(number));
+}
+
+[[nodiscard]] inline protocol::AnnouncementKey key_for(Topic topic, ProcessId subject) {
+  return {static_cast<std::uint8_t>(topic),
+          index_of(subject.node) << 48 | std::uint64_t{subject.attempt} << 32 | subject.serial};
 }
 
 [[nodiscard]] inline Topic topic_of(const protocol::Announcement& announcement) {

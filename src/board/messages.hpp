@@ -105,6 +105,13 @@ struct Agree {
 // The program has set an error handler that is not fatal. Sent once.
 struct HandlesErrors {};
 
+// The deaths that calls have reported to the program. Sent in MPI_Finalize, since only a survivor
+// counts. The agent itself sees those that an agreement reports.
+struct ToldOfDeaths {
+  std::vector<ProcessId> processes;
+  static auto fields(auto& self) { return std::tie(self.processes); }
+};
+
 // The command is the first `words_kept` words of the job's command, which name the program and its
 // wrappers, followed by `words`.
 struct SpawnArguments {
@@ -174,7 +181,7 @@ using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
                  RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
                  Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
-                 OpenCheckpointChannel, PlaceRegions>;
+                 OpenCheckpointChannel, PlaceRegions, ToldOfDeaths>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {

@@ -6,9 +6,8 @@ import time
 from dataclasses import dataclass
 from pathlib import Path
 
+from checker.records import ERAS_PER_ATTEMPT
 from harness import HANG_LIMIT, Job, processes, tool
-
-ERAS_PER_ATTEMPT = 100_000  # See client/main.cpp.
 
 
 @dataclass

@@ -11,7 +11,7 @@ import signal
 import time
 from collections import Counter, defaultdict
 
-from cluster import ERAS_PER_ATTEMPT
+from checker.records import ERAS_PER_ATTEMPT
 from harness import FENCED_STATUS, processes
 
 # Dead ranks are replaced in milliseconds, so "ranks" gets through the most faults in an hour.

@@ -72,12 +72,11 @@ def run_trial(folder, seed, bursts, mix, more_nodes=0, shape="hosts", ends_durin
     checked = violations(record)
     if found:  # The job was cut short, so its processes had no chance to end.
         checked.pop("only the harmed die", None)
+        checked.pop("no untold death", None)
         waiting = checked.pop("no hang", [])
         if found["seen from outside"][0].startswith("waited"):
             found = {"no hang": waiting + found["seen from outside"]}
-    # A rank that is killed after MPI_Finalize fails the job, and every node must exit with the same status.
-    killed_late = any(p.final_code is not None and p.pid in cluster.harmed_pids for p in record.processes)
-    if statuses != {0} and not (killed_late and len(statuses) == 1):
+    if statuses != {0}:
         found["true status"] = [f"the job succeeded, but its nodes exited with {statuses}"]
     if cluster.wrong_evictions:
         found["right evictions"] = cluster.wrong_evictions

@@ -6,7 +6,6 @@ from harness import program
 
 @pytest.mark.parametrize("scenario", [
     "before_init",
-    "before_finalize",
     "during_finalize",
     "by_a_clean_exit",
     "stalls_a_wildcard_until_acknowledged",
@@ -18,6 +17,13 @@ from harness import program
 @pytest.mark.parametrize("nodes", [1, 4])
 def test_a_death(run_scenario, scenario, nodes):
     run_scenario("deaths", scenario, nodes=nodes, deaths=1)
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_finalize_ends_after_a_death_that_nobody_is_told_of_and_the_job_fails(run, nodes):
+    job = run(program("deaths"), "before_finalize", ranks=8, nodes=nodes)
+    assert (job.status, len(job.records("passed")), len(job.events("death"))) == (137, 7, 1)
+    assert "rank 1 " in job.stderr and "No survivor was told" in job.stderr
 
 
 def test_a_death_during_every_call(run_scenario):

@@ -56,11 +56,11 @@ def test_a_death_that_the_program_handles_is_no_failure(run, when, how):
 
 
 @pytest.mark.parametrize("survivors, how, status", [
-    ("wait", "exit3", 3), ("wait", "kill", 137), ("recover", "exit3", 3), ("recover", "kill", 0)])
+    ("wait", "exit3", 3), ("wait", "kill", 137), ("recover", "exit3", 3), ("recover", "kill", 137)])
 def test_what_happens_after_finalize_counts_too(run, survivors, how, status):
     job = run(RANK_FAILURE, survivors, VICTIM, "after_finalize", how, **LAYOUT)
     assert job.status == status
-    assert job.stderr == "" if status == 0 else f"rank {VICTIM} " in the_message(job)
+    assert f"rank {VICTIM} " in the_message(job)
 
 
 def test_a_death_that_was_handled_does_not_decide_the_status_of_a_later_failure(run):

@@ -28,8 +28,10 @@ def test_a_node_may_die_while_the_others_exit(run, flags, seed):
     job = run("sh", "-c", KILL_AGENT_AT_EXIT, "wrapper", draw.randrange(8), draw.choice([0, 0.001, 0.01]),
               RANK_FAILURE, "recover", draw.randrange(16), "after_init", "kill", ranks=16, nodes=8,
               flags=flags)
-    assert job.status == 0
-    assert job.events("eviction")
+    # That node's wrapper had not finished, and no survivor can hear of it any more.
+    assert job.status == 1
+    assert job.stderr.count("mpiexec: ") == 1 and "was evicted" in job.stderr and "No survivor was told" in job.stderr
+    assert len(job.records("survivor")) >= 13 and job.events("eviction")
 
 
 @pytest.mark.parametrize("seed", SEEDS)

@@ -48,6 +48,7 @@ void outlives_its_origin() {
     die_if(true);
   }
   CHECK_EQ(receive_nothing(comm, world_rank == 1 ? 2 : 1), MPIX_ERR_REVOKED);
+  await_deaths(comm, 1);  // The revoke may have come first, and an untold death fails the job.
 }
 
 // A rank that sleeps outside MPI has not yet seen the decision that gives the group its context id.

@@ -60,12 +60,15 @@ void Attempt::on_eviction(const protocol::Eviction& eviction) {
   post_failure({.whole_node = true, .death = {first}});
   spawner_.on_eviction(eviction.node);
   attribution_.on_eviction(eviction);
-  if (placement_.rank_of(first)) termination_.on_loss(first);
+  if (const auto victim = attribution_.ledger().any_process_on(eviction.node)) {
+    termination_.on_loss(*victim);
+  }
 }
 
 void Attempt::on_decided(const protocol::Decided& decided) {
   if (Process* voter = local_processes_.find(decided.process)) {
     has_events_ |= agreement_proxy_.deliver(*voter, decided);
+    if (!context_.settings.protect) attribution_.ledger().on_told(decided.decision.dead);
     if (voter->rank() && !decided.decision.dead.empty()) crash_loops_.on_survived(*voter->rank());
   }
 }
@@ -121,6 +124,10 @@ std::map<NodeId, Instant> Attempt::awaited_hosts(Instant now) {
 
 void Attempt::on_request(Process& process, board::AgentRequest request,
                          std::vector<Descriptor> descriptors) {
+  // A restored process had joined the job before it was saved.
+  if (context_.settings.protect && !placement_.rank_of(process.id())) {
+    attribution_.ledger().on_joined(process.id());
+  }
   if (filter_ && filter_(process, request, descriptors)) return;
   protocol::Node& node = context_.node;
   const ProcessId id = process.id();
@@ -148,7 +155,9 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       },
       [&](const board::CreationEnded& ended) {
         node.on_creation_ended(id, ended.request_id, ended.group);
-        if (ended.request_id == 0) spawner_.on_initialized();
+        if (ended.request_id != 0) return;
+        spawner_.on_initialized();
+        if (ended.group) attribution_.ledger().on_joined(id);
       },
       [&](const board::AllocateContextId& wanted) {
         process.send(
@@ -159,6 +168,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       [&](const board::HandlesErrors&) {
         if (!context_.settings.protect) attribution_.on_handles_errors();
       },
+      [&](const board::ToldOfDeaths& told) { attribution_.ledger().on_told(told.processes); },
       [&](board::Spawn& spawn) { spawner_.request(id, std::move(spawn)); },
       [&](const board::Abort& abort) {
         attribution_.abort(abort);

@@ -8,7 +8,6 @@ namespace tocsin::agent {
 namespace {
 
 std::string ranks_in_words(const std::vector<protocol::Placement::Block>& blocks) {
-  if (blocks.empty()) return "a spare";
   std::vector<std::string> ranges;
   ranges.reserve(blocks.size());
   for (const auto& [node, host, first, count] : blocks) {
@@ -22,6 +21,7 @@ std::string ranks_in_words(const std::vector<protocol::Placement::Block>& blocks
 }  // namespace
 
 void FailureAttribution::on_exit_record(const ExitRecord& record) {
+  ledger_.on_exit_record(record);
   const ExitRecord::Kind kind = record.kind();
   seen_here_.set(StatusFlag::succeeded, kind == ExitRecord::Kind::succeeded);
   if (kind == ExitRecord::Kind::succeeded) return;
@@ -63,6 +63,10 @@ void FailureAttribution::stop(const Explanation& why) {
 }
 
 void FailureAttribution::on_announced(const protocol::Announcement& announcement) {
+  const Topic topic = topic_of(announcement);
+  if (topic == Topic::told_of_death || topic == Topic::residents) {
+    return ledger_.on_announced(announcement);
+  }
   // protocol::Node reports only a payload that beats the previous one, so the latest is the winner.
   if (auto report = wire::decode<FailureReport>(announcement.payload)) {
     announced_.insert_or_assign(announcement.key, std::move(*report));
@@ -71,11 +75,21 @@ void FailureAttribution::on_announced(const protocol::Announcement& announcement
 }
 
 void FailureAttribution::on_eviction(const protocol::Eviction& eviction) {
-  const std::string text = fmt::format(
-      "node {} ({}, {}) was evicted because {}, {} into the run", index_of(eviction.node),
-      context_.name_of(eviction.node), ranks_in_words(placement_.blocks_on(eviction.node)),
-      in_words(eviction.cause), in_words(Clock::now() - context_.started));
+  ledger_.on_eviction(eviction.node);
+  const auto blocks = placement_.blocks_on(eviction.node);
+  const std::string held = !blocks.empty()                         ? ranks_in_words(blocks)
+                           : ledger_.any_process_on(eviction.node) ? "with spawned processes"
+                                                                   : "a spare";
+  const std::string text =
+      fmt::format("node {} ({}, {}) was evicted because {}, {} into the run",
+                  index_of(eviction.node), context_.name_of(eviction.node), held,
+                  in_words(eviction.cause), in_words(Clock::now() - context_.started));
   evictions_.emplace(eviction.node, make_report(wall_clock_ns(), 1, text));
+}
+
+void FailureAttribution::blame_untold_death(ProcessId victim) {
+  untold_death_ = victim;
+  report_blamed_death();
 }
 
 StatusFlags FailureAttribution::status_flags() const {
@@ -120,6 +134,14 @@ std::optional<FailureAttribution::Explanation> FailureAttribution::explanation(
     return Explanation{death->status, death->text + "\n  The job stopped because " + abort->text};
   }
 
+  if (untold_death_) {
+    const FailureReport* death = death_of(*untold_death_);
+    if (death == nullptr) return std::nullopt;
+    return Explanation{
+        death->status,
+        death->text + "\n  No survivor was told of that, so the program's work may be unfinished."};
+  }
+
   const FailureReport* bad_exit = known(Topic::bad_exit);
   if (flags.crashed()) {
     const FailureReport* death = first_death();
@@ -146,8 +168,7 @@ std::string FailureAttribution::crash() const {
 
 protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subject) const {
   subject.attempt = topic == Topic::stop ? 0 : attempt_;
-  return {static_cast<std::uint8_t>(topic),
-          index_of(subject.node) << 48 | std::uint64_t{subject.attempt} << 32 | subject.serial};
+  return key_for(topic, subject);
 }
 
 FailureAttribution::FailureReport FailureAttribution::make_report(std::int64_t time_ns,
@@ -169,8 +190,9 @@ void FailureAttribution::publish(protocol::AnnouncementKey key, const FailureRep
 
 void FailureAttribution::report_blamed_death() {
   const FailureReport* abort = known(Topic::abort);
-  if (abort == nullptr || !abort->victim) return;
-  const auto end = local_ends_.find(*abort->victim);
+  const std::optional<ProcessId> victim = abort != nullptr ? abort->victim : untold_death_;
+  if (!victim) return;
+  const auto end = local_ends_.find(*victim);
   if (end != local_ends_.end()) publish(key_of(Topic::blamed_death, end->first), end->second);
 }
 
@@ -189,7 +211,7 @@ const FailureAttribution::FailureReport* FailureAttribution::death_of(ProcessId 
 const FailureAttribution::FailureReport* FailureAttribution::first_death() const {
   const FailureReport* first = known(Topic::first_death);
   for (const auto& [node, eviction] : evictions_) {
-    if (!placement_.has_ranks(node)) continue;
+    if (!ledger_.any_process_on(node)) continue;
     if (first == nullptr || eviction.time < first->time) first = &eviction;
   }
   return first;

@@ -6,6 +6,7 @@
 
 #include "agent/children/exit_record.hpp"
 #include "agent/context.hpp"
+#include "agent/job/death_ledger.hpp"
 #include "agent/topics.hpp"
 #include "board/messages.hpp"
 #include "protocol/recovery/placement.hpp"
@@ -30,7 +31,10 @@ class FailureAttribution {
 
   FailureAttribution(const AgentContext& context, const protocol::Placement& placement,
                      std::uint16_t attempt)
-      : context_(context), placement_(placement), attempt_(attempt) {}
+      : context_(context),
+        placement_(placement),
+        attempt_(attempt),
+        ledger_(context, placement, attempt) {}
 
   // Local events.
   void on_exit_record(const ExitRecord& exit_record);
@@ -46,6 +50,10 @@ class FailureAttribution {
   void on_announced(const protocol::Announcement& announcement);
   void on_eviction(const protocol::Eviction& eviction);
 
+  // The agents have agreed that this death fails the job, since nobody was told of it.
+  void blame_untold_death(ProcessId victim);
+
+  [[nodiscard]] DeathLedger& ledger() { return ledger_; }
   [[nodiscard]] StatusFlags status_flags() const;
   // True if MPI_Abort ends the attempt, and no fatal error or stop takes precedence.
   [[nodiscard]] bool has_abort_with_grace() const;
@@ -87,6 +95,8 @@ class FailureAttribution {
   std::map<ProcessId, FailureReport> local_ends_;
   std::map<NodeId, FailureReport> evictions_;
   StatusFlags seen_here_;
+  DeathLedger ledger_;
+  std::optional<ProcessId> untold_death_;
 };
 
 }  // namespace tocsin::agent

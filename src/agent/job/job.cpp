@@ -76,6 +76,10 @@ bool Job::survives_evictions() const {
 
 bool Job::take_spawn_requested() { return attempt_->spawner().take_spawn_requested(); }
 
+protocol::KnownDeaths Job::known_deaths() {
+  return attempt_->attribution().ledger().known_deaths();
+}
+
 void Job::agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
                 const Vote& vote) {
   context_.node.agree(voter, key, voters, vote);

@@ -39,6 +39,7 @@ class Job final : protocol::Recovery::Host {
  private:
   [[nodiscard]] protocol::Recovery::HostState state() override;
   [[nodiscard]] bool take_spawn_requested() override;
+  [[nodiscard]] protocol::KnownDeaths known_deaths() override;
   void agree(ProcessId voter, const AgreementKey& key, const std::vector<ProcessId>& voters,
              const Vote& vote) override;
   void enter(protocol::Phase phase) override;

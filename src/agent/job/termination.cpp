@@ -48,6 +48,7 @@ void Termination::on_end(StatusFlags flags, NodeId reporter) {
   if (final_flags_) return;
   final_flags_ = flags;
   reporter_ = reporter;
+  if (const auto victim = recovery_.untold_death()) attribution_.blame_untold_death(*victim);
   if (!explanation_timer_.running()) explanation_timer_.start(explanation_timeout);
 }
 

@@ -75,7 +75,9 @@ void Engine::close_peer(Peer& dead) {
 }
 
 void Engine::drop_messages_from(ProcessId process) {
-  if (is_dead(process)) matcher_.drop_messages_from(process);
+  if (!is_dead(process)) return;
+  matcher_.drop_messages_from(process);
+  told_of_.insert(process);
 }
 
 bool Engine::is_revoked_on_board(ContextId context_id) const {

@@ -91,6 +91,8 @@ void Engine::end_creation(std::uint64_t request_id, std::optional<ContextId> gro
 
 void Engine::finalize() {
   agent_client_->report_loaded_code();
+  if (!told_of_.empty())
+    agent_client_->send(board::ToldOfDeaths{{told_of_.begin(), told_of_.end()}});
   is_finalizing_ = true;
   agent_client_->send(board::Finalizing{});
   wait_until([this] { return finalized_; });

@@ -5,6 +5,7 @@
 #include <functional>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <unordered_map>
 
@@ -104,6 +105,10 @@ class Engine {
   // Drops a dead process's unexpected messages. Call it when the death is reported to the program:
   // until then, the messages that had arrived in full can still be received.
   void drop_messages_from(ProcessId process);
+  // A call is about to report these deaths, which therefore do not fail the job.
+  void tell_of_deaths(std::span<const ProcessId> dead) {
+    told_of_.insert(dead.begin(), dead.end());
+  }
 
   // Bracket the creation of a communicator, and report it to the agent. In between, messages for
   // unknown context ids are kept, so construct the new context before `end_creation`. A spawned
@@ -206,6 +211,7 @@ class Engine {
   bool in_background_ = false;  // Set while the ProgressThread has the lock.
 
   FailedSet failed_set_;
+  std::set<ProcessId> told_of_;
   Instant last_tick_;
   Instant first_failed_test_;  // Of the current run.
   Instant last_failed_test_;

@@ -10,6 +10,12 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
   if (peer >= 0) failure.peer = peer;
   if (tag >= 0) failure.tag = tag;
 
+  // Only a failed transfer with a named peer is about one process. Any other such error stands for
+  // all the deaths in the communicator.
+  const bool is_revoke = status.failure == messaging::FailureKind::revoked;
+  const bool is_death = status.failure == messaging::FailureKind::process_failed;
+  if (is_revoke || (is_death && !failure.peer)) comm.engine().tell_of_deaths(comm.failed());
+
   switch (status.failure) {
     case messaging::FailureKind::none:
       break;
@@ -17,10 +23,12 @@ Failure failure_of(messaging::Communicator& comm, const messaging::Status& statu
       failure.code = MPIX_ERR_PROC_FAILED;
       failure.victim = status.failed;
       comm.engine().drop_messages_from(status.failed);
+      comm.engine().tell_of_deaths({&status.failed, 1});
       break;
     case messaging::FailureKind::revoked:
       failure.code = MPIX_ERR_REVOKED;
       failure.victim = comm.cause_of_revoke();
+      if (failure.victim) comm.engine().tell_of_deaths({&*failure.victim, 1});
       break;
     case messaging::FailureKind::truncated:
       failure.code = MPI_ERR_TRUNCATE;

@@ -56,7 +56,11 @@ void Recovery::vote(const HostState& state) {
   flags.set(StatusFlag::running, !state.is_gone);
   flags.set(StatusFlag::unfrozen, !is_frozen);
   Vote vote{.flags = flags.as_flags()};
-  if (is_frozen) vote.notes = {wire::encode(frozen_)};
+  if (is_frozen) {
+    vote.notes = {wire::encode(frozen_)};
+  } else if (phase_ < Phase::kill && state.is_gone && !policy_.protect) {
+    vote.notes = as_notes(host_.known_deaths());
+  }
   has_voted_ = true;
   host_.agree(voter(self_), {.group = agents_group, .sequence = round_}, voters_, vote);
 }
@@ -83,6 +87,11 @@ void Recovery::on_decided(const Decision& decision) {
   // A lost host may have spawned a process on another host without reporting it.
   if (lost_a_host || flags.has(StatusFlag::spawned)) return;
   if (flags.has(StatusFlag::running)) return enter_agreed(Phase::finalize);
+  // Otherwise the job has failed anyway, and a host that knew so has sent no such notes.
+  if (!agreed_.cut_short() && !agreed_.crashed()) {
+    untold_death_ = find_untold_death(decision.notes);
+    agreed_.set(StatusFlag::untold_death, untold_death_.has_value());
+  }
   enter_agreed(may_recover(agreed_) ? Phase::kill : Phase::end);
 }
 
@@ -119,6 +128,7 @@ void Recovery::make_plan(const std::vector<Bytes>& notes) {
 void Recovery::begin_generation() {
   has_begun_ = true;
   agreed_ = {};
+  untold_death_.reset();
   agreed_phase_ = Phase::prepare;
   enter(Phase::prepare);
   if (!policy_.protect) enter_agreed(Phase::run);

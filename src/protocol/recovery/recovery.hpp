@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/agreement_types.hpp"
+#include "protocol/recovery/death_notes.hpp"
 #include "protocol/recovery/exclusions.hpp"
 #include "protocol/recovery/plan.hpp"
 #include "protocol/recovery/status_flags.hpp"
@@ -53,6 +54,8 @@ class Recovery {
     [[nodiscard]] virtual HostState state() = 0;
     // Whether a local process has asked for a spawn since the last call.
     [[nodiscard]] virtual bool take_spawn_requested() = 0;
+    // Asked only of a job that is not protected, once no local process exists.
+    [[nodiscard]] virtual KnownDeaths known_deaths() { return {}; }
     virtual void agree(ProcessId voter, const AgreementKey& key,
                        const std::vector<ProcessId>& voters, const Vote& vote) = 0;
     // Answer `freeze` with `on_frozen`. In a protected job, answer the phases before `run` with
@@ -86,6 +89,8 @@ class Recovery {
   [[nodiscard]] Phase phase() const { return phase_; }
   // All that the votes on this generation have said.
   [[nodiscard]] StatusFlags agreed_flags() const { return agreed_; }
+  // Set along with StatusFlag::untold_death.
+  [[nodiscard]] std::optional<ProcessId> untold_death() const { return untold_death_; }
   // The first host that no decision has found dead.
   [[nodiscard]] NodeId first_host() const { return voters_.front().node; }
   [[nodiscard]] bool has_generations_left() const;
@@ -114,6 +119,7 @@ class Recovery {
   bool has_begun_ = false;  // Whether `plan_` has been acted on.
   Phase agreed_phase_ = Phase::prepare;
   StatusFlags agreed_;
+  std::optional<ProcessId> untold_death_;
   std::uint64_t round_ = 0;
   std::vector<ProcessId> voters_;
   std::set<NodeId> evicted_;

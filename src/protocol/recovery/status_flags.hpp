@@ -19,6 +19,7 @@ enum class StatusFlag : std::uint8_t {
   exited_nonzero,  // Some process finalized, and then exited with a status other than 0.
   succeeded,       // Some process finalized, and then exited with 0.
   handles_errors,  // Some process has set an error handler that is not fatal.
+  untold_death,    // All processes have ended, and none was told of some death. Nobody votes this.
 };
 
 class StatusFlags {
@@ -40,7 +41,7 @@ class StatusFlags {
   // True if a fault struck, and the program did not handle that and finish.
   [[nodiscard]] bool crashed() const {
     const bool survived = has(StatusFlag::handles_errors) && has(StatusFlag::succeeded);
-    return has(StatusFlag::interrupted) ||
+    return has(StatusFlag::interrupted) || has(StatusFlag::untold_death) ||
            (has(StatusFlag::died) && (has(StatusFlag::aborted) || !survived));
   }
 

@@ -13,6 +13,7 @@ CHECKS = {
     "one job": failures.one_job,
     "only the harmed die": failures.only_the_harmed_die,
     "no false death": failures.no_false_death,
+    "no untold death": failures.no_untold_death,
     "no false revoke": failures.no_false_revoke,
     "revoked for good": failures.revoked_for_good,
     "no other error": failures.no_other_error,

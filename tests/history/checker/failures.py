@@ -2,7 +2,7 @@
 
 from collections import Counter
 
-from .records import ANY, CANCELLED, CHECKPOINT_CALLS, NOTES, PEER_FAILED, REVOKED, SUCCESS
+from .records import ANY, CANCELLED, CHECKPOINT_CALLS, ERAS_PER_ATTEMPT, NOTES, PEER_FAILED, REVOKED, SUCCESS
 
 
 def no_hang(record):
@@ -26,8 +26,19 @@ def one_job(record):
         eras = [member.group.era for member in process.memberships if not member.group.creation]
         if eras and eras != list(range(eras[0], eras[-1] + 1)):
             yield f"{process} left the job and came back, or repeated an era: {eras}"
-    if len(endings := {(p.era, p.final_code) for p in record.processes if p.final_code is not None}) > 1:
+    endings = {(p.era, p.final_code) for p in record.processes if p.final_code is not None}
+    if len(endings) > len({era // ERAS_PER_ATTEMPT for era, _ in endings}):
         yield f"processes finalized in different eras, or with different results: {endings}"
+
+
+def no_untold_death(record):
+    """Nobody hears of a death after the last agreement, so a restart follows that, and nothing else."""
+    for era in {p.era for p in record.processes if p.final_code is not None} if record.harmed else []:
+        members = [member.process for member in record.eras[era].members]
+        if era == max(record.eras):
+            yield from (f"the job ended, though {p} stopped at '{p.last_line}'" for p in members if not p.ended)
+        elif not any(p.killed_itself or record.harmed(p) for p in members):
+            yield f"the job went on after era {era}, which had finished with no death"
 
 
 def only_the_harmed_die(record):

@@ -30,6 +30,7 @@ ANY = GARBLED = NO_VERSION = -1
 CREATIONS = {"dup", "idup", "shrink", "split", "create", "create_group"}
 NOTES = {"revoke", "free", "dead", "confirmed", "mpi_error_uniform", "mpi_error_range"}
 CHECKPOINT_CALLS = {"restore", "checkpoint", "wait"}
+ERAS_PER_ATTEMPT = 100_000  # See client/main.cpp.
 
 
 @dataclass(slots=True, eq=False)

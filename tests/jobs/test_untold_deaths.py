@@ -1,0 +1,33 @@
+"""A death is handled only if a survivor was told of it, or a restart made up for it."""
+
+import pytest
+from harness import program
+
+UNTOLD = program("untold_deaths")
+
+
+@pytest.mark.parametrize("nodes", [1, 4])
+def test_hearing_of_one_death_does_not_excuse_another(run, nodes):
+    job = run(UNTOLD, "one_of_two_is_told", ranks=4, nodes=nodes)
+    assert job.status == 137
+    assert job.stderr.startswith("mpiexec: rank 3 ") and "No survivor was told" in job.stderr
+
+
+def test_a_restart_makes_up_for_such_a_death(run):
+    job = run(UNTOLD, "one_of_two_is_told", ranks=4, nodes=2, flags=["--max-restarts", 1])
+    assert job.status == 0 and job.events("restart")
+    assert {record["rank"] for record in job.records("passed")} == {0, 1, 2, 3}
+
+
+def test_the_loss_of_its_node_does_not_hide_it(job):
+    job.start(UNTOLD, "a_node_is_lost_after_an_untold_death", ranks=4, nodes=2)
+    job.wait_until(lambda: job.events("death"), "rank 3 to die")
+    job.kill_nodes(1)
+    assert job.wait() != 0 and "No survivor was told" in job.stderr
+
+
+def test_a_node_with_only_spawned_processes_is_no_spare(job):
+    job.start(UNTOLD, "a_worker_has_disconnected", ranks=1, nodes=2)
+    job.wait_for_output("^working node=1")
+    job.kill_nodes(1)
+    assert job.wait() == 1 and "with spawned processes" in job.stderr
