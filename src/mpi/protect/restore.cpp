@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <filesystem>
@@ -11,7 +12,6 @@
 
 #include "base/checksum.hpp"
 #include "base/error.hpp"
-#include "base/mapping.hpp"
 #include "board/channel.hpp"
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
@@ -35,9 +35,19 @@ bool is_one_of(const char* executables) {
   return false;
 }
 
+// In pieces, since `ulimit -v` may leave no room for the image beside the program's own arrays.
 bool is_intact(const board::CheckpointChannel::Received& order) {
-  const Mapping image = Mapping::read_only(order.descriptors[0].get(), order.message.number);
-  return checksum(image.bytes()) == order.message.checksum;
+  Bytes piece(256 << 10);
+  RunningChecksum sum;
+  for (std::uint64_t offset = 0; offset < order.message.number;) {
+    const ssize_t size =
+        ::pread(order.descriptors[0].get(), piece.data(),
+                std::min(piece.size(), order.message.number - offset), static_cast<off_t>(offset));
+    if (size <= 0) return false;
+    sum.add(ByteView(piece).first(size));
+    offset += size;
+  }
+  return sum.finish() == order.message.checksum;
 }
 
 std::vector<ino_t> streams_of_agent() {

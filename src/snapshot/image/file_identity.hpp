@@ -8,10 +8,11 @@
 
 namespace tocsin::image {
 
-// The fingerprint covers the headers of an ELF file that has a build ID, or all of a small file.
-// Any other file has none, nor does one that `file` cannot read.
+// The fingerprint covers the headers of an ELF file that has a build ID, or else all of the file. A
+// large file is read only once, so it has none if it has changed since. Nor has a huge one, or one
+// that `file` cannot read.
 [[nodiscard]] FileIdentity identify(int file, const struct stat& status);
 
-[[nodiscard]] bool is_same_file(const FileIdentity& saved, const FileIdentity& found);
+[[nodiscard]] bool is_same_file(const FileIdentity& saved, int file);
 
 }  // namespace tocsin::image

@@ -68,6 +68,10 @@ struct Region {
   std::uint32_t run_count = 0;
   std::uint64_t file = 0;  // An index among the mapped files.
   std::uint64_t file_offset = 0;
+
+  [[nodiscard]] bool writes_to_file() const {
+    return kind == Kind::file && (flags & shared) != 0 && (flags & may_write) != 0;
+  }
 };
 
 // See file_identity.hpp.

@@ -7,17 +7,22 @@
 
 #include "base/redirection.hpp"
 #include "snapshot/image/file_identity.hpp"
+#include "snapshot/image/open_again.hpp"
 
 namespace tocsin::image {
 namespace {
 
 Descriptor open_if_same(const std::string& path, const FileIdentity& identity) {
   Descriptor file(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  struct stat status {};
-  if (::fstat(file.get(), &status) < 0 || !is_same_file(identity, identify(file.get(), status))) {
-    return {};
-  }
-  return file;
+  return is_same_file(identity, file.get()) ? std::move(file) : Descriptor();
+}
+
+bool leads_to(const std::string& path, int access, int descriptor) {
+  const Descriptor file(::open(path.c_str(), access | O_CLOEXEC));
+  struct stat found {};
+  struct stat wanted {};
+  return ::fstat(file.get(), &found) == 0 && ::fstat(descriptor, &wanted) == 0 &&
+         found.st_dev == wanted.st_dev && found.st_ino == wanted.st_ino;
 }
 
 // The agent knows a file by the path that was asked for, and the kernel by its real one, so the
@@ -42,24 +47,22 @@ Descriptor open_unchanged(const std::string& path, const FileIdentity& identity)
 
 }  // namespace
 
-std::vector<Descriptor> open_mapped_files(const Description& image) {
+std::vector<int> open_mapped_files(const Description& image, DescriptorTable& table) {
   std::vector<bool> is_written(image.mapped_files.size());
   for (const Region& region : image.regions) {
-    constexpr std::uint32_t written = Region::shared | Region::may_write;
-    if (region.kind == Region::Kind::file && (region.flags & written) == written) {
-      is_written[region.file] = true;
-    }
+    if (region.writes_to_file()) is_written[region.file] = true;
   }
-  std::vector<Descriptor> files;
+  std::vector<int> files;
   for (const MappedFile& file : image.mapped_files) {
     const std::string path = image.text(file.path);
     // What the process wrote through a mapping is undone like any other output.
-    if (is_written[files.size()]) {
-      files.emplace_back(
-          checked(::open(path.c_str(), O_RDWR | O_CLOEXEC), fmt::format("open {} again", path)));
-    } else {
-      files.push_back(open_unchanged(path, file.identity));
-    }
+    const int access = is_written[files.size()] ? O_RDWR : O_RDONLY;
+    const Descriptor opened = access == O_RDWR
+                                  ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC),
+                                                       fmt::format("open {} again", path)))
+                                  : open_unchanged(path, file.identity);
+    const bool can_wait = !table.has_room() && leads_to(path, access, opened.get());
+    files.push_back(can_wait ? -1 : table.keep(opened.get()));
   }
   return files;
 }

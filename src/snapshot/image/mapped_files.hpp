@@ -4,11 +4,14 @@
 
 #include "base/descriptor.hpp"
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/restore_descriptors.hpp"
 
 namespace tocsin::image {
 
 // Opens each of the image's mapped files. If one has been replaced, it takes the original that the
 // agent has kept (base/redirection.hpp). Throws HostMismatch if a file is missing or has changed.
-[[nodiscard]] std::vector<Descriptor> open_mapped_files(const Description& image);
+// The table keeps the descriptors. A process can map more files than it can have open, so once
+// numbers run short, a file that its path leads to is only checked, and gets -1.
+[[nodiscard]] std::vector<int> open_mapped_files(const Description& image, DescriptorTable& table);
 
 }  // namespace tocsin::image

@@ -1,6 +1,7 @@
 // restore() of image.hpp: the new process's half. arrival.hpp has the other.
 #include <asm/prctl.h>
 #include <fmt/format.h>
+#include <sys/resource.h>
 
 #include <algorithm>
 
@@ -16,6 +17,16 @@
 
 namespace tocsin::image {
 namespace {
+
+// The saved process may have raised these, and sets its own again once it is in place.
+void raise_soft_limits() {
+  for (const int resource : {RLIMIT_AS, RLIMIT_DATA, RLIMIT_FSIZE, RLIMIT_NOFILE}) {
+    rlimit limit{};
+    ::getrlimit(resource, &limit);
+    limit.rlim_cur = limit.rlim_max;
+    ::setrlimit(resource, &limit);
+  }
+}
 
 // Maps a range that is free both in this process and in the image.
 Range map_common_gap(const Description& image, std::uint64_t size) {
@@ -49,6 +60,7 @@ void add_clearing_steps(Script& script, Range area, Vdso& vdso, std::uint64_t sh
 void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
   if (start.pid == 0) note_start();
+  raise_soft_limits();
   const Description image = Description::read(file, offset);
   if (const auto reason = mismatch(image.header.processor, start.processor)) {
     throw HostMismatch(fmt::format(
@@ -59,10 +71,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   DescriptorTable descriptors(image, file);
   Arrival arrival{};
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
-  std::vector<int> sources;  // Each mapped file, and then the image's.
-  for (const Descriptor& mapped : open_mapped_files(image)) {
-    sources.push_back(descriptors.keep(mapped.get()));
-  }
+  // Each mapped file, and then the image's.
+  std::vector<int> sources = open_mapped_files(image, descriptors);
   sources.push_back(descriptors.keep(file));
   descriptors.open_all();
   arrival.start = start;  // Only now, since opening may change what counts as inherited.
@@ -83,7 +93,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
 
   Script script(arrival.script_area);
   add_clearing_steps(script, area, vdso, arrival.script_area.end, vdso_place);
-  add_memory_steps(script, image, {sources.back(), sources, arrival.keeps_vdso});
+  add_memory_steps(script, image,
+                   {sources.back(), sources, descriptors.lowest_unused(), arrival.keeps_vdso});
   for (const int source : sources) script.call_and_ignore_result(SYS_close, {as_argument(source)});
   add_lock_steps(script, image);
   script.begin("set the thread pointer");

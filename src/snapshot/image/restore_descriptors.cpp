@@ -5,7 +5,6 @@
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 #include <sys/ioctl.h>
-#include <sys/resource.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -15,6 +14,7 @@
 #include <algorithm>
 
 #include "base/error.hpp"
+#include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/start.hpp"
@@ -56,30 +56,55 @@ bool is_heir(const Description& image, const OpenFile& file) {
 }  // namespace
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file)
-    : image_(image),
-      image_file_(image_file),
-      lowest_free_(std::max(image.open_files.empty() ? 0 : image.open_files.back().number + 1, 3)),
-      contents_offset_(image.contents_offset) {
-  // The restored process sets its own limit again.
-  rlimit limit{};
-  ::getrlimit(RLIMIT_NOFILE, &limit);
-  limit.rlim_cur = limit.rlim_max;
-  ::setrlimit(RLIMIT_NOFILE, &limit);
+    : image_(image), image_file_(image_file), contents_offset_(image.contents_offset) {}
+
+// Under a number that the image does not use.
+int DescriptorTable::duplicate_aside(int descriptor) const {
+  for (int number = STDERR_FILENO + 1;;) {
+    while (image_.find_open_file(number) != nullptr) ++number;
+    number = ::fcntl(descriptor, F_DUPFD_CLOEXEC, number);
+    if (number < 0 || image_.find_open_file(number) == nullptr) return number;
+    ::close(number);
+  }
 }
 
 int DescriptorTable::keep(int descriptor) {
-  return kept_.emplace_back(
-      checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, lowest_free_), "duplicate a descriptor"));
+  return kept_.emplace_back(checked(duplicate_aside(descriptor), "duplicate a descriptor"));
+}
+
+bool DescriptorTable::has_room() const {
+  constexpr long spare_count = 64;
+  return std::ssize(image_.open_files) + std::ssize(kept_) + spare_count < ::sysconf(_SC_OPEN_MAX);
+}
+
+int DescriptorTable::lowest_unused() const {
+  int number = 0;
+  while (image_.find_open_file(number) != nullptr || std::ranges::count(kept_, number) > 0)
+    ++number;
+  return number;
+}
+
+// Closes `descriptor`, unless it returns false because the number is taken.
+bool DescriptorTable::move_into_place(std::int64_t number, int descriptor) {
+  if (descriptor != number) {
+    const int copy = ::fcntl(descriptor, F_DUPFD_CLOEXEC, number);
+    ::close(copy == number ? descriptor : copy);
+    if (copy != number) return false;
+  }
+  held_[number] = static_cast<int>(number);
+  return true;
 }
 
 void DescriptorTable::hold(std::int64_t number, int descriptor, std::string_view action) {
-  const Descriptor opened(checked(descriptor, action));
-  held_[number] = checked(::fcntl(opened.get(), F_DUPFD_CLOEXEC, lowest_free_), action);
+  if (move_into_place(number, checked(descriptor, action))) return;
+  const Descriptor opened(descriptor);
+  held_[number] = checked(duplicate_aside(descriptor), action);
 }
 
 void DescriptorTable::open_all() {
   for (const OpenFile& file : image_.open_files) {
     if (!held_.contains(file.number)) open(file);
+    move_into_place(file.number, held_[file.number]);  // Opening it may have taken the number.
     if (file.kind != Kind::placeholder && file.kind != Kind::inherited) {
       ::fcntl(held_[file.number], F_SETFL, file.status_flags & lasting_flags);
     }
@@ -131,8 +156,8 @@ void DescriptorTable::open_named(const OpenFile& file) {
       ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
   // An undo may have taken the file from this wrapper. The next one must still share the offset.
   if (inherits && is_regular(inherited->number)) inherited->inode = inode;
-  const int descriptor = is_shared ? ::dup(inherited->number)
-                                   : ::open(path.c_str(), file.status_flags & lasting_flags);
+  const int descriptor =
+      is_shared ? ::dup(inherited->number) : open_again(path, file.status_flags & lasting_flags);
   hold(file.number, descriptor, fmt::format("open {} again", path));
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);
@@ -198,9 +223,9 @@ void DescriptorTable::open_timer(const OpenFile& file) {
 
 void DescriptorTable::install() {
   for (const OpenFile& file : image_.open_files) {
-    const int flags = (file.descriptor_flags & FD_CLOEXEC) != 0 ? O_CLOEXEC : 0;
-    require_success(system_call(SYS_dup3, held_[file.number], file.number, flags),
+    require_success(system_call(SYS_dup2, held_[file.number], file.number),
                     "renumber a descriptor");
+    system_call(SYS_fcntl, file.number, F_SETFD, file.descriptor_flags & FD_CLOEXEC);
   }
   NumberReader numbers("/proc/self/fd");
   while (const auto number = numbers.next()) {

@@ -8,14 +8,18 @@
 
 namespace tocsin::image {
 
-// Until install(), it keeps everything under numbers above the image's, and nothing that the
-// process has open is disturbed.
+// Until install(), nothing that the process has open is disturbed. A file gets its own number at
+// once if that is free, so a restore needs few more descriptors than the saved process had.
 class DescriptorTable {
  public:
   DescriptorTable(const Description& image, int image_file);
 
   // A duplicate that survives install(), and whose number the image does not use.
   [[nodiscard]] int keep(int descriptor);
+  // Whether more can be kept, with numbers to spare for the rest of the restore.
+  [[nodiscard]] bool has_room() const;
+  // The number that the next open gets, after install().
+  [[nodiscard]] int lowest_unused() const;
 
   // Throws Error if a file cannot be opened.
   void open_all();
@@ -25,6 +29,8 @@ class DescriptorTable {
   void install();
 
  private:
+  [[nodiscard]] int duplicate_aside(int descriptor) const;
+  bool move_into_place(std::int64_t number, int descriptor);
   void hold(std::int64_t number, int descriptor, std::string_view action);
   void open(const OpenFile& file);
   void open_named(const OpenFile& file);
@@ -35,7 +41,6 @@ class DescriptorTable {
 
   const Description& image_;
   int image_file_;
-  int lowest_free_;
   std::uint64_t contents_offset_;
   std::map<std::int64_t, int> held_;  // For each of the image's numbers, the present one.
   std::vector<int> kept_;

@@ -1,5 +1,6 @@
 #include "snapshot/image/restore_memory.hpp"
 
+#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
@@ -12,6 +13,8 @@ constexpr std::uint64_t populate_write = 23;  // MADV_POPULATE_WRITE, which Linu
 constexpr int guard_install = 102;            // MADV_GUARD_INSTALL, which Linux 6.13 added.
 constexpr std::uint64_t huge_page_size = 2 << 20;
 constexpr std::uint64_t read_size_max = 1 << 30;  // A read returns less than 2 GiB.
+// The kernel refuses one request for more than the host's memory, but merges many into one mapping.
+constexpr std::uint64_t request_size_max = 256 << 20;
 
 bool are_huge_pages_on_request() {
   LineReader lines("/sys/kernel/mm/transparent_hugepage/enabled");
@@ -24,9 +27,16 @@ std::uint64_t total_size(std::span<const Range> runs) {
   return size;
 }
 
+std::uint64_t request_size(const Region& region) {
+  const bool is_charged = (region.flags & (Region::shared | Region::no_reserve)) == 0 &&
+                          ((region.protection & PROT_WRITE) != 0 || region.run_count > 0);
+  return is_charged ? request_size_max : region.range.size();
+}
+
 class MemorySteps {
  public:
-  MemorySteps(Script& script, const MemorySources& sources) : script_(script), sources_(sources) {}
+  MemorySteps(Script& script, const Description& image, const MemorySources& sources)
+      : script_(script), image_(image), sources_(sources) {}
 
   // The runs' bytes are at `offset` in the image's file.
   void add_region(const Region& region, std::span<const Range> runs, std::uint64_t offset) {
@@ -61,14 +71,28 @@ class MemorySteps {
     flags |= (region.flags & Region::shared) != 0 ? MAP_SHARED : MAP_PRIVATE;
     if ((region.flags & Region::grows_down) != 0) flags |= MAP_GROWSDOWN;
     if ((region.flags & Region::no_reserve) != 0) flags |= MAP_NORESERVE;
-    Script::Arguments arguments{region.range.start, region.range.size(), protection,
-                                flags | MAP_ANONYMOUS, UINT64_MAX};
-    if (region.kind == Region::Kind::file) {
-      arguments[3] = flags;
-      arguments[4] = sources_.mapped_files[region.file];
-      arguments[5] = region.file_offset;
+    const bool is_of_file = region.kind == Region::Kind::file;
+    if (!is_of_file) flags |= MAP_ANONYMOUS;
+    const bool opens = is_of_file && sources_.mapped_files[region.file] < 0;
+    std::uint64_t file = is_of_file ? sources_.mapped_files[region.file] : -1;
+    if (opens) file = open(region);
+    for (std::uint64_t done = 0; done < region.range.size(); done += request_size(region)) {
+      const std::uint64_t start = region.range.start + done;
+      script_.call(SYS_mmap,
+                   {start, std::min(request_size(region), region.range.end - start), protection,
+                    flags, file, is_of_file ? region.file_offset + done : 0},
+                   start);
     }
-    script_.call(SYS_mmap, arguments, region.range.start);
+    if (opens) script_.call(SYS_close, {file});
+  }
+
+  std::uint64_t open(const Region& region) {
+    const std::string path = image_.text(image_.mapped_files[region.file].path);
+    const std::uint64_t text =
+        script_.keep(std::as_bytes(std::span(path.c_str(), path.size() + 1)));
+    const std::uint64_t access = region.writes_to_file() ? O_RDWR : O_RDONLY;
+    script_.call(SYS_open, {text, access}, sources_.free_number);
+    return sources_.free_number;
   }
 
   void advise(Range range, std::uint64_t advice) {
@@ -100,6 +124,7 @@ class MemorySteps {
   }
 
   Script& script_;
+  const Description& image_;
   const MemorySources& sources_;
   bool may_borrow_huge_pages_ = are_huge_pages_on_request();
 };
@@ -108,7 +133,7 @@ class MemorySteps {
 
 void add_memory_steps(Script& script, const Description& image, const MemorySources& sources) {
   script.begin("map and fill its memory");
-  MemorySteps steps(script, sources);
+  MemorySteps steps(script, image, sources);
   std::span<const Range> rest = image.runs;
   std::uint64_t offset = image.pages_offset;
   for (const Region& region : image.regions) {
@@ -123,7 +148,12 @@ void add_memory_steps(Script& script, const Description& image, const MemorySour
 
 std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t read_count = image.runs.size() + total_size(image.runs) / read_size_max;
-  return page_size + (9 * image.regions.size() + 2 * read_count) * sizeof(Script::Step);
+  std::uint64_t size = page_size + 2 * read_count * sizeof(Script::Step);
+  for (const Region& region : image.regions) {
+    size += (11 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    if (region.kind == Region::Kind::file) size += image.mapped_files[region.file].path.size + 16;
+  }
+  return size;
 }
 
 }  // namespace tocsin::image

@@ -10,8 +10,10 @@ namespace tocsin::image {
 
 struct MemorySources {
   int image_file = -1;
-  std::span<const int> mapped_files;  // A descriptor for each of the image's.
-  bool keeps_vdso = false;            // The kernel's own pages go where the saved ones were.
+  // A descriptor for each of the image's. For -1, the steps open the file, as `free_number`.
+  std::span<const int> mapped_files;
+  int free_number = -1;
+  bool keeps_vdso = false;  // The kernel's own pages go where the saved ones were.
 };
 
 // The address space must be empty by the time that these steps run.

@@ -155,6 +155,7 @@ class MemoryLister {
   }
 
   FileIdentity identify_mapped_file(const struct stat& status) {
+    if (mapping_.region.writes_to_file()) return {};  // It is never compared.
     // Closing any descriptor of a file would release the program's locks on it.
     const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
     if (open != draft_.open_inodes.end()) {

@@ -107,6 +107,23 @@ TEST_F(Memory, GuardPagesComeBack) {
   }
 }
 
+TEST_F(Memory, ALargeMappedFileIsKnownByItsContents) {
+  const std::string path = folder / "archive";
+  char* file = map_file(path, 2 << 20, MAP_PRIVATE);
+  for (const time_t time : {1'000'000, 2'000'000}) {
+    ASSERT_EQ(checkpoint(), "");
+    crash_and_restore([&] {
+      ::utimensat(AT_FDCWD, path.c_str(), std::array<timespec, 2>{{{time}, {time}}}.data(), 0);
+    });
+  }
+  EXPECT_EQ(file[1 << 20], 'f');
+
+  ASSERT_EQ(checkpoint(), "");
+  ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, 1 << 20), 1);
+  EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);
+  ::munmap(file, 2 << 20);
+}
+
 TEST_F(Memory, AMappingOutlivesItsFile) {
   char* file = map_file(folder / "gone", 2 * page_size, MAP_PRIVATE);
   std::filesystem::remove(folder / "gone");

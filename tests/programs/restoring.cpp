@@ -1,0 +1,89 @@
+// Ordinary programs that are hard to restore. Each says `ready`, and waits for the file `stop`.
+#include <sys/mman.h>
+#include <sys/resource.h>
+#include <sys/stat.h>
+#include <sys/sysinfo.h>
+
+#include "scenario.hpp"
+
+namespace {
+
+using namespace scenario;
+
+void await_rollback() {
+  std::printf("ready rank=%d\n", world_rank);
+  std::fflush(stdout);
+  while (access("stop", F_OK) != 0) usleep(10'000);
+}
+
+char* map(std::size_t size, int flags, int file = -1) {
+  void* memory = mmap(nullptr, size, PROT_READ | PROT_WRITE, flags, file, 0);
+  CHECK(memory != MAP_FAILED);
+  return static_cast<char*>(memory);
+}
+
+// Raises its soft limit on address space, and fills more memory than the old limit allowed.
+void raised_limit() {
+  rlimit limit{};
+  getrlimit(RLIMIT_AS, &limit);
+  const std::size_t size = limit.rlim_cur;
+  limit.rlim_cur = limit.rlim_max;
+  setrlimit(RLIMIT_AS, &limit);
+  char* memory = map(size, MAP_PRIVATE | MAP_ANONYMOUS);
+  for (std::size_t index = 0; index < size; index += 4096) memory[index] = 'm';
+  await_rollback();
+  CHECK_EQ(memory[size - 4096], 'm');
+}
+
+void generous_bounds() {
+  struct sysinfo host {};
+  sysinfo(&host);
+  const std::size_t size = (host.totalram + host.totalswap) * host.mem_unit / 2;
+  std::vector<char*> arrays;
+  for (int count = 0; count < 3; ++count) {
+    void* array = mmap(nullptr, size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    if (array != MAP_FAILED) *arrays.emplace_back(static_cast<char*>(array)) = 'a';
+  }
+  await_rollback();
+  for (const char* array : arrays) CHECK_EQ(*array, 'a');
+}
+
+// Maps more files than it may have open, and then uses nearly all of its descriptors.
+void many_files() {
+  const int limit = static_cast<int>(sysconf(_SC_OPEN_MAX));
+  std::vector<char*> mapped;
+  for (int index = 0; index < limit; ++index) {
+    const int file = open(("mapped." + std::to_string(index)).c_str(), O_RDWR | O_CREAT, 0600);
+    CHECK(write(file, &index, 1) == 1);
+    mapped.push_back(map(1, index % 2 == 0 ? MAP_SHARED : MAP_PRIVATE, file));
+    close(file);
+  }
+  CHECK(dup2(STDOUT_FILENO, limit - 1) >= 0);
+  std::vector<int> readers;
+  for (int ends[2] = {}; ends[1] < limit - 32; readers.push_back(ends[0])) {
+    CHECK(pipe(ends) == 0 && write(ends[1], &ends[0], sizeof(int)) > 0);
+  }
+  await_rollback();
+  for (int index = 0; index < limit; ++index) CHECK_EQ(*mapped[index], static_cast<char>(index));
+  for (const int reader : readers) {
+    int number = 0;
+    CHECK(read(reader, &number, sizeof number) > 0 && number == reader);
+  }
+}
+
+// All ranks write to one file, whose mode then forbids it.
+void read_only_output() {
+  const int file = open("result", O_CREAT | O_WRONLY, 0644);
+  MPI_Barrier(MPI_COMM_WORLD);
+  fchmod(file, 0444);
+  await_rollback();
+  CHECK(pwrite(file, "r", 1, world_rank) == 1);
+}
+
+}  // namespace
+
+int main(int argc, char** argv) {
+  return run_scenario(argc, argv,
+                      {SCENARIO(raised_limit), SCENARIO(generous_bounds), SCENARIO(many_files),
+                       SCENARIO(read_only_output)});
+}
