@@ -31,6 +31,9 @@ Two nodes may read the same time. Then each had read its old bytes before either
 Each node saves a byte once in a version, and only if the file had it at that node's first change. So records are bounded by the files' old sizes,
 plus a few small ones for each call by path.
 
+A record of a call by path is true only while its names stay as they were seen, so those are [locked](../src/snapshot/files/recording/name_locks.hpp)
+until the call returns. A frozen holder stops only the calls on its names, and only until the rollback.
+
 ## A writer that wakes
 
 The node that undoes marks the lost one as fenced, and then reads the logs. A writer appends its record, and then looks for the mark. So a change is

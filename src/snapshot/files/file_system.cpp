@@ -10,10 +10,10 @@
 #include <algorithm>
 #include <array>
 #include <climits>
+#include <cstring>
 #include <map>
 #include <memory>
-
-#include "base/error.hpp"
+#include <random>
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -22,7 +22,8 @@ constexpr std::string_view own_descriptors = "/proc/self/fd/";
 
 std::optional<Status> query(int folder, const char* path, int flags) {
   struct statx found {};
-  if (::statx(folder, path, flags, STATX_BASIC_STATS, &found) != 0) return std::nullopt;
+  const auto call = [&] { return ::statx(folder, path, flags, STATX_BASIC_STATS, &found); };
+  if (with_retries(call) != 0) return std::nullopt;
   // Unsigned, since a time that a program has set may overflow.
   const std::uint64_t modified_ns =
       static_cast<std::uint64_t>(found.stx_mtime.tv_sec) * 1'000'000'000 + found.stx_mtime.tv_nsec;
@@ -43,17 +44,56 @@ bool is_on_networked_device(const std::string& folder) {
 
 }  // namespace
 
+LookupError::LookupError(std::string_view path, int number)
+    : Error(fmt::format("cannot examine {}: {}", shown(path), std::strerror(number))),
+      number_(number) {}
+
+ShortPath::ShortPath(std::string path) : path_(std::move(path)) {
+  while (path_.size() >= PATH_MAX) {
+    const std::size_t slash = path_.rfind('/', PATH_MAX - 1);
+    if (slash == std::string::npos || slash < PATH_MAX / 2) return;
+    const std::string front = path_.substr(0, slash);
+    Descriptor next(
+        with_retries([&] { return ::open(front.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC); }));
+    if (!next && is_absence(errno)) path_.clear();  // That leads to nothing too.
+    if (!next) return;
+    folder_ = std::move(next);
+    path_ = path_through(folder_.get()) + path_.substr(slash);
+  }
+}
+
+bool is_lasting(int number) {
+  return is_absence(number) || number == EACCES || number == EPERM || number == ELOOP ||
+         number == ENAMETOOLONG || number == EINVAL || number == ESRCH;
+}
+
+int with_retries(const std::function<int()>& call) {
+  constexpr int tries_max = 8;
+  for (int tries = 1;; ++tries) {
+    const int result = call();
+    if (result >= 0 || is_lasting(errno) || tries == tries_max) return result;
+  }
+}
+
+std::optional<Status> look_up(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (!status && !is_absence(errno)) throw LookupError(path, errno);
+  return status;
+}
+
 // All that NFS promises is that a file, or a folder's entries, are up to date once it is opened.
 std::optional<Status> status_of(const std::string& path) {
   constexpr int flags = AT_STATX_FORCE_SYNC | AT_SYMLINK_NOFOLLOW;
   const std::string folder = parent_of(path);
-  if (!is_on_networked_device(folder)) return query(AT_FDCWD, path.c_str(), flags);
+  const ShortPath entry(path);
+  if (!is_on_networked_device(folder)) return query(AT_FDCWD, entry.c_str(), flags);
 
-  Descriptor(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).reset();
-  const std::optional<Status> status = query(AT_FDCWD, path.c_str(), flags);
+  Descriptor(::open(ShortPath(folder).c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).reset();
+  const std::optional<Status> status = query(AT_FDCWD, entry.c_str(), flags);
   if (!status || !status->is_regular()) return status;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  return file ? status_of(file.get()) : status;
+  const Descriptor file(::open(entry.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const std::optional<Status> opened = file ? status_of(file.get()) : std::nullopt;
+  return opened ? opened : status;
 }
 
 std::optional<Status> status_of(int file) {
@@ -61,7 +101,7 @@ std::optional<Status> status_of(int file) {
 }
 
 std::optional<Status> cached_status_of(const std::string& path) {
-  return query(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC);
+  return query(AT_FDCWD, ShortPath(path).c_str(), AT_STATX_DONT_SYNC);
 }
 
 std::optional<Status> cached_status_of(int file) {
@@ -86,6 +126,11 @@ std::string join(std::string_view folder, std::string_view name) {
   return fmt::format("{}{}{}", folder, folder.ends_with('/') ? "" : "/", name);
 }
 
+std::string temporary_beside(std::string_view path) {
+  std::random_device dice;
+  return join(parent_of(path), fmt::format(".tocsin-{:08x}{:08x}", dice(), dice()));
+}
+
 bool is_at_or_under(std::string_view path, std::string_view folder) {
   return path.starts_with(folder) &&
          (path.size() == folder.size() || folder.ends_with('/') || path[folder.size()] == '/');
@@ -104,7 +149,9 @@ std::string shown(std::string_view path) {
 
 std::optional<std::string> read_link(const std::string& path) {
   std::array<char, PATH_MAX> target;
-  const ssize_t size = ::readlink(path.c_str(), target.data(), target.size());
+  const ShortPath link(path);
+  const int size = with_retries(
+      [&] { return static_cast<int>(::readlink(link.c_str(), target.data(), target.size())); });
   if (size < 0) return std::nullopt;
   return std::string(target.data(), size);
 }
@@ -123,7 +170,7 @@ std::vector<std::string> list_folder(const std::string& folder) {
 }
 
 Descriptor open_file(const std::string& path, int flags) {
-  Descriptor file(::open(path.c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  Descriptor file(::open(ShortPath(path).c_str(), flags | O_CLOEXEC, S_IRUSR | S_IWUSR));
   if (!file) throw_system_error("open " + shown(path));
   return file;
 }
@@ -160,7 +207,7 @@ void sync_file(int file, std::string_view path) {
 void sync_path(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
   if (!status || !(status->is_regular() || status->is_folder())) return;
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const Descriptor file(::open(ShortPath(path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   if (file) sync_file(file.get(), path);
 }
 

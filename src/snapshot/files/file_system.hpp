@@ -5,6 +5,7 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <functional>
 #include <optional>
 #include <string>
 #include <string_view>
@@ -12,6 +13,7 @@
 #include <vector>
 
 #include "base/descriptor.hpp"
+#include "base/error.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::snapshot::files {
@@ -52,6 +54,36 @@ struct Status {
   [[nodiscard]] bool is_symbolic_link() const { return S_ISLNK(attributes.mode); }
 };
 
+// A path could not be looked up. If that was for a trapped call, the call fails with this errno.
+class LookupError : public Error {
+ public:
+  LookupError(std::string_view path, int number);
+  [[nodiscard]] int number() const { return number_; }
+
+ private:
+  int number_;
+};
+
+// A path that system calls accept, for one that may be longer than PATH_MAX.
+class ShortPath {
+ public:
+  explicit ShortPath(std::string path);
+  [[nodiscard]] const char* c_str() const { return path_.c_str(); }
+
+ private:
+  Descriptor folder_;
+  std::string path_;
+};
+
+// Whether this errno from a look-up says that the path leads to nothing.
+[[nodiscard]] inline bool is_absence(int number) { return number == ENOENT || number == ENOTDIR; }
+// Whether it comes from the path itself, and not from a disk or a file server in trouble.
+[[nodiscard]] bool is_lasting(int number);
+// Repeats a system call a few times, while it fails with an error that may pass.
+int with_retries(const std::function<int()>& call);
+
+// As `status_of`, but empty only if the path certainly leads to nothing. Throws LookupError.
+[[nodiscard]] std::optional<Status> look_up(const std::string& path);
 // Of the entry itself, as its file server has it now. Empty, with errno set, if there is none.
 [[nodiscard]] std::optional<Status> status_of(const std::string& path);
 [[nodiscard]] std::optional<Status> status_of(int file);
@@ -64,6 +96,8 @@ struct Status {
 
 [[nodiscard]] std::string parent_of(std::string_view path);
 [[nodiscard]] std::string join(std::string_view folder, std::string_view name);
+// A path in the same folder, which no other job uses and no other user can foresee.
+[[nodiscard]] std::string temporary_beside(std::string_view path);
 [[nodiscard]] bool is_at_or_under(std::string_view path, std::string_view folder);
 // A path that leads to what this process has open under that number, even if it has no name.
 [[nodiscard]] std::string path_through(int file);

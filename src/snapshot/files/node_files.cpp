@@ -38,7 +38,8 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                   inputs_.on_changed_by_job(path);
                   outputs_.on_change(journal, path);
                 }),
-      tracer_(recorder_, settings.drops_sigterm,
+      name_locks_(settings.job),
+      tracer_(recorder_, name_locks_, settings.drops_sigterm,
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
@@ -99,6 +100,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
                     path));
   }
   inputs_.start_version(quiesce.version);
+  name_locks_.suspend(true);
   tracer_.hold(quiesce.holds);
   return work;
 }
@@ -114,6 +116,7 @@ NodeFiles::Work NodeFiles::on(const Refresh&) {
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
   }
+  name_locks_.suspend(false);
   tracer_.hold(false);
   return {};
 }

@@ -44,6 +44,7 @@ class NodeFiles {
   Inputs inputs_;
   Outputs outputs_;
   Recorder recorder_;
+  NameLocks name_locks_;
   Tracer tracer_;
   std::set<std::string> unsynced_;                           // Changed before the last cut.
   std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.

@@ -5,6 +5,7 @@
 
 #include <csignal>
 #include <deque>
+#include <random>
 #include <thread>
 
 #include "base/event_loop.hpp"
@@ -37,6 +38,7 @@ class TracerProcess {
       if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
         burst_timer_.start(Contents::idle_time);
       }
+      schedule_contention();
     }
   }
 
@@ -82,6 +84,18 @@ class TracerProcess {
     }
   }
 
+  // The delay grows, since a thousand nodes may want one name, and is random to keep them apart.
+  void schedule_contention() {
+    constexpr Duration delay_min = 200us;
+    constexpr Duration delay_max = 50ms;
+    if (!files_ || !files_->tracer().is_contending()) {
+      contention_delay_ = delay_min;
+    } else if (!contention_timer_.running()) {
+      contention_delay_ = std::clamp(contention_delay_ * 3 / 2, delay_min, delay_max);
+      contention_timer_.start(Duration(dice_() % contention_delay_.count()));
+    }
+  }
+
   void serve_requests() {
     while (files_ && !worker_.joinable() && !requests_.empty() &&
            files_->can_serve(requests_.front())) {
@@ -123,6 +137,9 @@ class TracerProcess {
                           [this](std::uint32_t) { on_child_signal(); }};
   IoWatcher enlisting_watch_;  // Set once the settings have come.
   Timer burst_timer_{loop_, [this] { end_idle_bursts(); }};
+  Timer contention_timer_{loop_, [this] { files_->tracer().contend(); }};
+  Duration contention_delay_{};
+  std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
   std::deque<Request> requests_;
   std::jthread worker_;

@@ -29,7 +29,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '1'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '2'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -84,6 +84,7 @@ struct FileIdentity {
 struct MappedFile {
   Slice path;
   FileIdentity identity;
+  std::uint64_t owner = 0;
 };
 
 // One descriptor. They are in order of number.
@@ -116,6 +117,7 @@ struct OpenFile {
   std::int64_t other = -1;
   std::uint64_t position = 0;
   std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
+  std::uint64_t owner = 0;          // Of a named file.
   Slice path;
   Slice details;
 };

@@ -57,10 +57,10 @@ std::vector<int> open_mapped_files(const Description& image, DescriptorTable& ta
     const std::string path = image.text(file.path);
     // What the process wrote through a mapping is undone like any other output.
     const int access = is_written[files.size()] ? O_RDWR : O_RDONLY;
-    const Descriptor opened = access == O_RDWR
-                                  ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC),
-                                                       fmt::format("open {} again", path)))
-                                  : open_unchanged(path, file.identity);
+    const Descriptor opened =
+        access == O_RDWR ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
+                                              fmt::format("open {} again", path)))
+                         : open_unchanged(path, file.identity);
     const bool can_wait = !table.has_room() && leads_to(path, access, opened.get());
     files.push_back(can_wait ? -1 : table.keep(opened.get()));
   }

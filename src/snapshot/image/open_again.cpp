@@ -1,13 +1,16 @@
 #include "snapshot/image/open_again.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/stat.h>
 
 #include <cerrno>
 #include <thread>
 
 #include "base/descriptor.hpp"
+#include "base/error.hpp"
 #include "base/time.hpp"
+#include "base/trusted_links.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::image {
@@ -17,14 +20,11 @@ constexpr mode_t owner_access = S_IRUSR | S_IWUSR;
 // Other ranks may be doing the same to this file, and put the mode back first.
 constexpr int tries_max = 1000;
 
-}  // namespace
-
 // The tracer records each change of mode, so a fault between the two is undone like any other.
-int open_again(const std::string& path, int flags) {
-  int opened = ::open(path.c_str(), flags);
-  if (opened >= 0 || errno != EACCES) return opened;
-  const Descriptor file(::open(path.c_str(), O_PATH | O_CLOEXEC | (flags & O_NOFOLLOW)));
+int open_despite_mode(const Descriptor& file, int flags) {
   const ShortText link("/proc/self/fd/{}", file.get());
+  int opened = ::open(link.c_str(), flags);
+  if (opened >= 0 || errno != EACCES) return opened;
   for (int tries = 0; tries < tries_max; ++tries) {
     struct stat status {};
     if (::fstat(file.get(), &status) < 0 || status.st_uid != ::geteuid()) break;
@@ -32,7 +32,7 @@ int open_again(const std::string& path, int flags) {
     const mode_t mode = status.st_mode & ALLPERMS;
     const bool is_narrow = (mode & owner_access) != owner_access;
     if (is_narrow && ::chmod(link.c_str(), mode | owner_access) < 0) break;
-    opened = ::open(link.c_str(), flags & ~O_NOFOLLOW);
+    opened = ::open(link.c_str(), flags);
     const int error = errno;
     if (is_narrow) ::chmod(link.c_str(), mode);
     errno = error;
@@ -41,6 +41,35 @@ int open_again(const std::string& path, int flags) {
   }
   errno = EACCES;
   return -1;
+}
+
+[[noreturn]] void throw_swapped(const std::string& path) {
+  throw Error(fmt::format("somebody else has changed {}: it is not the file that was open", path));
+}
+
+}  // namespace
+
+int open_again(const std::string& path, int flags, std::uint64_t owner) {
+  if (path.starts_with("/proc/") || path == "/") return ::open(path.c_str(), flags);
+  const std::size_t slash = path.rfind('/');
+  const Descriptor folder = open_folder_by_trusted_links(path.substr(0, slash));
+  if (!folder && errno == ELOOP) throw_swapped(path);
+  if (!folder) return -1;
+  const char* name = &path[slash + 1];
+  const Descriptor entry(::openat(folder.get(), name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  struct stat status {};
+  if (!entry || ::fstat(entry.get(), &status) != 0) return -1;
+
+  const bool writes = (flags & O_ACCMODE) != O_RDONLY;
+  const bool is_own = status.st_uid == ::geteuid();
+  if (S_ISLNK(status.st_mode)) {
+    // The user may have moved an input to another disk.
+    if (writes || !is_own) throw_swapped(path);
+    return ::openat(folder.get(), name, flags);
+  }
+  const bool is_foreign = !S_ISCHR(status.st_mode) && !is_own && status.st_uid != owner;
+  if (S_ISFIFO(status.st_mode) || (writes && is_foreign)) throw_swapped(path);
+  return open_despite_mode(entry, flags);
 }
 
 }  // namespace tocsin::image

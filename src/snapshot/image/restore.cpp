@@ -5,6 +5,7 @@
 
 #include <algorithm>
 
+#include "base/trusted_links.hpp"
 #include "snapshot/image/arrival.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/image.hpp"
@@ -77,7 +78,8 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   descriptors.open_all();
   arrival.start = start;  // Only now, since opening may change what counts as inherited.
   const std::string folder = image.text(image.header.working_folder);
-  checked(::chdir(folder.c_str()), fmt::format("work in {} again", folder));
+  const std::string action = fmt::format("work in {} again", folder);
+  checked(::fchdir(checked(open_folder_by_trusted_links(folder).get(), action)), action);
 
   Vdso vdso;
   if (can_divert()) arrival.clock_shifts = shifts_from(image.header.clocks);

@@ -156,8 +156,9 @@ void DescriptorTable::open_named(const OpenFile& file) {
       ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
   // An undo may have taken the file from this wrapper. The next one must still share the offset.
   if (inherits && is_regular(inherited->number)) inherited->inode = inode;
-  const int descriptor =
-      is_shared ? ::dup(inherited->number) : open_again(path, file.status_flags & lasting_flags);
+  const int descriptor = is_shared
+                             ? ::dup(inherited->number)
+                             : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);

@@ -70,6 +70,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     return passing("has {} open, which cannot be opened again; have the program close it", path);
   }
   file.kind = Kind::named;
+  file.owner = status.st_uid;
   file.other = inherited_as;
   return describe_locks(draft, file);
 }

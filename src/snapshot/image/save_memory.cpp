@@ -142,7 +142,8 @@ class MemoryLister {
             "program keep the file's name, or use MPI_Win_allocate_shared",
             name);
       }
-      draft_.add(draft_.mapped_files, {draft_.add_text(name), identify_mapped_file(status)});
+      draft_.add(draft_.mapped_files,
+                 {draft_.add_text(name), identify_mapped_file(status), status.st_uid});
       last_inode_ = mapping_.inode;
     }
     region.file = draft_.mapped_files.size() - 1;

@@ -81,14 +81,14 @@ class Worker:
 class Node:
     """A files-node. `enter` starts its command, as in another namespace or as another user."""
 
-    def __init__(self, folder, host, job=1, durable=False, ignored=(), enter=()):
+    def __init__(self, folder, host, job=1, durable=False, ignored=(), enter=(), journal=JOURNAL):
         self.host = host
         self.refusals = []
         self._statuses = {}
         self._answers = queue.Queue()
         self._children = []
         self._workers = []
-        command = [*enter, BUILD / "tests" / "files-node", job, host, Path(folder) / JOURNAL,
+        command = [*enter, BUILD / "tests" / "files-node", job, host, Path(folder) / journal,
                    "durable" if durable else "volatile", *ignored]
         self._process = subprocess.Popen(list(map(str, command)), cwd=folder, text=True,
                                          stdin=subprocess.PIPE, stdout=subprocess.PIPE)

@@ -104,3 +104,13 @@ def test_random_operations_are_undone(cluster, server, first_seed, request):
         cluster.roll_back(target)
         trees = {kept: state for kept, state in trees.items() if kept <= target}
         assert tree(server) == trees[target], f"seed {seed}"
+
+
+def test_a_look_up_that_fails_does_not_make_a_file_new(cluster, server):
+    names = [f"flaky-{failures}" for failures in range(1, 40)]
+    for name in names:
+        (server / name).write_text("old\n")
+    before = tree(server)
+    cluster[0].shell(f"exec 2> /dev/null; for name in {' '.join(names)}; do until echo new >> $name; do :; done; done")
+    cluster.roll_back(0)
+    assert tree(server) == before

@@ -21,8 +21,9 @@ namespace tocsin::snapshot::files {
 //   oldest.VERSION           The records before that version are gone.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.
 //   progress.WRITER.ROUND    How far an undo has come.
+//   locks.JOB/               See recording/name_locks.hpp.
 //
-// No node ever waits for another, since that one may be frozen.
+// No tracer ever blocks on another, since that one may be frozen.
 class Journal {
  public:
   Journal(JournalFolder folder, std::string writer, bool durable);

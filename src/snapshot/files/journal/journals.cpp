@@ -19,6 +19,12 @@ bool is_kernel_interface(const std::string& path) {
          (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
 }
 
+// LLVM's and Intel's OpenMP make this as they start, to notice a second copy of themselves in the
+// process. They do not miss it later.
+bool is_openmp_marker(const std::string& path) {
+  return std::string_view(path).substr(path.rfind('/')).starts_with("/__KMP_REGISTERED_LIB_");
+}
+
 // Absolute, with no link in the part that exists, and no slash at its end.
 std::string resolve(const std::string& path) {
   std::error_code error;
@@ -95,7 +101,7 @@ Journal& Journals::make_in(const std::string& parent) {
 
 bool Journals::is_ignored(const std::string& path) const {
   const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
-  return !path.starts_with('/') || is_kernel_interface(path) ||
+  return !path.starts_with('/') || is_kernel_interface(path) || is_openmp_marker(path) ||
          std::ranges::any_of(ignored_, covers);
 }
 

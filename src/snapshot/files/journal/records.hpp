@@ -118,7 +118,7 @@ struct Renamed {
 };
 
 [[nodiscard]] inline bool has_happened(const Renamed& exchange) {
-  const std::optional<Status> status = status_of(exchange.to);
+  const std::optional<Status> status = look_up(exchange.to);
   return status && status->id.inode == exchange.exchanged;
 }
 
@@ -151,8 +151,16 @@ struct Progress {
   static auto fields(auto& self) { return std::tie(self.version, self.remainders); }
 };
 
-using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
-                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked>;
+// An undo is about to make a temporary file. Only an undo's own log has these.
+struct Copying {
+  std::string path;
+
+  static auto fields(auto& self) { return std::tie(self.path); }
+};
+
+using Entry =
+    std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
+                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

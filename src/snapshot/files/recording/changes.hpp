@@ -4,6 +4,7 @@
 // else a descriptor of the process, as /proc/TID/fd/NUMBER.
 #pragma once
 
+#include <cerrno>
 #include <cstdint>
 #include <functional>
 #include <string>
@@ -44,6 +45,7 @@ struct Open {
 // Makes a folder, a link or a special file.
 struct Create {
   std::string path;
+  int error_if_taken = EEXIST;
 };
 
 struct Remove {

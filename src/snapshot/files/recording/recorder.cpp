@@ -10,7 +10,11 @@ namespace {
 
 std::optional<std::string> extended_attribute(const std::string& path, const std::string& name) {
   std::string value(XATTR_SIZE_MAX, '\0');
-  const ssize_t size = ::lgetxattr(path.c_str(), name.c_str(), value.data(), value.size());
+  const ssize_t size =
+      ::lgetxattr(ShortPath(path).c_str(), name.c_str(), value.data(), value.size());
+  if (size < 0 && errno != ENODATA && errno != ENOTSUP && errno != ERANGE && !is_lasting(errno)) {
+    throw LookupError(path, errno);
+  }
   if (size < 0) return std::nullopt;
   value.resize(size);
   return value;
@@ -30,6 +34,9 @@ Recorder::Call Recorder::before(const change::Change& change) {
   try {
     std::visit([&](const auto& kind) { record(kind, call); }, change);
     if (call.journal != nullptr) call.journal->commit();
+  } catch (const LookupError&) {
+    if (!call.is_empty()) after(call, true);
+    throw;
   } catch (const Error&) {
     if (call.written) contents_.after_write(*call.written);
     throw;
@@ -59,6 +66,12 @@ void Recorder::after_creation(const Call& call) {
   // The file that the call was expected to open has been removed meanwhile, by another node.
   if (call.found) call.journal->append(Created{path}, call.number);
   contents_.on_created(path);
+}
+
+// A path that only a container has counts as ignored too, but must reach `start_call` to be
+// refused.
+bool Recorder::is_unwatched(const std::string& path) const {
+  return !path.starts_with("/proc/") && journals_.is_ignored(path);
 }
 
 bool Recorder::start_call(const std::string& path, Call& call) {
@@ -106,9 +119,11 @@ void Recorder::record_lock(const std::string& file) {
 
 void Recorder::record(const change::Open& open, Call& call) {
   if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
-  if (!open.file.starts_with("/proc/") && journals_.is_ignored(open.file)) return;
-  const std::optional<Status> found =
-      open.file.starts_with("/proc/") ? examine(open.file) : status_of(open.file);
+  if (is_unwatched(open.file)) return;
+  const bool changes = (open.flags & (O_CREAT | O_TRUNC)) != 0;
+  const std::optional<Status> found = open.file.starts_with("/proc/") ? examine(open.file)
+                                      : changes                       ? look_up(open.file)
+                                                                      : status_of(open.file);
   if (found && (!found->is_regular() || (open.flags & O_EXCL) != 0)) return;
   if (found && (open.flags & O_TRUNC) != 0) record(change::Truncate{open.file, 0}, call);
   if ((open.flags & O_CREAT) == 0) {
@@ -127,14 +142,14 @@ void Recorder::record(const change::Open& open, Call& call) {
 }
 
 void Recorder::record(const change::Create& create, Call& call) {
-  if (status_of(create.path) || !start_call(create.path, call)) return;
+  if (is_unwatched(create.path) || look_up(create.path) || !start_call(create.path, call)) return;
   call.may_create = create.path;
   call.journal->append(Created{create.path}, call.number);
 }
 
 void Recorder::record(const change::Remove& remove, Call& call) {
-  if (status_of(remove.path) && start_call(remove.path, call))
-    record_removal(remove.path, call, Keep::a_link);
+  if (is_unwatched(remove.path) || !look_up(remove.path) || !start_call(remove.path, call)) return;
+  record_removal(remove.path, call, Keep::a_link);
 }
 
 void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
@@ -142,7 +157,11 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (!target || target->is_removed) return;
   const Status& status = target->status;
   Removed removed{.path = path, .attributes = status.attributes};
-  if (status.is_symbolic_link()) removed.target = read_link(path).value_or("");
+  if (status.is_symbolic_link()) {
+    const std::optional<std::string> text = read_link(path);
+    if (!text) throw LookupError(path, errno);
+    removed.target = *text;
+  }
   if (keep == Keep::a_link && !status.is_folder() && !contents_.is_new(status.id)) {
     removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
   }
@@ -153,13 +172,17 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
 }
 
 void Recorder::record(const change::Rename& rename, Call& call) {
-  const std::optional<Status> moved = status_of(rename.path);
-  const std::optional<Status> replaced = status_of(rename.to);
+  const std::optional<Status> moved = look_up(rename.path);
+  const std::optional<Status> replaced = look_up(rename.to);
   if (!moved || (replaced ? replaced->id == moved->id : rename.exchanges)) return;
   for (const auto& [folder, journal] : journals_.opened()) {
     if (!is_at_or_under(folder, rename.path)) continue;
     throw Error(fmt::format("it is renaming {}, which holds the job's undo records", rename.path));
   }
+  // Between two file systems it can only fail.
+  const Journal* source = journals_.journal_for(rename.path);
+  const Journal* destination = journals_.journal_for(rename.to);
+  if (source != nullptr && destination != nullptr && source != destination) return;
   if (!start_call(rename.to, call) && !start_call(rename.path, call)) return;
   if (!moved->is_folder() && !rename.exchanges) {
     // Across the edge of --protect-ignore, a file just appears or disappears.
@@ -180,7 +203,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   if (rename.exchanges) {
     if (replaced->is_regular()) contents_.identify(rename.to);
     // Undone as three renames, since each of those shows whether it has been undone already.
-    const std::string aside = join(parent_of(rename.path), ".tocsin-exchange");
+    const std::string aside = temporary_beside(rename.path);
     append(rename.path, aside);
     append(rename.to, rename.path);
     call.exchange = Renamed{aside, rename.to, moved->id.inode};

@@ -1,12 +1,13 @@
 #pragma once
 
 #include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/claims.hpp"
 #include "snapshot/files/recording/contents.hpp"
 
 namespace tocsin::snapshot::files {
 
 // Logs how to undo each change before it happens. Members throw Error if they cannot, and then the
-// change must not happen.
+// change must not happen. After a LookupError its call may be failed, and the job go on.
 class Recorder {
  public:
   // What has to be completed once a call has returned.
@@ -29,6 +30,10 @@ class Recorder {
 
   // Calls by path run one at a time, or one could change what another's record has described.
   [[nodiscard]] bool must_wait(const change::Change& change) const;
+  // The names that have to be locked from `before` until `after`.
+  [[nodiscard]] NameLocks::Claim claim_of(const change::Change& change) {
+    return find_claim(change, journals_);
+  }
   // Unless the result is empty, pass it to `after`.
   [[nodiscard]] Call before(const change::Change& change);
   // `failed` is false also if the process died before its call was seen to return.
@@ -55,6 +60,7 @@ class Recorder {
   void record(const change::SetTimes& set, Call& call);
   void record(const change::SetExtendedAttribute& set, Call& call);
 
+  [[nodiscard]] bool is_unwatched(const std::string& path) const;
   bool start_call(const std::string& path, Call& call);
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);

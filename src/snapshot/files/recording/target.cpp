@@ -14,53 +14,63 @@ bool is_hidden_until_closed(std::string_view path) {
   return name.starts_with(".nfs") || name.starts_with(".fuse_hidden");
 }
 
-// Any other failure is one that the process's own call will meet too.
-void throw_if_ours(const std::string& file) {
-  if (errno == EMFILE || errno == ENFILE || errno == ENOMEM || errno == EIO ||
-      (errno == EACCES && is_descriptor(file))) {
+// Returns if the process's own call will fail too. ESTALE: another node has removed the open file.
+void throw_unless_shared(const std::string& file) {
+  if (errno == EMFILE || errno == ENFILE || (errno == EACCES && is_descriptor(file))) {
     throw_system_error("examine " + file);
   }
+  if (!is_lasting(errno) && !(errno == ESTALE && is_descriptor(file))) {
+    throw LookupError(file, errno);
+  }
+}
+
+bool has_no_name(int handle) {
+  const std::optional<Status> status = status_of(handle);
+  return status ? status->links == 0 : errno == ESTALE;
+}
+
+// For a file that has a name somewhere, though not `path`.
+std::optional<Target> find_in_journal(Descriptor handle, FileId id, const std::string& path,
+                                      Journals& journals) {
+  if (has_no_name(handle.get())) return std::nullopt;
+  Journal* journal = journals.journal_for(path);
+  const std::optional<std::string> kept = journal->keep(handle.get(), id.inode);
+  const std::optional<Status> status = kept ? status_of(*kept) : std::nullopt;
+  if (status && status->id == id) return Target{std::move(handle), *status, journal, *kept, true};
+  // Another node may have removed its last link meanwhile.
+  if (is_hidden_until_closed(path) || has_no_name(handle.get())) return std::nullopt;
+  throw Error(fmt::format("it is changing {}, which is no longer found by that name", path));
 }
 
 }  // namespace
 
 std::optional<Status> examine(const std::string& file) {
   const std::optional<Status> status = cached_status_of(file);
-  if (!status) throw_if_ours(file);
+  if (!status) throw_unless_shared(file);
   return status;
 }
 
 std::optional<Target> find_target(const std::string& file, Journals& journals) {
-  Descriptor handle(
-      ::open(file.c_str(), O_PATH | O_CLOEXEC | (is_descriptor(file) ? 0 : O_NOFOLLOW)));
-  if (!handle) {
-    throw_if_ours(file);
+  const int flags = O_PATH | O_CLOEXEC | (is_descriptor(file) ? 0 : O_NOFOLLOW);
+  Descriptor handle(with_retries([&] { return ::open(ShortPath(file).c_str(), flags); }));
+  const std::optional<Status> cached = handle ? cached_status_of(handle.get()) : std::nullopt;
+  if (!cached) {
+    throw_unless_shared(file);
     return std::nullopt;
   }
-  const std::optional<std::string> path = read_link(path_through(handle.get()));
-  if (!path) throw_system_error("find the name of " + file);
-  if (journals.is_ignored(*path) || path->starts_with("/memfd:")) return std::nullopt;
-  const std::optional<Status> cached = cached_status_of(handle.get());
-  if (!cached) throw_if_ours(*path);
-  if (!cached) return std::nullopt;
+  for (std::optional<std::string> earlier;;) {
+    std::optional<std::string> path = read_link(path_through(handle.get()));
+    if (!path && errno == ENAMETOOLONG && !is_descriptor(file)) path = file;
+    if (!path) throw_system_error("find the name of " + file);
+    if (journals.is_ignored(*path) || path->starts_with("/memfd:")) return std::nullopt;
 
-  const std::optional<Status> named = status_of(*path);
-  const bool is_hidden = is_hidden_until_closed(*path);
-  if (named && named->id == cached->id && !is_hidden) {
-    return Target{std::move(handle), *named, journals.journal_for(*path), *path};
+    const std::optional<Status> named = status_of(*path);
+    if (named && named->id == cached->id && !is_hidden_until_closed(*path)) {
+      return Target{std::move(handle), *named, journals.journal_for(*path), *path};
+    }
+    if (std::exchange(earlier, path) != path) continue;  // It may just have been renamed.
+    return find_in_journal(std::move(handle), cached->id, *path, journals);
   }
-  const std::optional<Status> unnamed = status_of(handle.get());
-  // ESTALE: another node has removed it, and the call will fail.
-  if (unnamed ? unnamed->links == 0 : errno == ESTALE) return std::nullopt;
-
-  Journal* journal = journals.journal_for(*path);
-  const std::optional<std::string> kept = journal->keep(handle.get(), cached->id.inode);
-  const std::optional<Status> status = kept ? status_of(*kept) : std::nullopt;
-  if (status && status->id == cached->id) {
-    return Target{std::move(handle), *status, journal, *kept, true};
-  }
-  if (is_hidden) return std::nullopt;
-  throw Error(fmt::format("it is changing {}, which is no longer found by that name", *path));
 }
 
 }  // namespace tocsin::snapshot::files

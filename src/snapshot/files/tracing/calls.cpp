@@ -12,7 +12,7 @@
 #include <cstdio>
 #include <vector>
 
-#include "base/error.hpp"
+#include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -113,7 +113,12 @@ Decoded open(const Tracee& t, int folder, std::size_t index, int flags) {
   if ((flags & (O_PATH | O_DIRECTORY)) != 0) return std::nullopt;  // Includes O_TMPFILE.
   if ((flags & O_CREAT) == 0) flags &= ~O_EXCL;
   const bool follows = (flags & (O_NOFOLLOW | O_EXCL)) == 0;
-  return make<Open>(path(t, index, follows ? follow : keep, folder), flags);
+  try {
+    return make<Open>(path(t, index, follows ? follow : keep, folder), flags);
+  } catch (const LookupError&) {
+    if ((flags & (O_CREAT | O_TRUNC)) != 0) throw;
+    return std::nullopt;
+  }
 }
 
 Decoded open_with_options(const Tracee& t) {
@@ -127,9 +132,23 @@ Decoded open_with_options(const Tracee& t) {
   return open(t, t.integer(0), 1, static_cast<int>(flags));
 }
 
-Decoded rename(const Path& from, const Path& to, int flags = 0) {
+// With `at`, each of the two paths comes after a folder's descriptor.
+Decoded rename(const Tracee& t, bool at, int flags = 0) {
+  const Path from = at ? path_at(t, 0, keep) : path(t, 0, keep);
+  if (!from) return std::nullopt;
+  const Path to = at ? path_at(t, 2, keep) : path(t, 1, keep);
   if (!to) return std::nullopt;
-  return make<Rename>(from, *to, (flags & RENAME_EXCHANGE) != 0);
+  return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0};
+}
+
+Decoded link(const Tracee& t, bool at) {
+  const bool follows = at && (t.integer(4) & AT_SYMLINK_FOLLOW) != 0;
+  const Path source = at ? file_at(t, follows ? 0 : AT_SYMLINK_NOFOLLOW) : path(t, 0, keep);
+  // The kernel's first complaint would be about the source.
+  if (source && !source->starts_with("/proc/") && !look_up(*source)) {
+    throw LookupError(*source, ENOENT);
+  }
+  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep));
 }
 
 Decoded set_extended_attribute(const Tracee& t, const Path& file, std::size_t name_index = 1) {
@@ -146,7 +165,8 @@ Decoded bind(const Tracee& t) {
     return std::nullopt;
   }
   const std::string_view name(address.sun_path, sizeof address.sun_path);
-  return make<Create>(t.resolve(AT_FDCWD, std::string(name.substr(0, name.find('\0'))), keep));
+  return make<Create>(t.resolve(AT_FDCWD, std::string(name.substr(0, name.find('\0'))), keep),
+                      EADDRINUSE);
 }
 
 Decoded submit(const Tracee& t) {
@@ -193,15 +213,15 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_mknodat, DECODE(make<Create>(path_at(t, 0, keep)))},
     {SYS_symlink, DECODE(make<Create>(path(t, 1, keep)))},
     {SYS_symlinkat, DECODE(make<Create>(path_at(t, 1, keep)))},
-    {SYS_link, DECODE(make<Create>(path(t, 1, keep)))},
-    {SYS_linkat, DECODE(make<Create>(path_at(t, 2, keep)))},
+    {SYS_link, DECODE(link(t, false))},
+    {SYS_linkat, DECODE(link(t, true))},
     {SYS_bind, bind},
     {SYS_unlink, DECODE(make<Remove>(path(t, 0, keep)))},
     {SYS_unlinkat, DECODE(make<Remove>(path_at(t, 0, keep)))},
     {SYS_rmdir, DECODE(make<Remove>(path(t, 0, keep)))},
-    {SYS_rename, DECODE(rename(path(t, 0, keep), path(t, 1, keep)))},
-    {SYS_renameat, DECODE(rename(path_at(t, 0, keep), path_at(t, 2, keep)))},
-    {SYS_renameat2, DECODE(rename(path_at(t, 0, keep), path_at(t, 2, keep), t.integer(4)))},
+    {SYS_rename, DECODE(rename(t, false))},
+    {SYS_renameat, DECODE(rename(t, true))},
+    {SYS_renameat2, DECODE(rename(t, true, t.integer(4)))},
 
     {SYS_chmod, DECODE(make<SetAttributes>(path(t, 0, follow)))},
     {SYS_fchmod, DECODE(make<SetAttributes>(descriptor(t)))},

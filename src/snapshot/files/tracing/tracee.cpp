@@ -21,18 +21,33 @@ constexpr auto own_names = std::to_array<std::pair<std::string_view, std::string
     {{"/proc/self", ""}, {"/proc/thread-self", ""}, {"/dev/fd", "/fd"}});
 
 // The folder's path, with no link in it. If only the thread sees it there, as in a container, the
-// path leads through the thread's root.
+// path leads through the thread's root. Empty, with errno set, if there is no way to it.
 std::optional<std::string> real_folder(pid_t thread, const std::string& folder) {
-  const Descriptor handle(::open(folder.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
+  const ShortPath way(folder);
+  const Descriptor handle(
+      with_retries([&] { return ::open(way.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC); }));
   if (!handle && (errno == EMFILE || errno == ENFILE)) throw_system_error("open " + folder);
+  if (!handle && !is_lasting(errno)) throw LookupError(folder, errno);
   if (!handle) return std::nullopt;
-  std::optional<std::string> path = read_link(path_through(handle.get()));
-  if (!path) throw_system_error("find the name of " + folder);
   const std::optional<Status> opened = cached_status_of(handle.get());
-  const std::optional<Status> named = cached_status_of(*path);
-  if (opened && named && opened->id == named->id) return path;
-  if (!opened || opened->links == 0) return std::nullopt;
-  return fmt::format("/proc/{}/root{}", thread, *path);
+  if (!opened) throw LookupError(folder, errno);
+  for (std::optional<std::string> earlier;;) {
+    std::optional<std::string> path = read_link(path_through(handle.get()));
+    if (!path) throw_system_error("find the name of " + folder);
+    const std::optional<Status> named = cached_status_of(*path);
+    if (named && opened->id == named->id) return path;
+    if (!named && !is_lasting(errno)) throw LookupError(*path, errno);
+    if (std::exchange(earlier, path) != path) continue;  // Another node may just have renamed it.
+    if (!path->ends_with(" (deleted)")) return fmt::format("/proc/{}/root{}", thread, *path);
+    errno = ENOENT;
+    return std::nullopt;
+  }
+}
+
+bool is_same_file(const std::string& path, const std::string& other) {
+  const std::optional<Status> first = cached_status_of(path);
+  const std::optional<Status> second = cached_status_of(other);
+  return first && second && first->id == second->id;
 }
 
 std::string read_proc(pid_t thread, std::string_view file) {
@@ -88,6 +103,14 @@ std::string Tracee::from_outside(int folder, const std::string& path) const {
   return fmt::format("/proc/{}/root{}", thread_, path);
 }
 
+bool Tracee::resolves_as_we_do(int folder, const std::string& path) const {
+  const bool is_anchored = path.starts_with('/')
+                               ? !is_at_or_under(path, "/proc") && !is_at_or_under(path, "/dev/fd")
+                               : cached_status_of(descriptor(folder)).has_value();
+  return is_anchored && is_same_file(fmt::format("/proc/{}/root", thread_), "/") &&
+         is_same_file(fmt::format("/proc/{}/ns/mnt", thread_), "/proc/self/ns/mnt");
+}
+
 std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLink last) const {
   for (int link_count = 0; link_count <= links_max && !path.empty(); ++link_count) {
     std::string outside = from_outside(folder, path);
@@ -95,12 +118,18 @@ std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLin
     const std::string name = outside.substr(outside.rfind('/') + 1);
     if (name == "." || name == ".." || path == "/") return real_folder(thread_, outside);
     const std::optional<std::string> parent = real_folder(thread_, parent_of(outside));
-    if (!parent) return std::nullopt;
+    if (!parent) {
+      // Another process may make the folder before the call runs.
+      const int error = errno;
+      if (is_absence(error) && resolves_as_we_do(folder, path)) throw LookupError(path, error);
+      return std::nullopt;
+    }
 
     std::string entry = join(*parent, name);
     // A link in /proc leads to an open file, and not to the name that it shows.
     if (last == LastLink::keep || entry.starts_with("/proc/")) return entry;
     const std::optional<std::string> target = read_link(entry);
+    if (!target && !is_lasting(errno)) throw LookupError(entry, errno);
     if (!target) return entry;
     path = target->starts_with('/') ? *target : join(*parent, *target);
   }

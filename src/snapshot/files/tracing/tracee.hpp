@@ -12,7 +12,8 @@
 namespace tocsin::snapshot::files {
 
 // A thread that is stopped at the start of a system call. Where a result is empty, the call will
-// fail by itself. Members throw Error if the process cannot be read.
+// fail by itself. Members throw Error if the process cannot be read, and LookupError if the call
+// has to be failed, since it might yet succeed with no record.
 class Tracee {
  public:
   enum class LastLink { follow, keep };
@@ -44,6 +45,7 @@ class Tracee {
 
  private:
   [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
+  [[nodiscard]] bool resolves_as_we_do(int folder, const std::string& path) const;
 
   pid_t thread_;
   std::array<std::uint64_t, 6> arguments_;

@@ -33,6 +33,14 @@ std::optional<user_regs_struct> registers_of(pid_t thread) {
   return registers;
 }
 
+// The kernel skips a trapped call whose number is -1, and leaves its result as it finds it.
+void fail_call(pid_t thread, user_regs_struct registers, int error) {
+  registers.orig_rax = -1;
+  registers.rax = -error;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  resume(thread);
+}
+
 std::optional<unsigned long> event_data_of(pid_t thread) {
   unsigned long data = 0;
   if (::ptrace(PTRACE_GETEVENTMSG, thread, nullptr, &data) != 0) return std::nullopt;
@@ -117,27 +125,59 @@ void Tracer::on_trap(pid_t thread) {
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) return resume_until_return(thread);
 
-    const std::optional<change::Change> change =
-        watched->decode(Tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}));
-    if (!change) return resume(thread);
-    if (holds_ || recorder_.must_wait(*change)) return waiting_.push_back(thread);
-    const auto* write = std::get_if<change::Write>(&*change);
-    if (const std::string reason = write != nullptr ? orphans_.find(write->file) : "";
-        !reason.empty()) {
-      return handlers_.on_refusal({.pid = thread, .reason = reason, .writes_orphan = true});
+    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
+    try {
+      on_watched_call(thread, [&] { return watched->decode(tracee); });
+    } catch (const LookupError& error) {
+      // What an undo has half done must not decide a call's result.
+      holds_ ? waiting_.push_back(thread) : fail_call(thread, r, error.number());
     }
-    Recorder::Call call = recorder_.before(*change);
-    const auto* open = std::get_if<change::Open>(&*change);
-    if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
-      handlers_.on_opened(open->file);
-    }
-    if (call.is_empty()) return resume(thread);
-    if (write != nullptr) {
-      companions_.on_write(thread, *call.written, recorder_.contents().path_of(*call.written));
-    }
-    calls_.emplace(thread, std::move(call));
-    resume_until_return(thread);
   });
+  if (locks_.owner() == thread && !calls_.contains(thread) &&
+      std::ranges::count(waiting_, thread) == 0) {
+    release_names(thread);
+  }
+}
+
+void Tracer::on_watched_call(pid_t thread,
+                             const std::function<std::optional<change::Change>()>& decode) {
+  // What a call means may change until its names are locked, so it is then decoded again.
+  while (const std::optional<change::Change> change = decode()) {
+    if (holds_ || recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    const NameLocks::Claim claim = recorder_.claim_of(*change);
+    if (locks_.holds(thread, claim)) return start_change(thread, *change, claim.journal != nullptr);
+    if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
+  }
+  resume(thread);
+}
+
+void Tracer::start_change(pid_t thread, const change::Change& change, bool has_locks) {
+  const auto* write = std::get_if<change::Write>(&change);
+  if (const std::string reason = write != nullptr ? orphans_.find(write->file) : "";
+      !reason.empty()) {
+    return handlers_.on_refusal({.pid = thread, .reason = reason, .writes_orphan = true});
+  }
+  Recorder::Call call = recorder_.before(change);
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
+    handlers_.on_opened(open->file);
+  }
+  if (call.is_empty() && !has_locks) return resume(thread);
+  if (write != nullptr && call.written) {
+    companions_.on_write(thread, *call.written, recorder_.contents().path_of(*call.written));
+  }
+  calls_.emplace(thread, std::move(call));
+  resume_until_return(thread);
+}
+
+void Tracer::contend() {
+  const pid_t thread = locks_.owner();
+  if (is_contending() && std::erase(waiting_, thread) > 0) on_trap(thread);
+}
+
+void Tracer::release_names(pid_t thread) {
+  attempt(thread, [this] { locks_.unlock(); });
+  retry_waiting();
 }
 
 void Tracer::on_call_returned(pid_t thread) {
@@ -153,7 +193,11 @@ bool Tracer::complete_call(pid_t thread, bool failed) {
   const auto call = calls_.extract(thread);
   if (!call) return true;
   const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), failed); });
-  if (call.mapped().journal != nullptr) retry_waiting();
+  if (locks_.owner() == thread) {
+    release_names(thread);
+  } else if (call.mapped().journal != nullptr) {
+    retry_waiting();
+  }
   return is_done;
 }
 
@@ -218,6 +262,7 @@ void Tracer::on_gone(pid_t thread) {
   fatal_deliveries_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, false);
+  if (locks_.owner() == thread) release_names(thread);
 }
 
 bool Tracer::attempt(pid_t thread, const std::function<void()>& action) const {

@@ -27,8 +27,11 @@ class Tracer {
   };
 
   // `drops_sigterm` shields the processes from a SIGTERM that none of them has sent.
-  Tracer(Recorder& recorder, bool drops_sigterm, Handlers handlers)
-      : recorder_(recorder), drops_sigterm_(drops_sigterm), handlers_(std::move(handlers)) {}
+  Tracer(Recorder& recorder, NameLocks& locks, bool drops_sigterm, Handlers handlers)
+      : recorder_(recorder),
+        locks_(locks),
+        drops_sigterm_(drops_sigterm),
+        handlers_(std::move(handlers)) {}
 
   // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
   void attach(pid_t child);
@@ -37,6 +40,10 @@ class Tracer {
 
   // While set, threads wait at the start of their calls, and an undo may run. Throws Error.
   void hold(bool holds);
+
+  // Whether a thread waits for names that another node has locked. Nothing announces their release.
+  [[nodiscard]] bool is_contending() const { return locks_.is_contending(); }
+  void contend();
 
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
@@ -47,6 +54,9 @@ class Tracer {
   void begin_round();
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
+  void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
+  void start_change(pid_t thread, const change::Change& change, bool has_locks);
+  void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int signal);
   [[nodiscard]] bool is_from_outside(pid_t thread) const;
@@ -58,6 +68,7 @@ class Tracer {
   bool attempt(pid_t thread, const std::function<void()>& action) const;
 
   Recorder& recorder_;
+  NameLocks& locks_;
   bool drops_sigterm_;
   Handlers handlers_;
   bool holds_ = false;

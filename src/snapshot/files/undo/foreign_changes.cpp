@@ -4,6 +4,8 @@
 #include <ranges>
 #include <set>
 
+#include "snapshot/files/undo/place.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -18,6 +20,15 @@ bool is_below_any(std::string path, const std::set<std::string>& folders) {
     if (folders.contains(path)) return true;
   }
   return false;
+}
+
+std::optional<Status> reachable_status_of(const std::string& path) {
+  try {
+    return Place(path).status();
+  } catch (const LookupError& error) {
+    if (error.number() != EACCES) throw;
+    return std::nullopt;
+  }
 }
 
 class Audit {
@@ -59,7 +70,7 @@ class Audit {
   [[nodiscard]] std::optional<std::string> since_last_burst() const {
     for (const std::string& path : paths_) {
       if (unsure_.contains(path) || is_below_any(path, renamed_)) continue;
-      const std::optional<Status> status = status_of(path);
+      const std::optional<Status> status = reachable_status_of(path);
       const bool may_be_gone = named_.contains(path) || path.find("/kept.") != std::string::npos;
       if (status ? status->is_regular() && !is_left_by_job(*status) : !may_be_gone) {
         return path;

@@ -16,6 +16,7 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
     History::Interruption interruption{.log = log};
     LogReader(log).for_each([&](const Record& record, std::uint64_t) {
       if (const auto* call = std::get_if<CallStart>(&record.entry)) interruption.path = call->path;
+      if (const auto* copy = std::get_if<Copying>(&record.entry)) interruption.copy = copy->path;
       const auto* progress = std::get_if<Progress>(&record.entry);
       if (progress == nullptr) return;
       interruption.path.reset();
@@ -79,6 +80,7 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
 
 History read_history(const Journal& journal, std::uint64_t version) {
   History history;
+  if (const auto own = cached_status_of(journal.path())) history.user = own->attributes.owner;
   const Remainders remainders = read_progress(journal, version, history);
   for (const std::string& folder : journal.versions(version)) {
     for (const std::string& log : Journal::files_in(folder, "log.")) {

@@ -20,6 +20,7 @@ struct History {
     Outcome outcome = Outcome::succeeded;
     // Of its burst.
     bool has_other_names = false;
+    std::optional<std::uint32_t> owner;
     BurstEnd end;
     std::uint64_t end_time = 0;
   };
@@ -28,8 +29,10 @@ struct History {
   struct Interruption {
     std::string log;
     std::optional<std::string> path;  // If it was in the midst of a call by path.
+    std::optional<std::string> copy;  // A temporary file that it may have left.
   };
 
+  std::uint32_t user = 0;  // Owns the files that we make, as this file system has it.
   std::vector<std::string> logs;
   std::vector<Step> steps;  // Oldest first. BurstEnd and CallEnd are folded into their starts.
   std::vector<Interruption> interruptions;

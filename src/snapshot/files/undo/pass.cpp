@@ -30,6 +30,9 @@ void Pass::run() {
   progress_.emplace(progress_path_, journal_.is_synchronous());
   progress_->append(0, 0, Progress{version_});
   journal_.commit(*progress_);
+  for (const History::Interruption& interruption : history_.interruptions) {
+    if (interruption.copy) ::unlink(Place(*interruption.copy).c_str());
+  }
   for (const Step& step : history_.steps | std::views::reverse) {
     if (step.outcome != History::Outcome::failed) undo(step);
     remainders_[step.log] = step.offset;
@@ -96,8 +99,7 @@ void Pass::undo_rename(const Step& step, const Renamed& renamed) {
 // kept, and their links in the journal tell them apart.
 std::vector<std::string> Pass::find(const Step& step, const std::string& path,
                                     std::uint64_t inode) const {
-  const std::optional<Status> status = status_of(path);
-  if (!status && errno != ENOENT && errno != ENOTDIR) throw_system_error("examine " + path);
+  const std::optional<Status> status = Place(path).status();
   const bool is_regular = status && status->is_regular();
   if (is_regular && status->id.inode == inode) return {path};
 
@@ -114,7 +116,7 @@ std::vector<std::string> Pass::find(const Step& step, const std::string& path,
 
 void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_t size_needed,
                          const std::function<void(int)>& restore) {
-  const std::optional<Status> status = status_of(path);
+  const std::optional<Status> status = Place(path).status();
   if (!status || !status->is_regular()) return;
   // A file that was only renamed or removed may be one that we cannot write.
   const auto* burst = std::get_if<BurstStart>(&step.entry);
@@ -122,10 +124,10 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   if (burst != nullptr && has_ended && burst->before == status->stamp) return;
 
   if (!has_ended) replace_if_exposed(step, path, size_needed);
-  Descriptor file = open_to_undo(path);
+  Descriptor file = open_to_undo(hold(step, path).get(), path);
   if (!file) {  // A wrapper has written the program, and the new rank is running it.
-    replace(path, size_needed);
-    file = open_to_undo(path);
+    replace(step, path, size_needed);
+    file = open_to_undo(hold(step, path).get(), path);
   }
   journal_.check_fence();
   restore(file.get());
@@ -143,24 +145,37 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
     throw Error(fmt::format(
         "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
   }
-  replace(path, size_needed);
+  replace(step, path, size_needed);
 }
 
 void Pass::free_lock(const Step& step, const std::string& path) {
   if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
-  const std::optional<Status> status = status_of(path);
-  if (status && status->is_regular()) replace(path, UINT64_MAX);
+  const std::optional<Status> status = Place(path).status();
+  if (status && status->is_regular()) replace(step, path, UINT64_MAX);
 }
 
-void Pass::replace(const std::string& path, std::uint64_t size_needed) {
-  const std::string copy = make_copy(path, size_needed);
-  by_path(path, [&] { checked(::rename(copy.c_str(), path.c_str()), "replace " + path); });
+// The audit has looked at this file, but another user may have swapped it since.
+Descriptor Pass::hold(const Step& step, const std::string& path) const {
+  Descriptor handle = Place(path).handle();
+  const std::optional<Status> status = handle ? cached_status_of(handle.get()) : std::nullopt;
+  if (!status || !status->is_regular()) throw_changed_by_others(path);
+  const std::uint32_t owner = status->attributes.owner;
+  if (step.owner.value_or(owner) != owner && owner != history_.user) throw_changed_by_others(path);
+  return handle;
+}
+
+void Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
+  const Place place(path);
+  const Place copy(temporary_beside(path));
+  progress_->append(0, 0, Copying{copy.name()});
+  journal_.commit(*progress_);
+  copies_.insert(make_copy(hold(step, path).get(), copy, size_needed).id);
+  by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
   unsynced_.insert(parent_of(path));
-  if (const std::optional<Status> status = status_of(path)) copies_.insert(status->id);
 }
 
 bool Pass::is_copy(const std::string& path) const {
-  const std::optional<Status> status = copies_.empty() ? std::nullopt : status_of(path);
+  const std::optional<Status> status = copies_.empty() ? std::nullopt : Place(path).status();
   return status && copies_.contains(status->id);
 }
 

@@ -37,7 +37,8 @@ class Pass {
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
   void free_lock(const History::Step& step, const std::string& path);
-  void replace(const std::string& path, std::uint64_t size_needed);
+  [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
+  void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
   void log_progress();

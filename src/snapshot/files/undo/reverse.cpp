@@ -24,25 +24,38 @@ void set_modified(int file, std::int64_t modified_ns) {
   ::futimens(file, times.data());
 }
 
+Status status_through(int handle, const std::string& path) {
+  const std::optional<Status> status = status_of(handle);
+  if (!status) throw_system_error("examine " + path);
+  return *status;
+}
+
 // The owner is set where we may: a process that could change it can also change it back.
-void set_attributes(const std::string& path, const Attributes& now, const Attributes& wanted) {
-  if (now.owner != wanted.owner || now.group != wanted.group) {
-    if (::lchown(path.c_str(), wanted.owner, wanted.group) != 0) {
-      std::ignore = ::lchown(path.c_str(), -1, wanted.group);
-    }
+void set_attributes(int handle, const Attributes& wanted, const std::string& path) {
+  const Attributes now = status_through(handle, path).attributes;
+  if ((now.mode & S_IFMT) != (wanted.mode & S_IFMT)) throw_changed_by_others(path);
+  const bool has_other_owner = now.owner != wanted.owner || now.group != wanted.group;
+  if (has_other_owner && ::fchownat(handle, "", wanted.owner, wanted.group, AT_EMPTY_PATH) != 0) {
+    std::ignore = ::fchownat(handle, "", -1, wanted.group, AT_EMPTY_PATH);
   }
   if (now.mode != wanted.mode && !S_ISLNK(now.mode)) {
-    checked(::chmod(path.c_str(), wanted.mode & permission_bits), "restore the mode of " + path);
+    checked(::chmod(path_through(handle).c_str(), wanted.mode & permission_bits),
+            "restore the mode of " + path);
   }
 }
 
-void make_anew(const Removed& record) {
-  const char* path = record.path.c_str();
+Descriptor create(const Place& place) {
+  return Descriptor(
+      checked(::open(place.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR),
+              "make " + place.name()));
+}
+
+void make_anew(const Place& place, const Removed& record) {
   const mode_t mode = record.attributes.mode;
-  checked(S_ISDIR(mode)   ? ::mkdir(path, S_IRWXU)
-          : S_ISLNK(mode) ? ::symlink(record.target.c_str(), path)
-          : S_ISREG(mode) ? ::close(open_file(record.path, O_WRONLY | O_CREAT | O_EXCL).release())
-                          : ::mknod(path, mode, 0),
+  checked(S_ISDIR(mode)   ? ::mkdir(place.c_str(), S_IRWXU)
+          : S_ISLNK(mode) ? ::symlink(record.target.c_str(), place.c_str())
+          : S_ISREG(mode) ? ::close(create(place).release())
+                          : ::mknod(place.c_str(), mode, 0),
           "restore " + record.path);
 }
 
@@ -70,15 +83,14 @@ void copy_extended_attributes(int from, int to) {
 
 }  // namespace
 
-Descriptor open_to_undo(const std::string& path) {
-  const std::optional<Status> status = status_of(path);
-  if (!status) throw_system_error("examine " + path);
-  const auto open = [&] { return Descriptor(::open(path.c_str(), O_WRONLY | O_CLOEXEC)); };
+Descriptor open_to_undo(int handle, const std::string& path) {
+  const std::string way = path_through(handle);
+  const auto open = [&] { return Descriptor(::open(way.c_str(), O_WRONLY | O_CLOEXEC)); };
+  const mode_t mode = status_through(handle, path).attributes.mode & permission_bits;
   Descriptor file = open();
-  const mode_t mode = status->attributes.mode & permission_bits;
-  if (!file && errno == EACCES && ::chmod(path.c_str(), mode | S_IWUSR) == 0) {
+  if (!file && errno == EACCES && ::chmod(way.c_str(), mode | S_IWUSR) == 0) {
     file = open();
-    ::chmod(path.c_str(), mode);
+    ::chmod(way.c_str(), mode);
   }
   if (!file && errno != ETXTBSY) throw_system_error("restore " + path);
   return file;
@@ -94,63 +106,66 @@ void reverse(const OldBytes& record, int file) {
 }
 
 void reverse(const OldAttributes& record) {
-  if (const std::optional<Status> status = status_of(record.path)) {
-    set_attributes(record.path, status->attributes, record.attributes);
+  if (const Descriptor handle = Place(record.path).handle()) {
+    set_attributes(handle.get(), record.attributes, record.path);
   }
 }
 
-// If this fails then so did the call, or it was on an attribute that the kernel maintains.
+// If this is refused then so was the call, or it was on an attribute that the kernel maintains.
 void reverse(const OldExtendedAttribute& record) {
-  const auto& [path, name, value] = record;
-  if (value) {
-    ::lsetxattr(path.c_str(), name.c_str(), value->data(), value->size(), 0);
-  } else {
-    ::lremovexattr(path.c_str(), name.c_str());
+  const Place place(record.path);
+  const char* name = record.name.c_str();
+  const std::optional<std::string>& value = record.value;
+  const int result = value ? ::lsetxattr(place.c_str(), name, value->data(), value->size(), 0)
+                           : ::lremovexattr(place.c_str(), name);
+  if (result != 0 && (errno == EIO || errno == ENOSPC || errno == EDQUOT)) {
+    throw_system_error("restore an extended attribute of " + record.path);
   }
 }
 
 void reverse(const Created& record) {
-  if (!status_of(record.path) || std::remove(record.path.c_str()) == 0 || errno == ENOENT) return;
+  const Place place(record.path);
+  if (!place.status() || std::remove(place.c_str()) == 0 || errno == ENOENT) return;
   if (errno != ENOTEMPTY && errno != EEXIST) throw_system_error("remove " + record.path);
-  const std::vector<std::string> names = list_folder(record.path);
+  const std::vector<std::string> names = list_folder(place.c_str());
   throw Error(fmt::format("somebody else has made {}, in a folder that has to be removed",
                           join(record.path, names.empty() ? "" : names.front())));
 }
 
 void reverse(const Removed& record) {
-  const std::string& path = record.path;
-  const std::optional<Status> present = status_of(path);
+  const Place place(record.path);
+  const std::optional<Status> present = place.status();
   if (!record.kept) {
-    if (!present) make_anew(record);
-    return reverse(OldAttributes{path, record.attributes});
+    if (!present) make_anew(place, record);
+    return set_attributes(place.handle().get(), record.attributes, record.path);
   }
-  const std::optional<Status> kept = status_of(*record.kept);
-  if (!kept) throw_system_error(fmt::format("restore {} from {}", path, shown(*record.kept)));
+  const Place source(*record.kept);
+  const std::optional<Status> kept = source.status();
+  if (!kept) throw Error(fmt::format("cannot restore {}: its last link is gone", record.path));
   if (present && present->id == kept->id) return;
-  // Nodes that raced for one name may have left another file there.
-  if (present) checked(::unlink(path.c_str()), "restore " + path);
-  checked(::link(record.kept->c_str(), path.c_str()), "restore " + path);
+  // The call never ran, and an undo that was interrupted has put a copy there.
+  if (present) checked(::unlink(place.c_str()), "restore " + record.path);
+  checked(::link(source.c_str(), place.c_str()), "restore " + record.path);
 }
 
 void reverse(const Renamed& record) {
-  if (status_of(record.path) || !status_of(record.to)) return;
-  checked(::rename(record.to.c_str(), record.path.c_str()),
+  const Place from(record.path);
+  const Place to(record.to);
+  if (from.status() || !to.status()) return;
+  checked(::rename(to.c_str(), from.c_str()),
           fmt::format("rename {} back to {}", record.to, record.path));
 }
 
-std::string make_copy(const std::string& path, std::uint64_t size) {
-  const Descriptor original = open_file(path, O_RDONLY);
-  const std::optional<Status> status = status_of(original.get());
-  if (!status) throw_system_error("examine " + path);
-  std::string copy_path = join(parent_of(path), ".tocsin-copy");
-  ::unlink(copy_path.c_str());  // An undo that was interrupted may have left one.
-  const Descriptor copy = open_file(copy_path, O_WRONLY | O_CREAT | O_EXCL);
-  copy_bytes(original.get(), copy.get(), std::min(size, status->stamp.size), path);
+Status make_copy(int handle, const Place& place, std::uint64_t size) {
+  const Descriptor original = open_file(path_through(handle), O_RDONLY);
+  const Status status = status_through(original.get(), place.name());
+  const Descriptor copy = create(place);
+  copy_bytes(original.get(), copy.get(), std::min(size, status.stamp.size), place.name());
   copy_extended_attributes(original.get(), copy.get());
-  reverse(OldAttributes{copy_path, status->attributes});
-  sync_file(copy.get(), copy_path);
-  set_modified(copy.get(), status->stamp.modified_ns);
-  return copy_path;
+  set_attributes(copy.get(), status.attributes, place.name());
+  sync_file(copy.get(), place.name());
+  set_modified(copy.get(), status.stamp.modified_ns);
+  return status_through(copy.get(), place.name());
 }
 
 }  // namespace tocsin::snapshot::files

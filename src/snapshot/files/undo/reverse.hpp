@@ -3,12 +3,13 @@
 #pragma once
 
 #include "snapshot/files/journal/records.hpp"
+#include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
 
-// Opens the regular file at `path` for writing, even if its mode forbids that. Empty if
-// it is a program that is running.
-[[nodiscard]] Descriptor open_to_undo(const std::string& path);
+// Opens the regular file behind `handle` for writing, even if its mode forbids that. Empty if it is
+// a program that is running. `path` is for the error.
+[[nodiscard]] Descriptor open_to_undo(int handle, const std::string& path);
 
 // These two act on a descriptor, so that they can be fenced like any other write.
 void reverse(const BurstStart& record, int file);
@@ -20,8 +21,8 @@ void reverse(const Created& record);
 void reverse(const Removed& record);
 void reverse(const Renamed& record);
 
-// Copies the regular file at `path` to a place beside it, and returns the copy's path. Bytes beyond
-// the first `size` may be left out.
-[[nodiscard]] std::string make_copy(const std::string& path, std::uint64_t size);
+// Copies the regular file behind `handle` to a new one. Bytes beyond the first `size` may be left
+// out. Returns the copy's status.
+Status make_copy(int handle, const Place& copy, std::uint64_t size);
 
 }  // namespace tocsin::snapshot::files

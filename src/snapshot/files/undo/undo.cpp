@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/foreign_changes.hpp"
 #include "snapshot/files/undo/pass.hpp"
+#include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -44,8 +46,8 @@ std::optional<std::string> find_call_under_way(const History& history,
       return call->path;
     }
   }
-  for (const auto& [log, path] : history.interruptions) {
-    if (path && may_wake.contains(Journal::writer_of(log))) return path;
+  for (const History::Interruption& undo : history.interruptions) {
+    if (undo.path && may_wake.contains(Journal::writer_of(undo.log))) return undo.path;
   }
   return std::nullopt;
 }
@@ -59,6 +61,7 @@ void undo(Journal& journal, JobId job, const Undo& request) {
     throw Error(fmt::format("{} no longer has the records of that checkpoint", journal.folder()));
   }
   std::set<std::string> may_wake = fence(journal, job, request.lost);
+  break_name_locks(journal);
   const History history = read_history(journal, request.version);
   if (history.logs.empty() && history.interruptions.empty()) return;
 
@@ -70,10 +73,7 @@ void undo(Journal& journal, JobId job, const Undo& request) {
   if (const std::optional<std::string> path = history.interruptions.empty()
                                                   ? find_foreign_change(history, job_name(job))
                                                   : std::nullopt) {
-    throw Error(
-        fmt::format("somebody else has changed {}, and a rollback would undo that\n"
-                    "  If that file need not go back with the job, name it with --protect-ignore.",
-                    *path));
+    throw_changed_by_others(*path);
   }
   if (journal.is_networked()) publish_paths(journal, history, request);
   Pass(journal, history, request.version, request.round, std::move(may_wake)).run();

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <string_view>
+
+#include "base/descriptor.hpp"
+
+namespace tocsin {
+
+// Opens the folder at an absolute `path` of any length, with O_PATH. It follows only symbolic links
+// of this user or of root, since in a shared folder anybody may have put one in a folder's place.
+// Empty on failure, with errno set: to ELOOP for another user's link.
+[[nodiscard]] Descriptor open_folder_by_trusted_links(std::string_view path);
+
+}  // namespace tocsin

@@ -1,0 +1,69 @@
+#include "snapshot/files/recording/claims.hpp"
+
+#include <fcntl.h>
+
+#include "base/overloaded.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Claim = NameLocks::Claim;
+
+bool leads_to_others(const Status& status) {
+  return status.is_folder() || status.is_symbolic_link();
+}
+
+Status require(const std::string& path) {
+  const std::optional<Status> status = look_up(path);
+  if (!status) throw LookupError(path, errno);
+  return *status;
+}
+
+Claim claim_new(const std::string& path, int error_if_taken, Journals& journals) {
+  if (journals.is_ignored(path)) return {};
+  if (look_up(path)) throw LookupError(path, error_if_taken);
+  return {journals.journal_for(path), {path}};
+}
+
+Claim claim_existing(const std::string& file, bool removes, Journals& journals) {
+  if (journals.is_ignored(file)) return {};  // So is any descriptor.
+  const Status status = require(file);
+  return {journals.journal_for(file), {file}, removes && leads_to_others(status)};
+}
+
+Claim claim_opened(const change::Open& open, Journals& journals) {
+  if ((open.flags & (O_CREAT | O_TRUNC)) == 0 || journals.is_ignored(open.file)) return {};
+  if ((open.flags & O_EXCL) != 0) return claim_new(open.file, EEXIST, journals);
+  const std::optional<Status> found =
+      (open.flags & O_CREAT) != 0 ? look_up(open.file) : require(open.file);
+  if (found && !found->is_regular()) return {};  // To open a pipe may take for ever.
+  return {journals.journal_for(open.file), {open.file}};
+}
+
+Claim claim_renamed(const change::Rename& rename, Journals& journals) {
+  if (journals.is_ignored(rename.path) && journals.is_ignored(rename.to)) return {};
+  const Status moved = require(rename.path);
+  const std::optional<Status> replaced = look_up(rename.to);
+  const Journal* journal = journals.journal_for(rename.to);
+  return {journal != nullptr ? journal : journals.journal_for(rename.path),
+          {rename.path, rename.to},
+          leads_to_others(moved) || (replaced && leads_to_others(*replaced))};
+}
+
+}  // namespace
+
+Claim find_claim(const change::Change& change, Journals& journals) {
+  using namespace change;
+  return std::visit(
+      Overloaded{
+          [](const Write&) { return Claim(); },
+          [&](const Open& open) { return claim_opened(open, journals); },
+          [&](const Create& made) { return claim_new(made.path, made.error_if_taken, journals); },
+          [&](const Remove& remove) { return claim_existing(remove.path, true, journals); },
+          [&](const Rename& rename) { return claim_renamed(rename, journals); },
+          [&](const auto& other) { return claim_existing(other.file, false, journals); },
+      },
+      change);
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,15 @@
+#pragma once
+
+#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/recording/name_locks.hpp"
+
+namespace tocsin::snapshot::files {
+
+// The names on which the records of `change` depend. Throws Error.
+//
+// If its call would fail as things are, this throws LookupError with the call's errno. To let it
+// run would be unsafe, since another process may first clear the way for it.
+[[nodiscard]] NameLocks::Claim find_claim(const change::Change& change, Journals& journals);
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,63 @@
+#include "snapshot/files/undo/place.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+
+#include <thread>
+
+#include "base/trusted_links.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// An undo has no call that it could fail in the job's place, so it gives a file server time.
+template <typename Attempt>
+auto patiently(const Attempt& attempt) {
+  constexpr int tries_max = 100;
+  for (int tries = 1;; ++tries) {
+    auto result = attempt();
+    if (result || is_lasting(errno) || tries == tries_max) return result;
+    std::this_thread::sleep_for(std::chrono::milliseconds(tries));
+  }
+}
+
+}  // namespace
+
+Place::Place(std::string name) : name_(std::move(name)) {
+  if (name_.starts_with("/proc/self/fd/")) {
+    path_ = name_;
+    return;
+  }
+  folder_ = patiently([this] { return open_folder_by_trusted_links(parent_of(name_)); });
+  if (folder_) {
+    path_ = join(path_through(folder_.get()), name_.substr(name_.rfind('/') + 1));
+  } else if (errno == ELOOP) {
+    throw_changed_by_others(name_);
+  } else if (!is_absence(errno)) {
+    throw LookupError(name_, errno);
+  }
+}
+
+std::optional<Status> Place::status() const {
+  if (path_.empty()) return std::nullopt;
+  const std::optional<Status> found = patiently([this] { return status_of(path_); });
+  if (!found && !is_absence(errno)) throw LookupError(name_, errno);
+  return found;
+}
+
+Descriptor Place::handle() const {
+  if (!status()) return {};
+  Descriptor found =
+      patiently([this] { return Descriptor(::open(c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)); });
+  if (!found) throw LookupError(name_, errno);
+  return found;
+}
+
+void throw_changed_by_others(const std::string& path) {
+  throw Error(
+      fmt::format("somebody else has changed {}, and a rollback would undo that\n"
+                  "  If that file need not go back with the job, name it with --protect-ignore.",
+                  shown(path)));
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,31 @@
+#pragma once
+
+#include "snapshot/files/file_system.hpp"
+
+namespace tocsin::snapshot::files {
+
+// A name in a folder, at which an undo acts. Other users may be able to rename what lies on the
+// way, so the folder is opened once, through no link of theirs. Members throw Error.
+class Place {
+ public:
+  explicit Place(std::string name);
+
+  // For messages.
+  [[nodiscard]] const std::string& name() const { return name_; }
+  // For system calls, which must not follow its last part. It leads to nothing if the folder is
+  // missing.
+  [[nodiscard]] const char* c_str() const { return path_.c_str(); }
+  // Empty if nothing has that name.
+  [[nodiscard]] std::optional<Status> status() const;
+  // What has that name, opened with O_PATH. Empty if nothing has.
+  [[nodiscard]] Descriptor handle() const;
+
+ private:
+  std::string name_;
+  Descriptor folder_;
+  std::string path_;
+};
+
+[[noreturn]] void throw_changed_by_others(const std::string& path);
+
+}  // namespace tocsin::snapshot::files

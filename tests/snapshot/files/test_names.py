@@ -1,0 +1,147 @@
+"""A call by path is recorded exactly, whatever other processes do to the same names."""
+
+import errno
+import os
+import signal
+import subprocess
+import tempfile
+
+import pytest
+from harness import processes
+from nodes import JOURNAL, Cluster, Refused, tree, wait_until
+
+ROTATE = """
+try: os.rename('log{0}', 'log{0}.old')
+except FileNotFoundError: pass
+os.close(os.open('log{0}', os.O_WRONLY | os.O_CREAT))
+"""
+
+GATED_LINK = r"""
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int linkat(int from_folder, const char* from, int to_folder, const char* to, int flags) {
+  if (unlink("../armed") == 0) while (access("../open", F_OK) != 0) usleep(1000);
+  return syscall(SYS_linkat, from_folder, from, to_folder, to, flags);
+}
+"""
+
+
+@pytest.mark.parametrize("node_count", [1, 4])
+def test_processes_that_race_to_rotate_a_file_do_not_lose_it(new_cluster, folder, node_count):
+    for index in range(200):
+        (folder / f"log{index}").write_text("original")
+    before = tree(folder, times=True)
+    cluster = new_cluster(node_count)
+    workers = [cluster[index % node_count].worker() for index in range(4)]
+    for index in range(200):
+        for worker in workers:
+            worker.send(ROTATE.format(index))
+        assert [worker.receive() for worker in workers] == [None] * 4
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+def test_a_lost_nodes_locks_on_names_go_with_the_undo(new_cluster, folder):
+    cluster = new_cluster(2)
+    cluster[1].worker().send("while True: os.mkdir('made'); os.rmdir('made')")
+
+    def stop_while_locked():
+        os.kill(cluster[1].tracer, signal.SIGCONT)
+        wait_until(lambda: list((folder / JOURNAL).glob("locks.*/*")))
+        os.kill(cluster[1].tracer, signal.SIGSTOP)
+        wait_until(lambda: processes.state(cluster[1].tracer) == "T")
+        return list((folder / JOURNAL).glob("locks.*/*"))
+
+    wait_until(stop_while_locked)
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=False)
+    cluster.roll_back(0)
+    cluster[0].shell("mkdir made; rmdir made")
+
+
+def test_a_path_that_is_longer_than_a_call_accepts(new_cluster, folder):
+    deep, name = folder, "f" * 200
+    while len(str(deep)) < 4000:
+        deep /= "d" * min(200, 4000 - len(str(deep)))
+    deep.mkdir(parents=True)
+    subprocess.run(f"echo old > {name}; echo old > {name}.moved", shell=True, cwd=deep, check=True)
+    cluster = new_cluster()
+    cluster[0].shell(f"cd {deep}; rm {name}; mv {name}.moved short; echo new > {name}.new")
+    cluster.roll_back(0)
+    assert sorted(os.listdir(deep)) == [name, f"{name}.moved"]
+    assert subprocess.check_output("cat *; rm *", shell=True, cwd=deep) == b"old\nold\n"
+
+
+def test_a_file_that_loses_its_last_link_as_it_is_written(new_node, folder, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-o", tmp_path / "gate.so", "-"], input=GATED_LINK, text=True, check=True)
+    sanitizer = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
+    cluster = Cluster([new_node(folder, 0, enter=["env", sanitizer, f"LD_PRELOAD={tmp_path}/gate.so"]), new_node(folder, 1)])
+    (folder / "scratch").touch()
+    worker = cluster[0].worker()
+    worker("file = os.open('scratch', os.O_WRONLY); os.unlink('scratch')")
+    cluster.cut(1)
+    (tmp_path / "armed").touch()
+    worker.send("os.write(file, b'new'); os.mkdir('written')")
+    wait_until(lambda: not (tmp_path / "armed").exists())
+    cluster[1].request("forget", version=1)
+    (tmp_path / "open").touch()
+    wait_until(lambda: (folder / "written").exists() or cluster[0].refusals)
+    assert cluster[0].refusals == []
+
+
+def test_openmps_marker_is_not_missed_with_a_lost_nodes_disk(new_node, folder, tmp_path):
+    (tmp_path / "disk").mkdir()
+    cluster = Cluster([new_node(folder, 0), new_node(tmp_path / "disk", 1)])
+    cluster[1].shell("echo libomp.so > __KMP_REGISTERED_LIB_4711_1000")
+    manifests = cluster.cut(1)
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=False)
+    (tmp_path / "disk").rename(tmp_path / "lost")
+    cluster.roll_back(1, manifests[1:])
+
+
+def test_jobs_in_one_folder_share_no_temporary_name(new_node, folder):
+    """Each replaces a file by a copy, at the same time."""
+    clusters = {name: Cluster(new_node(folder, host, job=job, journal=f"{JOURNAL}-{name}") for host in range(2))
+                for job, name in enumerate("ab", 1)}
+    for name, cluster in clusters.items():
+        (folder / name).write_bytes(name.encode() * 30_000_000)
+        cluster[1].worker()(f"open('{name}', 'a').write('more')")
+        cluster[1].kill()
+        cluster.evict(cluster[1], may_wake=True)
+        cluster.quiesce(0, holds=True)
+    for cluster in clusters.values():
+        cluster[0].send("undo", **cluster.undo_request(0))
+    for name, cluster in clusters.items():
+        cluster[0].receive()
+        assert (folder / name).read_bytes() == name.encode() * 30_000_000
+    assert set(tree(folder)) == {"a", "b"}
+
+
+def test_an_undo_follows_no_link_of_another_user(new_cluster, folder, tmp_path):
+    if os.geteuid() != 0:
+        pytest.skip("a second user needs root")
+    (tmp_path / "private").mkdir()
+    (tmp_path / "private" / "made").mkdir()
+    (folder / "shared").mkdir()
+    cluster = new_cluster()
+    cluster[0].shell("mkdir shared/made")
+    (folder / "shared").rename(folder / "aside")
+    (folder / "shared").symlink_to(tmp_path / "private")
+    os.lchown(folder / "shared", 61002, -1)
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/shared/made,"):
+        cluster.roll_back(0)
+    assert (tmp_path / "private" / "made").exists()
+
+
+def test_a_rename_between_file_systems_leaves_no_record(new_cluster, folder):
+    """A rank that is killed in it would leave that record standing."""
+    if os.stat("/dev/shm").st_dev == folder.stat().st_dev:
+        pytest.skip("the test's folder is in /dev/shm")
+    cluster = new_cluster(job=os.getpid())
+    with tempfile.NamedTemporaryFile(dir="/dev/shm") as source:
+        result = cluster[0].worker()(f"os.rename({source.name!r}, 'result')")
+    logs = list((folder / JOURNAL).glob("*/log.*"))
+    cluster.all("finish")
+    assert (result, logs) == (f"errno {errno.EXDEV}", [])
