@@ -303,11 +303,11 @@ It asks a Python relay for 100 ms of delay. Of the agents' datagrams 40 to 65% n
 | Real-time priority for the relay | 4 of 4 failed at a load of 200, and a fifth test had not ended. One run passed afterwards. Dropped |
 
 That the relay was starved is inferred; its lateness was not measured. The fault that it then injects is beyond promise 6, but **the agents keep the queue full**:
-each sent 300 to 380 datagrams a second while it had no majority. They should back off, and do not. That is open, and in the list of promises.
+each sent 300 to 380 datagrams a second while it had no majority. They [now back off](bugs/congestion-collapse-after-pause.md).
 
 No test was changed, but `scripts/test` now runs that one file last, so **it meets less load than it did, and its passing proves no cure**. Moving all
 job tests so was reviewed, and refused as a loosening. The other tests with a delay still run beside everything else. The reviewer also asked that the relay
-check its own loss and lateness, which it does not yet do.
+check its own loss and lateness. It now fails its test if it loses a packet.
 
 ## A writer that lives through an undo
 

@@ -2,6 +2,8 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
+#include <bit>
 #include <utility>
 
 namespace tocsin::sim {
@@ -172,6 +174,31 @@ std::optional<Duration> SimulatedNetwork::transit(NodeId from, NodeId to, Packet
   if (random_.chance(conditions_.loss)) return std::nullopt;
   delay += random_.up_to(conditions_.jitter);
   if (random_.chance(conditions_.straggling)) delay += random_.up_to(conditions_.straggle_max);
+  const std::optional<Duration> queued = enqueue(to, packet);
+  return queued ? std::optional(delay + *queued) : std::nullopt;
+}
+
+void SimulatedNetwork::limit_ports(int packets_per_second, int queue_length) {
+  time_per_packet_ = Duration(1s) / packets_per_second;
+  queue_length_ = queue_length;
+}
+
+Duration SimulatedNetwork::queue_delay(NodeId node) const {
+  const auto found = queues_empty_at_.find(node);
+  if (found == queues_empty_at_.end()) return 0s;
+  return std::max<Duration>(found->second - scheduler_.now(), 0s);
+}
+
+std::optional<Duration> SimulatedNetwork::enqueue(NodeId to, PacketInfo packet) {
+  if (time_per_packet_ == 0s) return 0s;
+  const Duration ahead = queue_delay(to);
+  if (ahead >= queue_length_ * time_per_packet_) return std::nullopt;
+  // A step of a TCP exchange stands for several packets: full segments and their acknowledgements,
+  // or the SYNs that an agent sends while it waits, from 20 ms on and at doubling intervals.
+  const auto syns = static_cast<int>(std::bit_width(static_cast<unsigned>(ahead / 20ms + 1)));
+  const int count = !packet.is_tcp ? 1 : packet.is_large ? 10 : 1 + syns;
+  const Duration delay = ahead + count * time_per_packet_;
+  queues_empty_at_[to] = scheduler_.now() + delay;
   return delay;
 }
 

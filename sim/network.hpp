@@ -90,6 +90,10 @@ class SimulatedNetwork {
   CutId corrupt(const Nodes& side, double share);
   // Delays every packet between `side` and the other nodes.
   CutId slow_down(const Nodes& side, Duration delay);
+  // From now on the switch passes each node that many packets a second, from a drop-tail queue.
+  void limit_ports(int packets_per_second, int queue_length);
+  // How long a packet for the node would wait in that queue.
+  [[nodiscard]] Duration queue_delay(NodeId node) const;
   void heal(CutId cut) { cuts_.erase(cut); }
   void heal_all() { cuts_.clear(); }
   [[nodiscard]] std::string describe_cut(CutId id) const;
@@ -122,6 +126,7 @@ class SimulatedNetwork {
 
   // How long one packet takes, or nothing if it is lost.
   [[nodiscard]] std::optional<Duration> transit(NodeId from, NodeId to, PacketInfo packet);
+  [[nodiscard]] std::optional<Duration> enqueue(NodeId to, PacketInfo packet);
   [[nodiscard]] static bool applies(const Cut& cut, NodeId from, NodeId to, PacketInfo packet);
   [[nodiscard]] bool draw_corruption(NodeId from, NodeId to, PacketInfo packet);
   void continue_exchange(Exchange exchange);
@@ -140,6 +145,9 @@ class SimulatedNetwork {
   std::vector<Port*> ports_;
   std::vector<Interceptor> interceptors_;
   std::map<CutId, Cut> cuts_;
+  Duration time_per_packet_{};  // Zero unless the ports are limited.
+  int queue_length_ = 0;
+  std::map<NodeId, Instant> queues_empty_at_;
   std::uint64_t cuts_made_ = 0;
   std::uint64_t ports_used_ = 0;
 };

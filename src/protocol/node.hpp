@@ -130,6 +130,8 @@ class Node final : private Flood::NoticeSender,
   [[nodiscard]] std::optional<NetworkWait> network_wait(Instant now) const {
     return membership_.network_wait(now);
   }
+  // How long a round trip to `peer` waits in queues. Zero unless the way there is congested.
+  [[nodiscard]] Duration congestion(NodeId peer) const override { return links_.congestion(peer); }
   // Whether everything that this node has sent has been acknowledged.
   [[nodiscard]] bool is_settled() const;
   [[nodiscard]] const Counters& counters() const { return counters_; }

@@ -54,11 +54,13 @@ void FailureDetector::on_successors_changed(Instant now, std::span<const NodeId>
   }
 }
 
-void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat) {
+void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat,
+                                   Duration congestion) {
   notice_own_stall(now);
   Neighbor* neighbor = find(from);
-  if (!neighbor) return on_non_neighbor(now, from, heartbeat);
+  if (!neighbor) return on_non_neighbor(now, from, heartbeat, congestion);
   neighbor->lost_heartbeat |= neighbor->monitor.follows_gap(heartbeat);
+  const bool is_new_echo = neighbor->monitor.has_new_echo(heartbeat);
   if (!neighbor->monitor.on_heartbeat(now, heartbeat)) return;
   PeerMonitor& monitor = neighbor->monitor;
   neighbor->wants_answer |= heartbeat.wants_answer;
@@ -68,25 +70,28 @@ void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& he
   last_heard_by_others_ = std::max(last_heard_by_others_, *echoed);
   // The neighbor has received none of our replies for `late_after`, which is the same evidence as
   // if our own probes had gone unanswered for that long.
-  if (monitor.is_deaf(now)) return monitor.on_stale_echo(now - timing::late_after);
-  if (now - *echoed > timing::echo_age_max(settings_)) return monitor.on_stale_echo(now);
+  if (monitor.is_deaf(now)) return monitor.on_stale_echo(now - timing::late_after + congestion);
+  if (!is_new_echo && now - *echoed > timing::echo_age_max(settings_)) {
+    return monitor.on_stale_echo(now + congestion);
+  }
 
   // If we were isolated, or a timed-out suspect is back, the network is healing. Give the other
   // neighbors a full timeout to come back too.
   const std::optional<Suspicion> suspicion = monitor.suspicion(now, settings_);
   if (isolated_ || (suspicion && suspicion->has_timed_out())) restart_clocks(now);
-  monitor.on_round_trip(now + milliseconds(heartbeat.next_in));
+  monitor.on_round_trip(now + milliseconds(heartbeat.next_in) + congestion);
 }
 
-void FailureDetector::on_non_neighbor(Instant now, NodeId from, const Heartbeat& heartbeat) {
+void FailureDetector::on_non_neighbor(Instant now, NodeId from, const Heartbeat& heartbeat,
+                                      Duration congestion) {
   if (heartbeat.wants_answer) {
     for_non_neighbors_.emplace_back(from, Heartbeat{.echo = heartbeat.sent});
   }
   const auto successor = successors_.find(from);
   if (successor == successors_.end() || !successor->second.on_heartbeat(now, heartbeat)) return;
   const std::optional<Instant> echoed = echoed_by(now, heartbeat);
-  if (echoed && now - *echoed <= timing::echo_age_max(settings_)) {
-    successor->second.on_round_trip(now + non_neighbor_interval);
+  if (echoed && now - *echoed <= timing::echo_age_max(settings_) + congestion) {
+    successor->second.on_round_trip(now + non_neighbor_interval + congestion);
   }
 }
 
@@ -115,7 +120,7 @@ void FailureDetector::advance(Instant now, Effects& out) {
   const bool is_tick = now >= next_tick_;
   if (is_tick) next_tick_ += ((now - next_tick_) / timing::tick + 1) * timing::tick;
 
-  isolated_ = neighbors_.size() > 1;
+  bool suspects_all = true;
   for (Neighbor& neighbor : neighbors_) {
     PeerMonitor& monitor = neighbor.monitor;
     send_heartbeat(now, neighbor, is_tick, out);
@@ -129,8 +134,9 @@ void FailureDetector::advance(Instant now, Effects& out) {
       neighbor.silent_since = suspected ? std::optional(now - monitor.overdue(now)) : std::nullopt;
       out.suspicions.push_back({monitor.node(), suspected});
     }
-    isolated_ &= suspected;
+    suspects_all &= suspected;
   }
+  isolated_ = suspects_all && neighbors_.size() > 1;
   answer_non_neighbors(now, out);
   update_suspicion_report(now);
 }
@@ -207,7 +213,8 @@ void FailureDetector::restart_clocks(Instant now) {
 void FailureDetector::send_heartbeat(Instant now, Neighbor& neighbor, bool is_tick, Effects& out) {
   const bool is_regular = is_tick && neighbor.ticks_to_heartbeat-- == 0;
   if (is_regular) neighbor.ticks_to_heartbeat = ticks_per_heartbeat_ - 1;
-  const bool is_probe = neighbor.monitor.take_probe(now);
+  const bool is_probe = neighbor.monitor.take_probe(
+      now, isolated_ ? timing::isolated_probe_interval : timing::probe_interval);
   if (!std::exchange(neighbor.wants_answer, false) && !is_regular && !is_probe) return;
 
   Heartbeat heartbeat = neighbor.monitor.next_heartbeat();
@@ -221,7 +228,7 @@ void FailureDetector::send_heartbeat(Instant now, Neighbor& neighbor, bool is_ti
 void FailureDetector::answer_non_neighbors(Instant now, Effects& out) {
   for (auto& [node, monitor] : successors_) {
     if (monitor.take_kernel_probe(now)) out.kernel_probes.push_back(node);
-    if (!monitor.take_probe(now)) continue;
+    if (!monitor.take_probe(now, timing::probe_interval)) continue;
     for_non_neighbors_.emplace_back(node, monitor.next_heartbeat()).second.wants_answer = true;
   }
   for (auto& [node, heartbeat] : std::exchange(for_non_neighbors_, {})) {

@@ -31,7 +31,9 @@ namespace tocsin::protocol {
 // is frozen, and it gets the longer stall timeout. Otherwise only the length of the silence counts.
 //
 // The fault may as well be the witness's own. So only a round trip counts as a sign of life, and a
-// witness restarts all its timeouts when it finds that it was itself paused or cut off.
+// witness restarts all its timeouts when it finds that it was itself paused or cut off. A slow
+// round trip counts as much as a quick one, and on a congested link every timeout starts later by
+// the time spent in queues: probes sent any sooner would only lengthen them.
 //
 // A node may fail together with all its witnesses. So while a neighbor is late, its successor (the
 // node that would replace it as a neighbor) is monitored too. If the successor does become a
@@ -51,7 +53,8 @@ class FailureDetector {
   // `successors` are the nodes that would become neighbors if the late ones were evicted, and must
   // be sorted. They are probed, but left out of the suspicion report.
   void on_successors_changed(Instant now, std::span<const NodeId> successors);
-  void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat);
+  // `congestion` is how long a round trip to the sender waits in queues.
+  void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat, Duration congestion);
   // True if `node` is a neighbor, and has only now begun to refuse connections.
   bool on_probe_result(Instant now, NodeId node, ProbeResult result);
   // Makes the next `advance` request a TCP probe of that neighbor.
@@ -83,7 +86,7 @@ class FailureDetector {
   };
 
   [[nodiscard]] Neighbor* find(NodeId node);
-  void on_non_neighbor(Instant now, NodeId from, const Heartbeat& heartbeat);
+  void on_non_neighbor(Instant now, NodeId from, const Heartbeat& heartbeat, Duration congestion);
   // When we sent the heartbeat that this one echoes. Empty if the echo lies in the future.
   [[nodiscard]] std::optional<Instant> echoed_by(Instant now, const Heartbeat& heartbeat) const;
   void notice_own_stall(Instant now);

@@ -53,14 +53,15 @@ void PeerMonitor::discount(Duration lost) {
 
 void PeerMonitor::restart(Instant now) {
   due_ = std::max(due_, now - timing::probe_after);
+  probe_allowed_ = std::min(probe_allowed_, now + timing::probe_interval);
   asking_since_.reset();
   refused_ = false;
   kernel_probe_allowed_ = {};
 }
 
-bool PeerMonitor::take_probe(Instant now) {
+bool PeerMonitor::take_probe(Instant now, Duration interval) {
   if (now < next_probe()) return false;
-  probe_allowed_ = now + timing::probe_interval;
+  probe_allowed_ = now + interval;
   return true;
 }
 

@@ -25,6 +25,10 @@ class PeerMonitor {
   [[nodiscard]] bool follows_gap(const Heartbeat& heartbeat) const {
     return heard_number_ != 0 && heartbeat.number > heard_number_ + 1;
   }
+  // Whether the peer has heard us again since its last heartbeat. Call it before `on_heartbeat`.
+  [[nodiscard]] bool has_new_echo(const Heartbeat& heartbeat) const {
+    return heartbeat.echo > heard_echo_;
+  }
   // False if the heartbeat is stale, because a later one has already arrived.
   [[nodiscard]] bool on_heartbeat(Instant now, const Heartbeat& heartbeat);
   // The peer has been probing us for `timing::late_after`, and has received none of our replies.
@@ -40,7 +44,7 @@ class PeerMonitor {
   void restart(Instant now);
 
   // Whether a probe of that kind is due. If so, the caller sends it.
-  [[nodiscard]] bool take_probe(Instant now);
+  [[nodiscard]] bool take_probe(Instant now, Duration interval);
   [[nodiscard]] bool take_kernel_probe(Instant now);
   [[nodiscard]] Instant next_probe() const;
 

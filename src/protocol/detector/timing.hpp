@@ -24,6 +24,9 @@ inline constexpr Duration late_after = 400ms;
 inline constexpr Duration suspect_after = 1s;
 
 inline constexpr Duration probe_interval = 100ms;
+// An isolated node restarts its timeouts at the first answer, so it has no deadline to meet. If all
+// nodes are isolated, their probes may be waiting in queues that they would only lengthen.
+inline constexpr Duration isolated_probe_interval = 500ms;
 // A frozen agent never calls accept(), so TCP probes must be too rare to fill its listen backlog.
 inline constexpr Duration kernel_probe_interval = 1s;
 
@@ -35,7 +38,7 @@ inline constexpr Duration answer_margin = 800ms;
 inline constexpr Duration lag_min = 50ms;
 inline constexpr Duration stall_min = 1s;
 
-// An older echo is no sign of life: the peer no longer hears us, or its heartbeat sat in a queue.
+// A peer that repeats an older echo no longer hears us.
 [[nodiscard]] inline Duration echo_age_max(const Settings& settings) {
   return ticks_per_heartbeat_max * tick + std::max<Duration>(600ms, settings.pause_tolerance / 5);
 }

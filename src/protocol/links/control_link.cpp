@@ -46,6 +46,7 @@ std::optional<Traffic> ControlLink::take_traffic(Instant now, unsigned notice_ba
 
   Traffic traffic;
   traffic.unreliable = unreliable_.take_whole_messages(packet_payload_max);
+  paced_until_ = Instant::min();
   std::size_t room = packet_payload_max - traffic.unreliable.size();
 
   // A resend includes all later segments that fit, and restarts their timers together. With
@@ -150,8 +151,8 @@ void ControlLink::receive_segment(Instant now, Segment& segment, std::vector<Byt
 }
 
 Instant ControlLink::next_deadline() const {
-  if (!unreliable_.empty() || is_unordered_due() || may_send_stream()) return Instant::min();
-  Instant deadline = acknowledge_at_;
+  if (is_unordered_due() || may_send_stream()) return Instant::min();
+  Instant deadline = std::min(acknowledge_at_, unreliable_.empty() ? Instant::max() : paced_until_);
   for (const InFlight& flight : in_flight_) deadline = std::min(deadline, flight.resend_at);
   return deadline;
 }

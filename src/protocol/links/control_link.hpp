@@ -36,6 +36,9 @@ struct ReceivedMessages {
 // reordered. It uses selective repeat, and measures the round trip by echoed timestamps like TCP
 // (RFC 7323). Unlike TCP it has no congestion window, delivers unordered messages across a gap, and
 // needs no handshake: an evicted node never rejoins, so both ends start from zero.
+//
+// Unreliable messages are repeated by their senders' timers, and most often when answers are late.
+// On a congested link they are therefore paced: they wait, and then share a datagram.
 class ControlLink {
  public:
   explicit ControlLink(const RoundTripEstimator& guess) : round_trip_(guess) {}
@@ -45,6 +48,8 @@ class ControlLink {
   // only unordered messages is doubled `notice_backoff` times.
   [[nodiscard]] std::optional<Traffic> take_traffic(Instant now, unsigned notice_backoff,
                                                     Counters& counters);
+  // Makes unreliable messages wait until then, unless a datagram leaves for another reason.
+  void pace_until(Instant time) { paced_until_ = time; }
   // Empty if `traffic` has been seen before.
   [[nodiscard]] std::optional<ReceivedMessages> receive(Instant now, Traffic traffic);
 
@@ -79,6 +84,7 @@ class ControlLink {
   void receive_segment(Instant now, Segment& segment, std::vector<Bytes>& messages);
 
   MessageQueue unreliable_;
+  Instant paced_until_ = Instant::min();
   MessageQueue unordered_;
   MessageQueue stream_;
   std::vector<InFlight> in_flight_;  // By sequence.

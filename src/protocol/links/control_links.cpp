@@ -48,19 +48,25 @@ void ControlLinks::send_probe(NodeId to, const LossProbe& probe) {
 
 void ControlLinks::set_flood_degree(std::size_t count) {
   notice_backoff_ = static_cast<unsigned>(std::bit_width(count / 3));
+  // The worst congestion slows a node to about the rate of its heartbeats. A longer gap would make
+  // the acceptors give up on a proposer.
+  pacing_gap_max_ = std::min<Duration>(static_cast<int>(count) * 60ms, 500ms);
 }
 
 void ControlLinks::flush(Instant now, std::uint32_t view, std::vector<Datagram>& out,
                          std::span<const NodeId> relays) {
   for (Peer* peer : active_) {
+    const Duration congestion = peer->link.round_trip().congestion();
+    bool has_sent = false;
     while (auto traffic = peer->link.take_traffic(now, notice_backoff_, counters_)) {
+      has_sent = true;
       traffic->view = view;
       if (!traffic->segments.empty()) peer->detour.expect_answer(now);
       traffic->wants_detour = peer->detour.is_wanted_here(now);
       // An agreement waits for each of its messages, so on a lossy network it would wait for a
       // resend at every level of its tree. The receiver drops the second copy as a replay.
-      const bool twice =
-          is_lossy(now) && is_all_stream(*traffic) && !peer->link.has_stream_backlog();
+      const bool twice = is_lossy(now) && congestion == 0s && is_all_stream(*traffic) &&
+                         !peer->link.has_stream_backlog();
       ControlPacket packet{.from = self_, .to = peer->node, .body = std::move(*traffic)};
       emit(packet, out);
       const auto emit_copy = [&](std::optional<NodeId> relay) {
@@ -75,6 +81,7 @@ void ControlLinks::flush(Instant now, std::uint32_t view, std::vector<Datagram>&
         emit_copy(std::nullopt);
       }
     }
+    if (has_sent) peer->link.pace_until(now + std::min(congestion / 2, pacing_gap_max_));
     peer->is_active = peer->link.next_deadline() != Instant::max();
   }
   std::erase_if(active_, [](const Peer* peer) { return !peer->is_active; });
@@ -140,7 +147,8 @@ std::optional<ReceivedMessages> ControlLinks::receive(Instant now, NodeId from, 
   const bool wants_detour = traffic.wants_detour;
   std::optional<ReceivedMessages> received = peer.link.receive(now, std::move(traffic));
   if (!received) ++counters_.datagrams_repeated;
-  if (received) peer.detour.on_arrival(now, by_detour, wants_detour);
+  if (received)
+    peer.detour.on_arrival(now, by_detour, wants_detour, peer.link.round_trip().congestion());
   if (received && received->after_gap) lossy_until_ = now + loss_memory;
   latest_round_trip_ = peer.link.round_trip();
   return received;
@@ -161,6 +169,11 @@ Instant ControlLinks::next_deadline() const {
   Instant deadline = Instant::max();
   for (const Peer* peer : active_) deadline = std::min(deadline, peer->link.next_deadline());
   return deadline;
+}
+
+Duration ControlLinks::congestion(NodeId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0s : found->second.link.round_trip().congestion();
 }
 
 bool ControlLinks::is_settled() const {

@@ -60,6 +60,8 @@ class ControlLinks {
   [[nodiscard]] Instant next_deadline() const;
   // Whether a datagram to this node has been lost recently.
   [[nodiscard]] bool is_lossy(Instant now) const { return now < lossy_until_; }
+  // See RoundTripEstimator::congestion.
+  [[nodiscard]] Duration congestion(NodeId peer) const;
   [[nodiscard]] bool is_settled() const;
   // The nodes that have yet to acknowledge something first sent before `cutoff`, and since when.
   [[nodiscard]] std::vector<std::pair<NodeId, Instant>> stuck_since(Instant cutoff) const;
@@ -88,6 +90,7 @@ class ControlLinks {
   std::vector<Datagram> unlinked_;  // Probes, and datagrams being relayed.
   std::size_t relays_tried_ = 0;
   unsigned notice_backoff_ = 0;
+  Duration pacing_gap_max_{};
   Instant lossy_until_ = Instant::min();
   // From the last link to receive: the initial estimate for a new one.
   RoundTripEstimator latest_round_trip_;

@@ -18,23 +18,27 @@ class Detour {
   // Something has been sent that the peer should answer.
   void expect_answer(Instant now) { unanswered_since_ = std::min(unanswered_since_, now); }
 
-  // For each datagram from the peer that is not a duplicate.
-  void on_arrival(Instant now, bool by_detour, bool peer_wants_detour) {
+  // For each datagram from the peer that is not a duplicate. A congested route is late and loses
+  // datagrams, but it is not dead, and copies would only add to its queue.
+  void on_arrival(Instant now, bool by_detour, bool peer_wants_detour, Duration congestion) {
+    if (!by_detour) trusted_until_ = now + direct_timeout + 2 * congestion;
     unanswered_since_ = by_detour ? now - direct_timeout : Instant::max();
     is_wanted_by_peer_ = peer_wants_detour;
   }
 
   // Whether the direct route from the peer seems dead.
   [[nodiscard]] bool is_wanted_here(Instant now) const {
-    return unanswered_since_ <= now - direct_timeout;
+    return unanswered_since_ <= now - direct_timeout && now >= trusted_until_;
   }
   [[nodiscard]] bool is_needed(Instant now) const {
     return is_wanted_here(now) || is_wanted_by_peer_;
   }
   // Whether to send detour copies of the next datagram. A peer that has not answered detours either
-  // is probably cut off, so they are limited to one a second.
+  // is probably paused or cut off, so they thin out, to one a second.
   [[nodiscard]] bool take(Instant now) {
-    if (!is_needed(now) || (unanswered_since_ < now - 4s && now < last_taken_ + 1s)) return false;
+    if (!is_needed(now)) return false;
+    const Duration silence = now - std::min(unanswered_since_, now);
+    if (silence > 1s && now < last_taken_ + std::min<Duration>(silence / 4, 1s)) return false;
     last_taken_ = now;
     return true;
   }
@@ -43,6 +47,7 @@ class Detour {
   static constexpr Duration direct_timeout = 500ms;
 
   Instant unanswered_since_ = Instant::max();
+  Instant trusted_until_ = Instant::min();
   Instant last_taken_ = Instant::min();
   bool is_wanted_by_peer_ = false;
 };

@@ -24,6 +24,19 @@ class RoundTripEstimator {
     auto sorted = samples_;
     std::ranges::sort(sorted);
     median_ = sorted[sorted.size() / 2];
+    shortest_ = std::min(shortest_, sample);
+  }
+
+  // How long a round trip waits in queues, if that shows congestion, and otherwise zero.
+  [[nodiscard]] Duration congestion() const {
+    // Promise 6 tolerates 200 ms each way, which may begin at any time and must slow nothing down.
+    constexpr Duration tolerated = 500ms;
+    // Samples that span a pause of this node can be of any length.
+    constexpr Duration believed_max = 8s;
+    // The median would lag behind a growing queue, and one sample may be a straggler.
+    const Duration recent = std::min(samples_.back(), samples_[samples_.size() - 2]);
+    if (recent - tolerated < shortest_) return 0s;
+    return std::min(recent - shortest_, believed_max);
   }
 
   // How long to wait for the acknowledgement of a segment, backed off `doublings` times.
@@ -37,6 +50,7 @@ class RoundTripEstimator {
 
  private:
   Duration median_ = 2ms;
+  Duration shortest_ = Duration::max();
   std::array<Duration, 5> samples_;
 };
 

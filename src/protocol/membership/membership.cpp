@@ -13,7 +13,7 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
       self_(settings.self),
       lease_length_(timing::lease_length(settings)),
       detector_(settings, overlay.neighbors(), now),
-      paths_(settings, overlay, now),
+      paths_(settings, overlay, now, [&host](NodeId peer) { return host.congestion(peer) > 0s; }),
       consensus_(settings, [this](NodeId node) {
         return consensus_.log().is_member(node) ? overlay_.neighbors_of(node)
                                                 : std::vector<NodeId>{};
@@ -21,7 +21,9 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
 
 void Membership::on_message(Instant now, NodeId from, const MembershipMessage& message) {
   std::visit(Overloaded{
-                 [&](const Heartbeat& heartbeat) { detector_.on_heartbeat(now, from, heartbeat); },
+                 [&](const Heartbeat& heartbeat) {
+                   detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from));
+                 },
                  [&](const ProbeRequest& request) {
                    // The sender has asked the other witnesses too, so we need not.
                    probe_request_allowed_[request.node] = now + timing::probe_interval;

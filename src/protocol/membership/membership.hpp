@@ -39,6 +39,7 @@ class Membership {
     // A reply is expected to the message just sent. If none comes, the link tries a detour.
     virtual void expect_answer(Instant now, NodeId from) = 0;
     virtual void send_probe(NodeId to, const LossProbe& probe) = 0;
+    [[nodiscard]] virtual Duration congestion(NodeId peer) const = 0;
     // Must remove the evicted nodes from the overlay.
     virtual void enter_view(const ViewChanged& change) = 0;
     virtual void report(Event event) = 0;

@@ -85,8 +85,10 @@ void Path::on_link_stalled(Instant now, Instant since) {
   on_used(now);
 }
 
-void Path::on_round(Instant now, HoldPhase own_hold) {
+void Path::on_round(Instant now, HoldPhase own_hold, bool has_long_queue) {
   own_hold_ = own_hold;
+  if (has_long_queue) last_long_queue_ = now;
+  if (is_congested(now)) answering_since_ = now;
   const PathReport current = report(now, {});
   if (current.is_bad()) {
     bad_since_ = std::min(bad_since_, now);
@@ -102,8 +104,7 @@ RoundStamp Path::stamp(Instant now, std::uint64_t round) const {
 std::uint8_t Path::train_length(Instant now) const {
   // Many nodes may be testing one that is paused, and must not fill its socket buffer.
   if (last_heard_ < now - thresholds::suspicious_delay) return 0;
-  const LossMeter::Count count = inbound_.total(now);
-  const bool is_lossless = count.sent >= 8 && count.lost == 0 && peer_stamp_.loss.mean == 0;
+  const bool is_lossless = inbound_.total(now).lost == 0 && peer_stamp_.loss.mean == 0;
   if (is_lossless) return thresholds::short_train_length;
   // The verdict of a hold rests on a third of a window alone.
   return own_hold_ == HoldPhase::holding ? LossProbe::train_length_max : thresholds::train_length;
@@ -134,7 +135,7 @@ bool Path::looks_good(Instant now) const {
 }
 
 bool Path::looks_bad(Instant now) const {
-  if (!is_answering(now)) return false;
+  if (!is_answering(now) || is_congested(now)) return false;
   // The peer measures outbound loss. Even tolerated loss slows TCP tests, so allow them longer.
   const LossMeter::Count inbound = inbound_.total(now);
   const Duration tcp_grace = loss(now).mean == 0 ? thresholds::suspicious_delay : window_;

@@ -22,7 +22,7 @@ class Path {
   void on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp);
   void on_probe(Instant now, std::uint64_t round, const LossProbe& probe);
   void on_tcp_test_ended(Instant now, bool is_intact);
-  void on_round(Instant now, HoldPhase own_hold);
+  void on_round(Instant now, HoldPhase own_hold, bool has_long_queue);
   void on_used(Instant now) { last_used_ = std::max(last_used_, now); }
   // A data link on this path has delivered nothing since then.
   void on_link_stalled(Instant now, Instant since);
@@ -34,6 +34,8 @@ class Path {
   [[nodiscard]] bool take_tcp_test(Instant now);
 
   [[nodiscard]] bool is_answering(Instant now) const;
+  // It has lately had a long queue. It is then not tested, and failures so far count for nothing.
+  [[nodiscard]] bool is_congested(Instant now) const { return last_long_queue_ >= now - window_; }
   // Early estimates, used only to decide how much more to test. Both may be false.
   [[nodiscard]] bool looks_good(Instant now) const;
   [[nodiscard]] bool looks_bad(Instant now) const;
@@ -61,6 +63,7 @@ class Path {
   Instant last_heard_ = Instant::min();
   Instant last_answer_ = Instant::min();
   Instant answering_since_;
+  Instant last_long_queue_ = Instant::min();
 
   LossMeter inbound_;
   Instant last_loss_ = Instant::min();

@@ -6,17 +6,21 @@
 
 namespace tocsin::protocol {
 
-PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Instant now)
+PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Instant now,
+                         CongestionCheck is_congested)
     : settings_(settings),
       overlay_(overlay),
+      is_congested_(std::move(is_congested)),
       window_(thresholds::window(settings)),
-      // The nodes of a job start together, and their trains would all meet in one queue.
+      // The nodes of a job start together, and their tests would all meet in one queue.
       start_(now - thresholds::round * static_cast<int>(index_of(settings.self)) /
                        static_cast<int>(settings.node_count)),
       next_round_(now),
       hold_(settings),
       loss_test_allowed_(now),
-      next_background_test_(now + thresholds::background_test_interval(settings)),
+      next_background_test_(now + thresholds::background_test_interval(settings) *
+                                      static_cast<int>(index_of(settings.self) + 1) /
+                                      static_cast<int>(settings.node_count)),
       background_tests_begun_(index_of(settings.self)) {}
 
 void PathMonitor::on_heartbeat_lost(Instant now, NodeId peer) {
@@ -192,7 +196,7 @@ void PathMonitor::review_suspicion(Instant now, NodeId peer, Test& test) {
   const Duration age = now - *test.suspected_since;
   if (stalled_links_.all().contains(peer) || awaited_.contains(peer)) {
     test.suspected_since = now;
-  } else if (test.path.looks_good(now) ||
+  } else if (test.path.looks_good(now) || test.path.is_congested(now) ||
              (!test.path.is_answering(now) && age >= thresholds::report_lifetime)) {
     test.suspected_since.reset();
   } else if (age >= thresholds::inconclusive_windows_max * window_) {
@@ -220,11 +224,12 @@ void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
   const bool peer_holds = test.path.peer_stamp().hold == HoldPhase::holding;
   const bool has_begun = !std::exchange(test.peer_holds, peer_holds) && peer_holds;
   if (has_begun && hold_.obey(now, HoldOrder::begin)) out.joined_hold = true;
-  test.path.on_round(now, hold_.phase(now));
+  test.path.on_round(now, hold_.phase(now), is_congested_(peer));
   RoundStamp stamp = test.path.stamp(now, round_at(now));
   stamp.is_busy = is_busy(now);
   stamp.has_stalled_link = stalled_links_.all().contains(peer);
   out.pings.emplace_back(peer, PathPing{stamp, test.is_active, hops});
+  if (test.path.is_congested(now)) return;
   const std::uint8_t length = test.path.train_length(now);
   for (std::uint8_t index = 0; index < length; ++index) {
     out.probes.emplace_back(peer, LossProbe{stamp, index, length});

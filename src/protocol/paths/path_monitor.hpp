@@ -1,6 +1,7 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
 #include <map>
 #include <optional>
 #include <utility>
@@ -30,7 +31,8 @@ namespace tocsin::protocol {
 //   survey       the path looks bad: every node tests all its overlay links, for comparison
 //
 // Pings carry the request for a survey from node to node. The survey ends when no suspected path
-// looks bad any more.
+// looks bad any more. A congested path gets only the pings: the tests would measure a queue, and
+// add to it.
 class PathMonitor {
  public:
   struct Effects {
@@ -42,7 +44,9 @@ class PathMonitor {
     bool joined_hold = false;  // Because a peer has begun one.
   };
 
-  PathMonitor(const Settings& settings, const Overlay& overlay, Instant now);
+  using CongestionCheck = std::function<bool(NodeId peer)>;
+  PathMonitor(const Settings& settings, const Overlay& overlay, Instant now,
+              CongestionCheck is_congested);
 
   void on_heartbeat_lost(Instant now, NodeId peer);
   void on_link_stalled(Instant now, NodeId peer, Instant since);
@@ -98,6 +102,7 @@ class PathMonitor {
 
   Settings settings_;
   const Overlay& overlay_;
+  CongestionCheck is_congested_;
   Duration window_;
   Instant start_;
   Instant next_round_;

@@ -17,6 +17,8 @@ TUNSETIFF, IFF_TUN, IFF_NO_PI = 0x400454CA, 0x0001, 0x1000
 
 
 def main(delay, jitter):
+    with contextlib.suppress(PermissionError):
+        os.nice(-20)  # It stands for the network, which does not slow down when the hosts are busy.
     device = os.open("/dev/net/tun", os.O_RDWR | os.O_NONBLOCK)
     fcntl.ioctl(device, TUNSETIFF, struct.pack("16sH", b"delay", IFF_TUN | IFF_NO_PI))
     print("ready", flush=True)

@@ -7,6 +7,7 @@ network: nothing. No namespace has a link to the outside.
 import ctypes
 import functools
 import itertools
+import json
 import os
 import socket
 import subprocess
@@ -71,11 +72,15 @@ class Network:
         return self
 
     def __exit__(self, *_):
+        lost = 0
         if self._delay_line:
+            shown = execute("ip", "-netns", self._router, "-json", "-stats", "link", "show", "delay")
+            lost = json.loads(shown)[0]["stats64"]["tx"]["dropped"]
             self._delay_line.kill()
             self._delay_line.wait()
         script = "".join(f"netns delete {name}\n" for name in [self._router, *self._hosts])
         subprocess.run(["ip", "-force", "-batch", "-"], input=script, text=True, capture_output=True)
+        assert lost == 0, f"the delay line fell behind and lost {lost} packets, which the test did not ask for"
 
     def _build(self):
         self._ip(None, *(f"netns add {name}" for name in [self._router, *self._hosts]))
@@ -187,7 +192,7 @@ class Network:
             [*self._inside(self._router), sys.executable, script, str(milliseconds), str(jitter)],
             stdout=subprocess.PIPE)
         assert self._delay_line.stdout.readline(), "the delay line did not start"
-        self._ip(self._router, "link set delay up txqueuelen 20000",
+        self._ip(self._router, "link set delay up txqueuelen 32000",
                  "route add 198.18.0.0/16 dev delay table 100", "rule add priority 11 lookup 100",
                  "rule add priority 10 iif delay lookup main")
 
