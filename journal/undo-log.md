@@ -14,6 +14,17 @@ weighed by their steps, not timed.
 
 Of the nodes that see a journal, the first to create a file for that round undoes all of it. So nobody has to know what is shared.
 
+## Finding the journals
+
+Each host has a *home* journal, which lists the others. If every host has left its mark in one home, that list is all that is needed. Otherwise, as with a
+checkpoint folder on each host's own disk, the home holds no records, and a host tells its neighbours of a journal, and waits for their answers, before it
+writes the first record there. They flood it on, and every host adds it to its own list. Asking a majority would be exact in any partition, but takes
+n² messages when all hosts start to write at once; in a small job the neighbours are everybody. A job that resumes spreads its lists again before the undo,
+for the hosts that have come back with empty disks.
+
+A listed journal that a host cannot see is usually on another host's own disk. So the list also identifies the folder that it was made in. If that
+very folder is there and the journal is not, it has been removed, and the job ends.
+
 ## One order for all nodes
 
 Node B's old bytes may be node A's new ones, so the records of all nodes need one order.
@@ -71,4 +82,4 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 `tests/snapshot/files` drives tracers with no agent. By hand, with `--full`: 300 seeds of random operations by three nodes, with cuts and rollbacks to any
 version, and 60 as an ordinary user with read-only files; 200,000 operations whose results must equal those of an unwatched process; and 200 seeds on the FUSE folder.
 Those ran before the last two fixes above for races, which `test_races.py` found and checks. The fuzzer `undo_logs` ran 68,701 inputs.
-The loss of power is simulated, by killing the nodes and tearing what the logs had not synced.
+For a loss of power, `tests/jobs/harness/power.py` shuts an ext4 file system down without a flush.

@@ -10,6 +10,7 @@
 
 #include "agent/status/reports.hpp"
 #include "board/messages.hpp"
+#include "snapshot/files/messages.hpp"
 
 namespace tocsin::agent {
 
@@ -46,6 +47,19 @@ struct IdleReport {
   static auto fields(auto& self) { return std::tie(self.attempt, self.processes); }
 };
 
-using AgentMessage = std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport>;
+// See protect/journal_exchange.hpp.
+struct JournalOffer {
+  std::uint64_t number = 0;
+  std::vector<snapshot::files::ListEntry> entries;
+  static auto fields(auto& self) { return std::tie(self.number, self.entries); }
+};
+
+struct JournalReceipt {
+  std::uint64_t number = 0;
+  static auto fields(auto& self) { return std::tie(self.number); }
+};
+
+using AgentMessage =
+    std::variant<SpawnRequest, SpawnReply, JobResult, IdleReport, JournalOffer, JournalReceipt>;
 
 }  // namespace tocsin::agent

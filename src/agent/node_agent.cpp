@@ -32,12 +32,15 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
     : resources_(std::move(resources)),
       log_(settings.events_path, settings.self),
       node_(protocol_settings(settings, settings.self), settings.key, Clock::now()),
-      watcher_(settings.protect
-                   ? make_watcher(loop_, settings,
-                                  {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
-                                   .on_tracer_lost =
-                                       [this] { give_up(Error("its tracer has been killed")); }})
-                   : nullptr),
+      watcher_(
+          settings.protect
+              ? make_watcher(
+                    loop_, settings,
+                    {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
+                     .on_tracer_lost = [this] { give_up(Error("its tracer has been killed")); },
+                     .on_new_journal =
+                         [this](const auto& made) { protection_->files().on_new_journal(made); }})
+              : nullptr),
       context_{settings,      loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
                watcher_.get()},
@@ -273,6 +276,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     if (protection_) protection_->demands().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::file_manifest) {
     if (protection_) protection_->files().on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::journal) {
+    if (protection_) protection_->files().journals().on_announced(announcement);
   } else {
     job_.attempt().attribution().on_announced(announcement);
   }
@@ -286,6 +291,12 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
                  [&](const SpawnReply& done) { job_.attempt().spawner().on_done(done); },
                  [&](const IdleReport& report) {
                    job_.attempt().progress_monitor().on_report(from, report);
+                 },
+                 [&](const JournalOffer& offer) {
+                   if (protection_) protection_->files().journals().on_offer(from, offer);
+                 },
+                 [&](const JournalReceipt& receipt) {
+                   if (protection_) protection_->files().journals().on_receipt(from, receipt);
                  },
                  [&](const JobResult& result) {
                    conclude(result);

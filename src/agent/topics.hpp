@@ -29,6 +29,7 @@ enum class Topic : std::uint8_t {
   files_visible,  // code/spare_check.hpp
   demand,         // protect/demands.hpp
   file_manifest,  // protect/file_rollback.hpp
+  journal,        // protect/journal_exchange.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

@@ -62,11 +62,14 @@ void Job::serve_early_spawns() {
 protocol::Recovery::HostState Job::state() {
   LocalProcesses& processes = attempt_->local_processes();
   processes.remove_exited();
+  const bool may_succeed = rollback_ != nullptr && recovery_.phase() >= Phase::run &&
+                           recovery_.phase() <= Phase::finalize;
+  const bool is_gone = processes.is_gone() && (!may_succeed || rollback_->secure_results());
   return {.flags = attempt_->attribution().status_flags(),
           .has_grace = attempt_->attribution().has_abort_with_grace() && !processes.is_terminated(),
           .is_spawning = attempt_->spawner().is_waiting(),
           .is_finalizing = processes.all_finalizing_or_ended(),
-          .is_gone = processes.is_gone()};
+          .is_gone = is_gone};
 }
 
 bool Job::survives_evictions() const {

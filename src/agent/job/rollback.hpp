@@ -37,6 +37,9 @@ class Rollback {
   virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
                      std::function<void(PhaseResult)> done) = 0;
   virtual void resume(const protocol::Plan& plan, Attempt& attempt) = 0;
+  // The local processes have ended by themselves. False until what they wrote is as safe as a
+  // checkpoint, for the job's end makes the checkpoints useless.
+  [[nodiscard]] virtual bool secure_results() = 0;
 };
 
 }  // namespace tocsin::agent

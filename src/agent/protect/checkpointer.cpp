@@ -141,7 +141,8 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
     obstacles_.clear();
   }
   const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
-  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? 0 : may_go_on)});
+  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? 0 : may_go_on),
+        .notes = snapshot_->notes()});
 }
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
@@ -149,6 +150,10 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
   const bool all_saved = (decision.flags & has_saved) != 0;
   halts_ = all_saved && (decision.flags & may_go_on) == 0;
   if (!halts_) snapshot_->resume();
+  for (const Bytes& note : decision.notes) {
+    if (auto outputs = wire::decode<HostOutputs>(note))
+      roster_.outputs.push_back(std::move(*outputs));
+  }
   all_saved ? on_all_saved() : postpone();
 }
 

@@ -1,5 +1,6 @@
 #include "agent/protect/file_rollback.hpp"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "agent/topics.hpp"
@@ -9,6 +10,14 @@
 namespace tocsin::agent {
 
 namespace files = snapshot::files;
+
+namespace {
+
+std::string error_of(const files::Answer& answer) {
+  return answer.error.empty() ? "" : "--protect cannot roll back the files: " + answer.error;
+}
+
+}  // namespace
 
 std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSettings& settings,
                                              files::Watcher::Handlers handlers) {
@@ -21,6 +30,7 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
       loop,
       files::Settings{.job = settings.job,
                       .host = settings.self,
+                      .host_count = settings.nodes.size(),
                       .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
                                               : (kept / "undo").string(),
                       .naming_key = key,
@@ -28,6 +38,20 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
                       .drops_sigterm = !kept.empty(),
                       .ignored = settings.protect->ignored_paths},
       std::move(handlers));
+}
+
+// A host whose own disk has failed still counts as told, since its peers have the entries too.
+FileRollback::FileRollback(const AgentContext& context)
+    : context_(context),
+      journals_(context, [this](JournalExchange::Entries entries, std::function<void()> done) {
+        ask(files::Learn{std::move(entries)},
+            [done = std::move(done)](const files::Answer&) { done(); });
+      }) {}
+
+void FileRollback::on_new_journal(const files::NewJournal& made) {
+  journals_.spread(made.entries, [this, folder = made.folder] {
+    ask(files::UseJournal{folder}, [](const files::Answer&) {});
+  });
 }
 
 void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
@@ -60,13 +84,34 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
+void FileRollback::sync_last(const Lifetime& caller, Handler done) {
+  ask(files::Sync{.is_last = true},
+      [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
+}
+
 // What cannot be removed now is removed with the journal.
 void FileRollback::forget_before(std::uint64_t version) {
   ask(files::Forget{version}, [](const files::Answer&) {});
 }
 
 void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller, Handler done) {
-  ask(quiesce, caller, std::move(done));
+  ask(quiesce, [this, done = caller.guard(std::move(done))](const files::Answer& answer) {
+    if (answer.entries.empty()) return done(error_of(answer));
+    journals_.spread(answer.entries, [done] { done(""); });
+  });
+}
+
+void FileRollback::expect(const std::vector<HostOutputs>& outputs,
+                          const protocol::Placement& placement) {
+  refresh_ = {};
+  for (const HostOutputs& host : outputs) {
+    const bool runs_here = std::ranges::any_of(placement.blocks(), [&](const auto& block) {
+      return block.host == context_.settings.self &&
+             std::ranges::count(host.logical_nodes, block.node) > 0;
+    });
+    (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
+    refresh_.resumes = host.job != context_.settings.job;
+  }
 }
 
 void FileRollback::undo(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
@@ -85,17 +130,18 @@ void FileRollback::undo(const protocol::Plan& plan, const Lifetime& caller, Hand
 }
 
 void FileRollback::refresh(const Lifetime& caller, Handler done) {
-  ask(files::Refresh{}, caller, std::move(done));
+  ask(std::exchange(refresh_, {}), caller, std::move(done));
 }
 
 void FileRollback::on_eviction(const protocol::Eviction& eviction) {
   using enum protocol::EvictionCause;
   lost_.push_back({eviction.node, eviction.cause != left && eviction.cause != refused});
+  journals_.advance();
 }
 
 void FileRollback::ask(const files::Request& request, const Lifetime& caller, Handler done) {
   ask(request, [done = caller.guard(std::move(done))](const files::Answer& answer) {
-    done(answer.error.empty() ? "" : "--protect cannot roll back the files: " + answer.error);
+    done(error_of(answer));
   });
 }
 

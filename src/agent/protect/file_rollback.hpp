@@ -5,6 +5,8 @@
 #include <set>
 
 #include "agent/context.hpp"
+#include "agent/protect/journal_exchange.hpp"
+#include "agent/protect/roster.hpp"
 #include "base/lifetime.hpp"
 #include "protocol/recovery/plan.hpp"
 #include "snapshot/files/watcher.hpp"
@@ -22,18 +24,24 @@ class FileRollback {
  public:
   using Handler = std::function<void(const std::string& error)>;
 
-  explicit FileRollback(const AgentContext& context) : context_(context) {}
+  explicit FileRollback(const AgentContext& context);
 
   void cut(const snapshot::files::Cut& cut, const Lifetime& caller,
            std::function<void(const snapshot::files::Answer&)> done);
   // Since the tracer answers in order, this also waits for any undo that is under way.
   void sync(const Lifetime& caller, Handler done);
+  // The same for all that has been written, once the processes are gone.
+  void sync_last(const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);
 
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
+  // Of the version that is being restored. `refresh` checks them.
+  void expect(const std::vector<HostOutputs>& outputs, const protocol::Placement& placement);
   void undo(const protocol::Plan& plan, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, Handler done);
 
+  [[nodiscard]] JournalExchange& journals() { return journals_; }
+  void on_new_journal(const snapshot::files::NewJournal& made);
   void on_eviction(const protocol::Eviction& eviction);
   void on_announced(const protocol::Announcement& announcement);
 
@@ -47,6 +55,8 @@ class FileRollback {
   std::vector<snapshot::files::LostHost> lost_;
   std::map<NodeId, Bytes> manifests_;         // The newest of each host.
   std::map<NodeId, std::set<NodeId>> hosts_;  // That have run each logical node.
+  JournalExchange journals_;
+  snapshot::files::Refresh refresh_;
   Lifetime lifetime_;
 };
 

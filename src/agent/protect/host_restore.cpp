@@ -44,6 +44,7 @@ void HostRestore::fetch_roster(bool recheck) {
 }
 
 void HostRestore::start(const Roster& roster) {
+  services_.files.expect(roster.outputs, placement());
   services_.executables.insert(roster.executables.begin(), roster.executables.end());
   LocalProcesses& processes = services_.attempt.local_processes();
   processes.start_ranks(

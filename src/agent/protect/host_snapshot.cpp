@@ -103,6 +103,7 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
     cut.ranks.push_back(process.pid());
   }
   services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
+    output_states_ = answer.outputs;
     answer.obstacle.empty() ? count_down_or_fail(answer.error)
                             : count_down(Obstacle{true, answer.obstacle});
   });
@@ -188,6 +189,16 @@ std::vector<ProcessId> HostSnapshot::spawned() const {
 bool HostSnapshot::is_complete() const {
   return services_.attempt.local_processes().processes().size() == parts_.size() &&
          services_.attempt.spawner().request_count() == spawn_request_count_;
+}
+
+std::vector<Bytes> HostSnapshot::notes() const {
+  const AgentSettings& settings = services_.context.settings;
+  HostOutputs outputs{.job = settings.job, .states = output_states_};
+  for (const protocol::Placement::Block& block : placement().blocks()) {
+    if (block.host == settings.self) outputs.logical_nodes.push_back(block.node);
+  }
+  if (outputs.states.empty() || outputs.logical_nodes.empty()) return {};
+  return {wire::encode(outputs)};
 }
 
 std::uint64_t HostSnapshot::bytes() const {

@@ -39,6 +39,8 @@ class HostSnapshot {
   // False if a process has been spawned, here or from here, since this object was made.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] std::uint64_t bytes() const;
+  // Once it has saved: a HostOutputs for the roster, or nothing.
+  [[nodiscard]] std::vector<Bytes> notes() const;
 
  private:
   enum class Stage : std::uint8_t { running, parking, parked, saving, saved };
@@ -63,6 +65,7 @@ class HostSnapshot {
   std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
+  Bytes output_states_;
   bool has_resumed_ = false;
 
   Handler done_;                // Of the step that is under way.

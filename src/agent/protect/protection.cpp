@@ -148,6 +148,21 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
   on_demand();
 }
 
+bool Protection::secure_results() {
+  if (!has_checkpoint_folder(context_.settings) || !current_ ||
+      !current_->attempt.placement().has_ranks(context_.settings.self)) {
+    return true;
+  }
+  if (!current_->has_synced_results) {
+    current_->has_synced_results = false;
+    files_.sync_last(current_->lifetime, [this](const std::string& error) {
+      current_->has_synced_results = error.empty();
+      if (!error.empty()) exits_.fail("the job's results may not be on disk: " + error);
+    });
+  }
+  return current_->has_synced_results == true;
+}
+
 void Protection::log_resumption(const protocol::Plan& plan) const {
   if (context_.first_live_node() != context_.settings.self) return;
   const Instant now = Clock::now();
@@ -240,6 +255,7 @@ bool Protection::on_request(Process& process, board::AgentRequest& request,
 void Protection::on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
                                    Descriptor socket) {
   current_->channels.add(process.id(), std::move(socket));
+  current_->has_synced_results.reset();  // It may have been spawned after the others here ended.
   if (!opened.awaits_image || !current_->restore) return;
   // The `start` event of a wrapped program has named only the wrapper.
   if (opened.pid != process.pid()) {

@@ -23,6 +23,7 @@ class Protection final : public Rollback {
   void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
              std::function<void(PhaseResult)> done) override;
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
+  [[nodiscard]] bool secure_results() override;
 
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
@@ -39,6 +40,7 @@ class Protection final : public Rollback {
     CheckpointChannels channels;
     std::optional<HostRestore> restore;
     std::optional<Checkpointer> checkpointer;
+    std::optional<bool> has_synced_results;  // Empty until that has begun.
     Lifetime lifetime;
   };
 

@@ -6,9 +6,19 @@
 #include <tuple>
 #include <vector>
 
+#include "base/wire.hpp"
 #include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
+
+// How one host left its files (snapshot/files/recording/output_states.hpp).
+struct HostOutputs {
+  JobId job{};
+  std::vector<NodeId> logical_nodes;  // Those that it ran.
+  Bytes states;
+
+  static auto fields(auto& self) { return std::tie(self.job, self.logical_nodes, self.states); }
+};
 
 // Says which processes a checkpoint holds, and is itself one of its shards. The world's ranks come
 // first, each under its own number, then the roster, and then the processes that were spawned.
@@ -16,6 +26,7 @@ struct Roster {
   std::uint32_t rank_count = 0;
   std::vector<ProcessId> spawned;        // Logical ids, sorted.
   std::vector<std::string> executables;  // The paths of those that the processes run.
+  std::vector<HostOutputs> outputs;      // Only with a --checkpoint-dir.
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {
@@ -30,7 +41,7 @@ struct Roster {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.rank_count, self.spawned, self.executables);
+    return std::tie(self.rank_count, self.spawned, self.executables, self.outputs);
   }
 };
 

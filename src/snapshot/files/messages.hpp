@@ -17,6 +17,7 @@ namespace tocsin::snapshot::files {
 struct Settings {
   JobId job{};
   NodeId host{};
+  std::size_t host_count = 1;
   // The absolute path of the journal: the same folder on every node, if they share one.
   std::string journal;
   Bytes naming_key;                  // See journal/names.hpp.
@@ -25,8 +26,8 @@ struct Settings {
   std::vector<std::string> ignored;  // Files at or under these paths are not rolled back.
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.host, self.journal, self.naming_key, self.durable,
-                    self.drops_sigterm, self.ignored);
+    return std::tie(self.job, self.host, self.host_count, self.journal, self.naming_key,
+                    self.durable, self.drops_sigterm, self.ignored);
   }
 };
 
@@ -37,8 +38,16 @@ struct LostHost {
   static auto fields(auto& self) { return std::tie(self.host, self.may_wake); }
 };
 
+// An entry of a home journal's list (journal/listing.hpp).
+struct ListEntry {
+  std::string name;
+  std::string target;
+
+  static auto fields(auto& self) { return std::tie(self.name, self.target); }
+};
+
 // Changes from now on come after `version`. No rank may run until every node has answered. The
-// answer has a manifest, and may have an obstacle.
+// answer has a manifest, outputs if the journal is durable, and may have an obstacle.
 struct Cut {
   std::uint64_t version = 0;
   std::vector<int> ranks;  // The pids of the processes that are being saved.
@@ -48,10 +57,15 @@ struct Cut {
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
 // durable. Ranks may run meanwhile.
-struct Sync {};
+struct Sync {
+  bool is_last = false;  // The processes are gone, and all that they wrote is to be synced.
+
+  static auto fields(auto& self) { return std::tie(self.is_last); }
+};
 
 // Completes this node's part of the journal, for a rollback to `version`. Later changes come after
-// `version`, so send it also before a rollback starts any process. The answer has warnings.
+// `version`, so send it also before a rollback starts any process. The answer has warnings,
+// and the first may have entries that the other nodes must learn before the undo.
 struct Quiesce {
   std::uint64_t version = 0;
   bool holds = false;  // Holds every change until the next Refresh or Quiesce, as an undo needs.
@@ -73,7 +87,31 @@ struct Undo {
 };
 
 // Drops what this node has cached of the files that another has undone. It follows the undo.
-struct Refresh {};
+// The answer has warnings.
+struct Refresh {
+  // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
+  std::vector<Bytes> outputs;
+  std::vector<Bytes> other_outputs;
+  bool resumes = false;  // The version is an earlier job's, so its files are checked.
+
+  static auto fields(auto& self) {
+    return std::tie(self.outputs, self.other_outputs, self.resumes);
+  }
+};
+
+// Adds another host's journals to this one's list.
+struct Learn {
+  std::vector<ListEntry> entries;
+
+  static auto fields(auto& self) { return std::tie(self.entries); }
+};
+
+// Follows a NewJournal, once other hosts have learned its entries.
+struct UseJournal {
+  std::string folder;
+
+  static auto fields(auto& self) { return std::tie(self.folder); }
+};
 
 // No rollback will go to a version before this one.
 struct Forget {
@@ -88,16 +126,20 @@ struct Leave {};
 // There will be no more rollbacks, so the journal is removed.
 struct Finish {};
 
-using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Forget, Leave, Finish>;
+using Request =
+    std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish>;
 
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
   Bytes manifest;        // Where this node has written.
   std::string obstacle;  // Why the version must not be used, though a later one may be.
+  Bytes outputs;         // For the checkpoint to keep (recording/output_states.hpp).
+  std::vector<ListEntry> entries;
 
   static auto fields(auto& self) {
-    return std::tie(self.error, self.warnings, self.manifest, self.obstacle);
+    return std::tie(self.error, self.warnings, self.manifest, self.obstacle, self.outputs,
+                    self.entries);
   }
 };
 
@@ -127,6 +169,14 @@ struct Exit {
   static auto fields(auto& self) { return std::tie(self.pid, self.first_group, self.wait_status); }
 };
 
-using Report = std::variant<Answer, Refusal, JobControl, Exit>;
+// This node has a journal that other hosts may not know of. Changes wait for UseJournal.
+struct NewJournal {
+  std::string folder;
+  std::vector<ListEntry> entries;
+
+  static auto fields(auto& self) { return std::tie(self.folder, self.entries); }
+};
+
+using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit>;
 
 }  // namespace tocsin::snapshot::files

@@ -1,5 +1,6 @@
 #include "snapshot/files/node_files.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
@@ -30,9 +31,9 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
 
 NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report)
     : job_(settings.job),
-      journals_(settings),
+      journals_(settings, report),
       inputs_(journals_),
-      outputs_(settings.durable),
+      outputs_(journals_, settings),
       recorder_(journals_,
                 [this](const Journal& journal, const std::string& path) {
                   inputs_.on_changed_by_job(path);
@@ -43,7 +44,9 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
-               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); }}) {}
+               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
+               .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
+               .after_recording = std::bind_front(&Outputs::after_recording, &outputs_)}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||
@@ -62,7 +65,26 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
-                     .obstacle = tracer_.companions().find(cut.ranks)}};
+                     .obstacle = tracer_.companions().find(cut.ranks),
+                     .outputs = save_outputs()}};
+}
+
+Bytes NodeFiles::save_outputs() {
+  if (!outputs_.is_durable()) return {};
+  std::map<std::string, int> open_files;
+  for (const pid_t process : tracer_.processes()) {
+    for (const std::string& descriptor : descriptors_of(process)) {
+      const std::optional<std::string> path = read_link(descriptor);
+      if (!path || !outputs_.states().knows(*path)) continue;
+      const std::string fdinfo = "fdinfo" + descriptor.substr(descriptor.rfind('/'));
+      const auto flags =
+          static_cast<int>(std::strtol(proc_field(process, fdinfo, "flags").c_str(), nullptr, 8));
+      // It counts as appended to only if it is through every descriptor.
+      if ((flags & O_ACCMODE) != O_RDONLY)
+        open_files.try_emplace(*path, flags).first->second &= flags;
+    }
+  }
+  return outputs_.states().save(open_files);
 }
 
 // What a process has open, mapped or locked, it keeps in the new version with no call that is
@@ -84,8 +106,12 @@ void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Des
   }
 }
 
-NodeFiles::Work NodeFiles::on(const Sync&) {
-  return {.rest = [paths = std::exchange(unsynced_, {})] { sync_outputs(paths); }};
+NodeFiles::Work NodeFiles::on(const Sync& sync) {
+  if (sync.is_last) {
+    contents().end_idle_bursts(Instant::max());
+    unsynced_.merge(outputs_.take_unsynced());
+  }
+  return {.rest = [unsynced = std::exchange(unsynced_, {})] { unsynced.sync(); }};
 }
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
@@ -98,6 +124,10 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
         fmt::format("somebody else has changed {} since the job opened it, and the job will now "
                     "read it as it is",
                     path));
+  }
+  // Another host may have come back with an empty disk.
+  if (!std::exchange(has_quiesced_, true) && outputs_.is_durable() && !journals_.is_home_shared()) {
+    work.answer.entries = journals_.listing().entries();
   }
   inputs_.start_version(quiesce.version);
   name_locks_.suspend(true);
@@ -112,12 +142,24 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   return {};
 }
 
-NodeFiles::Work NodeFiles::on(const Refresh&) {
+NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
   }
+  Work work{.answer = {.warnings = outputs_.restore(refresh, journals_)}};
   name_locks_.suspend(false);
   tracer_.hold(false);
+  return work;
+}
+
+NodeFiles::Work NodeFiles::on(const Learn& learn) {
+  journals_.listing().add(learn.entries);
+  return {};
+}
+
+NodeFiles::Work NodeFiles::on(const UseJournal& use) {
+  journals_.on_known(use.folder);
+  tracer_.retry_waiting();
   return {};
 }
 

@@ -16,7 +16,7 @@ class NodeFiles {
     std::function<void()> rest;
   };
 
-  // `report` gets refusals and job control. Throws Error.
+  // `report` gets all but answers. Throws Error.
   NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report);
 
   [[nodiscard]] Tracer& tracer() { return tracer_; }
@@ -32,10 +32,13 @@ class NodeFiles {
   Work on(const Quiesce& quiesce);
   Work on(const Undo& request);
   Work on(const Refresh& refresh);
+  Work on(const Learn& learn);
+  Work on(const UseJournal& use);
   Work on(const Forget& forget);
   Work on(const Leave& leave);
   Work on(const Finish& finish);
 
+  [[nodiscard]] Bytes save_outputs();
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped,
                   const std::set<FileId>& locked);
 
@@ -46,7 +49,8 @@ class NodeFiles {
   Recorder recorder_;
   NameLocks name_locks_;
   Tracer tracer_;
-  std::set<std::string> unsynced_;                           // Changed before the last cut.
+  bool has_quiesced_ = false;
+  Unsynced unsynced_;                                        // Changed before the last cut.
   std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.
 };
 

@@ -127,6 +127,7 @@ void Watcher::receive() {
                             on_answer(answer);
                           },
                           [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },
+                          [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

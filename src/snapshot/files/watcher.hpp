@@ -22,6 +22,8 @@ class Watcher {
     std::function<void(const Refusal&)> on_refusal;
     // The tracer has died, and with it every process that it watched.
     std::function<void()> on_tracer_lost;
+    // Only if there are other hosts.
+    std::function<void(const NewJournal&)> on_new_journal;
   };
 
   // Starts the tracer. Throws Error.

@@ -150,8 +150,11 @@ class Node:
         processes.send([-pid for pid in living], signal.SIGKILL)
         wait_until(lambda: all(pid in self._statuses for pid in living) and all(map(processes.is_gone, family)))
 
+    def pids(self):
+        return processes.family(self._process.pid)
+
     def signal(self, number):
-        processes.send(processes.family(self._process.pid), number)
+        processes.send(self.pids(), number)
 
     def kill(self):
         family = processes.family(self._process.pid) if self._process.poll() is None else []

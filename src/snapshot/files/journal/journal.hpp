@@ -15,6 +15,8 @@ namespace tocsin::snapshot::files {
 //
 //   clock                    Its length is the time, by which all nodes' records are ordered.
 //   writer.WRITER            Empty until that node is fenced.
+//   home.WRITER              This is that node's home journal.
+//   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.

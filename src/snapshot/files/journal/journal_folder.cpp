@@ -18,8 +18,9 @@ bool is_writer(std::string_view entry) { return entry.starts_with(writer_prefix)
 
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
-  constexpr auto kinds = std::to_array<std::string_view>(
-      {"claim", "clock", "locks", "oldest", "other", "probe", "progress", "removed", "writer"});
+  constexpr auto kinds =
+      std::to_array<std::string_view>({"claim", "clock", "home", "locks", "oldest", "other",
+                                       "probe", "progress", "removed", "used", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }

@@ -1,17 +1,17 @@
 #include "snapshot/files/journal/journals.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
 #include <ranges>
-
-#include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::string_view listing_prefix = "other.";
+constexpr std::string_view home_prefix = "home.";
 constexpr std::uint32_t naming_attempts_max = 16;
 
 bool is_kernel_interface(const std::string& path) {
@@ -44,16 +44,32 @@ std::optional<std::string> path_behind_root(const std::string& path) {
   return path.substr(slash + root.size() - 1);
 }
 
+std::uint64_t mount_of(const std::string& folder) {
+  const Descriptor handle(::open(folder.c_str(), O_PATH | O_CLOEXEC));
+  std::ifstream fields(fmt::format("/proc/self/fdinfo/{}", handle.get()));
+  std::uint64_t mount = 0;
+  for (std::string word; fields >> word && word != "mnt_id:";) continue;
+  fields >> mount;
+  return mount;
+}
+
 }  // namespace
 
-Journals::Journals(const Settings& settings)
-    : job_(settings.job),
+Journals::Journals(const Settings& settings, std::function<void(const NewJournal&)> on_new)
+    : on_new_(std::move(on_new)),
+      host_count_(settings.host_count),
+      job_(settings.job),
       naming_key_(settings.naming_key),
       writer_(writer_name(settings.job, settings.host)),
       durable_(settings.durable),
       home_(&open_home(settings)) {
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
-  if (const auto status = cached_status_of(home_->path())) by_device_[status->id.device] = home_;
+  open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
+}
+
+bool Journals::is_home_shared() const {
+  const std::string prefix = std::string(home_prefix) + job_name(job_);
+  return Journal::files_in(home_->path(), prefix).size() >= host_count_;
 }
 
 // It is made now and never again, so a node that wakes after the job's end finds itself fenced.
@@ -115,57 +131,76 @@ Journal* Journals::journal_for(const std::string& path) {
     if (!is_at_or_under(path, folder)) continue;
     throw Error(fmt::format("it is changing {}, which holds the job's undo records", folder));
   }
+  if (!shares_home_) shares_home_ = is_home_shared();
   // The folder decides, because on an overlay a file's own device may be another.
   std::string folder = parent_of(path);
-  std::optional<Status> status;
-  while (!(status = cached_status_of(folder)) && folder != "/") folder = parent_of(folder);
-  if (!status) throw_system_error("examine " + folder);
-  Journal*& journal = by_device_[status->id.device];
-  if (journal == nullptr) journal = &choose_for(folder, status->id.device);
+  std::optional<Disk> disk;
+  while (!(disk = disk_of(folder)) && folder != "/") folder = parent_of(folder);
+  if (!disk) throw_system_error("examine " + folder);
+  Journal*& journal = by_disk_[*disk];
+  if (journal == nullptr) journal = &choose_for(path, folder, *disk);
+  if (unknown_.contains(journal->folder())) {
+    throw JournalUnknown(fmt::format("other nodes have yet to learn of {}", journal->folder()));
+  }
   return journal;
 }
 
+std::optional<Journals::Disk> Journals::disk_of(const std::string& folder) const {
+  const std::optional<Status> status = cached_status_of(folder);
+  if (!status) return std::nullopt;
+  return Disk{status->id.device, shares_home_ == true ? 0 : mount_of(folder)};
+}
+
 // The highest folder that can be written is the least likely to be moved or removed by the job.
-Journal& Journals::choose_for(const std::string& folder, std::uint64_t device) {
+Journal& Journals::choose_for(const std::string& path, const std::string& folder,
+                              const Disk& disk) {
   home_->check_fence();
   std::string root = folder;
   std::string highest;
   for (;; root = parent_of(root)) {
     if (::access(root.c_str(), W_OK) == 0 && (root != "/" || highest.empty())) highest = root;
-    const std::optional<Status> above = cached_status_of(parent_of(root));
-    if (root == "/" || !above || above->id.device != device) break;
+    if (root == "/" || disk_of(parent_of(root)) != disk) break;
   }
-  if (highest.empty()) return *home_;
-
-  const std::string agreed = list(root, journal_in(highest, job_, naming_key_));
-  // Another host may have a disk of its own at the same place, with other folders on it.
-  const std::optional<Status> holder = cached_status_of(parent_of(agreed));
-  const bool is_usable =
-      holder && holder->id.device == device && ::access(parent_of(agreed).c_str(), W_OK) == 0;
-  if (Journal* journal = is_usable ? make(agreed) : nullptr) return *journal;
-  Journal& own = make_in(highest);
-  std::ignore = list(own.folder(), own.folder());
-  return own;
+  Journal& journal = find_or_make(root, highest, disk);
+  if (shares_home_ == true && &journal == home_) return journal;
+  const std::vector<ListEntry> entries = listing().note_use(root, journal.folder(), path);
+  if (shares_home_ == false) {
+    unknown_.insert(journal.folder());
+    on_new_({journal.folder(), entries});
+  }
+  return journal;
 }
 
-// Returns the journal that was listed first under `key`.
-std::string Journals::list(const std::string& key, const std::string& folder) {
-  const std::string entry = home_->path(
-      fmt::format("{}{:016x}", listing_prefix, checksum(std::as_bytes(std::span(key)))));
-  if (::symlink(folder.c_str(), entry.c_str()) != 0 && errno != EEXIST) {
-    throw_system_error("make " + home_->name_of(entry));
+Journal& Journals::find_or_make(const std::string& root, const std::string& highest,
+                                const Disk& disk) {
+  const bool home_serves = shares_home_ == true && disk_of(home_->path()) == disk;
+  if (!home_serves && highest.empty()) return *home_;
+  const std::string agreed =
+      listing().agree(root, home_serves ? home_->folder() : journal_in(highest, job_, naming_key_));
+  // Another host may have a disk of its own at the same place, with other folders on it.
+  const std::optional<Status> holder = cached_status_of(parent_of(agreed));
+  if (holder && holder->id.device == disk.device) {
+    if (Journal* journal = open_unless_removed(agreed)) return *journal;
+    const bool can_write = ::access(parent_of(agreed).c_str(), W_OK) == 0;
+    if (Journal* journal = can_write ? make(agreed) : nullptr) return *journal;
   }
-  if (durable_) sync_path(home_->path());
-  const std::optional<std::string> listed = status_of(entry) ? read_link(entry) : std::nullopt;
-  if (!listed) throw_system_error("read " + home_->name_of(entry));
-  return *listed;
+  return home_serves ? *home_ : make_in(highest);
+}
+
+Journal* Journals::open_unless_removed(const std::string& folder) {
+  // The look at its status is for a cache that remembers that there was no such folder.
+  const auto find = [&] {
+    return by_folder_.contains(folder) || status_of(folder) ? open(folder) : nullptr;
+  };
+  if (Journal* journal = find()) return journal;
+  const std::optional<std::string> loss = listing().find_loss(folder);
+  if (!loss || is_ignored(folder)) return nullptr;
+  if (Journal* journal = find()) return journal;  // Another node has made it just now.
+  throw Error(*loss);
 }
 
 void Journals::open_listed() {
-  for (const std::string& entry : Journal::files_in(home_->path(), listing_prefix)) {
-    const std::optional<std::string> folder = read_link(entry);
-    if (folder && status_of(*folder)) std::ignore = open(*folder);
-  }
+  for (const std::string& folder : listing().journals()) open_unless_removed(folder);
 }
 
 void Journals::start_logs(std::uint64_t version) {
@@ -179,16 +214,16 @@ void Journals::leave() {
   const std::vector<std::string> writers = home_->writers();
   const auto is_fenced = [this](const std::string& writer) { return home_->is_fenced(writer); };
   if (durable_ || !std::ranges::all_of(writers, is_fenced)) return;
-  // If no other node has seen the home journal, the job may go on, and need the other journals.
-  writers.size() > 1 ? remove_all() : home_->remove();
+  if (is_home_shared()) return remove_all();
+  // The job may go on elsewhere, and need the records.
+  if (!listing().journals().contains(home_->folder())) home_->remove();
 }
 
 void Journals::remove_all() {
   start_logs(version_);  // NFS cannot remove a file that is open.
-  for (const std::string& entry : Journal::files_in(home_->path(), listing_prefix)) {
-    const std::optional<std::string> folder = read_link(entry);
-    if (!folder || by_folder_.contains(*folder) || !status_of(*folder)) continue;
-    if (const std::optional<JournalFolder> other = JournalFolder::open(*folder)) other->remove();
+  for (const std::string& folder : listing().journals()) {
+    if (by_folder_.contains(folder) || !status_of(folder)) continue;
+    if (const std::optional<JournalFolder> other = JournalFolder::open(folder)) other->remove();
   }
   for (const Journal& journal : by_folder_ | std::views::values) journal.remove();
 }

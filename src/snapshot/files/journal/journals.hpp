@@ -1,28 +1,42 @@
 #pragma once
 
+#include <functional>
 #include <map>
 
-#include "snapshot/files/journal/journal.hpp"
-#include "snapshot/files/messages.hpp"
+#include "snapshot/files/journal/listing.hpp"
 
 namespace tocsin::snapshot::files {
 
+// A change must wait, since the other hosts have yet to learn of its journal.
+class JournalUnknown : public Error {
+ public:
+  using Error::Error;
+};
+
 // The journals that this node uses, one for each file system. The *home* journal is the one in the
-// settings. It lists the others, so that nodes agree on them and find those of a lost node. Members
-// throw Error.
+// settings. It lists the others, so that nodes agree on them and find those of a lost node.
+//
+// If all hosts share one home, that list is enough, and the home also serves its own file system.
+// Otherwise each has a copy of the list, and no journal is used before other hosts have learned of
+// it. Members throw Error.
 class Journals {
  public:
-  explicit Journals(const Settings& settings);
+  Journals(const Settings& settings, std::function<void(const NewJournal&)> on_new);
 
   // The journal for the file at `path`, which need not exist. Null if that is not rolled back.
+  // Throws JournalUnknown until `on_known`.
   [[nodiscard]] Journal* journal_for(const std::string& path);
+  void on_known(const std::string& folder) { unknown_.erase(folder); }
   [[nodiscard]] bool is_ignored(const std::string& path) const;
   [[nodiscard]] Journal& home() { return *home_; }
+  [[nodiscard]] Listing listing() const { return {*home_, durable_}; }
+  // As far as can be told now: a host that has yet to start does not count as sharing it.
+  [[nodiscard]] bool is_home_shared() const;
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
 
   // Null if this host sees no journal of this user there.
   Journal* open(const std::string& folder);
-  // Opens those in the home journal's list that this host can see.
+  // Opens those in the home journal's list that this host can see. Throws if one has been removed.
   void open_listed();
   void start_logs(std::uint64_t version);
   // Fences this node. The last to leave removes the journals, unless they are durable.
@@ -30,14 +44,26 @@ class Journals {
   void remove_all();
 
  private:
+  // Where hosts have folders of their own, one mount of a device may be shared and another not.
+  struct Disk {
+    std::uint64_t device = 0;
+    std::uint64_t mount = 0;
+
+    friend auto operator<=>(const Disk&, const Disk&) = default;
+  };
+
   Journal& adopt(JournalFolder folder);
   // Null if something else has that name.
   Journal* make(const std::string& folder);
+  Journal* open_unless_removed(const std::string& folder);
   Journal& make_in(const std::string& parent);
   Journal& open_home(const Settings& settings);
-  Journal& choose_for(const std::string& folder, std::uint64_t device);
-  [[nodiscard]] std::string list(const std::string& key, const std::string& folder);
+  Journal& choose_for(const std::string& path, const std::string& folder, const Disk& disk);
+  Journal& find_or_make(const std::string& root, const std::string& highest, const Disk& disk);
+  [[nodiscard]] std::optional<Disk> disk_of(const std::string& folder) const;
 
+  std::function<void(const NewJournal&)> on_new_;
+  std::size_t host_count_;
   JobId job_;
   Bytes naming_key_;
   std::string writer_;
@@ -45,7 +71,9 @@ class Journals {
   std::vector<std::string> ignored_;
   std::uint64_t version_ = 0;
   std::map<std::string, Journal> by_folder_;
-  std::map<std::uint64_t, Journal*> by_device_;
+  std::map<Disk, Journal*> by_disk_;
+  std::set<std::string> unknown_;
+  std::optional<bool> shares_home_;  // As it was at the first change.
   Journal* home_;
 };
 

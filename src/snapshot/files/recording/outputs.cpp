@@ -1,7 +1,8 @@
 #include "snapshot/files/recording/outputs.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
+
+#include <ranges>
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -23,9 +24,55 @@ bool is_no_file(const std::string& path) {
 
 }  // namespace
 
+void Outputs::before_recording(const change::Change& change) {
+  if (const auto* open = std::get_if<change::Open>(&change)) states_.before_open(*open);
+}
+
+void Outputs::after_recording(const change::Change& change) {
+  if (const auto* remove = std::get_if<change::Remove>(&change); remove != nullptr && durable_) {
+    unsynced_.drop(remove->path);
+    states_.on_remove(remove->path);
+  }
+  const auto* rename = std::get_if<change::Rename>(&change);
+  if (rename == nullptr) return;
+  on_rename(rename->path, rename->to);
+  if (rename->exchanges) {
+    on_rename(rename->to, rename->path);
+  } else if (durable_ && status_of(rename->path)) {
+    unsynced_.drop(rename->to);
+    states_.on_remove(rename->to);
+  }
+}
+
+// A file keeps its old name here too, since the call may fail.
+void Outputs::on_rename(const std::string& from, const std::string& to) {
+  states_.on_rename(from, to);
+  for (auto& [named, others] : samples_ | std::views::values) {
+    std::vector<std::string> moved;
+    if (is_at_or_under(named, from)) moved.push_back(named);
+    for (const std::string& path : others) {
+      if (is_at_or_under(path, from)) moved.push_back(path);
+    }
+    for (std::string& path : moved) others.insert(path.replace(0, from.size(), to));
+  }
+}
+
 void Outputs::on_change(const Journal& journal, const std::string& path) {
-  if (durable_ && !journal.is_networked()) unsynced_.insert({path, parent_of(path)});
-  std::set<std::string>& samples = samples_[journal.folder()].others;
+  if (durable_) states_.on_change(journal, path);
+  if (durable_ && !journal.is_networked()) unsynced_.add(path);
+  add_sample(journal.folder(), path);
+}
+
+std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& journals) {
+  std::vector<std::string> warnings = states_.restore(refresh);
+  for (const OutputState& state : states_.all()) {
+    if (journals.opened().contains(state.journal)) add_sample(state.journal, state.path);
+  }
+  return warnings;
+}
+
+void Outputs::add_sample(const std::string& journal, const std::string& path) {
+  std::set<std::string>& samples = samples_[journal].others;
   if (samples.size() >= samples_max) {
     std::erase_if(samples, is_no_file);
     while (samples.size() > samples_max / 2) samples.erase(std::prev(samples.end()));
@@ -41,18 +88,6 @@ Bytes Outputs::manifest(const std::string& writer) {
     entries.push_back({writer, journal, is_no_file(named) ? "" : named});
   }
   return wire::encode(entries);
-}
-
-void sync_outputs(const std::set<std::string>& paths) {
-  for (const std::string& path : paths) {
-    sync_path(path);
-    // A file that is gone was removed, or renamed to another of the paths. But if its folder is
-    // gone too, it may be anywhere on that file system.
-    std::string folder = parent_of(path);
-    if (cached_status_of(folder)) continue;
-    while (!cached_status_of(folder) && folder != "/") folder = parent_of(folder);
-    checked(::syncfs(open_file(folder, O_RDONLY).get()), "sync the file system of " + folder);
-  }
 }
 
 void take_over(ByteView manifest, Journals& journals) {

@@ -3,19 +3,30 @@
 #include <map>
 #include <set>
 
-#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/output_states.hpp"
+#include "snapshot/files/recording/unsynced.hpp"
 
 namespace tocsin::snapshot::files {
 
-// Where this node has changed files: what a checkpoint has to sync, and what would be lost with the
-// node's own disk.
+// Where this node has changed files: what a checkpoint has to sync, what it stands on, and what
+// would be lost with the node's own disk.
 class Outputs {
  public:
-  explicit Outputs(bool durable) : durable_(durable) {}
+  Outputs(const Journals& journals, const Settings& settings)
+      : durable_(settings.durable), states_(journals, settings) {}
 
+  // These three come in this order for a call that has yet to run. The first throws Error if it
+  // must not.
+  void before_recording(const change::Change& change);
   void on_change(const Journal& journal, const std::string& path);
-  // The files and folders that a durable journal needs synced, changed since the last call.
-  [[nodiscard]] std::set<std::string> take_unsynced() { return std::exchange(unsynced_, {}); }
+  void after_recording(const change::Change& change);
+
+  [[nodiscard]] bool is_durable() const { return durable_; }
+  // Only a durable journal needs these two. The first is what has changed since the last call.
+  [[nodiscard]] Unsynced take_unsynced() { return std::exchange(unsynced_, {}); }
+  [[nodiscard]] OutputStates& states() { return states_; }
+  // As OutputStates::restore. Those files would be lost with this node's disk too.
+  [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, Journals& journals);
   // Names each journal that this node has used, and a file that it has written there.
   [[nodiscard]] Bytes manifest(const std::string& writer);
 
@@ -25,13 +36,14 @@ class Outputs {
     std::set<std::string> others;
   };
 
+  void add_sample(const std::string& journal, const std::string& path);
+  void on_rename(const std::string& from, const std::string& to);
+
   bool durable_;
-  std::set<std::string> unsynced_;
+  Unsynced unsynced_;
+  OutputStates states_;
   std::map<std::string, Samples> samples_;  // By journal.
 };
-
-// Syncs what `take_unsynced` gave. Throws Error.
-void sync_outputs(const std::set<std::string>& paths);
 
 // Opens the journals that another node's manifest names. Throws Error, naming a file, if one cannot
 // be reached from this host: then it was on the other's own disk.

@@ -131,6 +131,8 @@ void Tracer::on_trap(pid_t thread) {
     } catch (const LookupError& error) {
       // What an undo has half done must not decide a call's result.
       holds_ ? waiting_.push_back(thread) : fail_call(thread, r, error.number());
+    } catch (const JournalUnknown&) {
+      waiting_.push_back(thread);
     }
   });
   if (locks_.owner() == thread && !calls_.contains(thread) &&
@@ -157,7 +159,9 @@ void Tracer::start_change(pid_t thread, const change::Change& change, bool has_l
       !reason.empty()) {
     return handlers_.on_refusal({.pid = thread, .reason = reason, .writes_orphan = true});
   }
+  handlers_.before_recording(change);
   Recorder::Call call = recorder_.before(change);
+  handlers_.after_recording(change);
   const auto* open = std::get_if<change::Open>(&change);
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);

@@ -24,6 +24,9 @@ class Tracer {
     std::function<void(const Exit&)> on_exit;
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;
+    // For each call that is to run. The first may throw Error.
+    std::function<void(const change::Change&)> before_recording;
+    std::function<void(const change::Change&)> after_recording;
   };
 
   // `drops_sigterm` shields the processes from a SIGTERM that none of them has sent.
@@ -44,6 +47,8 @@ class Tracer {
   // Whether a thread waits for names that another node has locked. Nothing announces their release.
   [[nodiscard]] bool is_contending() const { return locks_.is_contending(); }
   void contend();
+  // Looks again at the calls that wait, as for their journal.
+  void retry_waiting();
 
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
@@ -61,7 +66,6 @@ class Tracer {
   void on_signal(pid_t thread, int signal);
   [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
-  void retry_waiting();
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, bool failed);
   // False if `action` throws. The thread is then left stopped, for the agent to kill.

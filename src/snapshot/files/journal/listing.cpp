@@ -1,0 +1,116 @@
+#include "snapshot/files/journal/listing.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/statvfs.h>
+#include <sys/utsname.h>
+
+#include "base/checksum.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::string_view journal_entry = "other.";
+constexpr std::string_view use_entry = "used.";
+// Stands for the home journal, which may be moved between two runs.
+constexpr std::string_view itself = ".";
+
+std::string hash_of(std::string_view text) {
+  return fmt::format("{:016x}", checksum(std::as_bytes(std::span(text))));
+}
+
+std::string entry_for(std::string_view key) { return std::string(journal_entry) + hash_of(key); }
+
+// Tells a folder from one at the same path on another disk. Hosts' own disks may be copies of one
+// image, so the host's name counts too.
+std::string place_of(const std::string& folder) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, folder.c_str(), 0, STATX_INO | STATX_BTIME, &status) != 0) return {};
+  if (is_networked(folder)) return hash_of(std::to_string(status.stx_ino));
+  struct statvfs disk {};
+  utsname host{};
+  ::statvfs(folder.c_str(), &disk);
+  ::uname(&host);
+  return hash_of(fmt::format("{} {} {} {}.{}", &host.nodename[0], disk.f_fsid, status.stx_ino,
+                             status.stx_btime.tv_sec, status.stx_btime.tv_nsec));
+}
+
+std::string use_entry_for(const std::string& journal) {
+  return fmt::format("{}{}.{}", use_entry, hash_of(journal), place_of(parent_of(journal)));
+}
+
+// The entry of `folder` that is `path` or holds it. If there is none, the folder itself.
+std::string first_step(const std::string& folder, const std::string& path) {
+  if (!is_at_or_under(path, folder)) return folder;
+  return path.substr(0, path.find('/', folder.size() + 1));
+}
+
+}  // namespace
+
+std::string Listing::agree(const std::string& root, const std::string& journal) const {
+  const std::string name = entry_for(root);
+  add({{name, journal == home_.folder() ? std::string(itself) : journal}});
+  const std::optional<std::string> listed = read(name);
+  if (!listed) throw_system_error("read " + join(home_.folder(), name));
+  return listed == itself ? home_.folder() : *listed;
+}
+
+std::vector<ListEntry> Listing::note_use(const std::string& root, const std::string& journal,
+                                         const std::string& path) const {
+  std::vector<ListEntry> made{{entry_for(journal), journal},
+                              {entry_for(root), journal},
+                              {use_entry_for(journal), first_step(parent_of(journal), path)}};
+  add(made);
+  return made;
+}
+
+void Listing::add(const std::vector<ListEntry>& entries) const {
+  for (const auto& [name, target] : entries) {
+    const bool is_entry = name.starts_with(journal_entry) || name.starts_with(use_entry);
+    if (!is_entry || name.find('/') != name.npos) continue;
+    if (::symlink(target.c_str(), home_.path(name).c_str()) != 0 && errno != EEXIST) {
+      throw_system_error("make " + join(home_.folder(), name));
+    }
+  }
+  if (durable_) sync_path(home_.path());
+}
+
+std::optional<std::string> Listing::read(const std::string& name) const {
+  const std::string path = home_.path(name);
+  return status_of(path) ? read_link(path) : std::nullopt;
+}
+
+std::vector<ListEntry> Listing::entries(std::string_view prefix) const {
+  std::vector<ListEntry> found;
+  for (const std::string& name : list_folder(home_.path())) {
+    const auto target = name.starts_with(prefix) ? read_link(home_.path(name)) : std::nullopt;
+    if (target && target != itself) found.push_back({name, *target});
+  }
+  return found;
+}
+
+std::vector<ListEntry> Listing::entries() const {
+  std::vector<ListEntry> found = entries(journal_entry);
+  for (ListEntry& use : entries(use_entry)) found.push_back(std::move(use));
+  return found;
+}
+
+std::set<std::string> Listing::journals() const {
+  std::set<std::string> found;
+  for (ListEntry& entry : entries(journal_entry)) found.insert(std::move(entry.target));
+  return found;
+}
+
+std::optional<std::string> Listing::find_loss(const std::string& journal) const {
+  const std::optional<std::string> first_change = read(use_entry_for(journal));
+  if (!first_change) return std::nullopt;
+  // Many sites empty a host's /tmp and /dev/shm between two allocations.
+  if (!is_networked(parent_of(journal)) && !status_of(*first_change)) return std::nullopt;
+  return fmt::format(
+      "{} has been removed or replaced, and without it the job's files beside it "
+      "cannot go back\n"
+      "  Put it back, or name {} with --protect-ignore, or start the job afresh.",
+      journal, parent_of(journal));
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,41 @@
+// A home journal's list of the job's journals. Each entry is a symbolic link, since one call makes
+// that whole or finds that another node was first.
+//
+//   other.KEY         Leads to a journal. KEY is a hash of its path, or of its file system's root.
+//   used.KEY.PLACE    That journal has been made, on the disk that PLACE identifies, and may have
+//                     records. It leads to the first thing beside it that the job changed.
+#pragma once
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/messages.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Its members throw Error.
+class Listing {
+ public:
+  Listing(const Journal& home, bool durable) : home_(home), durable_(durable) {}
+
+  // Returns the journal that was proposed first for the file system at `root`.
+  [[nodiscard]] std::string agree(const std::string& root, const std::string& journal) const;
+  // Before `journal` gets its first record, of the file at `path`. Returns its entries.
+  std::vector<ListEntry> note_use(const std::string& root, const std::string& journal,
+                                  const std::string& path) const;
+  // Adds those of another host's list.
+  void add(const std::vector<ListEntry>& entries) const;
+
+  [[nodiscard]] std::vector<ListEntry> entries() const;
+  [[nodiscard]] std::set<std::string> journals() const;
+  // For a journal that this host does not find. That is harmless if it was on another host's own
+  // disk, or went together with its files. Otherwise this gives a message.
+  [[nodiscard]] std::optional<std::string> find_loss(const std::string& journal) const;
+
+ private:
+  [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
+  [[nodiscard]] std::vector<ListEntry> entries(std::string_view prefix) const;
+
+  const Journal& home_;
+  bool durable_;
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,81 @@
+#pragma once
+
+#include <map>
+#include <ranges>
+
+#include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/recording/changes.hpp"
+
+namespace tocsin::snapshot::files {
+
+// How a checkpoint left one file that the job has written.
+struct OutputState {
+  enum class Use : std::uint8_t {
+    closed,
+    appending,
+    writing,
+    changed,  // It is closed, and was found changed when the job resumed. This is its old state.
+  };
+
+  std::string path;
+  std::string journal;
+  std::string writer;
+  Use use = Use::closed;
+  Stamp stamp;
+  std::uint64_t fingerprint = 0;
+
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.fingerprint);
+  }
+};
+
+// Keeps a job from resuming over files that are not the ones that its checkpoint stands on. The
+// journal cannot tell, since it knows only what was changed after the checkpoint.
+//
+// A checkpoint holds the state of the outputs that are open, and of those written last. A job that
+// resumes compares them, once the undo is done:
+//
+//   changed or gone, and open or its journal is gone    the job ends
+//   changed or gone, and closed                         the job ends only if it opens the file to
+//                                                       go on with it, since users move results
+//                                                       away
+//   only added to, where the job appends                a warning
+class OutputStates {
+  struct Known {
+    OutputState state;
+    std::uint64_t order = 0;  // Among the changes.
+    bool is_stale = true;     // The job has changed it since its fingerprint was taken.
+  };
+
+ public:
+  OutputStates(const Journals& journals, const Settings& settings);
+
+  void on_change(const Journal& journal, const std::string& path);
+  void on_rename(const std::string& from, const std::string& to);
+  void on_remove(const std::string& path) { changed_.erase(path); }
+  // Throws Error if the job would go on with a file that has been changed.
+  void before_open(const change::Open& open);
+
+  [[nodiscard]] auto all() const {
+    return known_ | std::views::values | std::views::transform(&Known::state);
+  }
+  [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
+  // For a checkpoint. `open_files` has the flags of each file that is open for writing.
+  [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files);
+  // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
+  [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
+
+ private:
+  [[nodiscard]] static bool bring_up_to_date(Known& known);
+  void on_difference(const OutputState& state, std::vector<std::string>& warnings);
+
+  const Journals& journals_;
+  std::string writer_;
+  std::size_t open_max_;
+  std::size_t closed_max_;
+  std::uint64_t change_count_ = 0;
+  std::map<std::string, Known> known_;
+  std::map<std::string, OutputState> changed_;
+};
+
+}  // namespace tocsin::snapshot::files

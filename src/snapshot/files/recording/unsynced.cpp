@@ -1,0 +1,64 @@
+#include "snapshot/files/recording/unsynced.hpp"
+
+#include <fcntl.h>
+
+#include "base/error.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+std::optional<Status> status_if_syncable(const std::string& path) {
+  const std::optional<Status> status = cached_status_of(path);
+  return status && (status->is_regular() || status->is_folder()) ? status : std::nullopt;
+}
+
+// Returns what was synced.
+std::optional<FileId> sync_and_identify(const std::string& path) {
+  if (!status_if_syncable(path)) return std::nullopt;
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
+  if (!status) return std::nullopt;
+  sync_file(file.get(), path);
+  return status->id;
+}
+
+void sync_file_system_of(std::string path) {
+  Descriptor folder;
+  while (!folder && path != "/") {
+    path = parent_of(path);
+    folder.reset(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
+  checked(::syncfs(folder.get()), "sync the file system of " + path);
+}
+
+}  // namespace
+
+void Unsynced::add(const std::string& path) {
+  for (const std::string& each : {path, parent_of(path)}) {
+    paths_.insert(each);
+    if (const auto status = status_if_syncable(each)) inodes_[status->id] = each;
+  }
+}
+
+void Unsynced::drop(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (status && (status->links == 1 || status->is_folder())) inodes_.erase(status->id);
+}
+
+void Unsynced::merge(Unsynced other) {
+  paths_.merge(other.paths_);
+  inodes_.merge(other.inodes_);
+}
+
+void Unsynced::sync() const {
+  std::map<FileId, std::string> missed = inodes_;
+  for (const std::string& path : paths_) {
+    if (const std::optional<FileId> synced = sync_and_identify(path)) missed.erase(*synced);
+  }
+  std::set<std::uint64_t> devices;
+  for (const auto& [id, path] : missed) {
+    if (devices.insert(id.device).second) sync_file_system_of(path);
+  }
+}
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <map>
+#include <set>
+
+#include "snapshot/files/file_system.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Files and folders whose changes may not yet survive a loss of power. A path may lead elsewhere by
+// the time that it is synced, so their inodes are kept too. Descriptors would do, but would hold on
+// to the space of files that have been removed.
+class Unsynced {
+ public:
+  // The job is about to change or make whatever has this name.
+  void add(const std::string& path);
+  // The job is about to remove or replace it, so it need not be looked for under another name.
+  void drop(const std::string& path);
+  void merge(Unsynced other);
+
+  // If an inode is not at any of the paths, this syncs its whole file system. Throws Error.
+  void sync() const;
+
+ private:
+  std::set<std::string> paths_;
+  std::map<FileId, std::string> inodes_;  // Each with a path that it has had.
+};
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,180 @@
+"""Files and checkpoints belong together: across runs, and across hosts that share no folder for them."""
+
+import os
+import shutil
+import signal
+
+import pytest
+from harness import processes, program
+from harness.power import PoweredDisk
+from protecting import await_rollback, needs_images, tocsin
+
+pytestmark = needs_images
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+
+STEPS = program("file_steps")
+SAVED = 85
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+ON_DISK = [*ON_DEMAND, "--checkpoint-dir", "saved"]
+OWN_DISK = ["unshare", "--mount", "sh", "-c", 'mkdir -p own && mount -t tmpfs disk own && exec "$@"', "host"]
+
+
+@pytest.fixture
+def next_run(new_job):
+    """Makes jobs that share one folder."""
+    def make():
+        job = new_job()
+        job.folder = new_job.jobs[0].folder
+        (job.folder / "events.jsonl").unlink(missing_ok=True)
+        return job
+
+    return make
+
+
+@pytest.fixture
+def disk(tmp_path):
+    with PoweredDisk(tmp_path / "disk") as mounted:
+        yield mounted
+
+
+def save_at(job, gate, *flags):
+    job.wait_for_output(f"^at {gate}")
+    assert tocsin(job, "checkpoint", *flags).returncode == 0
+
+
+def stop_at(job, gate):
+    save_at(job, gate, "--stop")
+    assert job.wait() == SAVED
+    (job.folder / gate).touch()
+
+
+def go_on(job, gate, to):
+    (job.folder / gate).touch()
+    job.wait_for_output(f"^at {to}")
+
+
+def kill_all(job):
+    processes.send(job.pids(), signal.SIGSTOP)
+    job.close()
+
+
+def start_hosts(job, *steps, count=3, flags=ON_DISK, own_flags=lambda node: [], prefix=()):
+    job.plan(STEPS, *steps, ranks=count, nodes=count, flags=flags)
+    for node in range(count):
+        job.start_node(node, own_flags(node), prefix)
+    return job
+
+
+def own_folder(node):
+    return ["--checkpoint-dir", f"saved.{node}"]
+
+
+def test_a_finished_jobs_results_outlast_the_power(job, disk):
+    job.start(STEPS, f"1:seq 10000 > {disk.folder}/result", ranks=2, nodes=2, flags=ON_DISK, under=disk.enter(job.folder))
+    assert job.wait() == 0
+    disk.cut_power()
+    assert processes.text_of(disk.view / "result").split() == [str(number) for number in range(1, 10001)]
+
+
+def test_a_lost_hosts_first_change_is_undone(job, disk):
+    start_hosts(job, "@a", f"2:echo once >> {disk.folder}/log", "@b", flags=ON_DEMAND, own_flags=own_folder,
+                prefix=disk.enter(job.folder))
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    await_rollback(job, lambda: job.kill_nodes(2))
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+    assert (disk.view / "log").read_text() == "once\n"
+
+
+def test_files_go_back_though_their_writer_has_lost_its_checkpoint_folder(next_run, disk):
+    def start():
+        job = next_run()
+        return start_hosts(job, "@a", f"0:echo once >> {disk.folder}/log", "@b", count=5, flags=ON_DEMAND,
+                           own_flags=own_folder, prefix=disk.enter(job.folder))
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    shutil.rmtree(job.folder / "saved.0")
+    (job.folder / "b").touch()
+    assert start().wait() == 0
+    assert (disk.view / "log").read_text() == "once\n"
+
+
+def test_a_job_does_not_resume_without_its_undo_records(next_run, disk):
+    def start():
+        job = next_run()
+        return job.start(STEPS, "@a", f"0:echo once >> {disk.folder}/log", "@b", flags=ON_DISK, under=disk.enter(job.folder))
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    (journal,) = disk.view.glob(".tocsin-undo-*")
+    journal.rename(disk.view / "aside")
+    refused = start()
+    assert refused.wait() == 1
+    assert f"{disk.folder / journal.name} has been removed" in refused.stderr
+
+    (disk.view / "aside").rename(journal)
+    assert start().wait() == 0
+    assert (disk.view / "log").read_text() == "once\n"
+
+
+@pytest.mark.parametrize("steps", [
+    ["0>history", "0=one", "@a", "0=two"],
+    ["0:echo one > history", "@a", "0:echo two >> history"],
+], ids=["open", "closed"])
+@pytest.mark.parametrize("change", ["echo 1.0 > history", "rm history"])
+def test_a_job_does_not_go_on_with_an_output_that_has_changed(next_run, steps, change):
+    def start():
+        return next_run().start(STEPS, *steps, flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("sh", "-c", change).wait() == 0
+    changed = processes.text_of(job.folder / "history")
+    refused = start()
+    assert refused.wait() == 1
+    assert f"{job.folder}/history has" in refused.stderr
+    assert processes.text_of(job.folder / "history") == changed
+
+    (job.folder / "history").write_text("one\n")
+    assert start().wait() == 0
+    assert (job.folder / "history").read_text() == "one\ntwo\n"
+
+
+def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
+    def start():
+        return next_run().start(STEPS, "0+log", "0=one", "0:echo 1 > day; echo 1 > latest", "@a", "0=two", "0:echo 2 > latest",
+                                flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("sh", "-c", "rm day latest; echo resumed >> log").wait() == 0
+    assert start().wait() == 0
+    assert (job.folder / "log").read_text() == "one\nresumed\ntwo\n"
+
+
+@needs_root
+def test_a_job_does_not_resume_without_a_hosts_own_disk(next_run):
+    def start():
+        return start_hosts(next_run(), "2:echo one > own/out", "@a", prefix=OWN_DISK)
+
+    stop_at(start(), "a")
+    refused = start()
+    assert refused.wait() == 1
+    assert f"{refused.folder}/own/out has gone" in refused.stderr
+
+
+@needs_root
+def test_a_file_in_a_renamed_folder_on_a_lost_hosts_own_disk_is_named(job):
+    start_hosts(job, "2:cd own; mkdir new; echo one > new/out; mv new part", "@a", flags=ON_DEMAND, prefix=OWN_DISK)
+    save_at(job, "a")
+    job.kill_nodes(2)
+    (job.folder / "a").touch()
+    assert job.wait() == 1
+    assert f"only copy of {job.folder}/own/part/out" in job.stderr

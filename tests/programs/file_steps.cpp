@@ -1,0 +1,35 @@
+// Takes its arguments in turn, with a barrier after each:
+//
+//   @NAME        Prints `at NAME`, and waits until the file NAME exists.
+//   R:COMMAND    Rank R runs a shell command.
+//   R>PATH       Rank R opens a file for writing, and keeps it open. R+PATH opens it to append.
+//   R=TEXT       Rank R writes a line to that file.
+#include <fcntl.h>
+#include <mpi.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <cstdlib>
+
+int main(int count, char** arguments) {
+  MPI_Init(&count, &arguments);
+  int rank = 0;
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  int file = -1;
+  for (int index = 1; index < count; ++index) {
+    const char* step = arguments[index];
+    const char kind = step[0] == '0' + rank ? step[1] : '\0';
+    if (step[0] == '@' && rank == 0) {
+      dprintf(STDOUT_FILENO, "at %s\n", step + 1);
+      while (access(step + 1, F_OK) != 0) usleep(5000);
+    }
+    if (kind == '>' || kind == '+')
+      file = open(step + 2, O_WRONLY | O_CREAT | (kind == '+' ? O_APPEND : 0), 0644);
+    if ((kind == ':' && std::system(step + 2) != 0) ||
+        (kind == '=' && dprintf(file, "%s\n", step + 2) < 0)) {
+      MPI_Abort(MPI_COMM_WORLD, 3);
+    }
+    MPI_Barrier(MPI_COMM_WORLD);
+  }
+  return MPI_Finalize();
+}
