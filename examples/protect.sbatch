@@ -1,6 +1,7 @@
 #!/bin/bash
 # Runs any MPI program to its end, through crashes and as many allocations as it takes:
-#   sbatch protect.sbatch ./model ARGUMENTS
+#   sbatch protect.sbatch [FLAGS OF MPIEXEC] ./model ARGUMENTS
+# The same command, submitted again, goes on from its checkpoint. Remove that folder to start afresh.
 #SBATCH --nodes=4
 #SBATCH --ntasks-per-node=2
 #SBATCH --time=12:00:00
@@ -8,17 +9,35 @@
 #SBATCH --requeue
 #SBATCH --open-mode=append
 
+# Prints what tells one run from another: the program, its arguments, its variables and its folder.
+identify_run() {
+  while [[ $1 == -* ]]; do
+    case $1 in
+      -x | --wdir) echo "$1 $2" && shift ;;
+      -- | --*=* | --protect) ;;
+      *) shift ;;
+    esac
+    shift || break
+  done
+  printf '%q ' "$@" "${SLURM_EXPORT_ENV:-ALL}"
+}
+run=$(identify_run "$@" | md5sum | head -c 12)
+this_job=$SLURM_JOB_ID
+if [[ $SLURM_ARRAY_JOB_ID ]]; then
+  run+=-$SLURM_ARRAY_TASK_ID
+  this_job=${SLURM_ARRAY_JOB_ID}_$SLURM_ARRAY_TASK_ID # The id of one task may be that of all.
+fi
+
 # At scancel or preemption Slurm signals everything. mpiexec then saves the job, and this shell must
 # wait for that. Slurm itself decides whether the job runs again.
 signalled=
 trap 'signalled=yes' TERM
 
-# A requeued job keeps its id, and so finds its checkpoints.
-mpiexec --protect --checkpoint-dir "checkpoints-$SLURM_JOB_ID" "$@"
+mpiexec --protect --checkpoint-dir "checkpoints-$run" "$@"
 status=$?
 
 # 85 means that the job has been saved, here because its time limit is near.
 if [[ $status -eq 85 && -z $signalled ]]; then
-  scontrol requeue "$SLURM_JOB_ID"
+  scontrol requeue "$this_job"
 fi
 exit $status

@@ -14,7 +14,7 @@ built. The others were rejected by argument, not by measurement:
 |---|---|
 | ssh runs `mpiexec --node-index` itself | Ranks get SIGPIPE when the launcher goes; the key needs a file; SIGINT has no way there |
 | A tree of logins | Hosts need credentials for each other, and a dead host takes its subtree's output along |
-| An `srun` for each node | Hundreds of steps for the controller. One step with `--no-kill` survives as well |
+| One `srun` for all nodes | It was built first, and one reset connection made it [kill the whole job](bugs/rebooted-node-ends-slurm-job.md) |
 | A port on the launcher, to which proxies connect | One more hole in the firewall, and one more thing to authenticate |
 
 The price of the flat shape is one ssh process for each host on the launcher, for the whole run. It
@@ -59,7 +59,7 @@ RUNNING with nobody left to end it. A proxy could call `scancel`, but it cannot 
 from one that is cut off and has more to do, so the documents state the fact instead.
 
 When another node dies and Slurm has not noticed, `srun` waits for it. `mpiexec` therefore gives up
-on silent hosts five seconds after the job's end, and kills its `srun`.
+on evicted hosts five seconds after the job's end, and kills its `srun`.
 
 ## The tests' daemons
 

@@ -10,6 +10,8 @@
 #include <memory>
 #include <optional>
 #include <string>
+#include <tuple>
+#include <utility>
 #include <vector>
 
 #include "agent/children/input_spool.hpp"
@@ -105,6 +107,15 @@ struct Resources {
 struct NodeExit {
   int status = 0;            // To exit with.
   bool job_is_over = false;  // If not, this node left or was fenced off, and others may go on.
+  bool is_final = false;     // If not, this node may have ended it alone, while cut off.
+  std::vector<NodeId> evicted;
+
+  [[nodiscard]] bool knows_more_than(const NodeExit& other) const {
+    return std::pair(job_is_over, is_final) > std::pair(other.job_is_over, other.is_final);
+  }
+  static auto fields(auto& self) {
+    return std::tie(self.status, self.job_is_over, self.is_final, self.evicted);
+  }
 };
 
 // Call before starting any thread: the agent reads SIGINT, SIGTERM, SIGHUP and SIGCHLD from a

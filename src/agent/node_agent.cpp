@@ -108,7 +108,7 @@ NodeExit NodeAgent::run() {
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
   close_log();
-  return {result.status, shutdown_.has_value()};
+  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_};
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {
@@ -309,6 +309,7 @@ void NodeAgent::on_message(NodeId from, ByteView payload) {
 void NodeAgent::on_view(const protocol::ViewChanged& change) {
   for (const protocol::Eviction& eviction : change.evictions) {
     if (eviction.node == context_.settings.self) continue;  // MustExit follows.
+    if (!is_over()) evicted_.push_back(eviction.node);
     if (protection_) protection_->files().on_eviction(eviction);
     job_.on_eviction(eviction);
     host_health_.on_eviction(eviction.node);

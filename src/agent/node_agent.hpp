@@ -102,6 +102,7 @@ class NodeAgent {
   PortMeter port_meter_;
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;
+  std::vector<NodeId> evicted_;  // While the job ran.
   bool protocols_stopped_ = false;
   bool out_of_time_ = false;
 };

@@ -36,8 +36,7 @@ void ControlChannel::send_final(const Ended& ended) {
   send(ended);
   for (; !is_launcher_gone(); run_once()) {
     while (const std::optional<LauncherMessage> next = next_message()) {
-      const auto* released = std::get_if<Released>(&*next);
-      if (released != nullptr && released->host == host_) return;
+      if (std::holds_alternative<Released>(*next)) return;
     }
   }
 }

@@ -1,11 +1,15 @@
 #include "launch/remote/launch.hpp"
 
+#include <fmt/format.h>
+
+#include <algorithm>
 #include <csignal>
 #include <thread>
 
 #include "agent/status/discovery.hpp"
 #include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "base/wait_registry.hpp"
 #include "launch/addresses.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
@@ -54,10 +58,48 @@ agent::AgentSettings contact_nodes_of(const ProxySet& proxies, const JobSpec& jo
   return job;
 }
 
+// The hosts that were in the job to its end, and have not reported that.
+std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOptions& options) {
+  std::vector<std::uint32_t> nodes_left(proxies.hosts().size(), options.local_nodes);
+  for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).evicted)
+    --nodes_left.at(index_of(node) / options.local_nodes);
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; host < nodes_left.size(); ++host) {
+    if (nodes_left[host] > 0 && !proxies.hosts()[host].exit) hosts.push_back(host);
+  }
+  return hosts;
+}
+
+std::string names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts) {
+  std::vector<std::string> names;
+  names.reserve(hosts.size());
+  for (const HostIndex host : hosts) names.push_back(proxies.hosts()[host].name);
+  return list_briefly(names);
+}
+
+// Such an end takes the vote of every node, so all were alive a moment ago.
+bool has_done_its_work(const ProxySet& proxies) {
+  const std::optional<agent::NodeExit>& outcome = proxies.outcome();
+  return outcome && (outcome->status == EXIT_SUCCESS || outcome->status == agent::saved_status);
+}
+
+// One host's word is not enough unless it is final: that host may be cut off from the rest.
+bool has_ended(const ProxySet& proxies, const RunOptions& options) {
+  if (!proxies.outcome() || !proxies.outcome()->job_is_over) return false;
+  const auto saw_end = [](const ProxySet::Host& host) {
+    return host.exit && host.exit->job_is_over;
+  };
+  return proxies.outcome()->is_final || std::ranges::count_if(proxies.hosts(), saw_end) >=
+                                            std::ssize(unreported_hosts(proxies, options));
+}
+
 // Once the job has ended or was told to stop, this gives up when no host has sent anything for
-// longer than a pause.
-void wait_for_job(ProxySet& proxies, const agent::AgentSettings& job) {
+// longer than a pause. A host whose last output may only be held up is given the outage timeout,
+// since after a cut TCP takes as long again to resend.
+void wait_for_job(ProxySet& proxies, const RunOptions& options) {
+  const agent::AgentSettings& job = options.job;
   const Duration silence_max = job.pause_tolerance + 2s;
+  bool has_named_wait = false;
   const bool is_protected = job.protect.has_value();
   PipeReader input(proxies.loop(), input_as_a_pipe(),
                    [&](std::string_view text) { proxies.send_input(text, is_protected); });
@@ -81,9 +123,22 @@ void wait_for_job(ProxySet& proxies, const agent::AgentSettings& job) {
         proxies.print_message("got SIGTERM, and is sending SIGINT to every host");
       proxies.send(Stop{});
     }
-    const bool is_ending = stopped || proxies.outcome().value_or(agent::NodeExit{}).job_is_over;
-    const Instant since = std::max(proxies.last_heard(), stopped.value_or(Instant{}));
-    if (is_ending && Clock::now() - since > silence_max) return;
+    const Duration silence =
+        Clock::now() - std::max(proxies.last_heard(), stopped.value_or(Instant{}));
+    if (silence <= silence_max) continue;
+    if (stopped) return;
+    if (!has_ended(proxies, options)) continue;
+    std::vector<HostIndex> awaited = unreported_hosts(proxies, options);
+    std::erase_if(awaited, [&](HostIndex host) { return !proxies.is_connected(host); });
+    // A saved job has to be requeued before its allocation ends.
+    const bool is_saved = proxies.outcome().value().status == agent::saved_status;
+    const Duration patience = is_saved ? 3 * silence_max : job.outage_timeout;
+    if (awaited.empty() || !has_done_its_work(proxies) || silence > patience) return;
+    if (silence > WaitRegistry::long_wait && !std::exchange(has_named_wait, true)) {
+      proxies.print_message(
+          fmt::format("the job has ended, and its last output is still awaited from {}",
+                      names_of(proxies, awaited)));
+    }
   }
 }
 
@@ -108,12 +163,20 @@ int launch_job(const RunOptions& options, Words words) {
   const agent::status::DiscoveryServer discovery(proxies.loop(),
                                                  contact_nodes_of(proxies, job_spec));
   proxies.send(Go{});
-  wait_for_job(proxies, options.job);
-  const agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
+  wait_for_job(proxies, options);
+  agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   if (!outcome.job_is_over) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
+  } else if (const auto silent = unreported_hosts(proxies, options);
+             !silent.empty() && has_done_its_work(proxies)) {
+    const bool is_kept = !options.output_folder.empty();
+    proxies.print_message(fmt::format(
+        "contact with {} was lost, so output from there may be missing\n  {}",
+        names_of(proxies, silent),
+        is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
+    if (outcome.status == EXIT_SUCCESS && !is_kept) outcome.status = EXIT_FAILURE;
   }
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);

@@ -5,8 +5,8 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <filesystem>
-#include <numeric>
 
 #include "launch/addresses.hpp"
 
@@ -20,7 +20,7 @@ constexpr std::array<std::string_view, 10> variables_of_the_login{
 
 // srun would read these as options. They are meant for the ranks, whereas srun starts one launch
 // proxy per node.
-constexpr std::array<std::string_view, 16> variables_hidden_from_srun{"SLURM_CPUS_PER_TASK",
+constexpr std::array<std::string_view, 17> variables_hidden_from_srun{"SLURM_CPUS_PER_TASK",
                                                                       "SRUN_CPUS_PER_TASK",
                                                                       "SLURM_TRES_PER_TASK",
                                                                       "SLURM_NTASKS_PER_CORE",
@@ -28,6 +28,7 @@ constexpr std::array<std::string_view, 16> variables_hidden_from_srun{"SLURM_CPU
                                                                       "SLURM_NTASKS_PER_GPU",
                                                                       "SLURM_NTASKS_PER_NODE",
                                                                       "SLURM_GPUS_PER_TASK",
+                                                                      "SLURM_GPUS",
                                                                       "SLURM_DISTRIBUTION",
                                                                       "SLURM_HINT",
                                                                       "SLURM_EXACT",
@@ -56,56 +57,59 @@ void append(std::vector<std::string>& words, Words more) {
   words.insert(words.end(), more.begin(), more.end());
 }
 
-std::vector<std::string> proxy_command(std::string_view index, Words words) {
+std::vector<std::string> proxy_command(HostIndex host, Words words) {
   std::vector<std::string> command{
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("tocsin"), "proxy",
-      std::string(index)};
+      std::to_string(host)};
   append(command, words);
   return command;
 }
 
 LaunchCommand directly(HostIndex host, Words words) {
-  return {LaunchCommand::Kind::direct, proxy_command(std::to_string(host), words), {host}};
+  return {LaunchCommand::Kind::direct, proxy_command(host, words), host};
 }
 
 LaunchCommand by_ssh(const RunOptions& options, HostIndex host, Words words) {
-  LaunchCommand launch{LaunchCommand::Kind::ssh, options.ssh, {host}};
+  LaunchCommand launch{LaunchCommand::Kind::ssh, options.ssh, host};
   // ssh uses the first value of an option, so the user's options come before these.
   append(launch.command,
          {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5", "-oServerAliveInterval=15",
            "-oServerAliveCountMax=8", "--", options.hosts[host], "exec"}});
-  for (const std::string& word : proxy_command(std::to_string(host), words)) {
+  for (const std::string& word : proxy_command(host, words)) {
     launch.command.push_back(shell_word(word));
   }
   return launch;
 }
 
-LaunchCommand by_srun(const RunOptions& options, Words words) {
-  const std::size_t count = options.hosts.size();
-  LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}, std::vector<HostIndex>(count)};
-  std::iota(launch.hosts.begin(), launch.hosts.end(), 0);
+// One step for all hosts would be no safer than its weakest connection: srun kills the whole step
+// when one is reset, and stops all input while one takes none.
+LaunchCommand by_srun(const RunOptions& options, HostIndex host, Words words) {
+  LaunchCommand launch{LaunchCommand::Kind::srun, {"env"}, host};
   for (const std::string_view name : variables_hidden_from_srun) {
     launch.command.push_back(fmt::format("--unset={}", name));
   }
-  append(
-      launch.command,
-      {{"srun", fmt::format("--nodelist={}", fmt::join(options.hosts, ",")),
-        fmt::format("--nodes={}", count), fmt::format("--ntasks={}", count), "--ntasks-per-node=1",
-        // A dead node, or a task that exits early or fails, must not end the other tasks.
-        "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
-        // The one task gets all that the job has on its node, to share among the ranks.
-        "--whole", "--overlap", "--cpu-bind=none",  //
-        "--mpi=none", "--input=all", "--export=ALL"}});
-  append(launch.command, proxy_command(index_from_slurm, words));
+  append(launch.command,
+         {{"srun", "--nodelist=" + options.hosts[host], "--nodes=1", "--ntasks=1",
+           "--ntasks-per-node=1",
+           // Whether a node is dead is for the job to decide.
+           "--no-kill", "--kill-on-bad-exit=0", "--wait=0",
+           // The one task gets all that the job has on its node, to share among the ranks.
+           "--whole", "--overlap", "--cpu-bind=none",  //
+           "--mpi=none", "--input=all", "--export=ALL"}});
+  append(launch.command, proxy_command(host, words));
   return launch;
 }
 
 }  // namespace
 
 std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options, Words words) {
-  if (options.through_slurm) return {by_srun(options, words)};
-  const std::vector<agent::NodeAddress> hosts = locate_nodes(options.hosts, 1, 0);
   std::vector<LaunchCommand> commands;
+  if (options.through_slurm) {
+    for (HostIndex host = 0; host < options.hosts.size(); ++host)
+      commands.push_back(by_srun(options, host, words));
+    return commands;
+  }
+  const std::vector<agent::NodeAddress> hosts = locate_nodes(options.hosts, 1, 0);
   for (HostIndex host = 0; host < hosts.size(); ++host) {
     commands.push_back(is_this_machine(hosts[host]) ? directly(host, words)
                                                     : by_ssh(options, host, words));
@@ -127,6 +131,13 @@ std::vector<std::string> variables_to_send(const RunOptions& options) {
     if (wanted) variables.emplace_back(variable);
   }
   return variables;
+}
+
+void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts) {
+  for (const char* name : {"SLURM_NODEID", "SLURM_PROCID"})
+    ::setenv(name, std::to_string(host).c_str(), 1);
+  for (const char* name : {"SLURM_NNODES", "SLURM_NTASKS", "SLURM_NPROCS"})
+    ::setenv(name, std::to_string(hosts.size()).c_str(), 1);
 }
 
 std::string explain_failure(LaunchCommand::Kind kind, const std::string& printed) {

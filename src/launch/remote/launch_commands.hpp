@@ -14,11 +14,8 @@ struct LaunchCommand {
 
   Kind kind = Kind::direct;
   std::vector<std::string> command;
-  std::vector<HostIndex> hosts;
+  HostIndex host = 0;
 };
-
-// Under srun all proxies share one command line, with this in place of the host's index.
-inline constexpr std::string_view index_from_slurm = "slurm";
 
 // `words` is the launcher's command line, which each proxy parses again. Throws Error.
 [[nodiscard]] std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options,
@@ -26,6 +23,10 @@ inline constexpr std::string_view index_from_slurm = "slurm";
 
 // The environment variables that ranks should inherit, but that ssh or srun would not pass on.
 [[nodiscard]] std::vector<std::string> variables_to_send(const RunOptions& options);
+
+// Under Slurm each host has a step of its own, whose variables speak of one task. This makes them
+// describe all the hosts, for the ranks that inherit them.
+void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts);
 
 // Explains from its output why a launch command failed, and suggests a remedy.
 [[nodiscard]] std::string explain_failure(LaunchCommand::Kind kind, const std::string& printed);

@@ -20,16 +20,6 @@ namespace {
 
 constexpr Duration job_spec_timeout = 1min;
 
-HostIndex find_own_host(std::string_view index, const std::vector<std::string>& hosts) {
-  if (index != index_from_slurm) {
-    return parse_number(index, 0, static_cast<std::uint32_t>(hosts.size() - 1));
-  }
-  const char* name = std::getenv("SLURMD_NODENAME");
-  const auto found = std::ranges::find(hosts, name != nullptr ? name : "");
-  if (found == hosts.end()) throw Error("srun started a task on a host that is not in the job");
-  return static_cast<HostIndex>(found - hosts.begin());
-}
-
 // The environment is set first, because it holds the default of --transport.
 RunOptions adopt_options(const JobSpec& job_spec, Words words) {
   for (const std::string& variable : job_spec.environment) {
@@ -166,7 +156,8 @@ int run_launch_proxy(std::string_view index, Words words) {
   if (!job_spec || job_spec->version != version_line()) {
     throw Error("the launcher is gone, or is of another version than " + version_line());
   }
-  control.set_host(find_own_host(index, job_spec->hosts));
+  control.set_host(parse_number(index, 0, static_cast<std::uint32_t>(job_spec->hosts.size() - 1)));
+  if (job_spec->through_slurm) describe_all_steps(control.host(), job_spec->hosts);
 
   int status = EXIT_SUCCESS;
   try {

@@ -39,11 +39,12 @@ struct JobSpec {
   std::vector<std::string> environment;
   std::string checkpoint_folder;              // Absolute, as the launcher resolved it.
   std::optional<std::uint32_t> seconds_left;  // Of the allocation.
-  bool is_check_only = false;                 // Set by `tocsin doctor`: no Go will follow.
+  bool through_slurm = false;
+  bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment, self.checkpoint_folder, self.seconds_left,
+                    self.environment, self.checkpoint_folder, self.seconds_left, self.through_slurm,
                     self.is_check_only);
   }
 };
@@ -72,11 +73,7 @@ struct StdinData {
 
 // Acknowledges a host's Ended. The proxy stays until it arrives, because srun stops keeping a
 // task's lines whole once the task has closed its output.
-struct Released {
-  HostIndex host = 0;
-
-  static auto fields(auto& self) { return std::tie(self.host); }
-};
+struct Released {};
 
 using LauncherMessage =
     std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData, Released>;
@@ -123,7 +120,7 @@ struct StdinAck {};
 struct Ended {
   agent::NodeExit outcome;
 
-  static auto fields(auto& self) { return std::tie(self.outcome.status, self.outcome.job_is_over); }
+  static auto fields(auto& self) { return std::tie(self.outcome); }
 };
 
 using ProxyMessage = std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended>;

@@ -37,7 +37,8 @@ JobSpec make_job_spec(const RunOptions& options) {
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
           .seconds_left = options.through_slurm && has_checkpoint_folder(options.job)
                               ? seconds_left_in_allocation()
-                              : std::nullopt};
+                              : std::nullopt,
+          .through_slurm = options.through_slurm};
 }
 
 ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec)
@@ -48,7 +49,6 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
                  }),
       job_spec_(framed(job_spec)),
       commands_(commands.begin(), commands.end()),
-      process_index_(job_spec.hosts.size()),
       printers_(job_spec.hosts.size()) {
   for (const std::string& name : job_spec.hosts) hosts_.push_back({name});
   std::signal(SIGPIPE, SIG_IGN);
@@ -69,15 +69,14 @@ void ProxySet::start_logins() {
       std::ranges::count_if(hosts_, [](const Host& host) { return host.ready || host.problem; }));
   for (; !commands_.empty() && processes_.size() < answered + logins_at_once;
        commands_.pop_front()) {
-    const std::size_t index = processes_.size();
-    for (const HostIndex host : commands_.front().hosts) process_index_[host] = index;
-    const auto on_message = [this](HostIndex host, ByteView message) {
+    const HostIndex host = commands_.front().host;
+    const auto on_message = [this, host](HostIndex, ByteView message) {
       std::optional<ProxyMessage> report = wire::decode<ProxyMessage>(message);
-      if (report && host < hosts_.size()) on_report(host, std::move(*report));
+      if (report) on_report(host, std::move(*report));
     };
     other_output_.emplace_back();
-    const LineFrameReader::Handlers handlers{
-        on_message, std::bind_front(&ProxySet::on_other_line, this, index)};
+    const LineFrameReader::Handlers handlers{on_message,
+                                             std::bind_front(&ProxySet::on_other_line, this, host)};
     processes_.emplace_back(loop_, std::move(commands_.front()), handlers);
     processes_.back().to_proxy().write(job_spec_);
   }
@@ -106,8 +105,7 @@ void ProxySet::terminate() {
   for (ProxyProcess& process : processes_) {
     process.to_proxy().close();
     const LaunchCommand& command = process.launch_command();
-    if (command.kind == LaunchCommand::Kind::ssh && !hosts_[command.hosts.front()].ready)
-      process.kill();
+    if (command.kind == LaunchCommand::Kind::ssh && !hosts_[command.host].ready) process.kill();
   }
   Timer timeout(loop_, [] {});
   for (timeout.start(termination_timeout); !is_gone() && timeout.running();) run_once();
@@ -126,8 +124,10 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
                  [&](const OutputData& output) { on_output(index, output); },
                  [&](StdinAck) { awaits_input_ = true; },
                  [&](const Ended& ended) {
-                   if (!outcome_ || !outcome_->job_is_over) outcome_ = ended.outcome;
-                   process_of(index).to_proxy().write(framed(Released{index}));
+                   host.exit = ended.outcome;
+                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_))
+                     outcome_ = ended.outcome;
+                   process_of(index).to_proxy().write(framed(Released{}));
                  },
              },
              report);
@@ -160,16 +160,16 @@ void ProxySet::resume_printed() {
   for (const HostIndex host : busy_printers_) process_of(host).reports().pause(true);
 }
 
-void ProxySet::on_other_line(std::size_t process, std::string_view line) {
+void ProxySet::on_other_line(HostIndex host, std::string_view line) {
   if (line.ends_with('\r')) line.remove_suffix(1);
   if (started_) {
-    // Once the job is over, srun only repeats the status, for each node.
-    if (!outcome_ || !outcome_->job_is_over) forwarder_.print(fmt::format("{}\n", line));
+    // Once the job is over, srun only repeats the status. Before, each may say the same.
+    if (outcome_ && outcome_->job_is_over) return;
+    if (!line.starts_with("srun: ") || srun_lines_.emplace(line).second)
+      forwarder_.print(fmt::format("{}\n", line));
     return;
   }
-  other_output_[process] += fmt::format("\n    {}", line);
-  // srun keeps running for the tasks that did start, so its exit cannot be waited for.
-  if (line.starts_with("srun: error: ")) blame(process);
+  other_output_[host] += fmt::format("\n    {}", line);
 }
 
 void ProxySet::on_signal(int signal) {
@@ -181,20 +181,9 @@ void ProxySet::on_signal(int signal) {
     const auto process = std::ranges::find(processes_, change->pid, &ProxyProcess::pid);
     if (!change->exit || process == processes_.end()) continue;
     process->on_reaped();
-    blame(static_cast<std::size_t>(process - processes_.begin()));
-  }
-}
-
-void ProxySet::blame(std::size_t process) {
-  const LaunchCommand& command = processes_[process].launch_command();
-  // If some hosts of this command are not ready yet, those are the ones that failed.
-  const bool all_ready = std::ranges::all_of(
-      command.hosts, [this](HostIndex host) { return hosts_[host].ready.has_value(); });
-  for (const HostIndex index : command.hosts) {
-    Host& host = hosts_[index];
-    if (!host.problem && (all_ready || !host.ready || !processes_[process].is_running())) {
-      host.problem = explain_failure(command.kind, other_output_[process]);
-    }
+    const LaunchCommand& command = process->launch_command();
+    Host& host = hosts_[command.host];
+    if (!host.problem) host.problem = explain_failure(command.kind, other_output_[command.host]);
   }
 }
 

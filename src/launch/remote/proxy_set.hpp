@@ -24,9 +24,11 @@ class ProxySet {
     std::string name;
     std::optional<Ready> ready;
     std::optional<Checked> checked;
-    std::optional<std::string> problem;  // Why it cannot take part.
+    std::optional<std::string> problem;   // Why it cannot take part.
+    std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
   };
 
+  // There is one command for each host, in their order.
   ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& job_spec);
 
   void run_once();
@@ -39,7 +41,7 @@ class ProxySet {
 
   [[nodiscard]] EventLoop& loop() { return loop_; }
   [[nodiscard]] const std::vector<Host>& hosts() const { return hosts_; }
-  // The exit of a node that saw the job end or, failing that, of any node.
+  // The exit of the node that knew most of the job's end.
   [[nodiscard]] const std::optional<agent::NodeExit>& outcome() const { return outcome_; }
   // The first signal received. SIGPIPE means that the reader of the launcher's output has exited.
   [[nodiscard]] std::optional<int> signal() const { return signal_; }
@@ -48,6 +50,7 @@ class ProxySet {
   [[nodiscard]] bool is_gone() const {
     return commands_.empty() && std::ranges::none_of(processes_, &ProxyProcess::is_running);
   }
+  [[nodiscard]] bool is_connected(HostIndex host) const { return processes_[host].is_running(); }
   [[nodiscard]] bool is_printing() const { return !busy_printers_.empty(); }
   [[nodiscard]] Instant last_heard() const { return last_heard_; }
 
@@ -60,13 +63,10 @@ class ProxySet {
   void start_logins();
   void on_report(HostIndex host, ProxyMessage report);
   void on_output(HostIndex host, const OutputData& output);
-  void on_other_line(std::size_t process, std::string_view line);
+  void on_other_line(HostIndex host, std::string_view line);
   void on_signal(int signal);
-  void blame(std::size_t process);
   void resume_printed();
-  [[nodiscard]] ProxyProcess& process_of(HostIndex host) {
-    return processes_[process_index_[host]];
-  }
+  [[nodiscard]] ProxyProcess& process_of(HostIndex host) { return processes_[host]; }
 
   agent::OutputForwarder forwarder_;
   EventLoop loop_;
@@ -77,9 +77,9 @@ class ProxySet {
   std::deque<LaunchCommand> commands_;  // Not yet started.
   std::deque<ProxyProcess> processes_;
   std::vector<std::string> other_output_;  // What each process printed before the job started.
+  std::set<std::string> srun_lines_;       // Printed since then.
 
   std::vector<Host> hosts_;
-  std::vector<std::size_t> process_index_;
   std::deque<Printer> printers_;
   std::set<HostIndex> busy_printers_;
 

@@ -18,7 +18,7 @@ struct StdioPipes {
   Pipe input = make_pipe();
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
-  Pipe completion = make_pipe();  // Carries one byte if the child saw the job end.
+  Pipe completion = make_pipe();  // Carries the child's NodeExit.
 };
 
 pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& body) {
@@ -36,7 +36,8 @@ pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& bod
   pipes.errors = {};
   std::exit(report_errors([&] {
     const agent::NodeExit outcome = body();
-    if (outcome.job_is_over) checked(::write(pipes.completion.writing.get(), "", 1), "report");
+    const Bytes report = wire::encode(outcome);
+    checked(::write(pipes.completion.writing.get(), report.data(), report.size()), "report");
     return outcome.status;
   }));
 }
@@ -55,7 +56,7 @@ class StdioRelay {
         errors_(loop, std::move(pipes.errors.reading),
                 std::bind_front(&StdioRelay::pass_on, this, true)),
         completion_(loop, std::move(pipes.completion.reading),
-                    [this](std::string_view) { job_is_over_ = true; }),
+                    [this](std::string_view text) { report_ += text; }),
         signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })) {}
 
   agent::NodeExit run() {
@@ -74,7 +75,10 @@ class StdioRelay {
       report_to_launcher(
           fmt::format("tocsin on {} was killed by {}", host_name_, signal_name(exit_->signal)));
     }
-    return {exit_->as_number(), job_is_over_};
+    auto outcome = wire::decode<agent::NodeExit>(std::as_bytes(std::span(report_)))
+                       .value_or(agent::NodeExit{});
+    outcome.status = exit_->as_number();
+    return outcome;
   }
 
  private:
@@ -127,7 +131,7 @@ class StdioRelay {
   bool must_ack_input_ = false;
   bool input_has_ended_ = false;
   bool is_dropping_ = false;
-  bool job_is_over_ = false;
+  std::string report_;
   std::optional<agent::ExitStatus> exit_;
 };
 

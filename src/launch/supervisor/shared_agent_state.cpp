@@ -9,8 +9,12 @@
 namespace tocsin::launch {
 
 SharedAgentState::SharedAgentState(const agent::AgentSettings& job)
-    : page_size_(protocol::paxos::SavedAcceptorState::size_max(job.nodes.size())),
-      memory_(Mapping::shared_with_children(sizeof(Header) + 2 * page_size_)) {
+    : page_size_(std::max(
+          protocol::paxos::SavedAcceptorState::size_max(job.nodes.size()),
+          wire::encode(
+              agent::NodeExit{.evicted = std::vector(job.nodes.size(), node_at(job.nodes.size()))})
+              .size())),
+      memory_(Mapping::shared_with_children(sizeof(Header) + 3 * page_size_)) {
   if (!memory_) throw_system_error("map memory");
   header_ = new (memory_.bytes().data()) Header{};
 }
@@ -27,13 +31,15 @@ ByteView SharedAgentState::saved_state() const {
   return page(header_->current_page).first(header_->state_sizes[header_->current_page]);
 }
 
-void SharedAgentState::write_outcome(agent::NodeExit outcome) {
-  header_->outcome = outcome;
-  header_->has_outcome = true;
+void SharedAgentState::write_outcome(const agent::NodeExit& outcome) {
+  const Bytes encoded = wire::encode(outcome);
+  TOCSIN_ASSERT(encoded.size() <= page_size_);
+  std::ranges::copy(encoded, page(2).begin());
+  header_->outcome_size = encoded.size();
 }
 
 std::optional<agent::NodeExit> SharedAgentState::outcome() const {
-  return header_->has_outcome ? std::optional(header_->outcome) : std::nullopt;
+  return wire::decode<agent::NodeExit>(page(2).first(header_->outcome_size));
 }
 
 std::span<std::byte> SharedAgentState::page(std::size_t index) const {

@@ -25,17 +25,17 @@ class SharedAgentState {
 
   // The agent's exit status carries less information, and may be delayed by a slow reader of its
   // output.
-  void write_outcome(agent::NodeExit outcome);
+  void write_outcome(const agent::NodeExit& outcome);
   [[nodiscard]] std::optional<agent::NodeExit> outcome() const;
 
  private:
   struct Header {
-    std::atomic<bool> has_outcome;
-    agent::NodeExit outcome;
+    std::atomic<std::size_t> outcome_size;
     std::atomic<std::size_t> current_page;
     std::array<std::size_t, 2> state_sizes;
   };
 
+  // Two for the acceptor state, and one for the outcome.
   [[nodiscard]] std::span<std::byte> page(std::size_t index) const;
 
   std::size_t page_size_;

@@ -69,7 +69,7 @@ class Supervisor {
           "  A disk or a file server may have stalled. The process will go when that answers.",
           pid, job_.nodes[children_.front().index].name)));
     }
-    const agent::NodeExit outcome = conclude(output);
+    agent::NodeExit outcome = conclude(output);
     if (!finish_output(output)) ::_exit(outcome.status);
     return outcome;
   }
@@ -217,12 +217,12 @@ class Supervisor {
     }
   }
 
-  // The exit of a node that saw the job end or, failing that, of any node.
+  // The exit of the node that knew most of the job's end.
   [[nodiscard]] std::optional<agent::NodeExit> best_outcome() const {
     std::optional<agent::NodeExit> best;
     for (const SupervisedAgent& child : children_) {
       const std::optional<agent::NodeExit> outcome = child.shared_state.outcome();
-      if (outcome && !(best && best->job_is_over)) best = outcome;
+      if (outcome && (!best || outcome->knows_more_than(*best))) best = outcome;
     }
     return best;
   }

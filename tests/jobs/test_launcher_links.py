@@ -1,0 +1,118 @@
+"""No one connection of the launcher's takes the job or its output along, and our batch script is safe to copy."""
+
+import re
+import signal
+import subprocess
+
+import pytest
+from harness import processes, program
+from harness.job import ROOT
+from protecting import ORDINARY, needs_images
+from test_protect_slurm import await_steps, check_one_unbroken_run
+
+SCRIPT = ROOT / "examples/protect.sbatch"
+
+
+def pids_of(site, node, name):
+    return [pid for pid in site.pids(node) if processes.read(pid, "comm").strip() == name]
+
+
+def start_load(site, job, **options):
+    launcher = site.launch(job, "salloc", "-Q", "--no-kill", "-N4", "mpiexec", program("load"), **options)
+    job.wait_for_output("^running", count=4)
+    return launcher
+
+
+def test_a_reset_of_sruns_connection_costs_only_that_node(new_site, job):
+    site = new_site(4).start_slurm()
+    launcher = start_load(site, job)
+    site.network.reset_connections([site.login], [2], None)
+    job.wait_for_output("io error with slurmstepd")
+    site.kill(2)  # Slurm would do so, if it could reach that node.
+    job.wait_for_output("^running.* size=3", count=3)
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) == 0 and len(job.records("done")) == 3
+
+
+def test_a_silent_node_holds_up_no_other_nodes_input(new_site, job):
+    site = new_site(3).start_slurm()
+    script = "echo waiting; [ $TOCSIN_RANK != 0 ] || echo input bytes=$(wc -c)"
+    launcher = site.launch(job, "salloc", "-Q", "--no-kill", "-N3", "mpiexec", "--spare-nodes", 1, "sh", "-c", script,
+                           stdin=subprocess.PIPE)
+    job.wait_for_output("^waiting", count=2)
+    site.power_off(2)
+    writer = job.launch("head", "-c", 20_000_000, "/dev/zero", stdout=launcher.stdin)
+    job.wait_for_exit(writer)
+    launcher.stdin.close()
+    job.wait_for_output("^input bytes=20000000")
+
+
+def test_slurms_variables_describe_all_the_nodes(new_site, job):
+    site = new_site(3).start_slurm()
+    site.launch(job, "salloc", "-Q", "-N3", "mpiexec", "sh", "-c",
+                "echo $(hostname) $SLURM_PROCID $SLURM_NODEID $SLURM_NNODES $SLURM_JOB_NUM_NODES $SLURM_NODELIST")
+    assert job.wait() == 0
+    assert sorted(job.stdout.splitlines()) == [f"h{host} {host} {host} 3 3 h[0-2]" for host in range(3)]
+
+
+def end_with_the_first_login_stopped(site, job, *flags):
+    """Returns the launcher, and the ssh that holds back rank 0's result."""
+    script = "echo waiting; until [ -e go ]; do sleep 0.05; done; echo result $TOCSIN_RANK"
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1,h2", *flags, "sh", "-c", script)
+    job.wait_for_output("^waiting", count=3)
+    (ssh,) = [pid for pid in pids_of(site, site.login, "ssh") if "\0h0\0" in processes.read(pid, "cmdline")]
+    processes.send([ssh], signal.SIGSTOP)
+    (job.folder / "go").touch()
+    return launcher, ssh
+
+
+def test_the_last_output_is_awaited_through_a_cut(new_site, job):
+    launcher, ssh = end_with_the_first_login_stopped(new_site(3).start_sshd(), job)
+    job.wait_for_output("last output is still awaited from h0")
+    processes.send([ssh], signal.SIGCONT)
+    assert job.wait_for_exit(launcher) == 0 and "result 0" in job.stdout
+
+
+@pytest.mark.parametrize("flags, status", [([], 1), (["--output-dir", "logs"], 0)], ids=["lost", "kept"])
+def test_output_that_never_comes_fails_the_job(new_site, job, flags, status):
+    launcher, ssh = end_with_the_first_login_stopped(new_site(3).start_sshd(), job, *flags)
+    processes.send([ssh], signal.SIGKILL)
+    assert job.wait_for_exit(launcher) == status and "contact with h0 was lost" in job.stderr
+
+
+@pytest.fixture
+def submit(job):
+    """Runs the batch script as Slurm's job `number` would, on this machine alone."""
+    def run_script(number, *words, **variables):
+        path = f"{job.folder}:{program('load').parents[2] / 'bin'}:/usr/bin:/bin"
+        return job.launch("bash", SCRIPT, *words, env={"PATH": path, "SLURM_JOB_ID": str(number), **variables})
+
+    (job.folder / "scontrol").write_text('#!/bin/sh\necho scontrol "$@"\n')
+    (job.folder / "scontrol").chmod(0o700)
+    return run_script
+
+
+def stop_mpiexec(job, script):
+    processes.send(processes.children(script.pid), signal.SIGTERM)
+    assert job.wait_for_exit(script) == 85
+
+
+@needs_images
+def test_a_cancelled_job_that_is_submitted_again_goes_on(job, submit):
+    script = submit(1, "-n", 2, ORDINARY, "files")
+    await_steps(job, job)
+    stop_mpiexec(job, script)
+    script = submit(2, "-n", 2, "--checkpoint-every", "1m", ORDINARY, "files")
+    await_steps(job, job)
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(script) == 0
+    check_one_unbroken_run(job, job.stdout, 2)
+
+
+@needs_images
+def test_a_task_of_an_array_has_a_folder_of_its_own_and_requeues_only_itself(job, submit):
+    tasks = [submit(7 + task, ORDINARY, "messages", SLURM_ARRAY_JOB_ID="7", SLURM_ARRAY_TASK_ID=str(task))
+             for task in range(2)]
+    job.wait_for_output("^running", count=2)
+    stop_mpiexec(job, tasks[0])
+    assert re.findall("^scontrol.*", job.stdout, re.MULTILINE) == ["scontrol requeue 7_0"]
