@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "board/channel_broker.hpp"
+#include "board/checkpoint_channel.hpp"
 #include "board/fatal_signals.hpp"
 #include "board/real_pid.hpp"
 #include "board/singleton_agent.hpp"
@@ -56,7 +57,8 @@ AgentClient& AgentClient::attach() {
     Channel channel(find_channel());
     ChannelMessage<AgentReply> first = receive_startup_info(channel);
     auto* client = new AgentClient(std::move(channel), std::move(first));
-    client->slot_->liveness_lock.hold_until_exit();
+    LivenessLock& lock = client->slot_->liveness_lock;
+    std::getenv(protect_variable) != nullptr ? lock.hold_in_new_thread() : lock.hold_until_exit();
     client->send(Attached{getpid()});
     announce_fatal_signals(client->channel_.descriptor());
     client->report_loaded_code();

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <csignal>
+#include <cstring>
 
 #include "board/channel.hpp"
 #include "board/messages.hpp"
@@ -50,6 +51,9 @@ void announce_fatal_signals(int channel) {
     announcer->packets[signal] = Channel::single_packet(wire::encode(AgentRequest{Dying{signal}}));
     action.sa_handler = announce;
     action.sa_flags = SA_ONSTACK;
+    // The agent does not kill a process that may be dumping core, so nothing may park this thread
+    // once it has announced that. sigfillset would leave out the signal that parks.
+    std::memset(&action.sa_mask, 0xff, sizeof action.sa_mask);
     sigaction(signal, &action, nullptr);
   }
 }

@@ -21,8 +21,11 @@ void LivenessLock::reset() {
 }
 
 void LivenessLock::hold_until_exit() {
-  if (thread_id() == getpid()) return hold_in_this_thread();
-  // The lock belongs to a thread, and this one may end long before the process does.
+  // The lock belongs to a thread, and any but the first may end long before the process does.
+  thread_id() == getpid() ? hold_in_this_thread() : hold_in_new_thread();
+}
+
+void LivenessLock::hold_in_new_thread() {
   const auto locked = std::make_shared<std::promise<void>>();
   const std::future<void> done = locked->get_future();
   start_detached_thread([this, locked] {

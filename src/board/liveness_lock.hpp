@@ -14,6 +14,9 @@ class LivenessLock {
 
   // Takes the lock for the rest of the calling process's life.
   void hold_until_exit();
+  // The same, but never in a thread of the program's. The lock is in its holder's list of robust
+  // mutexes, which a restored thread could use before the board is mapped again.
+  void hold_in_new_thread();
   // The same, if the calling thread lives as long as the process.
   void hold_in_this_thread();
 

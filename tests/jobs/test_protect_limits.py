@@ -35,3 +35,7 @@ def test_an_open_file_whose_mode_forbids_writing_comes_back(job):
     roll_back_once(job, RESTORING, "read_only_output", ranks=8, under=unprivileged)
     result = job.folder / "result"
     assert (result.read_text(), result.stat().st_mode & 0o777) == ("r" * 8, 0o444)
+
+
+def test_a_restored_thread_can_lock_a_robust_mutex(job):
+    roll_back_once(job, RESTORING, "robust_mutex")

@@ -109,3 +109,24 @@ def test_thread_local_storage_leaves_the_librarys_threads_their_stacks(job):
     checkpoint(job)
     kill_rank(job, 0)
     finish(job, 1)
+
+
+def test_a_child_that_is_forked_during_a_checkpoint_can_ask_for_its_rank(job):
+    job.start(PARKING, "forking", flags=PROTECT)
+    job.wait_for_output("^ready")
+    time.sleep(1)  # Several checkpoints are tried.
+    finish(job, 1)
+
+
+def test_a_restored_rank_shares_a_window_with_a_new_child(job):
+    job.start(PARKING, "window_with_new_child", flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 1)
+
+
+def test_the_job_says_that_a_rank_outside_mpi_holds_up_its_checkpoints(job):
+    job.start("sh", "-c", f"until test -e stop; do sleep 0.1; done; exec {PARKING} idle", flags=PROTECT)
+    job.wait_for_output("a chance to take a checkpoint: a process has yet to finish MPI_Init")
+    finish(job, 1)

@@ -1,5 +1,6 @@
 // Ordinary programs that are hard to park, or to save at one moment.
 #include <sys/mman.h>
+#include <sys/wait.h>
 #include <ucontext.h>
 
 #include <algorithm>
@@ -137,11 +138,49 @@ void small_stack() {
   CHECK_EQ(std::ranges::count(task.data, 'd'), task.data.size());
 }
 
+// A checkpoint holds the library's lock while it waits for the first child, and the others come.
+void forking() {
+  const pid_t first = fork();
+  if (first == 0) {
+    idle();
+    _exit(0);
+  }
+  say("ready");
+  while (!exists("stop")) {
+    const pid_t child = fork();
+    if (child == 0) _exit(rank_in(MPI_COMM_WORLD));
+    waitpid(child, nullptr, 0);
+    usleep(1000);
+  }
+  waitpid(first, nullptr, 0);
+}
+
+void window_with_new_child() {
+  MPI_Comm other = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&other);
+  const bool is_child = other != MPI_COMM_NULL;
+  if (!is_child) {
+    say("ready");
+    idle();
+    std::string name = "window_with_new_child";
+    std::array<char*, 2> arguments{name.data()};
+    CHECK_OK(MPI_Comm_spawn(program_invocation_name, arguments.data(), 1, MPI_INFO_NULL, 0,
+                            MPI_COMM_WORLD, &other, MPI_ERRCODES_IGNORE));
+  }
+  MPI_Comm both = MPI_COMM_NULL;
+  CHECK_OK(MPI_Intercomm_merge(other, is_child ? 1 : 0, &both));
+  int* memory = nullptr;
+  MPI_Win window = MPI_WIN_NULL;
+  CHECK_OK(MPI_Win_allocate(4, 4, MPI_INFO_NULL, both, &memory, &window));
+  CHECK_OK(MPI_Win_free(&window));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle),
-                       SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
-                       SCENARIO(handled_signal), SCENARIO(small_stack)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half),
+       SCENARIO(crash_handler), SCENARIO(slow_to_park), SCENARIO(handled_signal),
+       SCENARIO(small_stack), SCENARIO(forking), SCENARIO(window_with_new_child)});
 }

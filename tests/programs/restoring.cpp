@@ -1,7 +1,10 @@
 // Ordinary programs that are hard to restore. Each says `ready`, and waits for the file `stop`.
+#include <linux/futex.h>
+#include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 #include <sys/sysinfo.h>
 
 #include "scenario.hpp"
@@ -80,10 +83,25 @@ void read_only_output() {
   CHECK(pwrite(file, "r", 1, world_rank) == 1);
 }
 
+void robust_mutex() {
+  pthread_mutexattr_t attributes;
+  pthread_mutexattr_init(&attributes);
+  pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_t mutex;
+  pthread_mutex_init(&mutex, &attributes);
+  // The library has left nothing in this thread's list, where the next lock would write to it.
+  robust_list_head* head = nullptr;
+  std::size_t size = 0;
+  syscall(SYS_get_robust_list, 0, &head, &size);
+  CHECK(head->list.next == &head->list);
+  await_rollback();
+  CHECK(pthread_mutex_lock(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   return run_scenario(argc, argv,
                       {SCENARIO(raised_limit), SCENARIO(generous_bounds), SCENARIO(many_files),
-                       SCENARIO(read_only_output)});
+                       SCENARIO(read_only_output), SCENARIO(robust_mutex)});
 }

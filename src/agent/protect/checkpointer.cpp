@@ -54,8 +54,18 @@ bool Checkpointer::must_halt() const {
 
 void Checkpointer::begin() {
   is_resting_ = false;
-  if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) return;
-  if (!is_ready()) return timer_.start(readiness_interval);
+  if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) {
+    return readiness_wait_.reset();
+  }
+  if (!is_ready()) {
+    if (!readiness_wait_) {
+      readiness_wait_ = context_.waits.add_indirect(
+          WaitKind::program,
+          "a chance to take a checkpoint: a process has yet to finish MPI_Init, or to answer");
+    }
+    return timer_.start(readiness_interval);
+  }
+  readiness_wait_.reset();
   snapshot_.emplace(services_).reserve(std::bind_front(&Checkpointer::on_reserved, this));
 }
 
@@ -103,6 +113,7 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
 
 void Checkpointer::on_all_ready(const Decision& decision) {
   ++stamp_;
+  obstacles_.begin_try();
   parked_at_ = Clock::now();
   const std::set<std::string>& executables = services_.executables;
   roster_ = {context_.settings.rank_count, {}, {executables.begin(), executables.end()}};
@@ -119,14 +130,12 @@ void Checkpointer::on_all_ready(const Decision& decision) {
 }
 
 void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
-  has_obstacle_ = obstacle && !is_past_finalize();
-  if (has_obstacle_) note(*obstacle);
+  if (obstacle && !is_past_finalize()) note(*obstacle);
   vote({.flags = obstacle || is_past_finalize() ? 0 : has_parked});
 }
 
 void Checkpointer::on_parking_decided(const Decision& decision) {
   if ((decision.flags & has_parked) == 0) {
-    if (!has_obstacle_) obstacles_.clear();
     snapshot_->resume();
     return postpone();
   }
@@ -137,6 +146,8 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   if (obstacle && !is_past_finalize()) {
     note(*obstacle);
+  } else if (!snapshot_->is_complete() && !is_past_finalize()) {
+    note({true, "the program keeps spawning processes"});
   } else {
     obstacles_.clear();
   }
@@ -204,12 +215,13 @@ void Checkpointer::postpone() {
 }
 
 void Checkpointer::note(const Obstacle& obstacle) {
-  if (!obstacles_.add(obstacle, Clock::now())) return;
+  if (!obstacles_.add(obstacle, Clock::now()) || std::exchange(has_given_up_, true)) return;
   services_.attempt.attribution().stop({1, "--protect cannot save this job: " + obstacle.text});
 }
 
 void Checkpointer::on_report(ProcessId process, const board::CheckpointMessage& report) {
-  if (snapshot_) snapshot_->on_report(process, report);
+  const auto obstacle = snapshot_ ? snapshot_->on_report(process, report) : std::nullopt;
+  if (obstacle && !is_past_finalize()) note(*obstacle);
 }
 
 void Checkpointer::on_place_regions(Process& process, const board::PlaceRegions& request) {

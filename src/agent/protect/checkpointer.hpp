@@ -71,8 +71,8 @@ class Checkpointer {
   std::uint64_t round_ = 0;  // How many agreements have been decided.
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
   std::uint64_t confirmed_stamp_;
-  bool is_resting_ = true;     // The timer runs for the interval, and not for another try.
-  bool has_obstacle_ = false;  // This host's processes could not all be parked at this try.
+  bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
+  bool has_given_up_ = false;
   bool halts_ = false;
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;
@@ -83,6 +83,7 @@ class Checkpointer {
   Duration pause_{};
   Duration processor_time_before_{};
   Duration retry_delay_{};
+  WaitRegistry::Registration readiness_wait_;
   ObstacleHistory obstacles_{context_.waits};
   Lifetime lifetime_;
 };

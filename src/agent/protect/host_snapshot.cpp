@@ -61,25 +61,27 @@ board::RegionsPlaced HostSnapshot::place(ProcessId process, const board::PlaceRe
   return placed;
 }
 
-void HostSnapshot::on_report(ProcessId process, const CheckpointMessage& report) {
+std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
+                                                const CheckpointMessage& report) {
   Part& part = parts_.at(process);
+  std::optional<Obstacle> obstacle;
+  if (report.kind != Kind::parked && report.kind != Kind::saved) {
+    obstacle = {report.kind == Kind::postponed,
+                fmt::format("{} {}", name_process(process, placement()), report.text()),
+                report.number};
+  }
   if (has_resumed_) {
     part.stage = Stage::running;
     services_.channels.send(process, {Kind::resume});
-    return;
+    return obstacle;
   }
   part.stage = report.kind == Kind::saved ? Stage::saved : Stage::parked;
   if (report.kind == Kind::saved) {
     part.size = report.number;
     services_.sizes.record(placement().logical(process), part.memory, part.size);
-    count_down();
-  } else if (report.kind != Kind::parked) {
-    count_down(Obstacle{report.kind == Kind::postponed,
-                        fmt::format("{} {}", name_process(process, placement()), report.text()),
-                        report.number});
-  } else {
-    count_down();
   }
+  count_down(obstacle);
+  return obstacle;
 }
 
 // Only now does nobody write to the shared regions, or to the files.

@@ -29,7 +29,8 @@ class HostSnapshot {
   // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
   void publish(const store::Version& version, const Roster& roster, Handler done);
 
-  void on_report(ProcessId process, const board::CheckpointMessage& report);
+  // Returns the obstacle that it reports, if any, even if the step has ended at another.
+  std::optional<Obstacle> on_report(ProcessId process, const board::CheckpointMessage& report);
   [[nodiscard]] board::RegionsPlaced place(ProcessId process, const board::PlaceRegions& request);
 
   // Whether a process has yet to answer an order, which it may do long after the others resumed.

@@ -1,5 +1,7 @@
 #include "messaging/engine/safe_point.hpp"
 
+#include <pthread.h>
+
 #include <mutex>
 #include <utility>
 
@@ -8,6 +10,13 @@
 namespace tocsin::messaging {
 
 using transport::SharedRegion;
+
+void SafePoint::allow(Engine& engine) {
+  static ThreadGate* const gate = &engine.thread_gate_;
+  gate->enable();
+  // The program may fork while a checkpoint holds the lock, and waits for an earlier child.
+  ::pthread_atfork(nullptr, nullptr, [] { gate->disable(); });
+}
 
 SafePoint::SafePoint(Engine& engine) : engine_(engine) {
   engine.thread_gate_.seize();

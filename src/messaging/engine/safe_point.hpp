@@ -16,7 +16,7 @@ namespace tocsin::messaging {
 class SafePoint final : private Observer {
  public:
   // Call it once, before the first safe point, and without the library's lock.
-  static void allow(Engine& engine) { engine.thread_gate_.enable(); }
+  static void allow(Engine& engine);
 
   // Takes the library's lock as soon as every other thread is outside the library or waiting in it.
   explicit SafePoint(Engine& engine);

@@ -23,6 +23,11 @@ class ThreadGate {
   void enable() { enabled_ = true; }
   // The same from within an MPI call, which then holds the lock until it returns.
   void enable_and_hold();
+  // For the child of a fork, which has none of the threads that held the lock or waited for it.
+  void disable() {
+    enabled_ = has_sleeper_ = false;
+    is_wanted_ = false;
+  }
 
   void lock() {
     if (enabled_) enter();

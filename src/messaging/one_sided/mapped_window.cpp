@@ -11,12 +11,6 @@ namespace {
 
 using transport::SharedSegment;
 
-// A handle names its creator by pid, so it is stale if a rollback comes before its use.
-struct Invitation {
-  SharedSegment::SegmentHandle handle;
-  std::uint64_t restore_count = 0;
-};
-
 enum class Outcome : std::uint8_t { mapped, failed, stale };
 
 // Leaves the segment null, at every member, if any could not map it.
@@ -24,13 +18,18 @@ Status share_memory(Communicator& comm, std::size_t size, std::unique_ptr<Shared
   Status status;
   std::vector<Outcome> outcomes;
   do {
-    Invitation invitation{.restore_count = comm.engine().restore_count()};
-    segment = comm.rank() == 0 ? SharedSegment::make(size) : nullptr;
-    if (segment) invitation.handle = segment->segment_handle();
-    status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&invitation, 1)));
+    // A handle names its creator by pid, so it is stale if a rollback comes before its use. Each
+    // member can count only its own restores, and so must begin before the handle is made.
+    const std::uint64_t restore_count = comm.engine().restore_count();
+    status = synchronize(comm);
     if (!status.ok()) return status;
-    const bool is_stale = invitation.restore_count != comm.engine().restore_count();
-    if (comm.rank() != 0 && !is_stale) segment = SharedSegment::join(invitation.handle, size);
+    SharedSegment::SegmentHandle handle{};
+    segment = comm.rank() == 0 ? SharedSegment::make(size) : nullptr;
+    if (segment) handle = segment->segment_handle();
+    status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&handle, 1)));
+    if (!status.ok()) return status;
+    const bool is_stale = restore_count != comm.engine().restore_count();
+    if (comm.rank() != 0 && !is_stale) segment = SharedSegment::join(handle, size);
 
     const Outcome failure = is_stale ? Outcome::stale : Outcome::failed;
     status = allgather_values(comm, segment ? Outcome::mapped : failure, outcomes);

@@ -2,8 +2,8 @@
 
 #include <bit>
 #include <cerrno>
-#include <tuple>
 
+#include "snapshot/image/short_transfer.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
@@ -47,8 +47,8 @@ void InterruptedCall::finish() {
 
   if (has_failed(interruption_)) {
     registers[REG_RAX] = wait();
-  } else if (interruption_.kind == Kind::returned && call_.number == SYS_write) {
-    registers[REG_RAX] = write_rest();
+  } else if (interruption_.kind == Kind::returned) {
+    registers[REG_RAX] = transfer_rest();
   } else if (interruption_.kind == Kind::restarted) {
     // A signal of the program's own, which came during the park, must still interrupt the call.
     const SignalAction action = claim_pending_signal(blocked_in(context_));
@@ -75,14 +75,10 @@ long InterruptedCall::wait() {
   }
 }
 
-// A write to a pipe or a terminal returns early if a signal comes when part of it is done.
-long InterruptedCall::write_rest() {
-  const auto [file, bytes, size] =
-      std::tie(call_.arguments[0], call_.arguments[1], call_.arguments[2]);
+long InterruptedCall::transfer_rest() {
   long done = context_.uc_mcontext.gregs[REG_RAX];
-  while (done > 0 && static_cast<std::uint64_t>(done) < size) {
-    const auto result = call_unblocked({SYS_write, {file, bytes + done, size - done}},
-                                       blocked_in(context_), program_stack_);
+  while (const auto rest = done > 0 ? rest_of_transfer(call_, done) : std::nullopt) {
+    const auto result = call_unblocked(*rest, blocked_in(context_), program_stack_);
     if (result && *result <= 0) break;
     done += result.value_or(0);
   }

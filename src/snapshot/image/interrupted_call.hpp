@@ -50,7 +50,7 @@ class InterruptedCall {
 
  private:
   long wait();
-  long write_rest();
+  long transfer_rest();
   [[nodiscard]] bool has_own_mask() const;
 
   Interruption interruption_;

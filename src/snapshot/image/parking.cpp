@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <span>
+#include <thread>
 #include <utility>
 
 #include "snapshot/image/devices.hpp"
@@ -21,6 +22,7 @@ using namespace std::chrono_literals;
 
 // A thread that is held in the kernel for longer, as by a file server, puts the checkpoint off.
 constexpr auto patience = 5s;
+constexpr auto retry_delay_min = 2ms;
 // Each look at /proc stops for the node's tracer, which must also pass on the signals.
 constexpr long poll_interval_min_ns = 200'000;
 constexpr long poll_interval_max_ns = 20'000'000;
@@ -80,14 +82,14 @@ void stay_parked(const ucontext_t& interrupted, const FatalHandler& fatal_handle
     if (!join_list(self)) return;
   }
   for (std::uint32_t order = 0; (order = self.order) != Thread::go_on;) {
-    if (order == Thread::hold_own_signals) {
-      hold_signals(self.saved_id, pending_for(self.saved_id));
+    if (order != Thread::stay) {
+      order == Thread::hold_own_signals ? hold_signals(self.saved_id, pending_for(self.saved_id))
+                                        : requeue_signals(self.saved_id);
       self.order = Thread::stay;
       wake(self.order);
     }
     wait_while_equal(self.order, Thread::stay);
   }
-  requeue_signals(self.saved_id);
   // The kernel gives a signal for the process to its main thread if it can, and programs count on
   // that. So that thread is released first, takes what has come meanwhile, and releases the rest.
   if (system_call(SYS_gettid) != real_pid()) return;
@@ -156,6 +158,23 @@ Obstacle stuck_thread_obstacle(pid_t id) {
   return passing("has a thread ({}) that does not stop for a signal; see what it waits for", id);
 }
 
+// The C library blocks even the park signal in a new thread, until its creator has set it up.
+bool sleeps_with_signal_blocked(pid_t id) {
+  LineReader lines(ShortText("/proc/self/task/{}/status", id).c_str());
+  while (auto line = lines.next()) {
+    const std::string_view key = take_word(*line);
+    if (key == "State:" && take_word(*line) != "S") return false;
+    if (key == "SigBlk:") return (take_number(*line, 16) & set_of(park_signal)) != 0;
+  }
+  return false;
+}
+
+void open_list() {
+  signalled_count = 0;
+  parked_count = 0;
+  head = nullptr;
+}
+
 MaybeObstacle check_for_fatal_handlers() {
   for (const Thread* thread = head; thread != nullptr; thread = thread->next) {
     if (thread->fatal_signal == 0) continue;
@@ -175,11 +194,11 @@ MaybeObstacle park_threads() {
     library_action = action;
     handle_park_signal(on_park_signal);
   }
-  signalled_count = 0;
-  parked_count = 0;
-  head = nullptr;
+  open_list();
   const long own_id = system_call(SYS_gettid);
   const auto deadline = running_clock::now() + patience;
+  running_clock::Nanoseconds retry_delay = retry_delay_min;
+  auto next_retry = running_clock::now() + retry_delay;
   for (long interval_ns = poll_interval_min_ns;;
        interval_ns = std::min(2 * interval_ns, poll_interval_max_ns)) {
     // A thread may start another until it is parked, so only a listing that began later counts.
@@ -201,6 +220,16 @@ MaybeObstacle park_threads() {
       return check_for_fatal_handlers();
     }
     if (running_clock::now() > deadline) return stuck_thread_obstacle(running);
+    // The thread that it waits for may be parked, so all run again for a moment.
+    if (running != 0 && running_clock::now() > next_retry && sleeps_with_signal_blocked(running)) {
+      release_threads();
+      std::this_thread::sleep_for(retry_delay / 2);
+      open_list();
+      retry_delay *= 2;
+      next_retry = running_clock::now() + retry_delay;
+      interval_ns = poll_interval_min_ns;
+      continue;
+    }
     awaited_count = count;
     // Threads that exit or decline wake nobody.
     const timespec interval{.tv_nsec = interval_ns};
@@ -211,10 +240,10 @@ MaybeObstacle park_threads() {
 
 Thread* parked_threads() { return head; }
 
-void have_signals_held(Thread& thread) {
-  thread.order = Thread::hold_own_signals;
+void give_order(Thread& thread, Thread::Order order) {
+  thread.order = order;
   wake(thread.order);
-  while (thread.order != Thread::stay) wait_while_equal(thread.order, Thread::hold_own_signals);
+  while (thread.order != Thread::stay) wait_while_equal(thread.order, order);
 }
 
 void release_threads() {
@@ -223,7 +252,7 @@ void release_threads() {
   const pid_t pid = real_pid();
   for (Thread** link = &first; *link != nullptr; link = &(*link)->next) {
     Thread& thread = **link;
-    if ((thread.restored_id != 0 ? thread.restored_id : thread.saved_id) != pid) continue;
+    if (thread.real_id() != pid) continue;
     *link = thread.next;
     thread.next = first;
     return release(thread);

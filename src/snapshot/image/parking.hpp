@@ -14,8 +14,8 @@ inline constexpr std::size_t thread_count_max = 16'384;
 // The first of a list. Null if the calling thread is the only one.
 [[nodiscard]] Thread* parked_threads();
 
-// Has a parked thread call hold_signals() for itself, and waits for that.
-void have_signals_held(Thread& thread);
+// Has a parked thread hold or requeue its own signals, and waits for that.
+void give_order(Thread& thread, Thread::Order order);
 
 void release_threads();
 

@@ -7,6 +7,7 @@
 
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/parking.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/running_clock.hpp"
 
@@ -78,6 +79,44 @@ void requeue_signals(pid_t saved_id) {
           : system_call(SYS_rt_tgsigqueueinfo, pid, id, held.info.si_signo, &held.info);
     }
     held.is_used = false;
+  }
+}
+
+bool hold_all_signals(Thread& saver) {
+  bool has_found = false;
+  for (Thread* thread = &saver; thread != nullptr; thread = thread->next) {
+    const SignalSet signals = pending_for(thread->saved_id);
+    if (signals == 0) continue;
+    has_found = true;
+    thread == &saver ? hold_signals(saver.saved_id, signals)
+                     : give_order(*thread, Thread::hold_own_signals);
+  }
+  const SignalSet signals = pending_for(whole_process);
+  hold_signals(whole_process, signals);
+  return has_found || signals != 0;
+}
+
+void requeue_all_signals(Thread& saver) {
+  const auto holds = [](auto is_wanted) {
+    return std::ranges::any_of(std::span(table).first(held_count),
+                               [&](const Held& held) { return held.is_used && is_wanted(held); });
+  };
+  // Those that have come meanwhile must stay behind the held ones of their number.
+  if (holds([](const Held& held) {
+        return held.restore_count == running_clock::restore_count &&
+               (set_of(held.info.si_signo) & realtime_signals) != 0;
+      })) {
+    hold_all_signals(saver);
+  }
+  for (Thread* thread = &saver; thread != nullptr; thread = thread->next) {
+    const bool is_main = thread->real_id() == real_pid();
+    if (!holds([&](const Held& held) {
+          return held.target == whole_process ? is_main : held.target == thread->saved_id;
+        })) {
+      continue;
+    }
+    thread == &saver ? requeue_signals(saver.saved_id)
+                     : give_order(*thread, Thread::requeue_own_signals);
   }
 }
 

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "snapshot/image/host.hpp"
-#include "snapshot/image/parking.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 
@@ -18,20 +17,6 @@ constexpr int signal_rounds_max = 8;
 
 constexpr int get_register_permissions = 0x1022;  // ARCH_GET_XCOMP_PERM.
 constexpr int request_register_set = 0x1023;      // ARCH_REQ_XCOMP_PERM.
-
-// Returns whether there were any.
-bool hold_all_signals(Thread& saver) {
-  bool has_found = false;
-  for (Thread* thread = &saver; thread != nullptr; thread = thread->next) {
-    const SignalSet signals = pending_for(thread->saved_id);
-    if (signals == 0) continue;
-    has_found = true;
-    thread == &saver ? hold_signals(saver.saved_id, signals) : have_signals_held(*thread);
-  }
-  const SignalSet signals = pending_for(whole_process);
-  hold_signals(whole_process, signals);
-  return has_found || signals != 0;
-}
 
 }  // namespace
 

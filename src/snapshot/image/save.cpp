@@ -92,7 +92,7 @@ Saved save(int file, const Exclusions& exclusions) {
     saved.size = size;
   }
   departure.saver = nullptr;
-  requeue_signals(self.saved_id);
+  requeue_all_signals(self);
   set_blocked(blocked);
   return saved;
 }

@@ -3,6 +3,7 @@
 #include <bit>
 
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/pending_signals.hpp"
 
 extern "C" void tocsin_return_from_signal();
 
@@ -45,9 +46,12 @@ SignalAction claim_pending_signal(SignalSet blocked) {
     const SignalSet wanted = set_of(signal);
     const timespec no_wait{};
     siginfo_t info{};
-    if (action.has_handler() &&
-        system_call(SYS_rt_sigtimedwait, &wanted, &info, &no_wait, sizeof wanted) == signal) {
-      system_call(SYS_rt_tgsigqueueinfo, real_pid(), system_call(SYS_gettid), signal, &info);
+    if (!action.has_handler()) continue;
+    // One that is this thread's already would go behind later ones of its number.
+    const auto thread = static_cast<pid_t>(system_call(SYS_gettid));
+    if ((wanted & realtime_signals) != 0 && (wanted & pending_for(thread)) != 0) return action;
+    if (system_call(SYS_rt_sigtimedwait, &wanted, &info, &no_wait, sizeof wanted) == signal) {
+      system_call(SYS_rt_tgsigqueueinfo, real_pid(), thread, signal, &info);
       return action;
     }
   }

@@ -24,6 +24,7 @@ inline constexpr uid_t park_signal_sender = 0x7061726b;
 
 using SignalSet = std::uint64_t;
 inline constexpr SignalSet all_signals = ~SignalSet{0};
+inline constexpr SignalSet realtime_signals = all_signals << 31;
 inline constexpr int signal_count = 64;
 
 [[nodiscard]] constexpr SignalSet set_of(int signal) { return SignalSet{1} << (signal - 1); }

@@ -16,7 +16,7 @@ namespace tocsin::image {
 // It lives on the stack that its thread runs on, while that thread is parked or saving.
 struct Thread {
   // What a parked thread is to do.
-  enum Order : std::uint8_t { stay, hold_own_signals, go_on };
+  enum Order : std::uint8_t { stay, hold_own_signals, requeue_own_signals, go_on };
 
   // Only the thread itself calls these two.
   void save();
@@ -24,6 +24,8 @@ struct Thread {
 
   // The id in the C library's record of the thread, and so in the locks that the thread holds.
   [[nodiscard]] pid_t known_id() const { return id_address != nullptr ? *id_address : saved_id; }
+
+  [[nodiscard]] pid_t real_id() const { return restored_id != 0 ? restored_id : saved_id; }
 
   ucontext_t context;  // Where a restored thread goes on.
   Thread* next = nullptr;

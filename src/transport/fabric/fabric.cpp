@@ -40,8 +40,7 @@ void Fabric::on_tick() {
 
 void Fabric::close() {
   const Bytes name = datagrams_->name();
-  datagrams_.reset();
-  close_leaked_sockets(name);
+  close_with_leaked_sockets(name, [this] { datagrams_.reset(); });
   for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
 }
 

@@ -1,8 +1,11 @@
 #include <poll.h>
 #include <semaphore.h>
 #include <sys/epoll.h>
+#include <sys/socket.h>
 #include <sys/timerfd.h>
+#include <sys/uio.h>
 
+#include <algorithm>
 #include <atomic>
 #include <condition_variable>
 #include <csignal>
@@ -187,6 +190,51 @@ TEST_F(InterruptedCall, AWriteToAFullPipeIsNotCutShort) {
   }
   EXPECT_EQ(total, 1 << 20);
   EXPECT_EQ(written.get(), 1 << 20);
+}
+
+TEST_F(InterruptedCall, OtherTransfersThatWaitForAllAreNotCutShortEither) {
+  std::array<int, 2> ends{};
+  ASSERT_EQ(::socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()), 0);
+  const Descriptor reader(ends[0]);
+  const Descriptor writer(ends[1]);
+  std::string text(1 << 20, '\0');
+  std::ranges::generate(text, [count = 0]() mutable { return ++count % 251; });
+  const std::array<iovec, 2> pieces{{{text.data(), 1000}, {&text[1000], text.size() - 1000}}};
+  auto written = start_call([&] { return ::writev(writer.get(), pieces.data(), pieces.size()); });
+  checkpoint();  // A full socket cannot be saved, but the threads are parked all the same.
+
+  std::string copy(text.size() + 1, '\0');
+  auto read =
+      start_call([&] { return ::recv(reader.get(), copy.data(), copy.size(), MSG_WAITALL); });
+  EXPECT_EQ(written.get(), text.size());
+  EXPECT_EQ(checkpoint(), "");
+  ASSERT_EQ(::write(writer.get(), "!", 1), 1);
+  ::shutdown(writer.get(), SHUT_WR);
+  EXPECT_EQ(read.get(), copy.size());
+  EXPECT_TRUE(copy == text + "!");
+}
+
+TEST_F(InterruptedCall, RealTimeSignalsStayInOrder) {
+  static std::string order;
+  order.reserve(16);
+  struct sigaction action {};
+  action.sa_flags = SA_SIGINFO;
+  action.sa_sigaction = [](int, siginfo_t* info, void*) {
+    order += static_cast<char>(info->si_value.sival_int);
+  };
+  ::sigaction(SIGRTMIN, &action, nullptr);
+  const pthread_t main_thread = ::pthread_self();
+  const auto send = [&](char value) { ::pthread_sigqueue(main_thread, SIGRTMIN, {value}); };
+  std::thread([&] {
+    const bool is_parked = !park();
+    send('a');
+    send('b');
+    if (is_parked) std::ignore = save(image_file(), {});
+    send('c');
+    resume();
+  }).join();
+  EXPECT_EQ(order, "abc");
+  std::signal(SIGRTMIN, SIG_DFL);
 }
 
 TEST_F(InterruptedCall, TheProgramsOwnSignalDuringAParkStillInterruptsTheMainThread) {

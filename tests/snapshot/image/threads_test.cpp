@@ -12,6 +12,7 @@
 #include <thread>
 
 #include "harness.hpp"
+#include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -66,6 +67,30 @@ TEST_F(Threads, ThreadsMayComeAndGoAndReadTheClock) {
     crash_and_restore();
   }
   is_done = true;
+}
+
+// So it is with a new thread that is to be bound to a core, and its creator.
+TEST_F(Threads, AThreadMayWaitForAParkedOneWithEverySignalBlocked) {
+  std::latch is_blocked(1);
+  std::latch may_go_on(1);
+  const std::jthread waiter([&] {
+    const SignalSet before = set_blocked(all_signals);
+    is_blocked.count_down();
+    may_go_on.wait();
+    set_blocked(before);
+  });
+  is_blocked.wait();
+  // The creator sleeps through the start of the park, and so cannot get there first.
+  const std::jthread creator([&] {
+    std::this_thread::sleep_for(std::chrono::milliseconds(200));
+    may_go_on.count_down();
+  });
+  bool has_parked = false;
+  std::thread([&] {
+    has_parked = !park();
+    resume();
+  }).join();
+  EXPECT_TRUE(has_parked);
 }
 
 TEST_F(Threads, LocksThatHoldAThreadIdCanBeUnlocked) {

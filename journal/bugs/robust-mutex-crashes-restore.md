@@ -1,0 +1,15 @@
+# A robust mutex crashed a restored rank
+
+**Showed** A main thread that used a robust mutex of its own got `SIGSEGV` at most restores.
+
+**Cause** Its list of robust mutexes led to the liveness lock on the board, which is mapped again only after the threads go on.
+
+**Fix** In a protected rank a thread of the library's holds the liveness lock.
+
+**Test** `test_a_restored_thread_can_lock_a_robust_mutex` in `tests/jobs/test_protect_limits.py`.
+
+**Cost** One more idle thread in each protected rank.
+
+**Left** `main-thread-exit-is-death`: without `--protect` the main thread still holds the lock, so its `pthread_exit` is a death.
+
+Reproducers: robust-mutex-crashes-restore
