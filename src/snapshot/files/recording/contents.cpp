@@ -7,10 +7,10 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// More is saved than one write needs, so that the next few need no record. The amount grows with
-// what has been saved of the file.
-constexpr std::uint64_t granule_min = 64 << 10;
-constexpr std::uint64_t granule_max = 4 << 20;
+// A write that goes on where earlier ones ended saves as much again, so that the next few need no
+// record. Any other saves only its own blocks: what lies between may be other nodes' to save.
+constexpr std::uint64_t block_size = 512;
+constexpr std::uint64_t read_ahead_max = 4 << 20;
 // A file that is changed between this node's writes so often is shared with other nodes.
 constexpr unsigned interruptions_max = 16;
 // Each burst holds a descriptor.
@@ -134,9 +134,10 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
 void Contents::save(File& file, Extent extent) {
   extent.end = std::min(extent.end, file.first_size);
   if (file.saved.contains(extent)) return;
-  const std::uint64_t granule = std::clamp(file.saved_size, granule_min, granule_max);
-  extent = {extent.begin - extent.begin % granule_min,
-            std::min(std::max(extent.end, extent.begin + granule), file.first_size)};
+  const std::uint64_t read_ahead = std::min(file.saved.run_before(extent.begin), read_ahead_max);
+  const std::uint64_t end = std::max(extent.end, extent.begin + read_ahead) + block_size - 1;
+  extent = {extent.begin - extent.begin % block_size,
+            std::min(end - end % block_size, file.first_size)};
 
   const std::optional<Target> target = find_target(path_through(file.handle.get()), journals_);
   if (!target) return;
@@ -148,7 +149,6 @@ void Contents::save(File& file, Extent extent) {
       const std::size_t size = std::min<std::uint64_t>(part.end - offset, old_bytes_max);
       Bytes bytes = read_at(source.get(), offset, size, target->path);
       if (bytes.empty()) break;
-      file.saved_size += bytes.size();
       file.journal->append(
           OldBytes{target->path, target->status.id.inode, offset, std::move(bytes)});
     }

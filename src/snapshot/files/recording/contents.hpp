@@ -50,7 +50,6 @@ class Contents {
     std::uint64_t first_size = 0;
     bool is_new = false;
     Extents saved;
-    std::uint64_t saved_size = 0;
 
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;

@@ -42,6 +42,12 @@ class Extents {
            (held != begin_by_end_.end() && held->second <= extent.begin);
   }
 
+  // How many offsets in a row the set has just before `offset`.
+  [[nodiscard]] std::uint64_t run_before(std::uint64_t offset) const {
+    const auto held = begin_by_end_.lower_bound(offset);
+    return held != begin_by_end_.end() && held->second < offset ? offset - held->second : 0;
+  }
+
  private:
   std::map<std::uint64_t, std::uint64_t> begin_by_end_;
 };
