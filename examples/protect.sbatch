@@ -32,8 +32,26 @@ fi
 # wait for that. Slurm itself decides whether the job runs again.
 signalled=
 trap 'signalled=yes' TERM
+trap : USR1 USR2 # These are for the program.
 
-mpiexec --protect --checkpoint-dir "checkpoints-$run" "$@"
+# If this machine is lost, the job goes on and saves itself, but this script is gone. So the last node
+# stands by, and requeues the job at the last moment if this allocation has taken it further.
+stand_by() {
+  trap '' USR1 USR2
+  local began end
+  began=$(date +%s)
+  while end=$(SLURM_TIME_FORMAT=%s scontrol show job "$1" | grep -oP '\bEndTime=\K\d+') || return
+    ((end - $(date +%s) > 10)); do
+    sleep $((end - $(date +%s) - 10))
+  done
+  [[ $(find "$2" -maxdepth 1 -newermt "@$began" -name 'version-*') ]] && scontrol requeue "$1"
+}
+if ((SLURM_JOB_NUM_NODES > 1)); then
+  srun --overlap --nodes=1 --ntasks=1 --relative=$((SLURM_JOB_NUM_NODES - 1)) --mem=0 --gres=none --mpi=none \
+    bash -c "$(declare -f stand_by)"'; stand_by "$@"' - "$this_job" "checkpoints-$run" </dev/null &>/dev/null &
+fi
+
+mpiexec --protect --checkpoint-dir "checkpoints-$run" --output-dir "output-$run" "$@"
 status=$?
 
 # 85 means that the job has been saved, here because its time limit is near.

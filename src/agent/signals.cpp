@@ -12,7 +12,7 @@ namespace tocsin::agent {
 sigset_t watched_signals() {
   sigset_t signals;
   ::sigemptyset(&signals);
-  for (const int signal : {SIGINT, SIGTERM, SIGCHLD}) ::sigaddset(&signals, signal);
+  for (const int signal : {SIGINT, SIGTERM, SIGCHLD, save_signal}) ::sigaddset(&signals, signal);
   // Under nohup it is ignored, and blocking it would undo that.
   struct sigaction hangup {};
   ::sigaction(SIGHUP, nullptr, &hangup);
@@ -25,6 +25,8 @@ void block_signals() {
   sigset_t signals = watched_signals();
   // A log whose reader has gone, or a file at its limit, is then an error of one call.
   for (const int signal : {SIGPIPE, SIGXFSZ}) ::sigaddset(&signals, signal);
+  // A scheduler sends these to every process of a job, and means them for the program.
+  for (const int signal : {SIGUSR1, SIGUSR2}) ::sigaddset(&signals, signal);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 

@@ -7,6 +7,9 @@
 
 namespace tocsin::agent {
 
+// Asks any one node to save and stop the whole job, where SIGTERM may only take that node out.
+inline constexpr int save_signal = SIGPWR;
+
 // The signals that an agent handles. `block_signals` blocks them.
 [[nodiscard]] sigset_t watched_signals();
 

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstdlib>
+#include <random>
 
 #include "agent/code/pinned_files.hpp"
 #include "base/error.hpp"
@@ -37,13 +38,15 @@ std::string read_all(const Descriptor& file, const std::string& path) {
 std::string read_file(const std::string& path) { return read_all(open_to_read(path), path); }
 
 void replace_file(const std::string& path, const std::string& text) {
-  // Renaming over /dev/stdout, or over a link, would destroy it.
-  std::error_code ignored;
-  const auto kind = std::filesystem::symlink_status(path, ignored);
-  const bool in_place = exists(kind) && !is_regular_file(kind);
-  const std::string draft = in_place ? path : fmt::format("{}.{}.draft", path, ::getpid());
-  const Descriptor file(checked(
-      ::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666), "write " + path));
+  // Renaming over /dev/stdout, or over a link, would destroy it. But the folder may be shared, so
+  // nothing that another user has put there is written through.
+  struct stat status {};
+  const bool in_place = ::lstat(path.c_str(), &status) == 0 && !S_ISREG(status.st_mode) &&
+                        (status.st_uid == ::geteuid() || status.st_uid == 0);
+  const std::string draft =
+      in_place ? path : fmt::format("{}.{:08x}.draft", path, std::random_device()());
+  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (in_place ? O_TRUNC : O_EXCL);
+  const Descriptor file(checked(::open(draft.c_str(), flags, 0666), "write " + path));
   try {
     for (std::string_view rest = text; !rest.empty();) {
       rest.remove_prefix(checked(::write(file.get(), rest.data(), rest.size()), "write " + path));

@@ -3,16 +3,41 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <array>
 #include <cstdio>
 #include <cstdlib>
 #include <regex>
+#include <thread>
 
 #include "base/error.hpp"
 #include "launch/flags.hpp"
 #include "launch/hosts.hpp"
 
 namespace tocsin::launch {
+namespace {
+
+// One field of this job. Empty if squeue fails three times.
+std::string ask_squeue(std::string_view field) {
+  // SQUEUE_PARTITION and its like would filter the job out. One task of an array has the id of the
+  // whole array, so each line begins with its own.
+  const std::string command =
+      fmt::format(R"(unset $(env | grep -o '^SQUEUE_[A-Z_]*'); )"
+                  R"(squeue --all --noheader --format='%A {}' --jobs="$SLURM_JOB_ID" | )"
+                  R"(sed -n "s/^$SLURM_JOB_ID //p")",
+                  field);
+  std::string answer;
+  for (int tries = 0; tries < 3 && answer.empty(); ++tries) {
+    if (tries > 0) std::this_thread::sleep_for(1s);
+    // NOLINTNEXTLINE(cert-env33-c): the command is fixed.
+    std::FILE* output = ::popen(command.c_str(), "re");
+    if (output == nullptr) break;
+    for (int letter = 0; (letter = std::fgetc(output)) != EOF && letter != '\n';)
+      answer += static_cast<char>(letter);
+    ::pclose(output);
+  }
+  return answer;
+}
+
+}  // namespace
 
 std::optional<Allocation> slurm_allocation() {
   const char* hosts = std::getenv("SLURM_JOB_NODELIST");
@@ -28,13 +53,17 @@ std::optional<Allocation> slurm_allocation() {
 }
 
 std::optional<std::uint32_t> seconds_left_in_allocation() {
-  // NOLINTNEXTLINE(cert-env33-c): the command is fixed.
-  std::FILE* answer = ::popen(R"(squeue --noheader --format=%L --jobs="$SLURM_JOB_ID")", "re");
-  if (answer == nullptr) return std::nullopt;
-  std::array<char, 64> line{};
-  const bool has_line = std::fgets(line.data(), line.size(), answer) != nullptr;
-  ::pclose(answer);
-  return has_line ? parse_time_left(line.data()) : std::nullopt;
+  const std::string answer = ask_squeue("%L");
+  const std::optional<std::uint32_t> seconds = parse_time_left(answer);
+  if (seconds || answer == "UNLIMITED") return seconds;
+  throw Error(
+      "squeue did not give the time limit, so the job will not save itself before that\n"
+      "  `tocsin checkpoint --stop` saves it, and so does SIGTERM.");
+}
+
+std::vector<std::string> hosts_left_in_allocation() {
+  const std::string answer = ask_squeue("%N");
+  return answer.empty() ? std::vector<std::string>() : parse_hosts(answer);
 }
 
 std::optional<std::uint32_t> parse_time_left(const std::string& text) {

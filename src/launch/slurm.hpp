@@ -18,8 +18,10 @@ struct Allocation {
 // Empty outside sbatch and salloc. Throws Error.
 [[nodiscard]] std::optional<Allocation> slurm_allocation();
 
-// Asks squeue. Empty if the allocation has no time limit, or if squeue does not say.
+// Asks squeue. Empty if the allocation has no time limit. Throws Error if squeue does not say.
 [[nodiscard]] std::optional<std::uint32_t> seconds_left_in_allocation();
+// Those that Slurm has not marked down. Empty if squeue does not say.
+[[nodiscard]] std::vector<std::string> hosts_left_in_allocation();
 // Reads Slurm's [[days-]hours:]minutes:seconds.
 [[nodiscard]] std::optional<std::uint32_t> parse_time_left(const std::string& text);
 

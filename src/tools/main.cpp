@@ -57,7 +57,7 @@ int run(std::string_view command, launch::Words words) {
                    options.job.protect->folder)));
     return EXIT_SUCCESS;
   }
-  return launch::needs_other_hosts(options) ? launch::launch_job(options, words)
+  return launch::needs_other_hosts(options) ? launch::launch_job(std::move(options), words)
                                             : launch::run_job(std::move(options));
 }
 

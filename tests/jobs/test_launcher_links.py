@@ -80,6 +80,55 @@ def test_output_that_never_comes_fails_the_job(new_site, job, flags, status):
     assert job.wait_for_exit(launcher) == status and "contact with h0 was lost" in job.stderr
 
 
+def test_no_login_shell_sees_anything_that_it_could_act_on(new_site, job):
+    site = new_site(1).start_sshd()
+    (job.folder / "login").write_text('#!/bin/sh\nprintf %s "$*" >words\nexec ssh "$@"\n')
+    (job.folder / "login").chmod(0o700)
+    awkward = "one\ntwo! \\ 'three' %41 100% \u00e9"
+    site.launch(job, "mpiexec", "--hosts", "h0", "--ssh", "./login", "printf", "%s\n", awkward)
+    assert job.wait() == 0 and job.stdout == awkward + "\n"
+    assert not set((job.folder / "words").read_text()) & set("\n!\\")
+
+
+@needs_images
+def test_sigterm_saves_the_job_through_one_login(new_site, job):
+    site = new_site(3).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1,h2", "--protect", "--checkpoint-dir", "saved", ORDINARY, "files")
+    job.wait_for_output("^running", count=3)
+    processes.send(pids_of(site, site.login, "ssh")[:2], signal.SIGKILL)
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == 85
+
+
+def test_a_signal_for_the_program_harms_none_of_tocsins_processes(new_site, job):
+    site = new_site(2).start_sshd()
+    script = "echo waiting; until [ -e go ]; do sleep 0.05; done"
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "sh", "-c", script)
+    job.wait_for_output("^waiting", count=2)
+    ours = [pid for host in site.hosts for pid in site.pids(host) if "tocsin\0proxy" in processes.read(pid, "cmdline")]
+    for number in signal.SIGUSR1, signal.SIGUSR2:
+        processes.send([launcher.pid, *ours], number)
+    (job.folder / "go").touch()
+    assert job.wait_for_exit(launcher) == 0 and job.stderr == ""
+
+
+@needs_images
+@pytest.mark.parametrize("works", [True, False], ids=["filtered", "failing"])
+def test_the_time_limit_is_found_or_its_lack_is_mentioned(new_site, job, works):
+    site = new_site(1).start_slurm()
+    (job.folder / "squeue").symlink_to("/bin/false")
+    setting = "SQUEUE_NAMES=another" if works else "PATH=$PWD:$PATH"
+    site.launch(job, "salloc", "-Q", "--time=60", "sh", "-c", f"{setting} mpiexec --protect --checkpoint-dir saved true")
+    assert job.wait() == 0 and ("did not give the time limit" in job.stderr) != works
+
+
+def test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost(new_site, job):
+    site = new_site(3).start_slurm()
+    script = "scontrol update NodeName=h1 State=DOWN Reason=silent; mpiexec --spare-nodes 1 -- hostname"
+    launcher = site.launch(job, "salloc", "-Q", "--no-kill", "-N3", "sh", "-c", script)
+    assert job.wait_for_exit(launcher) == 0 and sorted(job.stdout.split()) == ["h0", "h2"]
+
+
 @pytest.fixture
 def submit(job):
     """Runs the batch script as Slurm's job `number` would, on this machine alone."""

@@ -93,6 +93,14 @@ def test_a_job_stops_before_its_time_limit_and_requeues_itself(site, job):
     batch.finish()
 
 
+def test_a_job_is_requeued_without_its_batch_host(site, job):
+    batch = Batch(site, job, "--time=1")
+    await_steps(site, job)
+    site.power_off(0)
+    site.on_login("scontrol", "update", "NodeName=h0", "State=DOWN", "Reason=silent")
+    batch.await_state("PENDING")
+
+
 def test_sigterm_to_an_ssh_launcher_saves_the_job_for_other_hosts(new_site, job):
     site = new_site(4).start_sshd()
 

@@ -11,6 +11,7 @@
 #include "base/pipe.hpp"
 #include "base/wait_registry.hpp"
 #include "launch/addresses.hpp"
+#include "launch/messages.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
 
@@ -142,11 +143,46 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
   }
 }
 
+// Slurm's variables still name the hosts that the allocation has lost, perhaps in an earlier job of
+// the same script. Spares make up for them. `words` is the command line, which the proxies parse.
+void leave_out_lost_hosts(RunOptions& options, std::vector<std::string>& words) {
+  if (!options.through_slurm || options.job.spare_nodes == 0) return;
+  const std::vector<std::string> left = hosts_left_in_allocation();
+  const auto is_lost = [&](const std::string& host) { return std::ranges::count(left, host) == 0; };
+  std::vector<std::string> lost;
+  std::ranges::copy_if(options.hosts, std::back_inserter(lost), is_lost);
+  const std::size_t lost_nodes = lost.size() * options.local_nodes;
+  if (lost.empty() || lost_nodes > options.job.spare_nodes) return;
+
+  std::erase_if(options.hosts, is_lost);
+  options.job.spare_nodes -= static_cast<std::uint32_t>(lost_nodes);
+  auto flags_end = words.end() - std::ssize(options.job.command);
+  if (flags_end[-1] == "--") --flags_end;
+  words.insert(flags_end, fmt::format("--spare-nodes={}", options.job.spare_nodes));
+  fmt::print(
+      stderr, "{}",
+      as_message(fmt::format("the allocation has lost {}, so the job starts with {} spare nodes",
+                             list_briefly(lost), options.job.spare_nodes)));
+}
+
+std::optional<std::uint32_t> time_to_save_in(const RunOptions& options) {
+  if (!options.through_slurm || !has_checkpoint_folder(options.job)) return std::nullopt;
+  try {
+    return seconds_left_in_allocation();
+  } catch (const Error& error) {
+    fmt::print(stderr, "{}", as_message(error.what()));
+    return std::nullopt;
+  }
+}
+
 }  // namespace
 
-int launch_job(const RunOptions& options, Words words) {
+int launch_job(RunOptions options, Words given) {
   prepare_process();
-  const JobSpec job_spec = make_job_spec(options);
+  std::vector<std::string> words(given.begin(), given.end());
+  leave_out_lost_hosts(options, words);
+  JobSpec job_spec = make_job_spec(options);
+  job_spec.seconds_left = time_to_save_in(options);
   ProxySet proxies(plan_launch_commands(options, words), job_spec);
   if (!options.warning.empty()) proxies.print_message(options.warning);
 

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <charconv>
 #include <cstdlib>
 #include <filesystem>
 
@@ -57,11 +58,24 @@ void append(std::vector<std::string>& words, Words more) {
   words.insert(words.end(), more.begin(), more.end());
 }
 
+// No quoting keeps these from every login shell: csh ends a quotation at a newline and expands `!`
+// inside one, and fish reads backslashes there. So they travel as in a URL.
+std::string escape_word(std::string_view word) {
+  constexpr std::string_view special = "%'\\!";
+  std::string text;
+  for (const char letter : word) {
+    const auto code = static_cast<unsigned char>(letter);
+    const bool is_plain = code >= ' ' && code <= '~' && special.find(letter) == special.npos;
+    text += is_plain ? std::string(1, letter) : fmt::format("%{:02x}", code);
+  }
+  return text;
+}
+
 std::vector<std::string> proxy_command(HostIndex host, Words words) {
   std::vector<std::string> command{
       std::filesystem::read_symlink("/proc/self/exe").replace_filename("tocsin"), "proxy",
       std::to_string(host)};
-  append(command, words);
+  std::ranges::transform(words, std::back_inserter(command), escape_word);
   return command;
 }
 
@@ -131,6 +145,18 @@ std::vector<std::string> variables_to_send(const RunOptions& options) {
     if (wanted) variables.emplace_back(variable);
   }
   return variables;
+}
+
+std::vector<std::string> unescape_words(Words words) {
+  std::vector<std::string> plain(words.begin(), words.end());
+  for (std::string& word : plain) {
+    for (std::size_t at = 0; (at = word.find('%', at)) != word.npos && at + 2 < word.size(); ++at) {
+      unsigned char code = 0;
+      std::from_chars(&word[at + 1], &word[at + 3], code, 16);
+      word.replace(at, 3, 1, static_cast<char>(code));
+    }
+  }
+  return plain;
 }
 
 void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts) {

@@ -21,6 +21,9 @@ struct LaunchCommand {
 [[nodiscard]] std::vector<LaunchCommand> plan_launch_commands(const RunOptions& options,
                                                               Words words);
 
+// The launcher's command line, from the form in which a proxy gets it.
+[[nodiscard]] std::vector<std::string> unescape_words(Words words);
+
 // The environment variables that ranks should inherit, but that ssh or srun would not pass on.
 [[nodiscard]] std::vector<std::string> variables_to_send(const RunOptions& options);
 
@@ -31,7 +34,7 @@ void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts);
 // Explains from its output why a launch command failed, and suggests a remedy.
 [[nodiscard]] std::string explain_failure(LaunchCommand::Kind kind, const std::string& printed);
 
-// Quotes `word` for a POSIX shell or csh.
+// Quotes `word` for a POSIX shell.
 [[nodiscard]] std::string shell_word(std::string_view word);
 
 }  // namespace tocsin::launch

@@ -161,7 +161,7 @@ int run_launch_proxy(std::string_view index, Words words) {
 
   int status = EXIT_SUCCESS;
   try {
-    LaunchProxy proxy(loop, control, *job_spec, words);
+    LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
     if (proxy.make_ready(job_spec->is_check_only)) status = proxy.run();
   } catch (const std::exception& error) {
     // Exit with success: after a failure srun would bury this message under its own errors.

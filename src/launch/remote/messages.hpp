@@ -59,7 +59,7 @@ struct AddressTable {
 struct Go {};
 struct LauncherHeartbeat {};  // Lets a proxy tell a slow launcher from a dead one.
 struct Stop {
-  bool saves = false;  // The job is first to save itself, as for SIGTERM to all its nodes.
+  bool saves = false;  // The job is first to save itself.
   static auto fields(auto& self) { return std::tie(self.saves); }
 };
 

@@ -35,9 +35,6 @@ JobSpec make_job_spec(const RunOptions& options) {
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
-          .seconds_left = options.through_slurm && has_checkpoint_folder(options.job)
-                              ? seconds_left_in_allocation()
-                              : std::nullopt,
           .through_slurm = options.through_slurm};
 }
 

@@ -84,7 +84,7 @@ class StdioRelay {
  private:
   void handle(const LauncherMessage& message) {
     if (const auto* stop = std::get_if<Stop>(&message))
-      ::kill(child_, stop->saves ? SIGTERM : SIGINT);
+      ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
     const auto* input = std::get_if<StdinData>(&message);
     if (input == nullptr || !takes_input_) return;
     input_.write(input->text);

@@ -129,7 +129,10 @@ class Supervisor {
     Timer deadline(loop, [] {});
     const IoWatcher signals = agent::watch_signals(loop, [&](int number) {
       if (number == SIGCHLD) return reap(output);
-      if (!interruption_ && !(number == SIGTERM && agent::saves_on_sigterm(job_))) {
+      const bool saves = number == SIGTERM
+                             ? agent::saves_on_sigterm(job_)
+                             : number == agent::save_signal && has_checkpoint_folder(job_);
+      if (!interruption_ && !saves) {
         interruption_ = number;
         deadline.start(job_.pause_tolerance + 2s);
       }

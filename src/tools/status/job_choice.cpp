@@ -1,5 +1,6 @@
 #include "tools/status/job_choice.hpp"
 
+#include <fmt/format.h>
 #include <sodium.h>
 
 #include "agent/limits.hpp"
@@ -52,7 +53,11 @@ StatusClient find_job(const JobChoice& choice) {
        launch::locate_nodes(hosts, 1, choice.port.value_or(launch::default_first_port))) {
     contact_nodes.push_back(node.address);
   }
-  return {key, contact_nodes, choice.timeout};
+  StatusClient client(key, contact_nodes, choice.timeout);
+  if (client.job_id().starts_with(choice.job)) return client;
+  throw Error(fmt::format(
+      "the job that answers there is not {}, but\n  {}\n  Name the other's --hosts and --port.",
+      choice.job, client.summary()));
 }
 
 }  // namespace tocsin::tools::status

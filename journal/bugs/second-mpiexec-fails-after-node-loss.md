@@ -1,0 +1,15 @@
+# A second `mpiexec` failed on a lost node
+
+**Showed.** The first job of a script outlived a node. The second asked `srun` for it, and blamed every host.
+
+**Cause.** Slurm's variables still name a node that it has taken away.
+
+**Fix.** A job with spares asks `squeue` which nodes are left, and gives up a spare for each that is not. The working nodes stay as many. Without enough spares, the error names that host.
+
+**Test.** In `tests/jobs/test_launcher_links.py`: `test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost`.
+
+**Cost.** One call of `squeue` at the start of a job with spares.
+
+**Left.** A node that is dead, and that Slurm has not yet marked down, still fails the start.
+
+Reproducers: second-mpiexec-fails-after-node-loss
