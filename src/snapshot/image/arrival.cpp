@@ -6,6 +6,8 @@
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/old_ids.hpp"
+#include "snapshot/image/old_inodes.hpp"
+#include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/vdso.hpp"
 
@@ -58,6 +60,8 @@ void arrive(const Arrival* arrival) {
   departure.arrival = arrival;
   departure.state.restore_settings();
   reset_old_ids(saved_pid);
+  renew_old_inodes();
+  renew_old_listings();
   if (can_divert()) divert_calls();
 
   starting_count = 1;

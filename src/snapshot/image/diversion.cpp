@@ -9,6 +9,8 @@
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/old_ids.hpp"
+#include "snapshot/image/old_inodes.hpp"
+#include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -28,6 +30,8 @@ enum class Use : std::uint8_t {
   starts_thread,
   waits_until,
   sets_timer,
+  returns_status,
+  lists_folder,
 };
 
 struct Rule {
@@ -73,7 +77,17 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::waits_until, 3, {SYS_futex, {{{1, futex_bitset_operations}, {3, UINT32_MAX}}}}},
     {Use::sets_timer, 2, {SYS_timer_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::sets_timer, 2, {SYS_timerfd_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
+    {Use::returns_status, 1, {SYS_stat}},
+    {Use::returns_status, 1, {SYS_lstat}},
+    {Use::returns_status, 1, {SYS_fstat}},
+    {Use::returns_status, 2, {SYS_newfstatat}},
+    {Use::returns_status, 4, {SYS_statx}},
+    {Use::lists_folder, 1, {SYS_getdents64}},
 });
+
+bool is_about_files(const Rule& rule) {
+  return rule.use == Use::returns_status || rule.use == Use::lists_folder;
+}
 
 bool is_about_time(const Rule& rule) {
   return rule.use == Use::waits_until || rule.use == Use::sets_timer;
@@ -112,6 +126,24 @@ long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
   return -EINTR;
 }
 
+long get_status(const SystemCall& call, std::size_t index) {
+  const long result = tocsin_system_call(&call);
+  if (result < 0) return result;
+  if (call.number == SYS_statx) {
+    show_old_inode(*reinterpret_cast<struct statx*>(call.arguments[index]));
+  } else {
+    show_old_inode(*reinterpret_cast<struct stat*>(call.arguments[index]));
+  }
+  return result;
+}
+
+long list_folder(const SystemCall& call) {
+  const std::span out(reinterpret_cast<std::byte*>(call.arguments[1]),
+                      static_cast<unsigned>(call.arguments[2]));
+  const std::optional<long> result = read_old_listing(static_cast<int>(call.arguments[0]), out);
+  return result ? *result : tocsin_system_call(&call);
+}
+
 long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
   std::uint64_t& argument = call.arguments[rule.index];
   const auto id = static_cast<pid_t>(argument);
@@ -146,6 +178,10 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
     case Use::starts_thread:
       avoid_old_ids();
       break;
+    case Use::returns_status:
+      return get_status(call, rule.index);
+    case Use::lists_folder:
+      return list_folder(call);
     case Use::waits_until:
       return wait_until(call, rule.index, blocked);
     case Use::sets_timer:
@@ -166,7 +202,8 @@ extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
       *std::ranges::find(rules, call->number, [](const Rule& each) { return each.pattern.number; });
   const SignalSet blocked = set_blocked(all_signals);
   // A child that was forked has the filter, the translator and the clocks, but ids of its own.
-  const bool is_translated = is_about_time(rule) || real_pid() == mailbox->real_pid;
+  const bool is_translated =
+      is_about_time(rule) || is_about_files(rule) || real_pid() == mailbox->real_pid;
   const long result = is_translated ? translate(*call, rule, blocked) : 0;
   set_blocked(blocked);
   return is_translated ? result : tocsin_system_call(call);
@@ -220,6 +257,8 @@ void divert_calls() {
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {
+    if (rule.use == Use::returns_status && !has_old_inodes()) continue;
+    if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!is_about_time(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }
   install_call_filter({patterns.data(), count});

@@ -1,6 +1,7 @@
 // Lets a restored process make a few system calls its own way: those that take or return an id
-// (old_ids.hpp), or a deadline (clocks.hpp). A seccomp filter picks them out, and the tracer
-// diverts each to a translator in the process, which makes the call as this host needs it.
+// (old_ids.hpp), a deadline (clocks.hpp), an inode's number (old_inodes.hpp) or a folder's entries
+// (old_listings.hpp). A seccomp filter picks them out, and the tracer diverts each to a translator
+// in the process, which makes the call as this host needs it.
 #pragma once
 
 #include <sys/types.h>

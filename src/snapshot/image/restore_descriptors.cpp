@@ -109,6 +109,10 @@ void DescriptorTable::open_all() {
       ::fcntl(held_[file.number], F_SETFL, file.status_flags & lasting_flags);
     }
   }
+  // Only now, since the mode may not allow them to be opened.
+  for (const OpenFile& file : image_.open_files) {
+    if (file.kind == Kind::unlinked) ::fchmod(held_[file.number], file.mode & ALLPERMS);
+  }
 }
 
 void DescriptorTable::open(const OpenFile& file) {

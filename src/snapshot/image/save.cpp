@@ -1,15 +1,18 @@
 // park(), save() and resume() of image.hpp.
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include "snapshot/image/arrival.hpp"
 #include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
 #include "snapshot/image/save_memory.hpp"
+#include "snapshot/image/true_name.hpp"
 #include "snapshot/image/write_image.hpp"
 
 namespace tocsin::image {
@@ -19,9 +22,14 @@ PassedDescriptors passed;
 
 MaybeObstacle note_working_folder(Draft& draft) {
   std::array<char, PATH_MAX> buffer;
-  const std::string_view path = read_link("/proc/self/cwd", buffer);
+  std::string_view path = read_link("/proc/self/cwd", buffer);
   struct stat status {};
-  if (::stat(buffer.data(), &status) < 0 && errno == ENOENT) {
+  NameQuery query;
+  const Descriptor folder(::open("/proc/self/cwd", O_PATH | O_CLOEXEC));
+  const bool is_lost =
+      ::fstat(folder.get(), &status) == 0 &&
+      find_true_name(folder.get(), status, path, query) == NameQuery::Answer::unknown;
+  if (is_lost || (::stat(path.data(), &status) < 0 && errno == ENOENT)) {
     return passing("works in {}, which has been removed; have the program leave it first", path);
   }
   draft.header.working_folder = draft.add_text(path);
@@ -81,6 +89,7 @@ Saved save(int file, const Exclusions& exclusions) {
   self.save();
   self.next = parked_threads();
   departure.saver = &self;
+  suspend_old_inodes();
   ::getcontext(&self.context);
 
   Saved saved;
@@ -91,6 +100,7 @@ Saved save(int file, const Exclusions& exclusions) {
   } else {
     saved.size = size;
   }
+  resume_old_inodes();
   departure.saver = nullptr;
   requeue_all_signals(self);
   set_blocked(blocked);

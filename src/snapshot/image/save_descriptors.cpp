@@ -8,10 +8,13 @@
 
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/fdinfo.hpp"
+#include "snapshot/image/old_inodes.hpp"
+#include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/start.hpp"
+#include "snapshot/image/true_name.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -33,15 +36,6 @@ bool is_stateless_device(const struct stat& status) {
   return S_ISCHR(status.st_mode) && (major(status.st_rdev) == 1 || status.st_rdev == makedev(5, 0));
 }
 
-// The link count does not tell, since the file may have other names. NFS renames a file that is
-// unlinked while it is open, and removes it at the last close.
-bool is_unlinked(const struct stat& status, std::string_view path) {
-  struct stat named {};
-  return path.substr(path.rfind('/') + 1).starts_with(".nfs") ||
-         (path.ends_with(deleted_suffix) &&
-          (::stat(path.data(), &named) < 0 || named.st_ino != status.st_ino));
-}
-
 Slice add_path(Draft& draft, std::string_view path) {
   const ShortText own_folder("/proc/{}/", start.pid);
   const std::size_t offset = draft.blob.size();
@@ -58,9 +52,23 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   const Inode inode{status.st_dev, status.st_ino};
   const int inherited_as = start.inherited_as(inode, file.number);
   file.position = std::max<off_t>(::lseek(file.number, 0, SEEK_CUR), 0);
+  NameQuery query;
+  const NameQuery::Answer name = find_true_name(file.number, status, path, query);
   file.path = add_path(draft, path);
-  if (S_ISREG(status.st_mode) && is_unlinked(status, path)) {
+  // A copy will do for a file that is only read.
+  const bool is_lost = name == NameQuery::Answer::unknown;
+  if (is_lost && (!S_ISREG(status.st_mode) || (file.status_flags & O_ACCMODE) != O_RDONLY)) {
+    return passing(
+        "has {} open, which now has another name that cannot be found; have the program open it "
+        "again",
+        path);
+  }
+  // No library looks these up by their numbers, and a memfd's could be taken by one of our own.
+  if (!path.starts_with("/memfd:") && !path.starts_with("/proc/") && !S_ISCHR(status.st_mode))
+    note_inode(file.number, inode);
+  if (S_ISREG(status.st_mode) && (is_lost || name == NameQuery::Answer::nameless)) {
     file.kind = Kind::unlinked;
+    file.mode = status.st_mode & ALLPERMS;
     if (file.other < 0) file.contents_size = status.st_size;
     // Whoever started the process, such as a shell with a here-document, may have the file too.
     const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
@@ -113,6 +121,7 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
 }  // namespace
 
 MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int image_file) {
+  drop_unused_listings();
   // All are listed before any is described, because describing opens more.
   {
     NumberReader numbers("/proc/self/fd");
@@ -131,7 +140,11 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
   for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
     if (draft.open_inodes[index] == Inode{}) continue;
     struct stat status {};
-    if (::fstat(draft.open_files[index].number, &status) < 0) return cannot("examine an open file");
+    const int number = draft.open_files[index].number;
+    if (true_status(number, status) < 0) return cannot("examine an open file");
+    draft.open_inodes[index].number = status.st_ino;
+    if (auto obstacle = S_ISDIR(status.st_mode) ? note_listing(number) : std::nullopt)
+      return obstacle;
     if (auto obstacle = describe(draft, index, status)) return obstacle;
   }
   return std::nullopt;

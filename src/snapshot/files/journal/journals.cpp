@@ -14,11 +14,6 @@ namespace {
 constexpr std::string_view home_prefix = "home.";
 constexpr std::uint32_t naming_attempts_max = 16;
 
-bool is_kernel_interface(const std::string& path) {
-  return is_at_or_under(path, "/proc") || is_at_or_under(path, "/sys") ||
-         (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
-}
-
 // LLVM's and Intel's OpenMP make this as they start, to notice a second copy of themselves in the
 // process. They do not miss it later.
 bool is_openmp_marker(const std::string& path) {
@@ -54,6 +49,11 @@ std::uint64_t mount_of(const std::string& folder) {
 }
 
 }  // namespace
+
+bool is_kernel_interface(const std::string& path) {
+  return is_at_or_under(path, "/proc") || is_at_or_under(path, "/sys") ||
+         (is_at_or_under(path, "/dev") && !is_at_or_under(path, "/dev/shm"));
+}
 
 Journals::Journals(const Settings& settings, std::function<void(const NewJournal&)> on_new)
     : on_new_(std::move(on_new)),

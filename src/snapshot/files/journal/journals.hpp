@@ -7,6 +7,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether `path` is in /proc, /sys or /dev, where files are not data.
+[[nodiscard]] bool is_kernel_interface(const std::string& path);
+
 // A change must wait, since the other hosts have yet to learn of its journal.
 class JournalUnknown : public Error {
  public:

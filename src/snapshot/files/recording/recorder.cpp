@@ -5,6 +5,8 @@
 #include <linux/limits.h>
 #include <sys/xattr.h>
 
+#include "snapshot/files/recording/other_names.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -62,6 +64,7 @@ void Recorder::after_creation(const Call& call) {
   const std::string& path = *call.may_create;
   const std::optional<Status> status = status_of(path);
   if (!status || !status->is_regular() || status->id == call.found) return;
+  if (!call.opens) note_other_name(status->id, path);
   if (!call.opens || status->stamp.size > 0) return contents_.identify(path);
   // The file that the call was expected to open has been removed meanwhile, by another node.
   if (call.found) call.journal->append(Created{path}, call.number);

@@ -42,6 +42,7 @@ class Recorder {
   // The files that have been locked since the last call.
   std::set<FileId> take_locked() { return std::exchange(locked_, {}); }
   void record_lock(const std::string& file);
+  [[nodiscard]] Journals& journals() { return journals_; }
   [[nodiscard]] Contents& contents() { return contents_; }
 
  private:

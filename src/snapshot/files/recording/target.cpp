@@ -3,16 +3,12 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include "snapshot/files/recording/other_names.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
 bool is_descriptor(const std::string& file) { return file.starts_with("/proc/"); }
-
-// NFS and FUSE remove a file that is open by giving it such a name, until it is closed.
-bool is_hidden_until_closed(std::string_view path) {
-  const std::string_view name = path.substr(path.rfind('/') + 1);
-  return name.starts_with(".nfs") || name.starts_with(".fuse_hidden");
-}
 
 // Returns if the process's own call will fail too. ESTALE: another node has removed the open file.
 void throw_unless_shared(const std::string& file) {
@@ -27,6 +23,13 @@ void throw_unless_shared(const std::string& file) {
 bool has_no_name(int handle) {
   const std::optional<Status> status = status_of(handle);
   return status ? status->links == 0 : errno == ESTALE;
+}
+
+// An undo that replaced the file under a link in the journal would leave its real name behind.
+std::optional<std::string> find_own_name(int handle, const std::string& path, Journals& journals) {
+  const std::optional<Status> status = status_of(handle);
+  if (!status || !has_own_name(status->id, status->links, path, journals)) return std::nullopt;
+  return find_other_name(status->id, path, Search::unless_tried);
 }
 
 // For a file that has a name somewhere, though not `path`.
@@ -69,6 +72,11 @@ std::optional<Target> find_target(const std::string& file, Journals& journals) {
       return Target{std::move(handle), *named, journals.journal_for(*path), *path};
     }
     if (std::exchange(earlier, path) != path) continue;  // It may just have been renamed.
+    const std::optional<std::string> other = find_own_name(handle.get(), *path, journals);
+    const std::optional<Status> status = other ? status_of(*other) : std::nullopt;
+    if (status && status->id == cached->id && !journals.is_ignored(*other)) {
+      return Target{std::move(handle), *status, journals.journal_for(*other), *other};
+    }
     return find_in_journal(std::move(handle), cached->id, *path, journals);
   }
 }

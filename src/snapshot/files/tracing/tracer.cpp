@@ -10,7 +10,9 @@
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
 #include "snapshot/files/tracing/listings.hpp"
+#include "snapshot/files/tracing/name_queries.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
+#include "snapshot/image/true_name.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -124,6 +126,10 @@ void Tracer::on_trap(pid_t thread) {
     // The process may have added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) return resume_until_return(thread);
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::NameQuery::address) {
+      answer_name_query(thread, r.rsi, recorder_.journals());
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {

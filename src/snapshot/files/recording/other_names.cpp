@@ -1,0 +1,123 @@
+#include "snapshot/files/recording/other_names.hpp"
+
+#include <dirent.h>
+
+#include <algorithm>
+#include <deque>
+#include <memory>
+#include <ranges>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::size_t entries_searched_max = 1 << 20;
+constexpr ino_t unknown_inode = 0xffff'ffff;  // As FUSE lists it.
+constexpr std::size_t names_noted_max = 1 << 14;
+
+// Empty for a file that was searched for in vain.
+std::map<FileId, std::string>& noted_names() {
+  static std::map<FileId, std::string> names;
+  return names;
+}
+
+bool leads_to(const std::string& path, FileId id) {
+  const std::optional<Status> status = status_of(path);
+  return status && status->id == id;
+}
+
+class Searcher {
+ public:
+  explicit Searcher(FileId id) : id_(id) {}
+
+  std::optional<std::string> search_around(std::string searched) {
+    while (searched != "/" && budget_ > 0) {
+      const std::string top = parent_of(searched);
+      const std::optional<Status> status = cached_status_of(top);
+      if (status && status->id.device != id_.device) break;
+      for (folders_ = {top}; !folders_.empty() && budget_ > 0; folders_.pop_front()) {
+        if (auto path = search_in(folders_.front(), searched)) return path;
+      }
+      searched = top;
+    }
+    return std::nullopt;
+  }
+
+ private:
+  std::optional<std::string> search_in(const std::string& folder, const std::string& searched) {
+    const std::optional<Status> status = status_of(folder);
+    if (!status || !status->is_folder() || status->id.device != id_.device) return std::nullopt;
+    const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(folder.c_str()), ::closedir);
+    for (const dirent* entry = nullptr;
+         stream && budget_ > 0 && (entry = ::readdir(stream.get())) != nullptr; --budget_) {
+      const std::string_view name = entry->d_name;
+      if (name == "." || name == ".." || name.starts_with(journal_prefix)) continue;
+      std::string path = join(folder, name);
+      const bool may_be_it = entry->d_ino == id_.inode || entry->d_ino == unknown_inode;
+      if (may_be_it && !is_hidden_until_closed(path) && !is_kept(path) && leads_to(path, id_)) {
+        return path;
+      }
+      const bool may_be_folder = entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN;
+      if (may_be_folder && path != searched) folders_.push_back(std::move(path));
+    }
+    return std::nullopt;
+  }
+
+  [[nodiscard]] bool is_kept(const std::string& path) const {
+    return path == Journal::kept_path(parent_of(path), id_.inode);
+  }
+
+  FileId id_;
+  std::size_t budget_ = entries_searched_max;
+  std::deque<std::string> folders_;
+};
+
+// Versions that are being removed count too.
+std::uint64_t count_kept(FileId id, Journals& journals) {
+  std::uint64_t count = 0;
+  for (const Journal& journal : journals.opened() | std::views::values) {
+    for (const std::string& name : list_folder(journal.path())) {
+      const bool is_version = name.starts_with("removed.") || std::isdigit(name.front()) != 0;
+      count += is_version && leads_to(Journal::kept_path(journal.path(name), id.inode), id) ? 1 : 0;
+    }
+  }
+  return count;
+}
+
+}  // namespace
+
+bool is_hidden_until_closed(const std::string& path) {
+  constexpr std::size_t digits_min = 16;
+  std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  for (const std::string_view prefix : {".nfs", ".fuse_hidden"}) {
+    if (!name.starts_with(prefix)) continue;
+    name.remove_prefix(prefix.size());
+    return name.size() >= digits_min && name.find_first_not_of("0123456789abcdef") == name.npos &&
+           is_networked(parent_of(path));
+  }
+  return false;
+}
+
+bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path, Journals& journals) {
+  const std::uint64_t hidden = is_hidden_until_closed(old_path) ? 1 : 0;
+  if (links <= hidden + count_kept(id, journals)) return false;
+  journals.open_listed();  // Another node may have removed it.
+  return links > hidden + count_kept(id, journals);
+}
+
+std::optional<std::string> find_other_name(FileId id, const std::string& old_path, Search search) {
+  const auto noted = noted_names().find(id);
+  const bool was_tried = noted != noted_names().end() && noted->second.empty();
+  if (was_tried && search == Search::unless_tried) return std::nullopt;
+  const std::string last = noted == noted_names().end() || was_tried ? old_path : noted->second;
+  if (last != old_path && leads_to(last, id)) return last;
+  std::optional<std::string> found = Searcher(id).search_around(last);
+  note_other_name(id, found.value_or(""));
+  return found;
+}
+
+void note_other_name(FileId id, const std::string& path) {
+  if (noted_names().size() == names_noted_max) noted_names().clear();
+  noted_names()[id] = path;
+}
+
+}  // namespace tocsin::snapshot::files

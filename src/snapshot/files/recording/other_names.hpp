@@ -1,0 +1,23 @@
+// Finds a name for an open file whose own no longer leads to it. The kernel keeps no way from an
+// inode to its names, so the folders around the old name are searched, the nearest first.
+#pragma once
+
+#include "snapshot/files/journal/journals.hpp"
+
+namespace tocsin::snapshot::files {
+
+// NFS and FUSE remove a file that is open by giving it such a name, until it is closed.
+[[nodiscard]] bool is_hidden_until_closed(const std::string& path);
+
+// Whether any of the file's `links` is the program's: not in a journal, and not a hidden
+// `old_path`. Throws Error.
+[[nodiscard]] bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path,
+                                Journals& journals);
+
+enum class Search { unless_tried, again };
+[[nodiscard]] std::optional<std::string> find_other_name(FileId id, const std::string& old_path,
+                                                         Search search);
+// Spares the search, for a link that this node has made.
+void note_other_name(FileId id, const std::string& path);
+
+}  // namespace tocsin::snapshot::files

@@ -1,0 +1,67 @@
+"""An open file comes back as itself, whatever has become of the name that it was opened by."""
+
+import contextlib
+
+import pytest
+from harness import program
+from harness.shared_folder import Mount
+from protecting import await_rollback, kill_rank, needs_images, tocsin
+
+pytestmark = needs_images
+
+STEPS = program("file_steps")
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+WRITES = ["1=one", "@a", "1=two", "@b", "1=three"]
+
+
+def roll_back_and_finish(job, fault=lambda job: kill_rank(job, 1)):
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "a").touch()
+    job.wait_for_output("^at b")
+    fault(job)
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("steps, name", [
+    (["1>draft", "1:ln draft result; rm draft"], "result"),
+    (["1:mkdir -p drafts out/day", "1>drafts/1", "0:ln drafts/1 out/day/1; rm -r drafts"], "out/day/1"),
+    (["1>.nfs_timings"], ".nfs_timings"),
+])
+def test_a_file_with_another_name_keeps_its_writes(job, steps, name):
+    job.start(STEPS, *steps, *WRITES, ranks=2, nodes=2, flags=ON_DEMAND)
+    roll_back_and_finish(job)
+    assert (job.folder / name).read_text() == "one\ntwo\nthree\n"
+
+
+def test_a_link_in_the_journal_is_not_taken_for_a_name(job):
+    (job.folder / "scratch").touch()
+    job.start(STEPS, "1>scratch", "0:rm scratch", *WRITES, ranks=2, nodes=2, flags=ON_DEMAND)
+    roll_back_and_finish(job)
+    assert not (job.folder / "scratch").exists()
+
+
+def test_a_silent_nodes_file_goes_back_under_its_other_name(job):
+    def freeze(_):
+        await_rollback(job, lambda: job.freeze_nodes(1))
+        job.kill_nodes(1)
+
+    job.start(STEPS, "1+draft", "1:ln draft result; rm draft", *WRITES, ranks=3, nodes=3,
+              flags=[*ON_DEMAND, "--stall-timeout", "4s"])
+    roll_back_and_finish(job, freeze)
+    assert (job.folder / "result").read_text() == "one\ntwo\nthree\n"
+
+
+def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
+    server = new_job().folder
+    (folder := job.folder / "mounted").mkdir()
+    with contextlib.ExitStack() as stack:
+        mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
+        stack.callback(job.close)
+        job.plan(STEPS, "1>mounted/log", "0:cd mounted; mv log log.1; echo new > log", *WRITES[1:], ranks=2, nodes=2,
+                 flags=ON_DEMAND)
+        for node, mount in enumerate(mounts):
+            job.start_node(node, prefix=mount.enter(job.folder))
+        roll_back_and_finish(job)
+    assert {path.name: path.read_text() for path in server.iterdir()} == {"log.1": "two\nthree\n", "log": "new\n"}
