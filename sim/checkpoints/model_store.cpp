@@ -161,9 +161,12 @@ void ModelStore::flush() {
   const Watermarks& known = watermarks();
   const auto [started, layout] = known.flushing;
   if (started != flush_.flush && started > known.on_disk && layout.view == view_.number()) {
-    flush_ = {started};
+    const Flush previous = std::exchange(flush_, {started}).flush;
     TOCSIN_ASSERT(hosts(layouts_.at(layout), self_));
-    later([this, flush = started, part = layouts_.at(layout)] {
+    later([this, known, previous, flush = started, part = layouts_.at(layout)] {
+      std::erase_if(disk_.folders, [&](const auto& entry) {
+        return known.is_left_over(entry.first, entry.second.is_committed, previous);
+      });
       disk_.folders[flush].parts[self_] = part;
       if (flush_.flush == flush) flush_ = {flush, FlushStage::written, {self_}};
     });
@@ -188,6 +191,7 @@ void ModelStore::search() {
     later([this, search = known.search.id] {
       search_.listed = search;
       search_.flushes.clear();
+      search_.branches.assign(disk_.branches.begin(), disk_.branches.end());
       for (const auto& [flush, folder] : disk_.folders) {
         FoundFlush& found = search_.flushes.emplace_back(FoundFlush{flush, folder.is_committed});
         for (const auto& [seat, layout] : folder.parts) {
@@ -197,18 +201,26 @@ void ModelStore::search() {
       }
     });
   }
+  if (known.history_settled == known.history.revision &&
+      std::exchange(revision_, known.history.revision) != known.history.revision) {
+    later([this, history = known.history] {
+      disk_.branches.insert(history.branches.begin(), history.branches.end());
+      if (disk_.folders.contains(history.source)) disk_.folders[history.source].is_committed = true;
+      search_.history_recorded = std::max(search_.history_recorded, history.revision);
+    });
+  }
   if (known.loading == applied_.loading) return;
   later([this, order = known.loading] {
     if (watermarks().loading.id != order.id || !watermarks().is_searching()) return;
     search_.loaded = order.id;
     search_.seats.clear();
-    loaded_layout_ = {};
+    loaded_layout_ = {order.id};
     for (const auto [seat, host] : order.seats) {
       if (host != self_ || !disk_.folders.contains(order.flush)) continue;
-      loaded_layout_ = disk_.folders.at(order.flush).parts.at(seat);
+      const Layout& layout = loaded_layout_.layout = disk_.folders.at(order.flush).parts.at(seat);
       search_.seats.push_back(seat);
-      if (order.with_parity) loaded_parity_.emplace(loaded_layout_.id, seat);
-      for (const std::uint32_t number : numbers_in(loaded_layout_.owners.shards_of(seat))) {
+      if (order.with_parity) loaded_parity_.emplace(layout.id, seat);
+      for (const std::uint32_t number : numbers_in(layout.owners.shards_of(seat))) {
         shards_.insert({order.flush.version, number});
       }
     }
@@ -231,6 +243,7 @@ Progress ModelStore::own_progress() const {
   }
   if (watermarks().is_searching()) {
     own.disks = {search_};
+    own.disks[0].history_known = watermarks().history.revision;
     own.loaded_layout = loaded_layout_;
   }
   return own;

@@ -20,6 +20,7 @@ struct ModelDisk {
     bool is_committed = false;
   };
   std::map<Flush, Folder> folders;
+  std::set<Branch> branches;
 };
 
 class ModelStore;
@@ -99,7 +100,8 @@ class ModelStore {
   DecisionId failed_adoption_;
   FlushProgress flush_;
   DiskReport search_{self_};
-  Layout loaded_layout_;
+  FoundLayout loaded_layout_;
+  std::uint32_t revision_ = 0;  // Of the history that it has begun to record.
 };
 
 }  // namespace tocsin::sim

@@ -33,8 +33,11 @@ BUGS = {
         "flush_coordinator.cpp", "if (job.stage == FlushStage::begun || !is_covered) return false;",
         "step.watermarks.on_disk = job.flush;"),
     "A search does not wait for every disk's listing": (
-        "search_coordinator.cpp", "const bool knows_newest =", "if (disks.front().listed == search.id && "
-        "disks.front().flushes.empty()) return void(watermarks.search_result = result);\n  const bool knows_newest ="),
+        "search_coordinator.cpp", "if (!disk.is_stalled || (needs_all && disk.failure.empty())) return std::nullopt;",
+        "continue;"),
+    "A version that the job has gone back past is resumed": (
+        "history.cpp", "if (version.stamp > branch.restored) return true;", ""),
+    "A flush without a commit record is resumed": ("search_coordinator.cpp", "!is_vouched_for ||", ""),
     "A search does not use the parity on disk": (
         "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
 }

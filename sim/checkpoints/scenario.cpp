@@ -22,6 +22,9 @@ struct Site {
   std::vector<ModelDisk> disks = std::vector<ModelDisk>(node_count_max);
   Stamp time_of_day = 1'000'000;
   Version on_disk;  // The newest that a job has confirmed there.
+  // The versions that the program's files can still be taken back to.
+  std::set<Version> undoable;
+  std::map<std::size_t, ModelDisk> disks_away;  // Of hosts for which another stands in.
 };
 
 // Plays the program, the membership and the faults of one job.
@@ -36,7 +39,9 @@ class Job {
   bool run_until(const std::function<bool(const Watermarks&)>& condition, const char* what);
   void inject_faults();
   void lose(ModelStore& victim);
+  void undo_files(const Version& version);
   void resume_from_disk();
+  void change_disks();
   void roll_back();
   void save(bool awaits_disk);
   [[nodiscard]] Stamp next_stamp() { return ++site_.time_of_day; }
@@ -113,16 +118,25 @@ void Job::lose(ModelStore& victim) {
   world_.scheduler.at(decided + 100 * world_.delay_max, [&victim] { victim.crash(); });
 }
 
+void Job::undo_files(const Version& version) {
+  checker_.require(!version || site_.undoable.contains(version),
+                   "a version is restored only over its own files");
+  site_.undoable.erase(site_.undoable.upper_bound(version), site_.undoable.end());
+}
+
 void Job::resume_from_disk() {
   const Stamp search = next_stamp();
-  random_.pick(live())->request({.folder = "checkpoints", .search = {search}});
+  random_.pick(live())->request(
+      {.folder = "checkpoints", .search = {.id = search, .undoes_files = true}});
   run_until([&](const Watermarks& known) { return known.search_result.search == search; },
             "a search");
   const SearchResult& result = live().front()->watermarks().search_result;
   checker_.require(result.version >= site_.on_disk && result.failure.empty() && !result.lost,
                    "a version that was confirmed on disk outlives the loss of power");
   checker_.check_restorable(result.version);
+  undo_files(result.version);
   label_ = std::max(label_, result.version.label);
+  site_.time_of_day = std::max(site_.time_of_day, result.newest_stamp);
 }
 
 void Job::roll_back() {
@@ -141,6 +155,7 @@ void Job::roll_back() {
     return true;
   };
   if (!run_until(is_settled, "a rollback")) return;
+  undo_files(std::max(*chosen, live().front()->watermarks().resumed));
 
   // Fetching takes a while, in which no other version may take this one's place.
   const Instant fetched = world_.scheduler.now() + random_.up_to(50 * world_.delay_max);
@@ -158,6 +173,7 @@ void Job::save(bool awaits_disk) {
   savers.resize(savers.size() - std::min(spare_count_, savers.size() - 1));
   const Version version{next_stamp(), ++label_,
                         static_cast<std::uint32_t>(savers.size() * shards_each_)};
+  site_.undoable.insert(version);
   for (std::uint32_t number = 0; number < version.shard_count; ++number) {
     world_.scheduler.after(world_.draw_delay(),
                            [store = savers[number / shards_each_], version, number] {
@@ -174,7 +190,7 @@ void Job::save(bool awaits_disk) {
 void Job::run(bool loses_power) {
   resume_from_disk();
   inject_faults();
-  for (auto rounds = random_.between(1, 12); rounds > 0; --rounds) {
+  for (auto rounds = random_.chance(0.2) ? 0 : random_.between(1, 12); rounds > 0; --rounds) {
     std::exchange(is_interrupted_, false) ? roll_back() : save(random_.chance(0.2));
   }
   has_faults_ = false;
@@ -192,11 +208,20 @@ void Job::run(bool loses_power) {
   site_.on_disk = std::max(site_.on_disk, checker_.confirmed_on_disk());
   site_.time_of_day += Duration(3h).count();
 
-  // Disks may come back empty too, if the newest flush had enough of them.
+  change_disks();
+}
+
+// A host may be down and have a stand-in with an empty disk, or come back with its old one, if the
+// newest flush had enough disks.
+void Job::change_disks() {
   const bool is_whole = site_.on_disk == checker_.confirmed_on_disk() && site_.on_disk;
   for (auto count = random_.below(std::min<std::size_t>(3, live().size()));
        count > 0 && is_whole && !site_.is_shared; --count) {
-    site_.disks[random_.below(site_.node_count)] = {};
+    const bool returns = !site_.disks_away.empty() && random_.chance(0.5);
+    const std::size_t host =
+        returns ? site_.disks_away.begin()->first : random_.below(site_.node_count);
+    std::swap(site_.disks[host], site_.disks_away[host]);
+    if (returns) site_.disks_away.erase(host);
   }
   if (site_.is_shared) site_.node_count = random_.between(1, node_count_max);
 }
@@ -205,7 +230,7 @@ void Job::run(bool loses_power) {
 
 void run_checkpoints(std::uint64_t seed, bool trace) {
   Site site{Random(seed), trace};
-  for (int jobs_left = 3; jobs_left > 0; --jobs_left) {
+  for (int jobs_left = 4; jobs_left > 0; --jobs_left) {
     if (trace) fmt::print("A job of {} nodes begins\n", site.node_count);
     Job(site).run(jobs_left > 1 && site.random.chance(0.7));
   }

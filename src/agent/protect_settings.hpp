@@ -21,7 +21,6 @@ struct ProtectSettings {
   std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
-  std::uint16_t run = 0;               // How many jobs have used that folder, as this host sees it.
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };
 

@@ -207,10 +207,11 @@ struct StartupInfo {
   std::uint32_t slot_stride = 1;
   std::uint32_t slot_offset = 0;
   bool is_protected = false;
+  JobId job{};
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.checksums, self.command, self.generation,
-                    self.slot_stride, self.slot_offset, self.is_protected);
+                    self.slot_stride, self.slot_offset, self.is_protected, self.job);
   }
 };
 

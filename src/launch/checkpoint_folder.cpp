@@ -21,7 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* job_record = ".tocsin-job";
-constexpr std::string_view run_prefix = ".tocsin-run.";
 constexpr std::string_view working_folder_prefix = ".tocsin-wdir.";
 
 // The program is named as it was given, since that is what "the same command" means to the user.
@@ -170,13 +169,9 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
 }
 
-std::uint16_t note_run(const agent::ProtectSettings& settings, JobId job) {
-  const std::string run = fmt::format("{}{:016x}", run_prefix, static_cast<std::uint64_t>(job));
-  for (const std::string& mark : {mark_of_working_folder(""), run}) {
-    if (!leave_mark(settings.checked_folder, mark))
-      throw_system_error("write to " + settings.folder);
-  }
-  return static_cast<std::uint16_t>(count_names(settings.checked_folder, run_prefix));
+void note_working_folder(const agent::ProtectSettings& settings) {
+  if (!leave_mark(settings.checked_folder, mark_of_working_folder("")))
+    throw_system_error("write to " + settings.folder);
 }
 
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
@@ -184,7 +179,7 @@ void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
   try {
     store::PrivateFileTable files;
     const store::Folder folder(settings.checked_folder, files);
-    for (const store::FoundFlush& found : folder.list()) folder.remove(found.flush);
+    for (const store::FoundFlush& found : folder.list().flushes) folder.remove(found.flush);
   } catch (const Error&) {
     // The job has succeeded all the same.
   }

@@ -2,7 +2,7 @@
 //
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
 //   .tocsin-wdir.HASH   One for each working folder of the first run. A run in another is refused.
-//   .tocsin-run.ID      One for each run.
+//   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
 //   version-...         Checkpoints (store/folder.hpp).
@@ -23,8 +23,8 @@ namespace tocsin::launch {
 // the working folder. The nodes lock it once their job has an id.
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);
 
-// Returns how many runs the folder has seen, this one included. Call it in the working folder.
-[[nodiscard]] std::uint16_t note_run(const agent::ProtectSettings& settings, JobId job);
+// Call it in the working folder.
+void note_working_folder(const agent::ProtectSettings& settings);
 
 // Frees the space of a finished job's checkpoints.
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings);

@@ -110,8 +110,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
         });
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   }
-  if (has_checkpoint_folder(settings))
-    settings.protect->run = note_run(*settings.protect, settings.job);
+  if (has_checkpoint_folder(settings)) note_working_folder(*settings.protect);
   if (!options.output_folder.empty()) {
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index));
   }

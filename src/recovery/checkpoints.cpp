@@ -63,7 +63,8 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   file.reset();
 
   const store::Version version{history_.next_stamp++, label,
-                               static_cast<std::uint32_t>(comm.size())};
+                               static_cast<std::uint32_t>(comm.size()),
+                               comm.engine().agent_client().startup_info().job};
   // The server reads the shard before it responds, which the program need not wait for.
   server_.send(store::Publish{reservation.ticket,
                               {version, static_cast<std::uint32_t>(comm.rank())},

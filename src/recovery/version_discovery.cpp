@@ -7,6 +7,7 @@
 #include <array>
 
 #include "recovery/errors.hpp"
+#include "store/wording.hpp"
 
 namespace tocsin::recovery {
 namespace {
@@ -97,7 +98,8 @@ std::optional<Version> VersionDiscovery::search_memory() {
 std::optional<Version> VersionDiscovery::search_disk(RestoreScope scope) {
   std::vector<store::SearchResult> results;
   if (comm_.rank() == 0) {
-    const store::LoadFromDisk request{fresh_stamp_, scope == RestoreScope::any};
+    const bool accepts_any = scope == RestoreScope::any;
+    const store::LoadFromDisk request{fresh_stamp_, accepts_any, accepts_any};
     results.push_back(server_.call(request, &comm_).response.status.search_result);
   }
   const store::SearchResult result = allgather_items(comm_, results).front();
@@ -105,25 +107,29 @@ std::optional<Version> VersionDiscovery::search_disk(RestoreScope scope) {
   if (result.version) return result.version;
   if (!result.failure.empty()) {
     throw RecoveryError(TOCSIN_ERR_DISK,
-                        result.failure +
-                            ". The newest checkpoint may be there. Resume without that "
-                            "node, or take what the others have with tocsin_restore_older");
+                        scope == RestoreScope::any
+                            ? result.failure
+                            : result.failure +
+                                  ". The newest checkpoint may be there. Resume without that "
+                                  "node, or take what the others have with tocsin_restore_older");
   }
-  if (result.lost && scope == RestoreScope::confirmed) report_loss(result.lost, result.lost_shards);
-  return std::nullopt;
+  if (!result.lost || scope == RestoreScope::any) return std::nullopt;
+  if (result.is_void) throw RecoveryError(TOCSIN_ERR_LOST, store::describe_void(result.lost));
+  report_loss(result.lost, result.lost_shards);
 }
 
 VersionDiscovery::Completeness VersionDiscovery::check_completeness(
     Stamp stamp, std::uint32_t shard_count_limit) {
-  // The label and the shard count, for ranks that have seen no shard. Then a bit for each shard
-  // that a node holds, and another for each that cannot be rebuilt.
+  // The label, the shard count and the job, for ranks that have seen no shard. Then a bit for each
+  // shard that a node holds, and another for each that cannot be rebuilt.
   const std::size_t bitmap_size = shard_count_limit / word_bits + 1;
-  std::vector<std::uint64_t> words(2 + 2 * bitmap_size);
-  const auto held = std::span(words).subspan(2, bitmap_size);
+  std::vector<std::uint64_t> words(3 + 2 * bitmap_size);
+  const auto held = std::span(words).subspan(3, bitmap_size);
   const auto lost = std::span(words).last(bitmap_size);
   const auto describe = [&](const Version& version) {
     words[0] = version.label;
     words[1] = version.shard_count;
+    words[2] = static_cast<std::uint64_t>(version.job);
   };
   const auto set_bit = [&](std::span<std::uint64_t> bits, std::uint32_t number) {
     if (number < shard_count_limit)
@@ -142,7 +148,8 @@ VersionDiscovery::Completeness VersionDiscovery::check_completeness(
   allreduce(comm_, Operator::bitwise_or, words);
 
   const auto shard_count = static_cast<std::uint32_t>(words[1]);
-  Completeness completeness{.version = {stamp, static_cast<std::int64_t>(words[0]), shard_count}};
+  Completeness completeness{
+      .version = {stamp, static_cast<std::int64_t>(words[0]), shard_count, JobId{words[2]}}};
   for (std::uint32_t number = 0; number < shard_count; ++number) {
     const auto is_in = [&](std::span<const std::uint64_t> bits) {
       return number < shard_count_limit &&
@@ -159,7 +166,8 @@ void VersionDiscovery::update_locations() {
   lost_.clear();
   for (const auto& [response, file] : replies) {
     committed_ = std::max(committed_, response.status.committed.version());
-    newest_search_ = std::max(newest_search_, response.status.search.id);
+    newest_search_ = std::max(
+        {newest_search_, response.status.search.id, response.status.history.newest().next});
   }
   for (std::size_t index = 0; index < replies.size(); ++index) {
     store::Response& response = replies[index].response;

@@ -19,7 +19,7 @@ void Flusher::advance() {
     if (flush >= progress_.flush && disk_.cancel(write_task_)) disk_.cancel(record_task_);
     disk_.cancel(cleanup_task_);
     cleanup_task_ = disk_.run("remove a checkpoint from", [flush](Disk::Access& access) {
-      access.folder.remove_older_than(flush);
+      access.folder.remove_if([&](const FoundFlush& found) { return found.flush < flush; });
     });
   }
   if (const auto& [flush, layout] = watermarks.flushing;
@@ -38,7 +38,11 @@ void Flusher::advance() {
 }
 
 void Flusher::begin(const StartedFlush& started) {
-  if (disk_.cancel(write_task_)) disk_.cancel(record_task_);
+  if (disk_.cancel(write_task_)) {
+    disk_.cancel(record_task_);
+  } else {
+    previous_ = progress_.flush;
+  }
   record_task_ = 0;
   progress_ = {.flush = started.flush};
 
@@ -56,8 +60,11 @@ void Flusher::begin(const StartedFlush& started) {
   }
   std::uint64_t size = own->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
-  auto task = [flush = started.flush, seat = *seat, shards = std::move(shards),
-               size](Disk::Access& access) {
+  auto task = [flush = started.flush, previous = previous_, known = context_.watermarks(),
+               seat = *seat, shards = std::move(shards), size](Disk::Access& access) {
+    access.folder.remove_if([&](const FoundFlush& found) {
+      return known.is_left_over(found.flush, found.is_committed, previous);
+    });
     access.bytes_left = static_cast<std::int64_t>(size);
     access.folder.write(flush, seat, shards, [&] { return access.thread.stop_requested(); });
   };

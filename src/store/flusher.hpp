@@ -21,6 +21,7 @@ class Flusher {
   const ServerContext& context_;
   Disk& disk_;
   FlushProgress progress_;
+  Flush previous_;  // The last that may have left a file.
   Flush last_failed_;
   Flush last_on_disk_;
   Disk::TaskId write_task_ = 0;

@@ -135,22 +135,47 @@ ShardRanges list_seats(const fs::path& folder) {
   return unite(std::move(seats), {});
 }
 
+// All is in the name, so that it can be written to a disk that is full.
+std::string name_of(const Branch& branch) {
+  return fmt::format(".tocsin-branch.{:x}.{:x}", branch.next, branch.restored);
+}
+
+std::optional<Branch> parse_branch_name(std::string_view name) {
+  Branch branch;
+  std::string_view rest = name;
+  const bool parsed =
+      take(rest, ".tocsin-branch.", branch.next, 16) && take(rest, ".", branch.restored, 16);
+  const bool possible = branch.restored < branch.next && branch.next <= INT64_MAX;
+  return parsed && possible && name_of(branch) == name ? std::optional(branch) : std::nullopt;
+}
+
+// If the lookup fails for another reason, the record may exist: assume that it does.
+bool has_commit_record(const fs::path& flush) {
+  return ::access((flush / commit_record).c_str(), F_OK) == 0 ||
+         (errno != ENOENT && errno != ENOTDIR);
+}
+
 }  // namespace
 
 std::string name_of(const Flush& flush) {
-  return fmt::format("version-{}.ranks-{}.{:x}.{:x}", flush.version.label,
-                     flush.version.shard_count, flush.version.stamp, flush.begun);
+  return fmt::format("version-{}.ranks-{}.{:x}.{:x}.{:x}", flush.version.label,
+                     flush.version.shard_count, flush.version.stamp, flush.begun,
+                     static_cast<std::uint64_t>(flush.version.job));
 }
 
 std::optional<Flush> parse_flush_name(std::string_view name) {
   Flush flush;
   Version& version = flush.version;
   std::string_view rest = name;
+  std::uint64_t job = 0;
   const bool parsed = take(rest, "version-", version.label, 10) &&
                       take(rest, ".ranks-", version.shard_count, 10) &&
-                      take(rest, ".", version.stamp, 16) && take(rest, ".", flush.begun, 16);
+                      take(rest, ".", version.stamp, 16) && take(rest, ".", flush.begun, 16) &&
+                      take(rest, ".", job, 16);
+  version.job = JobId{job};
   const bool possible = version && flush && version.label >= 0 && version.shard_count > 0 &&
-                        version.shard_count <= shard_count_max && version.stamp <= INT64_MAX;
+                        version.shard_count <= shard_count_max && version.stamp <= INT64_MAX &&
+                        flush.begun <= INT64_MAX;
   if (!parsed || !possible || name_of(flush) != name) return std::nullopt;
   return flush;
 }
@@ -247,6 +272,30 @@ void Folder::record_commit(const Flush& flush) const {
   });
 }
 
+void Folder::record_history(const History& history) const {
+  files_.run([&] {
+    const OpenFolder folder = open(FolderUse::write);
+    const int handle = folder.handle.get();
+    for (const Branch& branch : history.branches) {
+      const fs::path path = path_ / name_of(branch);
+      sync(open_file(handle, path, O_WRONLY | O_CREAT | O_NOFOLLOW | O_NONBLOCK).get(), path);
+      on_progress_(0);
+    }
+    sync_folder(handle, path_);
+    for (const std::string& name : names_in(handle)) {
+      const std::optional<Branch> branch = parse_branch_name(name);
+      if (branch && branch->next < history.newest().next &&
+          std::ranges::count(history.branches, *branch) == 0) {
+        ::unlinkat(handle, name.c_str(), 0);
+      }
+    }
+  });
+  // The power may have failed before this disk had the record, and older flushes are about to go.
+  for (const FoundFlush& found : list().flushes) {
+    if (found.flush == history.source && !found.is_committed) record_commit(found.flush);
+  }
+}
+
 void Folder::remove(const Flush& flush) const {
   try {
     const OpenFolder folder = open(FolderUse::remove);
@@ -269,26 +318,37 @@ void Folder::remove(const Flush& flush) const {
   }
 }
 
-void Folder::remove_older_than(const Flush& flush) const {
-  for (const Flush& found : flushes_in(open(FolderUse::remove).handle.get())) {
-    if (found < flush) remove(found);
+void Folder::remove_if(const std::function<bool(const FoundFlush&)>& is_useless) const {
+  try {
+    const OpenFolder folder = open(FolderUse::remove);
+    for (const Flush& flush : flushes_in(folder.handle.get())) {
+      const fs::path route = fs::path(path_through(folder.handle.get())) / name_of(flush);
+      if (is_useless({flush, has_commit_record(route)})) remove(flush);
+    }
+  } catch (const Error&) {
+    // The folder is gone, or is not this node's to change.
   }
 }
 
-std::vector<FoundFlush> Folder::list() const {
+Folder::Contents Folder::list() const {
   const OpenFolder folder = open(FolderUse::read);
-  std::vector<FoundFlush> flushes;
-  for (const Flush& flush : flushes_in(folder.handle.get())) {
-    const fs::path route = fs::path(path_through(folder.handle.get())) / name_of(flush);
-    if (struct stat status{}; ::lstat(route.c_str(), &status) == 0)
-      check_owner(status, folder.user, path_of(flush));
-    // If the lookup fails for another reason, the record may exist: assume that it does.
-    const bool is_committed = ::access((route / commit_record).c_str(), F_OK) == 0 ||
-                              (errno != ENOENT && errno != ENOTDIR);
-    flushes.push_back({flush, is_committed, list_seats(route)});
+  Contents contents;
+  for (const std::string& name : names_in(folder.handle.get())) {
+    const std::optional<Flush> flush = parse_flush_name(name);
+    const std::optional<Branch> branch = parse_branch_name(name);
+    const fs::path route = fs::path(path_through(folder.handle.get())) / name;
+    if (struct stat status{}; (flush || branch) && ::lstat(route.c_str(), &status) == 0)
+      check_owner(status, folder.user, path_ / name);
+    if (flush) {
+      contents.flushes.push_back({*flush, has_commit_record(route), list_seats(route)});
+    } else if (branch) {
+      contents.branches.push_back(*branch);
+    } else if (parse_flush_name(name + ".0") && has_commit_record(route)) {
+      contents.older_format = path_ / name;
+    }
     on_progress_(0);
   }
-  return flushes;
+  return contents;
 }
 
 void Folder::read_at(const Flush& flush, NodeId seat, std::uint64_t offset,

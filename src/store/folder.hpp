@@ -1,7 +1,8 @@
 // Checkpoints on disk. Each flush has a folder of its own:
 //
-//   version-200.ranks-128.<stamp>.<begun>/part-17     node 17's shards and parity
-//                                        /committed   empty; made once enough parts are synced
+//   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
+//                                              /committed   empty; made once enough are synced
+//   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
 // A node writes what it holds and reads any part that it can see, so it never needs to know whether
 // the file system is shared. Other users may be able to rename or make things on the way to a
@@ -55,12 +56,18 @@ class Folder {
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
              const std::function<bool()>& stop_requested) const;
   void record_commit(const Flush& flush) const;
+  void record_history(const History& history) const;
 
   // Several nodes may do these at once. Errors are ignored.
   void remove(const Flush& flush) const;
-  void remove_older_than(const Flush& flush) const;
+  void remove_if(const std::function<bool(const FoundFlush&)>& is_useless) const;
 
-  [[nodiscard]] std::vector<FoundFlush> list() const;
+  struct Contents {
+    std::vector<FoundFlush> flushes;
+    std::vector<Branch> branches;
+    std::string older_format;  // The path of a checkpoint that this version of Tocsin cannot read.
+  };
+  [[nodiscard]] Contents list() const;
   // Fills `bytes` from that seat's part.
   void read_at(const Flush& flush, NodeId seat, std::uint64_t offset,
                std::span<std::byte> bytes) const;

@@ -7,9 +7,13 @@ namespace tocsin::store {
 void Loader::advance() {
   const Watermarks& watermarks = context_.watermarks();
   const bool is_new_order = std::exchange(order_, watermarks.loading.id) != watermarks.loading.id;
-  if (!watermarks.is_searching()) return;
-  if (std::exchange(search_, watermarks.search.id) != watermarks.search.id) list(search_);
-  if (is_new_order) load(watermarks.loading);
+  if (watermarks.is_searching()) {
+    if (std::exchange(search_, watermarks.search.id) != watermarks.search.id) list(search_);
+    if (is_new_order) load(watermarks.loading);
+  }
+  const History& history = watermarks.history;
+  if (watermarks.history_settled == history.revision && revision_ != history.revision)
+    record(history);
 }
 
 void Loader::report(Progress& progress) const {
@@ -17,23 +21,35 @@ void Loader::report(Progress& progress) const {
   DiskReport& report = progress.disks.emplace_back(report_);
   report.is_stalled = disk_.slowness() && disk_.slowness()->is_stalled;
   if (report.is_stalled) report.failure = disk_.outage();
-  progress.loaded_layout = layout_;
+  report.history_known = context_.watermarks().history.revision;
+  progress.loaded_layout = {order_, layout_};
 }
 
 void Loader::list(Stamp search) {
   report_.flushes.clear();
+  report_.branches.clear();
   report_.failure.clear();
+  // Each search tries again.
+  if (!std::exchange(report_.record_failure, {}).empty()) revision_ = report_.history_recorded = 0;
   if (!disk_.has_folder()) {
     report_.listed = search;
     return;
   }
   disk_.cancel(list_task_);
-  const auto found = std::make_shared<std::vector<FoundFlush>>();
+  const auto found = std::make_shared<Folder::Contents>();
   list_task_ = disk_.run(
-      "look for checkpoints in", [found](Disk::Access& access) { *found = access.folder.list(); },
+      "look for checkpoints in",
+      [found](Disk::Access& access) {
+        *found = access.folder.list();
+        if (found->older_format.empty()) return;
+        throw Error(std::exchange(*found, {}).older_format +
+                    " is in the format of an older version of Tocsin: finish that job with that "
+                    "version, or use another folder");
+      },
       [this, search, found](const std::string& failure) {
         report_.listed = search;
-        report_.flushes = std::move(*found);
+        report_.flushes = std::move(found->flushes);
+        report_.branches = std::move(found->branches);
         report_.failure = failure;
       });
 }
@@ -91,6 +107,18 @@ void Loader::load(const LoadOrder& order) {
                            report_.loaded = id;
                            if (!failure.empty()) report_.failure = failure;
                          });
+}
+
+void Loader::record(const History& history) {
+  revision_ = history.revision;
+  const auto done = [this, revision = history.revision](const std::string& failure) {
+    report_.history_recorded = revision;
+    report_.record_failure = failure;
+  };
+  if (!disk_.has_folder()) return done("");
+  disk_.run(
+      "note which checkpoint the job goes on from in",
+      [history](Disk::Access& access) { access.folder.record_history(history); }, done);
 }
 
 void Loader::on_seat(const DecisionId& order, Seat seat) {

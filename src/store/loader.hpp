@@ -4,8 +4,8 @@
 
 namespace tocsin::store {
 
-// Does this node's part in a search of the disks: lists its folder, and reads the seats that the
-// root gives it into the holdings.
+// Does this node's part in a search of the disks: lists its folder, reads the seats that the
+// root gives it into the holdings, and records the history.
 class Loader {
  public:
   Loader(const ServerContext& context, Disk& disk)
@@ -19,6 +19,7 @@ class Loader {
  private:
   void list(Stamp search);
   void load(const LoadOrder& order);
+  void record(const History& history);
   void on_seat(const DecisionId& order, Seat seat);
 
   const ServerContext& context_;
@@ -27,6 +28,7 @@ class Loader {
   Layout layout_;
   Stamp search_ = 0;
   DecisionId order_;
+  std::uint32_t revision_ = 0;  // Of the history that it has begun to record.
   Disk::TaskId list_task_ = 0;
   Disk::TaskId load_task_ = 0;
 };

@@ -11,7 +11,7 @@
 namespace tocsin::store {
 namespace {
 
-constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '2'};
+constexpr std::array<char, 8> format{'T', 'O', 'C', 'S', 'I', 'N', 'P', '3'};
 constexpr std::uint64_t index_size_max = 1 << 30;
 
 static_assert(std::endian::native == std::endian::little);

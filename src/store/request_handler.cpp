@@ -17,6 +17,7 @@ std::string describe_loss(const Version& version, std::uint64_t shards, std::str
 
 std::string failure_of(const SearchResult& result) {
   if (!result.lost || !result.failure.empty()) return result.failure;
+  if (result.is_void) return describe_void(result.lost);
   return describe_loss(result.lost, result.lost_shards, "in the memory of a live node, or on disk");
 }
 
@@ -159,7 +160,8 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const List&) { is_relied_on_ = true; },
       [&](const LoadFromDisk& request) {
-        commit.merge({.search = {request.search, request.accepts_older}});
+        commit.merge({.search = {request.search, request.accepts_older, request.accepts_none,
+                                 request.undoes_files}});
       },
       [&](const Fetch& request) {
         if (request.recheck) recheck(request.key);
@@ -194,6 +196,11 @@ std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const 
   const Watermarks& watermarks = context_.watermarks();
   if (watermarks.rollback_settled < request.next) return std::nullopt;
   const Version& version = watermarks.newest_safe();
+  if (watermarks.history.voids(version)) {
+    return Reply{{.failure_text = fmt::format(
+                      "checkpoint {} is lost, and the job has gone back past it", version.label),
+                  .version = version}};
+  }
   const ShardRanges lost = lost_shards();
   if (version == watermarks.committed.version() && lost.empty()) return Reply{{.version = version}};
   if (watermarks.folder.empty()) {
@@ -203,15 +210,7 @@ std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const 
   }
   context_.commit.merge({.reload_requested = request.next});
   if (watermarks.reload_begun < request.next || watermarks.is_searching()) return std::nullopt;
-  const SearchResult& result = watermarks.search_result;
-  // A node that heard of the loss sooner may have asked for an older version, and this search is
-  // then that node's.
-  if (result.version && result.version < version) {
-    return Reply{{.failure_text = fmt::format("checkpoint {} is lost, and {} was read from disk",
-                                              version.label, result.version.label),
-                  .version = version}};
-  }
-  return Reply{{.failure_text = failure_of(result), .version = version}};
+  return Reply{{.failure_text = failure_of(watermarks.search_result), .version = version}};
 }
 
 std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) const {

@@ -86,9 +86,13 @@ struct List {
 // Answered with `version` once the newest on the nodes' disks is in memory, or else with
 // `failure_text` if there was one. `status.search_result` has the details.
 struct LoadFromDisk {
-  Stamp search = 0;  // The nodes that give the same stamp share one search.
-  bool accepts_older = false;
-  static auto fields(auto& self) { return std::tie(self.search, self.accepts_older); }
+  Stamp search = 0;            // The nodes that give the same stamp share one search.
+  bool accepts_older = false;  // See Search for these three.
+  bool accepts_none = false;
+  bool undoes_files = false;
+  static auto fields(auto& self) {
+    return std::tie(self.search, self.accepts_older, self.accepts_none, self.undoes_files);
+  }
 };
 
 // Answered with `size`, `checksum` and a read-only file, or with `failure_text`. The reader

@@ -209,8 +209,8 @@ void CheckpointServer::after_round() {
 void CheckpointServer::step() {
   const Watermarks& watermarks = commit_.watermarks();
   disk_.use_folder(watermarks.folder, false);
-  flusher_.advance();
   loader_.advance();
+  flusher_.advance();
   holdings_.drop_obsolete(watermarks);
   peers_.withdraw_obsolete(watermarks);
   fetcher_.advance();

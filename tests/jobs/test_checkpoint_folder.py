@@ -233,5 +233,5 @@ def test_a_job_keeps_to_the_folder_that_it_has_checked(job, new_job):
     (job.folder / "saved").rename(job.folder / "checked")
     (job.folder / "saved").mkdir(mode=0o700)
     job.start_node(1, flags=["--checkpoint-dir", "other"])
-    job.wait_until(lambda: list(job.folder.glob("*/*run.*"))[1:], "the job to form")
-    assert not list(job.folder.glob("saved/*run.*"))
+    job.wait_until(lambda: list(job.folder.glob("*/.tocsin-branch.*"))[1:], "the job to form")
+    assert not list(job.folder.glob("saved/.tocsin-branch.*"))

@@ -89,7 +89,7 @@ def test_only_the_newest_version_stays(save, tmp_path):
     (tmp_path / "shared" / "version-notes").mkdir(parents=True)
     save(30, tmp_path / "shared", ranks=8, nodes=4)
     save(60, tmp_path / "shared", ranks=3, nodes=3)
-    assert sorted(path.name.split(".")[0] for path in (tmp_path / "shared").iterdir()) == [
+    assert sorted(path.name.split(".")[0] for path in (tmp_path / "shared").glob("version-*")) == [
         "version-60", "version-notes"]
 
 
@@ -124,7 +124,7 @@ def test_damaged_short_and_stale_copies_are_passed_over(save, resume, tmp_path):
     save(10, folder, ranks=6, nodes=3)
     stale = next(folder.glob("*/part-2")).read_bytes()
     save(20, folder, ranks=12, nodes=12)
-    (newest,) = folder.iterdir()
+    (newest,) = folder.glob("version-*")
     # The copies of a shard are in parts four apart. Every shard keeps one, and most keep no more.
     for node in (0, 1, 3, 4):
         damage_all_but_the_index(newest / f"part-{node}")

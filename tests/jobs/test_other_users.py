@@ -94,7 +94,7 @@ def test_a_link_planted_among_checkpoints_deletes_nothing(run, tmp_path):
     precious.mkdir()
     (precious / "thesis").touch()
     (tmp_path / "disk").mkdir()
-    (tmp_path / "disk" / "version-0.ranks-2.1.1").symlink_to(precious)
+    (tmp_path / "disk" / "version-0.ranks-2.1.1.1").symlink_to(precious)
 
     job = run(*checkpoints(folder=tmp_path / "disk", steps=40, wait=2), ranks=2, nodes=2)
     assert job.status == 0

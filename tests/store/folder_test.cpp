@@ -14,8 +14,8 @@ namespace fs = std::filesystem;
 TEST(FlushName, OnlyOurOwnAreRecognized) {
   const Flush flush{{.stamp = 99, .label = 7, .shard_count = 4}, 0xabc};
   EXPECT_EQ(parse_flush_name(name_of(flush)), flush);
-  for (const char* name : {"", "version-7", "version-7.ranks-4.63.abc.bak",
-                           "version-07.ranks-4.63.a", "version-7.ranks-0.63.abc", "results"}) {
+  for (const char* name : {"", "version-7", "version-7.ranks-4.63.abc.1.bak",
+                           "version-07.ranks-4.63.a.1", "version-7.ranks-0.63.abc.1", "results"}) {
     EXPECT_FALSE(parse_flush_name(name)) << name;
   }
 }

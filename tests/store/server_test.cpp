@@ -416,6 +416,74 @@ TEST_P(CheckpointServerTest, ANodeThatSettlesAfterAnOlderVersionWasLoadedHearsOf
               HasSubstr("checkpoint 2 is lost"));
 }
 
+TEST_P(CheckpointServerTest, AVersionThatTheJobWentBackPastNeverReturns) {
+  static_cast<void>(flush_to(folder_, version(1, 6)));
+  const std::string away = scratch_ + "/away";
+  const std::string newer = "/" + name_of(flush_to(away, version(2, 6)));
+  fs::create_directory(folder_ + newer);
+  fs::copy(away + newer + "/committed", folder_ + newer);
+  const auto bring_back = [&] {
+    fs::copy(away, folder_, fs::copy_options::recursive | fs::copy_options::skip_existing);
+  };
+  {
+    ServerCluster servers(6, folder_);
+    ASSERT_THAT(servers.ask(0, LoadFromDisk{1}).response.failure_text,
+                HasSubstr("checkpoint 2 is lost"));
+    ASSERT_EQ(servers.ask(0, LoadFromDisk{2, true}).response.version, version(1, 6));
+    ASSERT_EQ(servers.await(0, version(1, 6), disk), confirmed);
+  }
+  bring_back();
+  ServerCluster servers(6, folder_);
+  EXPECT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, version(1, 6));
+}
+
+TEST_P(CheckpointServerTest, ALostVersionThatBecomesWholeIsNotGivenAtTheNextRollback) {
+  static_cast<void>(flush_to(folder_, version(1, 6)));
+  static_cast<void>(flush_to(scratch_ + "/late", version(2, 6)));
+  ServerCluster servers(6, "");
+  save(servers, version(2, 6));
+  ASSERT_EQ(servers.await(0, version(2, 6), memory), confirmed);
+  for (const std::size_t node : {0, 2, 4}) servers.crash(node);
+  for (const std::size_t node : {0, 2, 4}) servers.evict(node);
+  servers.ask(1, UseFolder{folder_, folder_});
+  ASSERT_NE(servers.ask(1, Settle{2000}).response.failure_text, "");
+  ASSERT_EQ(servers.ask(1, LoadFromDisk{2000, true}).response.version, version(1, 6));
+
+  fs::copy(scratch_ + "/late", folder_, fs::copy_options::recursive);
+  EXPECT_NE(servers.ask(1, Settle{3000}).response.failure_text, "");
+  EXPECT_EQ(servers.ask(1, LoadFromDisk{3000, true}).response.version, version(1, 6));
+}
+
+TEST_P(CheckpointServerTest, AFlushWithoutItsRecordIsNotResumedAndGoesBeforeTheNextIsWritten) {
+  static_cast<void>(flush_to(folder_, version(1, 4)));
+  const std::string unfinished = "/" + name_of(flush_to(scratch_ + "/away", version(2, 4)));
+  fs::rename(scratch_ + "/away" + unfinished, folder_ + unfinished);
+  fs::remove(folder_ + unfinished + "/committed");
+
+  ServerCluster servers(4, folder_);
+  ASSERT_EQ(servers.ask(0, LoadFromDisk{1}).response.version, version(1, 4));
+  ASSERT_EQ(servers.await(0, version(1, 4), disk), confirmed);
+  EXPECT_FALSE(fs::exists(folder_ + unfinished));
+}
+
+TEST_P(CheckpointServerTest, AFolderThatCannotBeListedDoesNotBlockARestoreThatAcceptsOlder) {
+  static_cast<void>(flush_to(scratch_ + "/disk%", version(1, 6)));
+  fs::remove_all(scratch_ + "/disk3");
+  std::ofstream(scratch_ + "/disk3") << "a file, in the way";
+  ServerCluster servers(6, scratch_ + "/disk%");
+  EXPECT_THAT(servers.ask(0, LoadFromDisk{1}).response.failure_text, HasSubstr("node 3: cannot"));
+  EXPECT_EQ(servers.ask(0, LoadFromDisk{2, true}).response.version, version(1, 6));
+}
+
+TEST_P(CheckpointServerTest, AFolderInTheOlderFormatIsNamedAndLeftAlone) {
+  const std::string older = folder_ + "/version-7.ranks-4.63.abc";
+  fs::create_directories(older);
+  std::ofstream(older + "/committed").close();
+  EXPECT_THAT(ServerCluster(4, folder_).ask(0, LoadFromDisk{1, true, true}).response.failure_text,
+              HasSubstr(older + " is in the format of an older version"));
+  EXPECT_TRUE(fs::exists(older + "/committed"));
+}
+
 TEST_P(CheckpointServerTest, AFolderThatCannotBeWrittenIsReportedAndTriedAgain) {
   std::ofstream(scratch_ + "/made") << "a file, in the way";
   ServerCluster servers(4, folder_);

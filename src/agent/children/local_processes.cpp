@@ -194,7 +194,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .generation = attempt_,
       .slot_stride = serials.stride,
       .slot_offset = serials.offset,
-      .is_protected = settings.protect.has_value()};
+      .is_protected = settings.protect.has_value(),
+      .job = settings.job};
   return processes_
       .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))

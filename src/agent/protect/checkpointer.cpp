@@ -57,6 +57,9 @@ void Checkpointer::begin() {
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) {
     return readiness_wait_.reset();
   }
+  if (label_of(next_stamp()) == 0) {
+    return services_.attempt.attribution().interrupt({1, "the numbers of checkpoints begin again"});
+  }
   if (!is_ready()) {
     if (!readiness_wait_) {
       readiness_wait_ = context_.waits.add_indirect(
@@ -171,7 +174,8 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
   processor_time_before_ = processor_time();
-  const store::Version version{stamp_, label_of(stamp_), roster_.shard_count()};
+  const store::Version version{stamp_, label_of(stamp_), roster_.shard_count(),
+                               context_.settings.job};
   snapshot_->publish(version, roster_, [this, version](const std::optional<Obstacle>& obstacle) {
     if (obstacle) return note(*obstacle);
     services_.store.await(version, store::StorageLevel::memory, lifetime_,

@@ -9,7 +9,7 @@
 namespace tocsin::agent {
 
 // Finds what a job with --checkpoint-dir begins from: the newest version on any host's disk, and a
-// number for this run above all earlier ones. Hosts may have folders of their own, so they agree.
+// stamp for this run above all earlier ones. Hosts may have folders of their own, so they agree.
 class DiskResumption {
  public:
   struct Outcome {
@@ -22,19 +22,17 @@ class DiskResumption {
   DiskResumption(const AgentContext& context, ImageStore& store,
                  std::function<void(const Outcome&)> done)
       : done_(std::move(done)) {
-    const ProtectSettings& settings = *context.settings.protect;
-    store.use_folder(settings.folder);
-    store.load({.search = 1}, lifetime_,
-               [&](const store::Version& version, const std::string& error) {
-                 outcome_ = {version, run_of(version.stamp) + 1, error};
-                 vote_as_host(context, key, {.notes = {wire::encode(settings.run)}});
-               });
+    store.use_folder(context.settings.protect->folder);
+    store.load({.search = 1, .undoes_files = true}, lifetime_, [&](const store::Response& found) {
+      outcome_ = {found.version, run_after(found.status.search_result.newest_stamp),
+                  found.failure_text};
+      vote_as_host(context, key, {.notes = {wire::encode(outcome_.run)}});
+    });
   }
 
   void on_decided(const Decision& decision) {
     for (const Bytes& note : decision.notes) {
-      outcome_.run =
-          std::max<std::uint64_t>(outcome_.run, wire::decode<std::uint16_t>(note).value_or(0));
+      outcome_.run = std::max(outcome_.run, wire::decode<std::uint64_t>(note).value_or(0));
     }
     done_(outcome_);
   }

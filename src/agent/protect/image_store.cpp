@@ -39,10 +39,8 @@ void ImageStore::settle(store::Stamp next, const Lifetime& caller, VersionHandle
 }
 
 void ImageStore::load(const store::LoadFromDisk& search, const Lifetime& caller,
-                      VersionHandler done) {
-  submit(search, [done = caller.guard(std::move(done))](Reply& reply) {
-    done(reply.response.version, reply.response.failure_text);
-  });
+                      std::function<void(const store::Response&)> done) {
+  submit(search, [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response); });
 }
 
 void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,

@@ -43,7 +43,8 @@ class ImageStore {
   void settle(store::Stamp next, const Lifetime& caller, VersionHandler done);
   void use_folder(const std::string& folder) { host_.server().use_folder(folder); }
   // Brings the newest version on disk into memory, if there is one.
-  void load(const store::LoadFromDisk& search, const Lifetime& caller, VersionHandler done);
+  void load(const store::LoadFromDisk& search, const Lifetime& caller,
+            std::function<void(const store::Response&)> done);
   [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
   // `recheck` says that an earlier fetch gave a damaged copy.
   void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,

@@ -70,7 +70,9 @@ void Protection::settle(store::Stamp next, const std::function<void(std::uint64_
   };
   store_.settle(next, lifetime_, [=, this](const store::Version& version, const std::string& loss) {
     if (loss.empty() || !has_checkpoint_folder(context_.settings)) return on_found(version, loss);
-    store_.load({.search = next, .accepts_older = true}, lifetime_, on_found);
+    store_.load(
+        {.search = next, .accepts_older = true, .undoes_files = true}, lifetime_,
+        [on_found](const store::Response& found) { on_found(found.version, found.failure_text); });
   });
 }
 
@@ -138,9 +140,10 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
-  current_->checkpointer.emplace(services(), interval_,
-                                 first_stamp_of(*run_, plan.generation) + label_of(plan.version),
-                                 plan.version, std::bind_front(&Protection::on_confirmed, this));
+  current_->checkpointer.emplace(
+      services(), interval_,
+      first_stamp_of(*run_, plan.generation) + label_to_count_from(plan.version), plan.version,
+      std::bind_front(&Protection::on_confirmed, this));
   if (frozen_at_) time_lost_ += Clock::now() - covered_until_;
   if (plan.version != 0) log_resumption(plan);
   frozen_at_.reset();

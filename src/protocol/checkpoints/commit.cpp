@@ -59,7 +59,7 @@ void CommitProtocol::decide(RootStep& step) {
   }
   if (watermarks_.is_searching()) {
     searches_.step(step);
-  } else {
+  } else if (!watermarks_.history.voids(watermarks_.committed.version())) {
     adopt_missing_shards(step, watermarks_.committed);
   }
   flushes_.step(step);

@@ -107,7 +107,7 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   const Version& version = layout.version();
   const bool was_tried =
       version <= std::max(watermarks.on_disk, watermarks.flush_failure.flush).version;
-  if (was_tried || watermarks.folder.empty()) return;
+  if (was_tried || watermarks.folder.empty() || watermarks.history.voids(version)) return;
   if (step.now < pause_until_ && watermarks.flush_requested < version) {
     return step.wake_at(pause_until_);
   }
@@ -120,8 +120,9 @@ void FlushCoordinator::begin_flush(RootStep& step) {
     }
     return;
   }
-  watermarks.flushing = {{version, std::max(step.time_of_day, watermarks.flushing.flush.begun + 1)},
-                         layout.id};
+  const Stamp begun = std::max(
+      {step.time_of_day, watermarks.flushing.flush.begun + 1, watermarks.history.newest().next});
+  watermarks.flushing = {{version, begun}, layout.id};
   began_ = step.now;
   sets_.emplace(layout);
   time_to_cover_.reset();

@@ -68,7 +68,7 @@ bool Report::is_valid() const {
     return std::ranges::all_of(
         disk.flushes, [](const FoundFlush& found) { return is_within(found.seats, UINT16_MAX); });
   };
-  return watermarks.is_valid() && progress.loaded_layout.is_valid() &&
+  return watermarks.is_valid() && progress.loaded_layout.layout.is_valid() &&
          std::ranges::all_of(progress.held, is_valid_holding) &&
          std::ranges::all_of(progress.disks, is_valid_disk);
 }

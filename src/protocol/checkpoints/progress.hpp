@@ -65,16 +65,30 @@ struct DiskReport {
   NodeId node{};
   Stamp listed = 0;  // The search for which it has listed its folder, or failed to.
   std::vector<FoundFlush> flushes;
+  std::vector<Branch> branches;
   DecisionId loaded;          // The newest order that it has carried out.
   std::vector<NodeId> seats;  // Those of that order whose index it could read.
   std::string failure;        // Why it could not list or load, or has given up on a stall.
   bool is_stalled = false;
+  std::uint32_t history_known = 0;  // Revisions of the history.
+  std::uint32_t history_recorded = 0;
+  std::string record_failure;  // Why that revision is not on its disk after all.
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.node, self.listed, self.flushes, self.loaded, self.seats, self.failure,
-                    self.is_stalled);
+    return std::tie(self.node, self.listed, self.flushes, self.branches, self.loaded, self.seats,
+                    self.failure, self.is_stalled, self.history_known, self.history_recorded,
+                    self.record_failure);
   }
+};
+
+// The layout that a node has found in the files that it was ordered to read.
+struct FoundLayout {
+  DecisionId order;  // First, so that a node which is still at an earlier order does not count.
+  Layout layout;
+
+  friend auto operator<=>(const FoundLayout&, const FoundLayout&) = default;
+  static auto fields(auto& self) { return std::tie(self.order, self.layout); }
 };
 
 // The bytes that remain to be moved, for showing progress.
@@ -102,7 +116,7 @@ struct Progress {
   DecisionId failed_adoption;  // One whose heir could not rebuild a shard; the maximum.
   FlushProgress flush;
   std::vector<DiskReport> disks;  // Only during a search.
-  Layout loaded_layout;           // That of the flush which is being read.
+  FoundLayout loaded_layout;      // The maximum.
   Work work;
 
   void add(const Progress& other);

@@ -19,15 +19,19 @@ class Retention {
     const bool is_newly_settled =
         watermarks.is_rollback_settled() &&
         std::exchange(rollback_, watermarks.rollback.next) != watermarks.rollback.next;
+    const bool has_branched =
+        std::exchange(revision_, watermarks.history.revision) != watermarks.history.revision;
     return [=, &watermarks](const Version& version) {
       return (is_newly_confirmed && version < watermarks.in_memory.version) ||
-             (is_newly_settled && watermarks.is_abandoned(version));
+             (is_newly_settled && watermarks.is_abandoned(version)) ||
+             (has_branched && watermarks.history.voids(version));
     };
   }
 
  private:
   Version confirmed_;
   Stamp rollback_ = 0;
+  std::uint32_t revision_ = 0;
 };
 
 }  // namespace tocsin::checkpoints

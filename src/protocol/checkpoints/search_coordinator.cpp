@@ -9,6 +9,10 @@
 namespace tocsin::checkpoints {
 namespace {
 
+// A program that restores the newest version by itself can start on a frozen disk. Its branch is
+// then written ahead of its first flush.
+constexpr Duration record_patience = 1s;
+
 bool can_read(const DiskReport& disk, Stamp search) {
   return disk.listed == search && !disk.is_stalled;
 }
@@ -44,6 +48,96 @@ std::set<NodeId> hosts_of(const std::vector<HostedSeat>& seats) {
   return hosts;
 }
 
+// What all the nodes' folders hold.
+struct Listing {
+  std::map<Flush, bool, std::greater<>> flushes;  // Whether any disk has its commit record.
+  const DiskReport* stalled = nullptr;
+  std::string failure;
+  bool is_complete = true;
+};
+
+// Empty while a node that is worth waiting for has not listed its folder.
+std::optional<Listing> gather_listings(const RootStep& step, bool needs_all) {
+  Listing all;
+  for (const DiskReport& disk : step.job.disks) {
+    if (disk.is_stalled && (all.stalled == nullptr || !disk.failure.empty())) all.stalled = &disk;
+    if (disk.listed != step.watermarks.search.id) {
+      if (!disk.is_stalled || (needs_all && disk.failure.empty())) return std::nullopt;
+      all.is_complete = false;
+      continue;
+    }
+    if (!disk.is_stalled && !disk.failure.empty()) {
+      all.failure = disk.failure;
+      all.is_complete = false;
+    }
+    for (const FoundFlush& found : disk.flushes) all.flushes[found.flush] |= found.is_committed;
+  }
+  return all;
+}
+
+// Only the job's first branch continues what earlier jobs have left on the disks.
+History known_history(const RootStep& step) {
+  if (step.watermarks.history.revision != 0) return step.watermarks.history;
+  std::vector<Branch> records;
+  for (const DiskReport& disk : step.job.disks) {
+    records.insert(records.end(), disk.branches.begin(), disk.branches.end());
+  }
+  return History::from_records(std::move(records));
+}
+
+// Starts a branch, unless `result` is the version at which the job already stands.
+void branch(RootStep& step, History history, const SearchResult& result, const Flush& source) {
+  Watermarks& watermarks = step.watermarks;
+  const Version& safe = watermarks.newest_safe();
+  const bool is_first = history.revision == 0 && !safe;
+  const Stamp tip = safe && !history.voids(safe) ? safe.stamp : history.newest().restored;
+  if (!is_first && tip == result.version.stamp) return;
+
+  // A job that has begun has chosen its next stamp by now, and need not go by the clock.
+  Stamp next = std::max({watermarks.search.id, watermarks.rollback.next, history.newest().next});
+  if (is_first) next = std::max({next + 1, step.time_of_day, result.newest_stamp + 1});
+  history.add({next, result.version.stamp});
+  history.source = source;
+  ++history.revision;
+  watermarks.history = std::move(history);
+}
+
+// Returns false while a disk that makes progress has yet to record the history. Disks that fail or
+// stall are left out, as in a flush. Sets `failure` if that leaves none.
+bool record_history(RootStep& step, Instant& deadline, std::string& failure) {
+  Watermarks& watermarks = step.watermarks;
+  const std::uint32_t revision = watermarks.history.revision;
+  const std::vector<DiskReport>& disks = step.job.disks;
+  if (std::ranges::min(disks, {}, &DiskReport::history_known).history_known < revision)
+    return false;
+  watermarks.history_settled = revision;
+  if (!watermarks.search.undoes_files && !watermarks.search.accepts_older) {
+    deadline = std::min(deadline, step.now + record_patience);
+    if (step.now >= deadline) return true;
+    step.wake_at(deadline);
+  }
+
+  bool is_recorded = false;
+  bool may_yet_be = false;
+  std::string problem;
+  for (const DiskReport& disk : disks) {
+    if (disk.history_recorded == revision) {
+      is_recorded |= disk.record_failure.empty();
+      problem = disk.record_failure;
+    } else if (!disk.is_stalled) {
+      return false;
+    } else if (disk.failure.empty()) {
+      may_yet_be = true;
+    } else {
+      problem = disk.failure;
+    }
+  }
+  if (is_recorded) return true;
+  // A job may read from a folder that it cannot write to, if it leaves no known version behind.
+  if (watermarks.search.accepts_older) failure = problem;
+  return !may_yet_be;
+}
+
 }  // namespace
 
 void SearchCoordinator::step(RootStep& step) {
@@ -55,57 +149,81 @@ void SearchCoordinator::step(RootStep& step) {
     attempts_ = {key};
   }
 
-  SearchResult result{.search = search.id, .lost = watermarks.newest_safe()};
-  // Otherwise only the disks can tell which version is the newest, and all of them must answer.
-  const bool knows_newest = result.lost || search.accepts_older;
-  std::set<Flush, std::greater<>> flushes;
-  const DiskReport* stalled = nullptr;
-  for (const DiskReport& disk : disks) {
-    if (disk.is_stalled && (stalled == nullptr || !disk.failure.empty())) stalled = &disk;
-    if (disk.listed != search.id) {
-      if (disk.is_stalled && (knows_newest || !disk.failure.empty())) continue;
-      return;
-    }
-    // The folder that could not be listed may hold the newest version.
-    if (!disk.is_stalled && !disk.failure.empty()) result.failure = disk.failure;
-    for (const FoundFlush& found : disk.flushes) {
-      flushes.insert(found.flush);
-      result.newest_stamp = std::max(result.newest_stamp, found.flush.version.stamp);
-      if (found.is_committed) result.lost = std::max(result.lost, found.flush.version);
-    }
-  }
-  const bool are_all_listed =
-      std::ranges::all_of(disks, [&](const DiskReport& disk) { return disk.listed == search.id; });
-  if (!result.failure.empty() || (!are_all_listed && !knows_newest)) flushes.clear();
+  const History history = known_history(step);
+  SearchResult result{.search = search.id};
+  Flush source;
+  if (!choose(step, history, result, source)) return;
 
-  for (const Flush& flush : flushes) {
-    if (flush.version < result.lost && !search.accepts_older) break;
-    const Outcome outcome = load(step, flush);
-    if (outcome == Outcome::pending) return;
-    if (outcome == Outcome::failed) continue;
-    result.version = flush.version;
-    result.holders = choose_owners(step.job, flush.version);
-    result.lost = {};
-    watermarks.merge({.resumed = flush.version});
-    // The rollback that preceded this search could not name the version that it would restore.
-    watermarks.merge({.rollback = {watermarks.rollback.next, flush.version}});
-    break;
+  const bool begins_afresh = result.failure.empty() && (!result.lost || search.accepts_none);
+  if (result.version || begins_afresh) {
+    branch(step, history, result, source);
+    if (!record_history(step, attempts_.record_deadline, result.failure)) return;
+    if (!result.failure.empty()) result.version = {};
   }
-  // The committed version may have been rebuilt before its parity was lost. It is then about to get
-  // new parity, and a job that went back further would be given it at the next rollback.
-  if (!result.version && result.failure.empty() && result.lost &&
-      result.lost == watermarks.committed.version() && is_complete(step.job, result.lost)) {
-    result.version = std::exchange(result.lost, {});
+  result.newest_stamp = std::max(result.newest_stamp, watermarks.history.newest().next);
+  if (result.version) {
     result.holders = choose_owners(step.job, result.version);
-  }
-  if (!result.version && result.failure.empty()) {
-    // A stalled disk may hold what is missing. It reports a failure once it has been given up on.
-    if (stalled != nullptr && stalled->failure.empty()) return;
-    result.failure = stalled != nullptr ? stalled->failure : attempts_.failure;
-    result.lost_shards = attempts_.lost_shards.value_or(
-        result.lost.shard_count - count_of(step.job.shards_held(result.lost)));
+    watermarks.merge({.resumed = result.version});
+    // The rollback that preceded this search could not name the version that it would restore.
+    watermarks.merge({.rollback = {watermarks.rollback.next, result.version}});
   }
   watermarks.search_result = std::move(result);
+}
+
+bool SearchCoordinator::choose(RootStep& step, const History& history, SearchResult& result,
+                               Flush& source) {
+  const Watermarks& watermarks = step.watermarks;
+  const Version& safe = watermarks.newest_safe();
+  const bool accepts_older = watermarks.search.accepts_older;
+  // Otherwise only the disks can tell which version is the newest, and all of them must answer.
+  const bool knows_newest = safe || accepts_older;
+  std::optional<Listing> listing = gather_listings(step, !knows_newest);
+  if (!listing) return false;
+
+  Version newest = safe;
+  Version newest_void;
+  for (const auto& [flush, is_committed] : listing->flushes) {
+    result.newest_stamp = std::max({result.newest_stamp, flush.version.stamp, flush.begun});
+    Version& of_its_kind = history.voids(flush.version) ? newest_void : newest;
+    if (is_committed) of_its_kind = std::max(of_its_kind, flush.version);
+  }
+  if (!listing->is_complete && !knows_newest) listing->flushes.clear();
+
+  // The committed version may have been rebuilt before its parity was lost. It is then about to get
+  // new parity, and there is no need to go back further.
+  if (newest && newest == watermarks.committed.version() && !history.voids(newest) &&
+      is_complete(step.job, newest)) {
+    result.version = newest;
+    return true;
+  }
+  for (const auto& [flush, is_committed] : listing->flushes) {
+    if (history.voids(flush.version)) continue;
+    // A lost root may have flushed a version that the survivors never heard of, and abandoned.
+    const bool is_vouched_for =
+        is_committed || flush.version == safe || flush == watermarks.flushing.flush;
+    if (!is_vouched_for || (flush.version < newest && !accepts_older)) continue;
+    const Outcome outcome = load(step, flush);
+    if (outcome == Outcome::pending) return false;
+    if (outcome == Outcome::failed) continue;
+    result.version = flush.version;
+    if (is_committed) source = flush;
+    return true;
+  }
+
+  // A disk that has stalled or failed may hold what is missing. A stalled one reports a failure
+  // once it has been given up on.
+  const DiskReport* stalled = listing->stalled;
+  result.failure = listing->failure;
+  if (result.failure.empty()) {
+    if (stalled != nullptr && stalled->failure.empty()) return false;
+    result.failure = stalled != nullptr ? stalled->failure : attempts_.failure;
+  }
+  // If all versions are void, only the user knows whether the job was meant to begin afresh.
+  result.lost = newest ? newest : newest_void;
+  result.is_void = history.voids(result.lost);
+  result.lost_shards = attempts_.lost_shards.value_or(result.lost.shard_count -
+                                                      count_of(step.job.shards_held(result.lost)));
+  return true;
 }
 
 SearchCoordinator::Outcome SearchCoordinator::load(RootStep& step, const Flush& flush) {
@@ -126,7 +244,7 @@ SearchCoordinator::Outcome SearchCoordinator::load(RootStep& step, const Flush& 
     return Outcome::pending;
   }
 
-  LoadedLayout loaded{step.job.loaded_layout};
+  LoadedLayout loaded{step.job.loaded_layout.layout};
   for (const DiskReport& disk : step.job.disks) {
     if (!hosts.contains(disk.node)) continue;
     if (disk.loaded != current.id) return Outcome::pending;

@@ -14,7 +14,7 @@ namespace tocsin::checkpoints {
 // Every node lists its folder. The root then takes the flushes from the newest down, and has each
 // seat read by one node that can see its file. So nobody needs to know whether the file system is
 // shared. If shards are missing after that, the nodes read their parity too, and heirs rebuild
-// them.
+// them. If the version starts a branch (history.hpp), the search ends only once that is on disk.
 class SearchCoordinator {
  public:
   void step(RootStep& step);
@@ -29,8 +29,12 @@ class SearchCoordinator {
     std::map<Flush, std::set<NodeId>> failed;  // With the nodes that took part.
     std::optional<std::uint32_t> lost_shards;  // Of the first flush that failed.
     std::string failure;
+    Instant record_deadline = Instant::max();
   };
 
+  // Returns false while it waits for a node.
+  [[nodiscard]] bool choose(RootStep& step, const History& history, SearchResult& result,
+                            Flush& source);
   [[nodiscard]] Outcome load(RootStep& step, const Flush& flush);
   void order(RootStep& step, const Flush& flush, bool with_parity, std::vector<HostedSeat> seats);
 

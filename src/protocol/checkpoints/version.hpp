@@ -5,6 +5,8 @@
 #include <cstdint>
 #include <tuple>
 
+#include "base/ids.hpp"
+
 namespace tocsin::checkpoints {
 
 // Orders checkpoints, across recoveries and across jobs; 0 comes before all. The program's own
@@ -18,10 +20,13 @@ struct Version {
   Stamp stamp = 0;
   std::int64_t label = -1;  // The program's number for it.
   std::uint32_t shard_count = 0;
+  JobId job{};  // That saved it. Jobs that share no disk could give the same stamp.
 
   explicit operator bool() const { return stamp != 0; }
   friend auto operator<=>(const Version&, const Version&) = default;
-  static auto fields(auto& self) { return std::tie(self.stamp, self.label, self.shard_count); }
+  static auto fields(auto& self) {
+    return std::tie(self.stamp, self.label, self.shard_count, self.job);
+  }
 };
 
 struct ShardKey {

@@ -3,12 +3,26 @@
 namespace tocsin::checkpoints {
 
 bool Watermarks::is_abandoned(const Version& version) const {
+  if (history.voids(version)) return true;
   return version > committed.version() && version.stamp < rollback.next &&
          version != rollback.restored;
 }
 
 bool Watermarks::is_obsolete(const DecisionId& layout) const {
   return layout < in_memory || (layout > committed.id && layout < encoding.id);
+}
+
+// A node that has been fenced acts on old watermarks, so this names nothing that the others may
+// still be writing or relying on.
+bool Watermarks::is_left_over(const Flush& flush, bool has_commit_record,
+                              const Flush& previous) const {
+  const bool is_settled = history_settled == history.revision;
+  if (is_settled && (history.voids(flush.version) || flush < history.source)) return true;
+  const bool is_vouched_for =
+      has_commit_record || flush == written || flush == on_disk || flush == history.source;
+  return !is_vouched_for &&
+         (flush == previous ||
+          (is_settled && flush.begun < history.newest().next && flush != flushing.flush));
 }
 
 VersionState Watermarks::state_of(const Version& version, StorageLevel level) const {

@@ -6,6 +6,7 @@
 #include <tuple>
 #include <vector>
 
+#include "protocol/checkpoints/history.hpp"
 #include "protocol/checkpoints/layout.hpp"
 
 namespace tocsin::checkpoints {
@@ -77,9 +78,13 @@ struct VersionFailure {
 struct Search {
   Stamp id = 0;
   bool accepts_older = false;  // Than the newest that is known to have been committed.
+  bool accepts_none = false;   // If no older one is whole either, the job begins afresh.
+  bool undoes_files = false;   // The agents will take the files back to the result.
 
   friend auto operator<=>(const Search&, const Search&) = default;
-  static auto fields(auto& self) { return std::tie(self.id, self.accepts_older); }
+  static auto fields(auto& self) {
+    return std::tie(self.id, self.accepts_older, self.accepts_none, self.undoes_files);
+  }
 };
 
 // Tells nodes to read seats of a flush.
@@ -101,13 +106,14 @@ struct SearchResult {
   Directory holders;  // Of that version's shards, in memory.
   Version lost;       // If none could: the newest that was ever committed, if there is one.
   std::uint32_t lost_shards = 0;
+  bool is_void = false;    // `lost` may be whole, but a job has gone back past it.
   std::string failure;     // A disk that may hold a newer version has failed, or memory ran out.
-  Stamp newest_stamp = 0;  // Of any version that was seen.
+  Stamp newest_stamp = 0;  // Of any version, flush or branch that was seen.
 
   friend auto operator<=>(const SearchResult&, const SearchResult&) = default;
   static auto fields(auto& self) {
     return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
-                    self.failure, self.newest_stamp);
+                    self.is_void, self.failure, self.newest_stamp);
   }
 };
 
@@ -143,6 +149,9 @@ struct Watermarks {
   // Rollbacks whose version may not be whole in memory, so that they need a search.
   Stamp reload_requested = 0;
   Stamp reload_begun = 0;
+  History history;
+  // Every node knew of that revision, so no later root can overlook it. Nodes may record it.
+  std::uint32_t history_settled = 0;
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
@@ -150,7 +159,8 @@ struct Watermarks {
                     self.memory_failure, self.adoption, self.rollback, self.rollback_settled,
                     self.folder, self.flush_requested, self.last, self.flushing, self.written,
                     self.on_disk, self.degraded, self.flush_failure, self.search, self.loading,
-                    self.search_result, self.resumed, self.reload_requested, self.reload_begun);
+                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
+                    self.history, self.history_settled);
   }
 
   // Such a version is not to be committed.
@@ -163,6 +173,10 @@ struct Watermarks {
   [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
   // Whether a node may drop its parity in this layout, which nobody will ask for any more.
   [[nodiscard]] bool is_obsolete(const DecisionId& layout) const;
+  // Whether a node is to remove that flush before it writes the next, for which the disk may have
+  // no room otherwise. No search would take it. `previous` is the last that the node took part in.
+  [[nodiscard]] bool is_left_over(const Flush& flush, bool has_commit_record,
+                                  const Flush& previous) const;
 
   [[nodiscard]] VersionState state_of(const Version& version, StorageLevel level) const;
   // The reason, for a version whose state is `failed`.

@@ -79,6 +79,15 @@ TEST_F(CommitProtocolOfThree, ASearchFindsAVersionThatIsWholeInMemoryAndOnNoDisk
   EXPECT_FALSE(watermarks().search_result.lost);
 }
 
+// A node that pauses during a search goes on reporting what it read of the flush before.
+TEST(Progress, ALayoutFromAnEarlierOrderDoesNotHideThatOfTheCurrentOne) {
+  const Layout older{.id = {.stamp = 10}};
+  const Layout newer{.id = {.stamp = 20}};
+  Progress job{.loaded_layout = {{.stamp = 101}, older}};
+  job.add({.loaded_layout = {{.stamp = 100}, newer}});
+  EXPECT_EQ(job.loaded_layout.layout, older);
+}
+
 TEST_F(CommitProtocolOfThree, TheCauseOfAFailedFlushOutlastsItsConsequences) {
   begin_flush();
   Progress cause = at(begun);

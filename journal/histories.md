@@ -1,0 +1,42 @@
+# Which version the files belong to
+
+A job that goes back to version A takes its files back to A. Every newer version then stands on files that no longer exist. The store used to
+take the highest stamp that it could read, so such a version came back whenever its files did: from a lost root, from nodes that woke, or on a
+disk that had been away. Three rules now prevent that.
+
+**A search takes only what is vouched for**: a flush with a commit record, or of a version that this job knows to be committed. A record is added
+only after every live node has heard of the commit, and no rollback goes behind that. So what an ordinary rollback abandons never has one, and
+such a rollback writes nothing. An unfinished flush is no longer resumed, even if it is whole; it was never confirmed.
+
+**A search that may leave a recorded version behind starts a branch** (`protocol/checkpoints/history.hpp`), like a timeline in PostgreSQL: "the
+versions after A and before this stamp are void". That is each job's first search, which cannot know what absent disks hold, and a search that
+accepts an older version. The root first tells all nodes, and only then has them write it. Otherwise a lost root could leave a record, stamped
+by its own clock, that voids the versions which the survivors go on to save. The search is answered once every disk has synced the record, or
+has failed or stalled, so no file changes before that. (A plain `tocsin_restore`, which undoes no file and passes over no version that it sees,
+waits only a second for that.) The record is the name of an empty file, which a full disk still takes.
+
+**Stamps go by the clock, and a version names its job.** A protected job used to count its runs from what its folders held, so two jobs that
+shared no disk gave the same stamps, and a discarded job could have the higher ones. A run now begins above the time of day and above all
+that it sees. The undo records have the same stamps, so those on an old disk come before the version and are not undone.
+
+If the disks hold only void versions, the job refuses to start. It cannot tell whether the run that voided them began afresh on purpose.
+
+Before a node writes a flush, it removes what is void, and what earlier jobs or its own last flush left unfinished. A first version removed every
+older flush without a record. The simulator showed that a fenced root then removes the one that the survivors are writing.
+
+## What lost
+
+| Alternative | Why not |
+|---|---|
+| Remove the newer flushes before going back | It reaches neither a disk that is away nor a node that is still writing |
+| A record at every rollback | It would put the disk into every recovery from memory |
+| Refuse disks of two jobs | An old disk should cost time, and nothing else |
+
+## What no record can do
+
+A job that has none of the disks of the run that went back does not learn of the branch. Jobs that shared no disk are ordered by their clocks alone.
+
+## The simulator
+
+Its model had no files, and a disk that was emptied never came back. It now keeps the versions to which the files can still be taken, and hosts
+leave and return with their old disks. `planted_bugs.py` has the old behaviour as one of its bugs.
