@@ -122,7 +122,7 @@ std::unique_ptr<Protection> NodeAgent::make_protection() {
 }
 
 status::CommandResult NodeAgent::obey(const status::Command& command) {
-  return protection_ ? protection_->obey(command)
+  return protection_ ? protection_->obey(command, shutdown_ ? &shutdown_->job_result() : nullptr)
                      : status::CommandResult{"the job runs without --protect"};
 }
 
@@ -215,8 +215,9 @@ void NodeAgent::act_on(const protocol::Event& event) {
             host_health_.on_death_notice(died.death.process);
           },
           [&](const protocol::Decided& decided) {
-            const bool is_on_checkpoint = protection_ && is_checkpoint_group(decided.key.group);
-            is_on_checkpoint ? protection_->on_decided(decided) : job_.on_decided(decided);
+            const bool is_on_protection = protection_ && (is_checkpoint_group(decided.key.group) ||
+                                                          decided.key.group == departures_group);
+            is_on_protection ? protection_->on_decided(decided) : job_.on_decided(decided);
           },
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
@@ -316,6 +317,7 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
     connections_.on_eviction(eviction.node);
     checkpoint_server_.on_eviction(eviction.node);
   }
+  if (protection_ && !is_over()) protection_->demands().on_view();
   sentinels_.follow_overlay();
 }
 
@@ -388,9 +390,8 @@ void NodeAgent::on_signal(int signal) {
     protection_->demands().ask_to_stop("it got SIGTERM");
   } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {
     const std::string cause = "it got SIGTERM";
-    context_.settings.sigterm_leaves
-        ? protection_->demands().ask_to_leave(context_.settings.self, cause)
-        : protection_->demands().ask_to_stop(cause);
+    if (!context_.settings.sigterm_leaves) return protection_->demands().ask_to_terminate(cause);
+    protection_->demands().ask_to_leave(context_.settings.self, Demand::State::signalled, cause);
   } else if (signal != SIGINT && context_.settings.sigterm_leaves) {
     leave({status,
            fmt::format("{} got {}, and has left the job", describe_self(), signal_name(signal))});
@@ -427,6 +428,7 @@ void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
 bool NodeAgent::may_exit() {
   if (!is_over()) return false;
   if (out_of_time_) return true;
+  if (shutdown_ && protection_ && protection_->has_waiting_command()) return false;
   const bool others_know =
       protocols_stopped_ || (shutdown_ ? shutdown_->is_done() : !leave_timeout_.running());
   return others_know && job_.attempt().local_processes().is_gone();

@@ -65,6 +65,8 @@ inline constexpr ContextId self_group{2, 1};
 inline constexpr ContextId parent_group{3, 1};
 // The MPI_COMM_WORLD of a replacement process, which is its only member.
 inline constexpr ContextId replacement_world_group{4, 1};
+// The agents of a protected job, which agree on whose turn it is to leave.
+inline constexpr ContextId departures_group{6, 1};
 // The agents of a protected job, which agree on when a checkpoint begins and ends.
 [[nodiscard]] constexpr ContextId checkpoint_group(Generation generation) {
   return {7, generation + 1U};

@@ -136,25 +136,9 @@ void Checkpoints::finish(Communicator& comm) {
   if (comm.rank() == 0) warn_of_disk(watermarks, true);
 }
 
-// A failed flush does not stop the job, so without this warning a full disk would be noticed only
-// after a power failure.
 void Checkpoints::warn_of_disk(const store::Watermarks& watermarks, bool is_last) {
-  const bool failing = watermarks.flush_failure.flush > watermarks.on_disk;
-  const bool was_failing = std::exchange(disk_was_failing_, failing);
-  if (failing && (is_last || !was_failing)) {
-    fmt::print(stderr, "tocsin: checkpoint {} did not reach the disk: {}\n  {}\n",
-               watermarks.flush_failure.flush.version.label, watermarks.flush_failure.reason,
-               is_last ? "It was the last, so a new job may resume from an earlier one."
-                       : "It is safe in memory, and the last good one on disk stays. Later ones "
-                         "will be tried.");
-  }
-
-  const bool degraded = watermarks.on_disk && watermarks.degraded.flush == watermarks.on_disk;
-  if (!std::exchange(disk_was_degraded_, degraded) && degraded) {
-    fmt::print(stderr,
-               "tocsin: checkpoint {} is on disk with fewer copies than usual: {}\n"
-               "  It survives a power loss, but a new job may need all of the other disks.\n",
-               watermarks.on_disk.version.label, watermarks.degraded.reason);
+  for (const std::string& warning : disk_warnings_.update(watermarks, is_last)) {
+    fmt::print(stderr, "tocsin: {}\n", warning);
   }
 }
 

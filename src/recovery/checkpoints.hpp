@@ -6,6 +6,7 @@
 
 #include "recovery/checkpoint_client.hpp"
 #include "recovery/restore.hpp"
+#include "store/disk_warnings.hpp"
 
 namespace tocsin::recovery {
 
@@ -39,8 +40,7 @@ class Checkpoints {
   RankHistory history_;
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;
-  bool disk_was_failing_ = false;
-  bool disk_was_degraded_ = false;
+  store::DiskWarnings disk_warnings_;
 };
 
 }  // namespace tocsin::recovery

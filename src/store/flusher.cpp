@@ -2,7 +2,17 @@
 
 #include <fmt/format.h>
 
+#include <system_error>
+
 namespace tocsin::store {
+namespace {
+
+bool is_lack_of_room(const std::string& failure) {
+  return failure.ends_with(std::generic_category().message(ENOSPC)) ||
+         failure.ends_with(std::generic_category().message(EDQUOT));
+}
+
+}  // namespace
 
 void Flusher::advance() {
   const Watermarks& watermarks = context_.watermarks();
@@ -54,9 +64,8 @@ void Flusher::begin(const StartedFlush& started) {
       shards.push_back({shard->info, shard->buffer});
   }
   if (own == nullptr || shards.size() < own->shards.size()) {
-    progress_.failure =
-        fmt::format("node {}: a copy in memory is damaged", index_of(context_.self));
-    return;
+    return progress_.fail(context_.self, fmt::format("node {}: a copy in memory is damaged",
+                                                     index_of(context_.self)));
   }
   std::uint64_t size = own->column_size();
   for (const Parity& parity : seat->parity) size += parity.size;
@@ -75,11 +84,28 @@ void Flusher::begin(const StartedFlush& started) {
 Disk::Completion Flusher::complete_stage(FlushStage stage) {
   return [this, stage, flush = progress_.flush](const std::string& failure) {
     if (progress_.flush != flush || !progress_.failure.empty()) return;
-    progress_.failure = failure;
-    if (!failure.empty()) return;
+    if (!failure.empty()) return on_failure(flush, failure);
     progress_.stage = stage;
     progress_.written = {context_.self};
   };
+}
+
+// A full disk that is shared is no fault of this node's. To go round it would only replace a
+// version that has all its copies with one that lacks some.
+void Flusher::on_failure(const Flush& flush, const std::string& failure) {
+  if (!is_lack_of_room(failure)) return progress_.fail(context_.self, failure);
+  const auto seats_max = std::make_shared<std::uint64_t>();
+  const auto count_seats = [seats_max](Disk::Access& access) {
+    for (const FoundFlush& found : access.folder.list().flushes) {
+      *seats_max = std::max(*seats_max, count_of(found.seats));
+    }
+  };
+  progress_.failure = failure;
+  disk_.run("look for checkpoints in", count_seats, [=, this](const std::string&) {
+    if (progress_.flush != flush) return;
+    progress_.fail(context_.self, failure);
+    progress_.is_hopeless = *seats_max > std::max<std::size_t>(1, context_.view.live().size() / 2);
+  });
 }
 
 FlushProgress Flusher::progress() const {

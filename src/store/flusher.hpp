@@ -17,6 +17,7 @@ class Flusher {
  private:
   void begin(const StartedFlush& started);
   [[nodiscard]] Disk::Completion complete_stage(FlushStage stage);
+  void on_failure(const Flush& flush, const std::string& failure);
 
   const ServerContext& context_;
   Disk& disk_;

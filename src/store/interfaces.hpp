@@ -51,6 +51,11 @@ struct Confirmation {
 struct Confirmed {
   Confirmation in_memory;
   Confirmation on_disk;
+  VersionFailure flush_failure;
+
+  [[nodiscard]] const Version& newest_flushed_or_failed() const {
+    return std::max(on_disk.version, flush_failure.flush.version);
+  }
 };
 
 // The server, as the agent sees it. Called on the agent's thread.
@@ -62,7 +67,7 @@ class ServerInterface {
   virtual void adopt_process(ProcessId process, Descriptor socket) = 0;
   // A request of the agent's own. `on_reply` is called on the server's thread.
   virtual void submit(Operation operation, std::function<void(Reply)> on_reply) = 0;
-  // Turns on flushing to disk.
+  // Turns on flushing to disk. The server itself then tells the user when that goes wrong.
   virtual void use_folder(const std::string& name) = 0;
   // An authenticated, nonblocking TCP connection. `dialled` says whether this end asked for it.
   virtual void adopt_connection(NodeId peer, Descriptor socket, bool dialled) = 0;
@@ -73,6 +78,8 @@ class ServerInterface {
   [[nodiscard]] virtual Inventory inventory() const = 0;
   // Whether the committed version could not be rebuilt without these nodes and the evicted ones.
   [[nodiscard]] virtual bool would_lose_version(std::span<const NodeId> lost) const = 0;
+  // Whether the newest safe version, if there is one, has all its copies or parity on live nodes.
+  [[nodiscard]] virtual bool is_fully_redundant() const = 0;
   // Whether the program has ever looked for a checkpoint to restore.
   [[nodiscard]] virtual bool is_relied_on() const = 0;
 };

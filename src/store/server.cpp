@@ -12,6 +12,7 @@
 #include "base/overloaded.hpp"
 #include "store/client.hpp"
 #include "store/client_socket.hpp"
+#include "store/disk_warnings.hpp"
 #include "store/encoder.hpp"
 #include "store/flusher.hpp"
 #include "store/loader.hpp"
@@ -46,6 +47,7 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] Confirmed confirmed() const override;
   [[nodiscard]] Inventory inventory() const override;
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
+  [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 
  private:
@@ -96,10 +98,12 @@ class CheckpointServer final : public ServerInterface {
                       has_changed_ = true;
                     }};
   ProgressDisplay display_;
+  std::optional<DiskWarnings> disk_warnings_;  // Empty if the ranks print them.
 
   mutable std::mutex published_mutex_;
   Confirmed confirmed_;
   Inventory inventory_;
+  bool is_safe_version_committed_ = true;
   std::vector<NodeId> evicted_;  // Used only on the agent's thread.
 
   EventLoopThread thread_{
@@ -136,6 +140,7 @@ void CheckpointServer::submit(Operation operation, std::function<void(Reply)> on
 }
 
 void CheckpointServer::use_folder(const std::string& name) {
+  loop_.post([this] { disk_warnings_.emplace(); });
   submit(UseFolder{resolve_folder(name), name}, [](const Reply&) {});
 }
 
@@ -239,6 +244,11 @@ void CheckpointServer::carry_out(CommitProtocol::Effects effects) {
   } else if (effects.step_again) {
     step_timer_.start(*effects.step_again);
   }
+  if (disk_warnings_) {
+    for (std::string& warning : disk_warnings_->update(commit_.watermarks())) {
+      if (!view_.parent(self_)) agent_.print(std::move(warning));
+    }
+  }
   if (!effects.work_of_job) return;
   for (auto& line : display_.update(Clock::now(), *effects.work_of_job, commit_.watermarks())) {
     if (line.is_for_user)
@@ -264,6 +274,16 @@ void CheckpointServer::publish() {
   inventory_ = std::move(inventory);
   renew(confirmed_.in_memory, watermarks.in_memory.version);
   renew(confirmed_.on_disk, watermarks.on_disk.version);
+  confirmed_.flush_failure = watermarks.flush_failure;
+  const Version& safe = watermarks.newest_safe();
+  is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&
+                               safe == watermarks.committed.version();
+}
+
+bool CheckpointServer::is_fully_redundant() const {
+  const std::lock_guard lock(published_mutex_);
+  const DecisionId& layout = inventory_.committed.id;
+  return is_safe_version_committed_ && (!layout || layout.view == evicted_.size());
 }
 
 Inventory CheckpointServer::inventory() const {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <random>
 #include <thread>
 
 #include "tools/status/job_choice.hpp"
@@ -12,7 +13,6 @@ namespace {
 
 using agent::status::Command;
 using agent::status::CommandResult;
-using agent::status::NodeSnapshot;
 using status::Reachability;
 using status::StatusClient;
 
@@ -39,26 +39,26 @@ Examples:
       From any machine, before h17 is taken down.
 )";
 
-// Returns false if the job ends first.
-bool await(StatusClient& client, const std::function<bool(const NodeSnapshot&)>& condition) {
-  while (!condition(client.latest().snapshot)) {
-    std::this_thread::sleep_for(poll_interval);
-    const Reachability reachability = client.renew();
-    if (reachability != Reachability::answered && reachability != Reachability::frozen)
-      return false;
+// Gives the order, and waits for its outcome. Throws Error unless the job says that it succeeded.
+void carry_out(StatusClient& client, Command command) {
+  std::random_device random;
+  command.client = std::uniform_int_distribution<std::uint64_t>()(random);
+  for (;; std::this_thread::sleep_for(poll_interval)) {
+    // The node that is asked stays until it has told the outcome, so keep to it while it answers.
+    const std::optional<CommandResult> result = client.order(command);
+    if (!result) {
+      const Reachability reachability = client.renew();
+      if (reachability == Reachability::answered || reachability == Reachability::frozen) continue;
+      throw Error(
+          "contact with the job was lost, so the outcome is unknown\n"
+          "  The job's own output and exit status tell.");
+    }
+    if (result->ticket) command.ticket = result->ticket;
+    if (result->failure.empty() && result->outcome.empty()) continue;
+    std::ignore = client.order({.kind = Command::Kind::goodbye, .client = command.client});
+    if (!result->failure.empty()) throw Error(result->failure);
+    return fmt::print("{}\n", result->outcome);
   }
-  return true;
-}
-
-CommandResult order(StatusClient& client, const Command& command) {
-  std::optional<CommandResult> result;
-  const bool is_taken = await(client, [&](const NodeSnapshot&) {
-    result = client.order(command);
-    return result && !result->must_retry;
-  });
-  if (!is_taken) throw Error("the job has ended");
-  if (!result->refusal.empty()) throw Error(result->refusal);
-  return *result;
 }
 
 NodeId find_node(const agent::status::StatusReply& job, const std::string& word) {
@@ -88,21 +88,7 @@ int run_checkpoint(launch::Words words) {
   }
 
   StatusClient client = status::find_job(choice);
-  const CommandResult asked =
-      order(client, {stops ? Command::Kind::stop : Command::Kind::checkpoint});
-  store::Version newest;
-  const bool is_running = await(client, [&](const NodeSnapshot& snapshot) {
-    newest = (asked.goes_to_disk ? snapshot.on_disk : snapshot.in_memory).version;
-    return !stops && newest.stamp >= asked.stamp;
-  });
-  if (stops) {
-    fmt::print("The job has stopped.\n");
-  } else if (is_running) {
-    fmt::print("Checkpoint {} is {}.\n", newest.label,
-               asked.goes_to_disk ? "on disk" : "in memory");
-  } else {
-    throw Error("the job ended before that checkpoint was confirmed");
-  }
+  carry_out(client, {stops ? Command::Kind::stop : Command::Kind::checkpoint});
   return EXIT_SUCCESS;
 }
 
@@ -120,15 +106,7 @@ int run_drain(launch::Words words) {
   if (!has_one_node) throw Error("name one node to drain\n  `tocsin status` lists them.");
 
   StatusClient client = status::find_job(choice);
-  const NodeId node = find_node(client.latest(), rest.front());
-  const auto has_left = [node](const NodeSnapshot& snapshot) {
-    return snapshot.lists_as_evicted(index_of(node));
-  };
-  const agent::status::StatusReply& job = client.latest();
-  if (!has_left(job.snapshot) && job.snapshot.evictions.size() + 1 == job.job_info->nodes.size())
-    throw Error("that is the job's last node, so its ranks have nowhere to go");
-  order(client, {Command::Kind::drain, node});
-  fmt::print("{}\n", await(client, has_left) ? "The node has left." : "The job has ended.");
+  carry_out(client, {Command::Kind::drain, find_node(client.latest(), rest.front())});
   return EXIT_SUCCESS;
 }
 

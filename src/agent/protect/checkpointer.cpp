@@ -17,7 +17,7 @@ constexpr Duration retry_delay_max = 2s;
 
 // The flags of the votes. Each holds for the job if it holds on every host.
 constexpr std::uint64_t has_saved = 1;
-constexpr std::uint64_t may_go_on = 2;
+constexpr std::uint64_t knows_why_to_halt = 2;
 constexpr std::uint64_t has_parked = 4;
 
 Duration processor_time() {
@@ -43,13 +43,19 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
 }
 
 void Checkpointer::on_demand() {
+  // The stop or the departure may have been refused. If another still stands, this halts again.
+  if (halted_at_ && services_.demands.refusal_count() != refusals_at_halt_) {
+    halted_at_.reset();
+    snapshot_->resume();
+    is_resting_ = true;
+    timer_.start(interval_.next_due(Clock::now()));
+  }
   const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > confirmed_stamp_;
   if (is_resting_ && is_wanted) timer_.start(Duration::zero());
 }
 
 bool Checkpointer::must_halt() const {
-  const Demands& demands = services_.demands;
-  return demands.stop() || demands.next_to_leave(services_.attempt.placement());
+  return services_.demands.halts(services_.attempt.placement());
 }
 
 void Checkpointer::begin() {
@@ -155,14 +161,15 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
     obstacles_.clear();
   }
   const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
-  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? 0 : may_go_on),
+  refusals_at_halt_ = services_.demands.refusal_count();
+  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? knows_why_to_halt : 0),
         .notes = snapshot_->notes()});
 }
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
   pause_ = Clock::now() - parked_at_;
   const bool all_saved = (decision.flags & has_saved) != 0;
-  halts_ = all_saved && (decision.flags & may_go_on) == 0;
+  halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
   if (!halts_) snapshot_->resume();
   for (const Bytes& note : decision.notes) {
     if (auto outputs = wire::decode<HostOutputs>(note))

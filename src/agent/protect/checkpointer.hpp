@@ -33,7 +33,7 @@ class Checkpointer {
   Checkpointer(const ProtectServices& services, CheckpointInterval& interval, std::uint64_t stamp,
                std::uint64_t restored_stamp, ConfirmationHandler on_confirmed);
 
-  // Takes a checkpoint sooner, if one is demanded.
+  // Takes a checkpoint sooner if one is demanded, and ends a halt whose demand was refused.
   void on_demand();
   void on_decided(const protocol::Decided& decided);
   void on_report(ProcessId process, const board::CheckpointMessage& report);
@@ -42,6 +42,8 @@ class Checkpointer {
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
+  // Whether the last try met an obstacle, on any host.
+  [[nodiscard]] bool is_obstructed() const { return retry_delay_ != Duration::zero(); }
 
  private:
   // What the agreement that comes next is about.
@@ -74,6 +76,7 @@ class Checkpointer {
   bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
   bool has_given_up_ = false;
   bool halts_ = false;
+  std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;
   Roster roster_;

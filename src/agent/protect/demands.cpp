@@ -3,26 +3,78 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/protect/host_vote.hpp"
 #include "agent/topics.hpp"
 
 namespace tocsin::agent {
 namespace {
 
+using State = Demand::State;
+
 // The subject of a departure is the host's index, which is below these.
 constexpr std::uint64_t checkpoint_subject = 1 << 16;
 constexpr std::uint64_t stop_subject = checkpoint_subject + 1;
+constexpr std::uint64_t termination_subject = checkpoint_subject + 2;
+
+// The least payload wins, so numbers that grow are inverted.
+BigEndian inverted(std::uint64_t number) { return big_endian(~number); }
+std::uint64_t from_inverted(BigEndian bytes) {
+  return ~be64toh(std::bit_cast<std::uint64_t>(bytes));
+}
+
+struct AnnouncedDemand {
+  BigEndian attempt{};
+  State state = State::refused;
+  std::string text;
+
+  static auto fields(auto& self) { return std::tie(self.attempt, self.state, self.text); }
+};
+
+Bytes encode(const Demand& demand) {
+  return wire::encode(AnnouncedDemand{inverted(demand.attempt), demand.state, demand.text});
+}
+
+void update(Demand& demand, const Bytes& payload) {
+  const auto announced = wire::decode<AnnouncedDemand>(payload);
+  if (announced) demand = {from_inverted(announced->attempt), announced->state, announced->text};
+}
+
+std::uint64_t refusals_of(const Demand& demand) {
+  return demand.attempt - (demand.stands() ? 1 : 0);
+}
 
 }  // namespace
 
 void Demands::ask_for_checkpoint(std::uint64_t stamp) {
-  announce(checkpoint_subject, wire::encode(big_endian(~stamp)));  // The least payload wins.
+  announce(checkpoint_subject, wire::encode(inverted(stamp)));
 }
 
-void Demands::ask_to_leave(NodeId host, const std::string& cause) {
-  announce(index_of(host), wire::encode(cause));
+std::uint64_t Demands::ask_to_leave(NodeId host, State state, const std::string& cause) {
+  return ask(index_of(host), departure_of(host), state, cause);
 }
 
-void Demands::ask_to_stop(const std::string& cause) { announce(stop_subject, wire::encode(cause)); }
+std::uint64_t Demands::ask_to_stop(const std::string& cause) {
+  return ask(stop_subject, stop_, State::asked, cause);
+}
+
+void Demands::ask_to_terminate(const std::string& cause) {
+  announce(termination_subject, wire::encode(cause));
+}
+
+void Demands::refuse_to_leave(const std::string& reason) {
+  announce(index_of(turn_->host), encode({turn_->attempt, State::refused, reason}));
+}
+
+void Demands::refuse_to_stop(std::uint64_t attempt, const std::string& reason) {
+  announce(stop_subject, encode({attempt, State::refused, reason}));
+}
+
+std::uint64_t Demands::ask(std::uint64_t subject, const Demand& known, State state,
+                           const std::string& cause) {
+  const std::uint64_t attempt = refusals_of(known) + 1;
+  announce(subject, encode({attempt, state, cause}));
+  return attempt;
+}
 
 void Demands::announce(std::uint64_t subject, Bytes payload) {
   context_.node.announce({{static_cast<std::uint8_t>(Topic::demand), subject}, std::move(payload)});
@@ -32,34 +84,87 @@ void Demands::on_announced(const protocol::Announcement& announcement) {
   const std::uint64_t subject = announcement.key.subject;
   if (subject == checkpoint_subject) {
     const auto stamp = wire::decode<BigEndian>(announcement.payload);
-    if (stamp) wanted_stamp_ = ~be64toh(std::bit_cast<std::uint64_t>(*stamp));
-    return on_change_();
-  }
-  const std::string cause = wire::decode<std::string>(announcement.payload).value_or("");
-  if (subject == stop_subject) {
-    stop_ = cause;
+    if (stamp) wanted_stamp_ = from_inverted(*stamp);
+  } else if (subject == termination_subject) {
+    termination_ = wire::decode<std::string>(announcement.payload).value_or("");
+  } else if (subject == stop_subject) {
+    update(stop_, announcement.payload);
   } else if (subject < context_.settings.nodes.size()) {
-    departures_[node_at(subject)] = cause;
-    std::ptrdiff_t majority = 0;
-    for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
-      if (context_.node.is_evicted(node_at(index))) continue;
-      majority += departures_.contains(node_at(index)) ? 1 : -1;
-    }
-    if (majority > 0 && !stop_) ask_to_stop(stop_.emplace(cause));
+    update(departures_[node_at(subject)], announcement.payload);
+    terminate_if_most_are_signalled();
+    pass_turn();
   }
   on_change_();
 }
 
-const std::string* Demands::departure_of(NodeId host) const {
-  const auto found = departures_.find(host);
-  return found != departures_.end() ? &found->second : nullptr;
+void Demands::on_decided(const Decision& decision) {
+  ++round_;
+  has_voted_ = false;
+  for (const Bytes& note : decision.notes) {
+    const std::optional<Turn> turn = wire::decode<Turn>(note);
+    if (turn && (!turn_ || *turn < *turn_)) turn_ = turn;
+  }
+  pass_turn();
+  on_change_();
 }
 
-std::optional<NodeId> Demands::next_to_leave(const protocol::Placement& placement) const {
-  for (const NodeId host : departures_ | std::views::keys) {
-    if (placement.has_ranks(host)) return host;
+void Demands::on_view() { pass_turn(); }
+
+// A scheduler signals every host. Without a folder the job would be lost, so it then goes on for as
+// long as any host stays.
+void Demands::terminate_if_most_are_signalled() {
+  std::size_t live = 0;
+  std::vector<std::string> causes;
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    if (context_.node.is_evicted(node_at(index))) continue;
+    ++live;
+    const Demand demand = departure_of(node_at(index));
+    if (demand.state == State::signalled) causes.push_back(demand.text);
   }
-  return std::nullopt;
+  const std::size_t needed = has_checkpoint_folder(context_.settings) ? live / 2 + 1 : live;
+  if (!causes.empty() && causes.size() >= needed && !termination_)
+    ask_to_terminate(termination_.emplace(causes.front()));
+}
+
+void Demands::pass_turn() {
+  if (turn_ && !context_.node.is_evicted(turn_->host) &&
+      refusals_of(departure_of(turn_->host)) < turn_->attempt) {
+    return;
+  }
+  turn_.reset();
+  std::optional<Turn> next;
+  for (const auto& [host, demand] : departures_) {
+    if (!demand.stands() || context_.node.is_evicted(host)) continue;
+    const Turn turn{demand.state, host, demand.attempt};
+    if (!next || turn < *next) next = turn;
+  }
+  if (!next || std::exchange(has_voted_, true)) return;
+  vote_as_host(context_, {.group = departures_group, .sequence = round_},
+               {.notes = {wire::encode(*next)}});
+}
+
+Demand Demands::departure_of(NodeId host) const {
+  const auto found = departures_.find(host);
+  return found != departures_.end() ? found->second : Demand{};
+}
+
+bool Demands::halts(const protocol::Placement& placement) const {
+  return is_stopping() || (turn_ && placement.has_ranks(turn_->host));
+}
+
+std::uint64_t Demands::refusal_count() const {
+  std::uint64_t count = refusals_of(stop_);
+  for (const Demand& demand : departures_ | std::views::values) count += refusals_of(demand);
+  return count;
+}
+
+bool Demands::stays_any_but(NodeId host) const {
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId other = node_at(index);
+    if (other != host && !context_.node.is_evicted(other) && !departure_of(other).stands())
+      return true;
+  }
+  return false;
 }
 
 }  // namespace tocsin::agent

@@ -5,11 +5,25 @@
 #include <map>
 #include <optional>
 #include <string>
+#include <tuple>
 
 #include "agent/context.hpp"
 #include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
+
+// A request to stop the job, or for one host to leave.
+struct Demand {
+  // Of two announcements about one attempt, the earlier of these prevails.
+  enum class State : std::uint8_t { refused, signalled, asked };
+
+  std::uint64_t attempt = 0;  // Counts from 1. A demand that was refused may be made again.
+  State state = State::refused;
+  // Completes "The job stopped because ..." or "The node left because ...", or says why it cannot.
+  std::string text;
+
+  [[nodiscard]] bool stands() const { return state != State::refused; }
+};
 
 // What has been asked of a protected job from outside, by a signal, a command or the clock. Any
 // host may be asked, and all learn of it by an announcement.
@@ -19,34 +33,69 @@ namespace tocsin::agent {
 //                  that follows is an ordinary one, but loses no work
 //   a stop         does the same, and ends the job once the checkpoint is on disk
 //
-// A scheduler signals every host, so the departure of most of them is taken for a stop.
+// Announcements reach the hosts in any order, so they agree on whose turn it is to leave. The next
+// turn is not given until that host is out of the view, or has refused.
 class Demands {
  public:
-  // `on_change` is called whenever something new has been asked.
+  // `on_change` is called whenever something new has been asked, refused or agreed.
   Demands(const AgentContext& context, std::function<void()> on_change)
       : context_(context), on_change_(std::move(on_change)) {}
 
   // For a checkpoint with this stamp or a later one.
   void ask_for_checkpoint(std::uint64_t stamp);
-  // Each `cause` completes "The job stopped because ..." or "The node left because ...".
-  void ask_to_leave(NodeId host, const std::string& cause);
-  void ask_to_stop(const std::string& cause);
+  // These return the attempt.
+  std::uint64_t ask_to_leave(NodeId host, Demand::State state, const std::string& cause);
+  std::uint64_t ask_to_stop(const std::string& cause);
+  // A stop that cannot be refused: the job ends even if it cannot be saved.
+  void ask_to_terminate(const std::string& cause);
+  void refuse_to_leave(const std::string& reason);
+  void refuse_to_stop(std::uint64_t attempt, const std::string& reason);
+
   void on_announced(const protocol::Announcement& announcement);
+  // For an agreement in `departures_group`.
+  void on_decided(const Decision& decision);
+  void on_view();
 
   [[nodiscard]] std::uint64_t wanted_stamp() const { return wanted_stamp_; }
-  [[nodiscard]] const std::optional<std::string>& stop() const { return stop_; }
-  [[nodiscard]] const std::string* departure_of(NodeId host) const;
-  // Hosts with ranks leave one at a time, so that the checkpoint outlives each.
-  [[nodiscard]] std::optional<NodeId> next_to_leave(const protocol::Placement& placement) const;
+  [[nodiscard]] const std::optional<std::string>& termination() const { return termination_; }
+  [[nodiscard]] const Demand& stop() const { return stop_; }
+  [[nodiscard]] bool is_stopping() const { return termination_ || stop_.stands(); }
+  [[nodiscard]] Demand departure_of(NodeId host) const;
+  [[nodiscard]] bool has_turn(NodeId host) const { return turn_ && turn_->host == host; }
+  // Whether the ranks are to stay parked after the next checkpoint.
+  [[nodiscard]] bool halts(const protocol::Placement& placement) const;
+  // Grows with each refusal.
+  [[nodiscard]] std::uint64_t refusal_count() const;
+  // Whether some host other than `host` is neither evicted nor asked to leave.
+  [[nodiscard]] bool stays_any_but(NodeId host) const;
 
  private:
+  // The least goes first: a host that was signalled may soon be killed.
+  struct Turn {
+    Demand::State state = Demand::State::asked;
+    NodeId host{};
+    std::uint64_t attempt = 0;
+
+    friend auto operator<=>(const Turn&, const Turn&) = default;
+    static auto fields(auto& self) { return std::tie(self.state, self.host, self.attempt); }
+  };
+
   void announce(std::uint64_t subject, Bytes payload);
+  std::uint64_t ask(std::uint64_t subject, const Demand& known, Demand::State state,
+                    const std::string& cause);
+  void terminate_if_most_are_signalled();
+  void pass_turn();
 
   const AgentContext& context_;
   std::function<void()> on_change_;
   std::uint64_t wanted_stamp_ = 0;
-  std::map<NodeId, std::string> departures_;
-  std::optional<std::string> stop_;
+  std::map<NodeId, Demand> departures_;
+  Demand stop_;
+  std::optional<std::string> termination_;
+
+  std::optional<Turn> turn_;
+  std::uint64_t round_ = 0;  // How many turns have been given.
+  bool has_voted_ = false;
 };
 
 }  // namespace tocsin::agent

@@ -6,7 +6,8 @@
 
 namespace tocsin::agent {
 
-// Casts this host's vote in an agreement among all hosts, in a `checkpoint_group`.
+// Casts this host's vote in an agreement among all hosts, in a `checkpoint_group` or in
+// `departures_group`.
 inline void vote_as_host(const AgentContext& context, const AgreementKey& key, const Vote& vote) {
   constexpr std::uint32_t serial = 0xfffffffe;  // No real process has it.
   std::vector<ProcessId> voters;

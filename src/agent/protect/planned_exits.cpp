@@ -11,6 +11,9 @@ namespace {
 constexpr Duration departure_grace = 500ms;
 // Whoever asked will not wait for ever. The last checkpoint covers a host that leaves without one.
 constexpr Duration departure_patience = 30s;
+// The same for a job that has got SIGTERM, while every try at a checkpoint meets an obstacle.
+constexpr Duration termination_patience = 40s;
+constexpr Duration poll_interval = 20ms;
 
 // Writing a large job's checkpoint to a busy file server takes minutes.
 Duration margin_before(Duration time_limit) { return std::min<Duration>(time_limit / 3, 5min); }
@@ -24,48 +27,128 @@ PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, Handl
       handlers_(std::move(handlers)),
       demands_(context, on_change),
       time_limit_(context.loop, [this] { demands_.ask_to_stop("its time limit is near"); }),
-      grace_(context.loop, on_change),
-      patience_(context.loop, on_change) {
+      poll_(context.loop, on_change) {
   const ProtectSettings& settings = *context.settings.protect;
   if (settings.time_limit && !settings.folder.empty())
     time_limit_.start(*settings.time_limit - margin_before(*settings.time_limit));
 }
 
 void PlannedExits::advance(const protocol::Placement* placement, const Checkpointer* checkpointer) {
-  const auto halted_at = checkpointer != nullptr ? checkpointer->halted_at() : std::nullopt;
-  if (demands_.stop()) return stop(*demands_.stop(), halted_at);
-
-  const NodeId self = context_.settings.self;
-  const std::string* cause = demands_.departure_of(self);
-  if (cause == nullptr) return;
-  if (!std::exchange(is_leaving_, true)) {
-    grace_.start(departure_grace);
-    patience_.start(departure_patience);
+  if (demands_.is_stopping()) {
+    turn_.reset();
+    return stop(checkpointer);
   }
-  const bool loses_no_work =
-      checkpointer != nullptr &&
-      (!placement->has_ranks(self) || (halted_at && demands_.next_to_leave(*placement) == self));
-  if (grace_.running() || (!loses_no_work && patience_.running())) return;
-  handlers_.leave(fmt::format("{} has left the job because {}", context_.describe(self), *cause));
+  stop_wait_.reset();
+  if (demands_.has_turn(context_.settings.self)) leave_in_turn(placement, checkpointer);
 }
 
-void PlannedExits::stop(const std::string& cause, const std::optional<store::Version>& halted_at) {
+void PlannedExits::leave_in_turn(const protocol::Placement* placement,
+                                 const Checkpointer* checkpointer) {
+  const NodeId self = context_.settings.self;
+  const Demand demand = demands_.departure_of(self);
+  poll_.start(poll_interval);
+  if (!demand.stands() || demand.attempt <= refused_attempt_) return;
+  if (!turn_) {
+    turn_ = {demand.attempt, Clock::now()};
+    turn_wait_ =
+        context_.waits.add_indirect(WaitKind::program, "a safe checkpoint, in order to leave");
+  }
+  if (context_.first_live_node(node_at((index_of(self) + 1) % context_.settings.nodes.size())) ==
+      self) {
+    if (demand.state == Demand::State::signalled) return demands_.ask_to_terminate(demand.text);
+    return refuse_to_leave("it is the job's last node, so its ranks have nowhere to go");
+  }
+
+  const Duration waited = Clock::now() - turn_->began;
+  const bool is_saved = checkpointer != nullptr && has_last_checkpoint(*placement, *checkpointer);
+  if (waited < (is_saved ? departure_grace : departure_patience)) return;
+  // What the last host took with it must have been rebuilt, or a few in a row would lose it all.
+  if (store_.is_fully_redundant()) {
+    poll_.stop();
+    turn_wait_.reset();
+    handlers_.leave(
+        fmt::format("{} has left the job because {}", context_.describe(self), demand.text));
+  } else if (waited > departure_patience + context_.settings.outage_timeout) {
+    refuse_to_leave("the newest checkpoint still lacks the copies or the parity of a lost node");
+  }
+}
+
+// With a disk in each host, the version on disk loses a file too. So a newer one goes there first.
+bool PlannedExits::has_last_checkpoint(const protocol::Placement& placement,
+                                       const Checkpointer& checkpointer) {
+  const bool uses_disk = has_checkpoint_folder(context_.settings);
+  if (placement.has_ranks(context_.settings.self)) {
+    if (!checkpointer.halted_at()) return false;
+    turn_->wanted = checkpointer.halted_at()->stamp;
+  } else if (!turn_->wanted) {
+    demands_.ask_for_checkpoint(turn_->wanted.emplace(checkpointer.next_stamp()));
+  }
+  const store::Confirmed confirmed = store_.confirmed();
+  return (uses_disk ? confirmed.newest_flushed_or_failed() : confirmed.in_memory.version).stamp >=
+         *turn_->wanted;
+}
+
+void PlannedExits::refuse_to_leave(const std::string& reason) {
+  const std::string text =
+      fmt::format("{} stays in the job: {}", context_.describe(context_.settings.self), reason);
+  context_.print(text);
+  demands_.refuse_to_leave(text);
+  refused_attempt_ = turn_->attempt;
+  turn_.reset();
+  turn_wait_.reset();
+}
+
+void PlannedExits::stop(const Checkpointer* checkpointer) {
   const std::string& folder = context_.settings.protect->folder;
-  const std::string stopped = "the job stopped because " + cause;
+  const std::string stopped =
+      "the job stopped because " + demands_.termination().value_or(demands_.stop().text);
   if (folder.empty()) return handlers_.stop_job(128 + SIGTERM, stopped);
   if (!stop_wait_)
     stop_wait_ =
         context_.waits.add_indirect(WaitKind::program, "a last checkpoint, in order to stop");
-  if (!halted_at || std::exchange(awaited_, *halted_at) == *halted_at) return;
 
+  if (demands_.termination()) poll_.start(poll_interval);
+  if (!demands_.termination() || checkpointer == nullptr || !checkpointer->is_obstructed()) {
+    obstructed_since_.reset();
+  } else if (!obstructed_since_) {
+    obstructed_since_ = Clock::now();
+  } else if (Clock::now() - *obstructed_since_ > termination_patience) {
+    give_up_saving();
+  }
+
+  const auto halted_at = checkpointer != nullptr ? checkpointer->halted_at() : std::nullopt;
+  if (!halted_at || std::exchange(awaited_, *halted_at) == *halted_at) return;
   const std::string saved =
       fmt::format("{}\nCheckpoint {} is in {}. Run the same command again to go on from there.",
                   stopped, halted_at->label, folder);
   store_.await(*halted_at, store::StorageLevel::disk, lifetime_,
-               [=, this](const std::string& error) {
-                 if (error.empty()) return handlers_.stop_job(saved_status, saved);
-                 handlers_.stop_job(1, stopped + ", but it could not be saved: " + error);
+               [=, this, attempt = demands_.stop().attempt](const std::string& error) {
+                 error.empty() ? handlers_.stop_job(saved_status, saved)
+                               : on_unsaved(attempt, error);
                });
+}
+
+void PlannedExits::on_unsaved(std::uint64_t attempt, const std::string& error) {
+  if (const auto& cause = demands_.termination()) {
+    return fail(
+        fmt::format("the job stopped because {}, but it could not be saved: {}", *cause, error));
+  }
+  const std::string text = "the job runs on, since it could not be saved: " + error;
+  if (context_.first_live_node() == context_.settings.self) context_.print(text);
+  demands_.refuse_to_stop(attempt, text);
+}
+
+// The newest checkpoint that it does have goes to disk first.
+void PlannedExits::give_up_saving() {
+  if (std::exchange(has_given_up_, true)) return;
+  const auto end = [this](const std::string&) {
+    on_unsaved(
+        0, fmt::format("no checkpoint could be taken for {} s\nThe same command goes on from the "
+                       "last one on disk, if there is one.",
+                       termination_patience / 1s));
+  };
+  const store::Version newest = store_.confirmed().in_memory.version;
+  newest ? store_.await(newest, store::StorageLevel::disk, lifetime_, end) : end("");
 }
 
 }  // namespace tocsin::agent

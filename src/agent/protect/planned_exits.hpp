@@ -9,6 +9,7 @@
 namespace tocsin::agent {
 
 // Carries out a stop of the job, or this host's departure, once a checkpoint has made it free.
+// What would lose a confirmed checkpoint is refused, and the job runs on.
 class PlannedExits {
  public:
   struct Handlers {
@@ -26,18 +27,36 @@ class PlannedExits {
   void advance(const protocol::Placement* placement, const Checkpointer* checkpointer);
 
  private:
-  void stop(const std::string& cause, const std::optional<store::Version>& halted_at);
+  // This host's turn to leave.
+  struct Turn {
+    std::uint64_t attempt = 0;
+    Instant began;
+    std::optional<store::Stamp> wanted;  // The checkpoint that a spare has asked for.
+  };
+
+  void leave_in_turn(const protocol::Placement* placement, const Checkpointer* checkpointer);
+  [[nodiscard]] bool has_last_checkpoint(const protocol::Placement& placement,
+                                         const Checkpointer& checkpointer);
+  void refuse_to_leave(const std::string& reason);
+  void stop(const Checkpointer* checkpointer);
+  void on_unsaved(std::uint64_t attempt, const std::string& error);
+  void give_up_saving();
 
   const AgentContext& context_;
   ImageStore& store_;
   Handlers handlers_;
   Demands demands_;
   Timer time_limit_;
-  bool is_leaving_ = false;
-  Timer grace_;  // Both start when this host is asked to leave.
-  Timer patience_;
+  Timer poll_;  // The store tells nobody when a version is whole again.
+
+  std::optional<Turn> turn_;
+  std::uint64_t refused_attempt_ = 0;
+  WaitRegistry::Registration turn_wait_;
+
   WaitRegistry::Registration stop_wait_;
   store::Version awaited_;
+  std::optional<Instant> obstructed_since_;
+  bool has_given_up_ = false;
   Lifetime lifetime_;
 };
 

@@ -187,6 +187,12 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   const bool uses_disk = has_checkpoint_folder(context_.settings);
   const store::Version oldest = uses_disk ? store_.newest_on_disk() : version;
   if (oldest) files_.forget_before(oldest.stamp);
+  // Flushes skip versions and pause, unless one is awaited.
+  const bool is_awaited =
+      current_->checkpointer->halted_at() ||
+      demands().wanted_stamp() > store_.confirmed().newest_flushed_or_failed().stamp;
+  if (uses_disk && is_awaited)
+    store_.await(version, store::StorageLevel::disk, lifetime_, [](const std::string&) {});
   announce_interval();
   on_demand();
 }
@@ -198,20 +204,9 @@ void Protection::on_demand() {
   exits_.advance(current_ ? &current_->attempt.placement() : nullptr, checkpointer);
 }
 
-status::CommandResult Protection::obey(const status::Command& command) {
-  using enum status::Command::Kind;
-  const bool uses_disk = has_checkpoint_folder(context_.settings);
-  if (command.kind == drain) {
-    demands().ask_to_leave(command.node, "it was drained");
-    return {};
-  }
-  if (command.kind == stop && !uses_disk)
-    return {"the job has no --checkpoint-dir to save itself in"};
-  if (!current_ || !current_->checkpointer) return {.must_retry = true};
-  const std::uint64_t stamp = current_->checkpointer->next_stamp();
-  command.kind == stop ? demands().ask_to_stop("`tocsin checkpoint --stop` asked it to")
-                       : demands().ask_for_checkpoint(stamp);
-  return {.stamp = stamp, .goes_to_disk = uses_disk};
+status::CommandResult Protection::obey(const status::Command& command, const JobResult* end) {
+  return commands_.obey(
+      command, current_ && current_->checkpointer ? &*current_->checkpointer : nullptr, end);
 }
 
 void Protection::announce_interval() {
@@ -226,6 +221,7 @@ void Protection::announce_interval() {
 }
 
 void Protection::on_decided(const protocol::Decided& decided) {
+  if (decided.key.group == departures_group) return demands().on_decided(decided.decision);
   if (decided.key == DiskResumption::key) return resumption_->on_decided(decided.decision);
   if (current_ && current_->checkpointer) current_->checkpointer->on_decided(decided);
 }

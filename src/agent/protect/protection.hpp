@@ -5,6 +5,7 @@
 
 #include "agent/job/rollback.hpp"
 #include "agent/protect/checkpointer.hpp"
+#include "agent/protect/commands.hpp"
 #include "agent/protect/disk_resumption.hpp"
 #include "agent/protect/host_restore.hpp"
 #include "agent/protect/planned_exits.hpp"
@@ -27,8 +28,9 @@ class Protection final : public Rollback {
 
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
-  [[nodiscard]] status::CommandResult obey(const status::Command& command);
-  // For an agreement in `checkpoint_group`.
+  [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
+  [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
+  // For an agreement in `checkpoint_group` or `departures_group`.
   void on_decided(const protocol::Decided& decided);
   // To all rollbacks so far: the work that was undone, and the time that it took to go back.
   [[nodiscard]] Duration time_lost() const { return time_lost_; }
@@ -69,6 +71,7 @@ class Protection final : public Rollback {
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
   PlannedExits exits_;
+  Commands commands_{context_, store_, exits_.demands()};
   std::optional<DiskResumption> resumption_;
   std::optional<std::uint64_t> run_;  // Set at the first freeze.
   store::Version settled_;            // What the store gave at the last freeze.

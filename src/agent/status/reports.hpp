@@ -116,22 +116,25 @@ struct NodeSnapshot {
 
 // What `tocsin checkpoint` and `tocsin drain` ask of a protected job.
 struct Command {
-  enum class Kind : std::uint8_t { checkpoint, stop, drain };
+  // `goodbye` says that the command needs no more answers.
+  enum class Kind : std::uint8_t { checkpoint, stop, drain, goodbye };
   Kind kind = Kind::checkpoint;
-  NodeId node{};  // To drain.
-
-  static auto fields(auto& self) { return std::tie(self.kind, self.node); }
-};
-
-struct CommandResult {
-  std::string refusal;
-  bool must_retry = false;  // The job is in the midst of a rollback.
-  std::uint64_t stamp = 0;  // The checkpoint that was asked for has this one, or a later.
-  bool goes_to_disk = false;
+  NodeId node{};                        // To drain.
+  std::uint64_t client = 0;             // Random.
+  std::optional<std::uint64_t> ticket;  // If set, this only asks what has come of the order.
 
   static auto fields(auto& self) {
-    return std::tie(self.refusal, self.must_retry, self.stamp, self.goes_to_disk);
+    return std::tie(self.kind, self.node, self.client, self.ticket);
   }
+};
+
+// If all is empty, the command is to ask again.
+struct CommandResult {
+  std::string failure;
+  std::string outcome;                  // For the user, once it has succeeded.
+  std::optional<std::uint64_t> ticket;  // The order has been taken.
+
+  static auto fields(auto& self) { return std::tie(self.failure, self.outcome, self.ticket); }
 };
 
 struct Query {

@@ -9,7 +9,7 @@ namespace {
 
 constexpr std::size_t clients_max = 16;
 constexpr Duration client_timeout = 10s;
-constexpr std::size_t query_size_max = 64;
+constexpr std::size_t query_size_max = 128;
 
 JobInfo job_info_of(const AgentSettings& settings) {
   JobInfo job_info{settings.command, settings.rank_count};

@@ -42,7 +42,7 @@ void FlushCoordinator::continue_flush(RootStep& step) {
   if (job.flush != flush) return;
 
   Duration taken = step.now - *began_;
-  if (!job.failure.empty()) {
+  if (has_failed(step)) {
     // Nodes remove the folder only once they see this, so the errors that the removal causes cannot
     // replace the original one.
     watermarks.merge({.flush_failure = {flush, job.failure}});
@@ -54,9 +54,10 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     if (!job.slow_disks.empty()) {
       cause = fmt::format("{} took too long, and the others have every shard",
                           name_disks(job.slow_disks));
-      watermarks.degraded = {flush, cause};
       taken = *time_to_cover_;
     }
+    if (!job.failed.empty()) cause = job.failure + ", and the other disks have every shard";
+    if (!job.slow_disks.empty() || !job.failed.empty()) watermarks.degraded = {flush, cause};
     step.log(flush.version, "on_disk", std::move(cause));
   } else {
     watermarks.written = flush;
@@ -69,6 +70,18 @@ void FlushCoordinator::continue_flush(RootStep& step) {
   }
   pause_until_ = step.now + std::min(pause_max, taken * pause_per_flush_time);
   began_.reset();
+}
+
+// A flush goes round one disk that fails, or a minority, if the others can restore every shard.
+bool FlushCoordinator::has_failed(const RootStep& step) const {
+  const FlushProgress& job = step.job.flush;
+  if (job.failed.empty()) return false;
+  const std::set<NodeId> failed(job.failed.begin(), job.failed.end());
+  const auto remains = [&](NodeId node) {
+    return step.view.is_live(node) && !failed.contains(node);
+  };
+  return job.is_hopeless || (failed.size() > 1 && 2 * failed.size() >= step.view.live().size()) ||
+         !sets_->can_restore(remains);
 }
 
 bool FlushCoordinator::may_advance(RootStep& step) {

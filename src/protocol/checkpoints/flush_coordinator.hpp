@@ -9,8 +9,8 @@
 namespace tocsin::checkpoints {
 
 // The root's decisions about writing the committed version to disk. A flush needs every node except
-// those whose disks are slow. It can complete without them once every shard can be read or rebuilt
-// from what the others have written.
+// those whose disks are slow or fail. It can complete without them once every shard can be read or
+// rebuilt from what the others have written.
 class FlushCoordinator {
  public:
   explicit FlushCoordinator(const DiskTimeouts& timeouts) : timeouts_(timeouts) {}
@@ -19,6 +19,7 @@ class FlushCoordinator {
 
  private:
   void continue_flush(RootStep& step);
+  [[nodiscard]] bool has_failed(const RootStep& step) const;
   [[nodiscard]] bool may_advance(RootStep& step);
   void give_up_if_stalled(RootStep& step);
   void begin_flush(RootStep& step);

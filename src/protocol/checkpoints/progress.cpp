@@ -30,6 +30,15 @@ void FlushProgress::add(const FlushProgress& other) {
   stage = std::min(stage, other.stage);
   concatenate(written, other.written);
   if (failure.empty()) failure = other.failure;
+  concatenate(failed, other.failed);
+  is_hopeless |= other.is_hopeless;
+}
+
+void FlushProgress::fail(NodeId node, std::string reason) {
+  failure = std::move(reason);
+  failed = {node};
+  stage = FlushStage::recorded;
+  written.clear();
 }
 
 void FlushProgress::exempt(const SlowDisk& disk) {

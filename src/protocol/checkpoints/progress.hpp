@@ -39,15 +39,21 @@ struct FlushProgress {
   FlushStage stage = FlushStage::begun;  // The minimum over the nodes.
   std::vector<NodeId> written;           // The nodes whose files are synced.
   std::string failure;                   // The first error of any of the nodes in this flush.
-  std::vector<SlowDisk> slow_disks;      // These nodes count for neither `stage` nor `written`.
+  // These nodes count for neither `stage` nor `written`.
+  std::vector<SlowDisk> slow_disks;
+  std::vector<NodeId> failed;
+  bool is_hopeless = false;  // A disk that most nodes share is full.
 
   void add(const FlushProgress& other);
   // Marks one node's own progress as that of a slow disk, which the flush need not wait for.
   void exempt(const SlowDisk& disk);
+  // The same for a disk that has failed.
+  void fail(NodeId node, std::string reason);
 
   friend bool operator==(const FlushProgress&, const FlushProgress&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.flush, self.stage, self.written, self.failure, self.slow_disks);
+    return std::tie(self.flush, self.stage, self.written, self.failure, self.slow_disks,
+                    self.failed, self.is_hopeless);
   }
 };
 

@@ -47,6 +47,11 @@ class CommitProtocolOf : public testing::Test {
     progress.flush.exempt({node_at(node), is_stalled});
     return progress;
   }
+  [[nodiscard]] Progress failing(std::size_t node, const std::string& reason) const {
+    Progress progress = at(begun);
+    progress.flush.fail(node_at(node), reason);
+    return progress;
+  }
 
   View view_{node_count};
   CommitProtocol commit_{NodeId{0}, view_};
@@ -90,13 +95,21 @@ TEST(Progress, ALayoutFromAnEarlierOrderDoesNotHideThatOfTheCurrentOne) {
 
 TEST_F(CommitProtocolOfThree, TheCauseOfAFailedFlushOutlastsItsConsequences) {
   begin_flush();
-  Progress cause = at(begun);
-  cause.flush.failure = "node 1: no space";
-  Progress consequence = at(begun);
-  consequence.flush.failure = "node 2: no folder";
-  step(1s, {at(begun), cause, at(begun)});
-  step(2s, {consequence, cause, consequence});
+  const Progress cause = failing(1, "node 1: no space");
+  step(1s, {at(begun), cause, failing(2, "node 2: no space")});
+  step(2s, {failing(0, "node 0: no folder"), cause, failing(2, "node 2: no folder")});
   EXPECT_EQ(watermarks().flush_failure.reason, cause.flush.failure);
+}
+
+TEST_F(CommitProtocolOfThree, AFlushGoesRoundOneDiskThatFails) {
+  begin_flush();
+  const Progress full = failing(1, "node 1: no space");
+  step(1s, {at(written), full, at(begun)});
+  EXPECT_FALSE(watermarks().written);
+  step(2s, {at(written), full, at(written)});
+  step(3s, {at(recorded), full, at(recorded)});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::confirmed);
+  EXPECT_TRUE(watermarks().degraded.reason.starts_with("node 1: no space"));
 }
 
 TEST_F(CommitProtocolOfThree, ASlowDiskIsLeftOutOnlyWhenItIsFarBehindTheOthers) {

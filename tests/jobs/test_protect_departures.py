@@ -1,0 +1,136 @@
+"""No drain or stop loses a confirmed checkpoint, and each command's status tells what happened."""
+
+import os
+import signal
+import subprocess
+import time
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
+
+pytestmark = needs_images
+
+SAVED = 85
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+PATIENT = ["--stall-timeout", "never"]
+
+
+@pytest.fixture
+def full_disk(tmp_path):
+    """A file system with room for small files, and for checkpoints once `ballast` is removed."""
+    (tmp_path / "disk").mkdir()
+    script = f"mount -t tmpfs -o size=64m,mode=700 none {tmp_path}/disk && echo ready && read _"
+    with subprocess.Popen(["unshare", "--mount", "sh", "-c", script], stdin=subprocess.PIPE,
+                          stdout=subprocess.PIPE, stderr=subprocess.DEVNULL) as holder:
+        if not holder.stdout.readline():
+            pytest.skip("mounting a file system needs root")
+        disk = Path(f"/proc/{holder.pid}/root{tmp_path}/disk")
+        (disk / "ballast").write_bytes(bytes((64 << 20) - (256 << 10)))
+        yield disk
+
+
+def await_steps(job):
+    job.wait_for_output("^step", count=len(job.records("step")) + 10)
+
+
+def start(job, *flags, ranks, nodes):
+    job.start(ORDINARY, "counts_aloud", ranks=ranks, nodes=nodes, flags=[*ON_DEMAND, *flags])
+    await_steps(job)
+
+
+def drain_at_once(job, *nodes):
+    with ThreadPoolExecutor(len(nodes)) as pool:
+        return [command.returncode for command in pool.map(lambda node: tocsin(job, "drain", node), nodes)]
+
+
+def finish_with_no_step_twice(job, ranks):
+    steps = finish(job, ranks)
+    assert sorted(record["number"] for record in job.records("step")) == list(range(steps))
+
+
+def check_turns(job, count):
+    """Between any two departures, a version was confirmed on the nodes that remained."""
+    left = {}
+    for event in job.events("eviction"):
+        left[event["subject"]] = min(event["time_ns"], left.get(event["subject"], event["time_ns"]))
+    times = sorted(left.values())
+    confirmed = [event["time_ns"] for event in job.events("checkpoint") if event["state"] in ("in_memory", "copied_afresh")]
+    assert len(times) == count
+    assert all(any(one < time < other for time in confirmed) for one, other in zip(times, times[1:]))
+
+
+def test_of_three_drains_at_once_on_three_nodes_one_is_refused(job):
+    start(job, ranks=3, nodes=3)
+    assert sorted(drain_at_once(job, 0, 1, 2)) == [0, 0, 1]
+    await_steps(job)
+    finish_with_no_step_twice(job, 3)
+
+
+def test_spares_take_turns_too(job):
+    start(job, "--spare-nodes", 4, ranks=5, nodes=9)
+    assert drain_at_once(job, 2, 5, 8) == [0, 0, 0]
+    finish_with_no_step_twice(job, 5)
+    check_turns(job, 3)
+
+
+def test_sigterm_to_a_minority_with_spares_among_it(job):
+    job.start_nodes(ORDINARY, "counts_aloud", ranks=5, nodes=7, flags=[*ON_DEMAND, "--spare-nodes", 2])
+    await_steps(job)
+    for node in (4, 5, 6):
+        job.launchers[node].send_signal(signal.SIGTERM)
+    assert {job.wait_for_exit(job.launchers[node]) for node in (4, 5, 6)} == {128 + signal.SIGTERM}
+    finish_with_no_step_twice(job, 5)
+    check_turns(job, 3)
+
+
+def test_nodes_that_get_no_checkpoint_do_not_lose_patience_together(job):
+    """The stopped rank prevents checkpoints until the first departure rolls the job back."""
+    start(job, *PATIENT, ranks=9, nodes=9)
+    assert tocsin(job, "checkpoint").returncode == 0
+    os.kill(pid_of(job, 0), signal.SIGSTOP)
+    assert drain_at_once(job, 1, 4, 7) == [0, 0, 0]
+    finish(job, 9)
+    check_turns(job, 3)
+
+
+def test_on_a_full_disk_the_commands_fail_and_the_job_runs_on(job, full_disk):
+    start(job, "--checkpoint-dir", full_disk / "saved", ranks=2, nodes=2)
+    for words in (["checkpoint"], ["checkpoint", "--stop"], ["checkpoint", "--stop"]):
+        command = tocsin(job, *words)
+        assert command.returncode == 1 and "No space left on device" in command.stderr
+        await_steps(job)
+    job.wait_for_output("did not reach the disk: .* No space left on device")
+
+    (full_disk / "ballast").unlink()
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0
+    assert job.wait() == SAVED and generation(job) == 0
+
+
+def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):
+    job.plan(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=ON_DEMAND)
+    for node in range(4):
+        job.start_node(node, flags=["--checkpoint-dir", full_disk / "saved" if node == 2 else f"saved{node}"])
+    await_steps(job)
+    assert "is on disk" in tocsin(job, "checkpoint").stdout
+    job.wait_for_output("with fewer copies than usual: node 2: .* No space left on device")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0
+    assert job.wait() == SAVED
+
+
+def test_a_stop_that_loses_contact_does_not_claim_success(job):
+    start(job, *PATIENT, "--checkpoint-dir", "saved", ranks=2, nodes=2)
+    os.kill(pid_of(job, 1), signal.SIGSTOP)
+    with ThreadPoolExecutor() as pool:
+        command = pool.submit(tocsin, job, "checkpoint", "--stop")
+        time.sleep(2)  # If the order has not arrived by now, the command fails all the same.
+        job.close()
+    assert command.result().returncode == 1
+
+
+def test_sigterm_ends_a_job_that_cannot_take_a_checkpoint(job):
+    start(job, *PATIENT, "--checkpoint-dir", "saved", ranks=2, nodes=2)
+    os.kill(pid_of(job, 1), signal.SIGSTOP)
+    job.launchers[0].send_signal(signal.SIGTERM)
+    assert job.wait() == 1 and "could not be saved: no checkpoint could be taken" in job.stderr
