@@ -86,7 +86,9 @@ int tocsin_unprotect_all(void);
 /* Collective, and required on each new communicator before its first checkpoint. Fills the
  * protected blocks from the newest complete version, in memory or else on disk, and stores it in
  * `*version`. If there is none, or on an error, `*version` is TOCSIN_NO_VERSION and the blocks are
- * untouched. It never goes back past a confirmed version, but fails with TOCSIN_ERR_LOST. */
+ * untouched. It never goes back past a confirmed version, but fails with TOCSIN_ERR_LOST.
+ * A job has one series of checkpoints: of two communicators with different ranks, the second to
+ * ask gets TOCSIN_ERR_USAGE, unless it has the first one's rank 0. */
 int tocsin_restore(MPI_Comm comm, int64_t* version);
 
 /* The same, for a program that got TOCSIN_ERR_LOST and accepts any older complete version. */

@@ -3,7 +3,9 @@
 #include <fmt/format.h>
 #include <tocsin/recovery.h>
 
+#include <algorithm>
 #include <array>
+#include <filesystem>
 
 #include "protocol/checkpoints/root.hpp"
 #include "recovery/errors.hpp"
@@ -11,6 +13,7 @@
 namespace tocsin::recovery {
 
 using store::StorageLevel;
+using store::Version;
 using store::VersionState;
 
 // One failure may be transient. But failed versions stay in memory until a later one is confirmed,
@@ -20,6 +23,7 @@ constexpr std::uint64_t replication_failures_max = 3;
 std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   const Instant began = Clock::now();
   restored_on_.reset();
+  prepare_restore(comm);
   history_ = recovery::restore(comm, server_, blocks_, scope, history_);
   restored_on_ = comm.context_id();
   saved_since_restore_ = false;
@@ -31,6 +35,48 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
     comm.engine().agent_client().send(std::move(event));
   }
   return history_.latest.label;
+}
+
+// Also a barrier, after which every server has all the shards that these ranks have saved: it
+// answers a rank's requests in order.
+void Checkpoints::prepare_restore(Communicator& comm) {
+  const std::string folder = server_.call(store::GetStatus{}).response.folder;
+  std::string problem = check_folder(comm, folder);
+  if (problem.empty() && comm.rank() == 0 && comm.size() < whole_size_) problem = claim_store(comm);
+  std::array<std::uint64_t, 1> longest{problem.size()};
+  allreduce(comm, messaging::Operator::maximum, longest);
+  if (longest[0] == 0) return;
+  const std::vector<std::string> mine(problem.empty() ? 0 : 1, problem);
+  throw RecoveryError(TOCSIN_ERR_USAGE, allgather_items(comm, mine).front());
+}
+
+// Otherwise it would be left to chance which of the folders the node uses, in each run. A rank that
+// a recovery or a restart has moved simply takes its new node's.
+std::string Checkpoints::check_folder(Communicator& comm, const std::string& of_node) const {
+  const board::StartupInfo& startup = comm.engine().agent_client().startup_info();
+  const std::string& own = server_.folder();
+  if (startup.generation != 0 || startup.parent || own.empty() || own == of_node) return "";
+  std::error_code ignored;
+  if (std::filesystem::weakly_canonical(own, ignored) ==
+      std::filesystem::weakly_canonical(of_node, ignored))
+    return "";
+  return fmt::format(
+      "the ranks of {} have named different folders, {} and {}. Give tocsin_start one that is the "
+      "same for all of them, such as a full path",
+      startup.node_name, own, of_node);
+}
+
+std::string Checkpoints::claim_store(Communicator& comm) {
+  messaging::Engine& engine = comm.engine();
+  const std::uint64_t restarts = engine.agent_client().startup_info().generation;
+  const store::Claim wanted{(restarts << 32) + recoveries_ + 1, engine.self()};
+  const store::Claim granted =
+      server_.call(store::RequestClaim{wanted}, &comm).response.status.claim_granted;
+  if (std::ranges::count(comm.members(), granted.member) > 0 || engine.is_dead(granted.member))
+    return "";
+  return "other ranks keep checkpoints on another communicator, and each would replace the "
+         "other's. "
+         "Save all parts of the job on one communicator, with different block ids";
 }
 
 void Checkpoints::save(Communicator& comm, std::int64_t label) {
@@ -133,7 +179,19 @@ void Checkpoints::finish(Communicator& comm) {
   if (!history_.latest || restored_on_ != comm.context_id() || server_.folder().empty()) return;
   const store::Await await{history_.latest, StorageLevel::disk, true};
   const auto watermarks = server_.call(await, &comm).response.status;
-  if (comm.rank() == 0) warn_of_disk(watermarks, true);
+  if (comm.rank() != 0) return;
+  const Version& committed = watermarks.committed.version();
+  if (!saved_since_restore_ || committed == history_.latest) return warn_of_disk(watermarks, true);
+
+  // Only a version that is committed in memory is ever flushed.
+  const bool failed =
+      watermarks.state_of(history_.latest, StorageLevel::disk) == VersionState::failed;
+  fmt::print(stderr,
+             "tocsin: checkpoint {} did not reach the disk: {}\n"
+             "  It was the last, so a new job may resume from an earlier one.\n",
+             history_.latest.label,
+             failed ? watermarks.failure_of(history_.latest) : "a later restore has abandoned it");
+  if (committed) server_.call(store::Await{committed, StorageLevel::disk, true}, &comm);
 }
 
 void Checkpoints::warn_of_disk(const store::Watermarks& watermarks, bool is_last) {

@@ -15,6 +15,12 @@ class Checkpoints {
  public:
   Checkpoints(messaging::Engine& engine, const std::string& folder) : server_(engine, folder) {}
 
+  // For the communicator that tocsin_start or tocsin_recover gives.
+  void on_new_communicator(const Communicator& comm, int recoveries) {
+    whole_size_ = comm.size();
+    recoveries_ = recoveries;
+  }
+
   [[nodiscard]] BlockMap& blocks() { return blocks_; }
   [[nodiscard]] store::Watermarks watermarks() {
     return server_.call(store::GetStatus{}).response.status;
@@ -29,6 +35,10 @@ class Checkpoints {
   void finish(Communicator& comm);
 
  private:
+  void prepare_restore(Communicator& comm);
+  // These return what is wrong, or nothing.
+  [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
+  [[nodiscard]] std::string claim_store(Communicator& comm);
   [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
                                                   const store::Watermarks& watermarks,
                                                   const std::string& no_room);
@@ -38,6 +48,8 @@ class Checkpoints {
   BlockMap blocks_;
   std::optional<ContextId> restored_on_;
   RankHistory history_;
+  int whole_size_ = 0;
+  int recoveries_ = 0;
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;
   store::DiskWarnings disk_warnings_;

@@ -104,6 +104,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
     *comm = MPI_COMM_WORLD;
     world.set_policy(revoking_on_death(world.policy()));
   }
+  started->checkpoints.on_new_communicator(to_comm(*comm), started->recoveries);
 }
 
 // Waits for the last flush. Otherwise the job would leave half of it behind, and the next job would
@@ -207,7 +208,7 @@ int recover(MPI_Comm* handle, int error) {
   }
 
   state().role = TOCSIN_SURVIVOR;
-  ++state().recoveries;
+  state().checkpoints.on_new_communicator(*result.recovered, ++state().recoveries);
   if (result.first_survivor) log_recovery(result, Clock::now() - began);
   warn_of_repeated_recoveries(result);
   comm.revoke();  // A rank that had finished may not have seen the revoke yet.

@@ -14,7 +14,7 @@ Reply Client::call(Operation operation, const Waiter& wait) {
 
 std::vector<Reply> Client::call_all(std::vector<Operation> operations, const Waiter& wait) {
   const std::uint64_t first_id = next_id_;
-  for (Operation& operation : operations) send(std::move(operation));
+  for (Operation& operation : operations) enqueue(std::move(operation));
   std::vector<Reply> replies(operations.size());
   for (std::size_t missing = replies.size(); missing > 0;) {
     auto received = channel_.receive();
@@ -41,7 +41,16 @@ std::vector<Reply> Client::call_all(std::vector<Operation> operations, const Wai
   return replies;
 }
 
+// Nothing else would pass on the rest of a long request until this process next calls.
 void Client::send(Operation operation) {
+  for (enqueue(std::move(operation)); channel_.has_backlog(); channel_.flush()) {
+    pollfd ready{.fd = channel_.descriptor(), .events = POLLOUT};
+    ::poll(&ready, 1, -1);
+    if ((ready.revents & (POLLHUP | POLLERR)) != 0) throw Error("this node's agent is gone");
+  }
+}
+
+void Client::enqueue(Operation operation) {
   channel_.send(wire::encode(Request{next_id_++, std::move(operation)}));
 }
 

@@ -23,10 +23,12 @@ class Client {
   Reply call(Operation operation, const Waiter& wait = {});
   // Sends all requests at once, and returns the replies in the same order.
   std::vector<Reply> call_all(std::vector<Operation> operations, const Waiter& wait = {});
-  // Does not wait for the response, if there is one.
+  // Waits until the socket has taken the request, but not for the response.
   void send(Operation operation);
 
  private:
+  void enqueue(Operation operation);
+
   board::Channel channel_;
   std::uint64_t next_id_ = 0;
 };

@@ -21,7 +21,8 @@ Disk::Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUse
 
 void Disk::use_folder(const std::string& folder, bool is_local) {
   if (folder.empty()) return;
-  if (is_local || folder_.empty()) folder_ = resolve_folder(folder);
+  if ((is_local && !std::exchange(is_named_locally_, true)) || folder_.empty())
+    folder_ = resolve_folder(folder);
   locks_.try_emplace(folder_, folder_, user_, context_.self, node_count_);
   context_.commit.merge({.folder = folder});
 }

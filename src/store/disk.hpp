@@ -33,8 +33,9 @@ class Disk {
   Disk(const ServerContext& context, const DiskTimeouts& timeouts, FolderUser user,
        std::size_t node_count);
 
-  // The folder that a local process names takes precedence. Another node's is used only until then.
+  // The first folder that a local process names stays. Another node's is used only until then.
   void use_folder(const std::string& folder, bool is_local);
+  [[nodiscard]] const std::string& folder() const { return folder_; }
   [[nodiscard]] bool has_folder() const { return !folder_.empty(); }
   void on_eviction(NodeId node);
 
@@ -57,6 +58,7 @@ class Disk {
   FolderUser user_;
   std::size_t node_count_;
   std::string folder_;
+  bool is_named_locally_ = false;
   std::map<std::string, FolderLock> locks_;  // Of each folder that has been named.
   std::shared_ptr<std::atomic<std::int64_t>> bytes_left_;
 

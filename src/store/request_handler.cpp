@@ -159,6 +159,7 @@ void RequestHandler::begin(const Operation& operation) {
         commit.merge({.rollback = {request.next, commit.watermarks().resumed}});
       },
       [&](const List&) { is_relied_on_ = true; },
+      [&](const RequestClaim& request) { commit.merge({.claim_requested = request.claim}); },
       [&](const LoadFromDisk& request) {
         commit.merge({.search = {request.search, request.accepts_older, request.accepts_none,
                                  request.undoes_files}});
@@ -183,6 +184,10 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
       [&](const Abandon& request) {
         return status_if(watermarks.rollback_settled >= request.rollback.next ||
                          !context_.holdings.has_abandoned(watermarks));
+      },
+      [&](const GetStatus&) { return std::optional(Reply{{.folder = disk_.folder()}}); },
+      [&](const RequestClaim& request) {
+        return status_if(watermarks.claim_granted.epoch >= request.claim.epoch);
       },
       [&](const Settle& request) { return answer_settle(request); },
       [&](const List& request) { return std::optional(Reply{list(request)}); },

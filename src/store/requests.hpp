@@ -15,13 +15,14 @@
 
 namespace tocsin::store {
 
-// Turns on flushing to disk.
+// Turns on flushing to disk. A node keeps to the first folder that it is given this way.
 struct UseFolder {
   std::string path;      // Absolute.
   std::string as_given;  // As the program named it. Its directory may differ from the server's.
   static auto fields(auto& self) { return std::tie(self.path, self.as_given); }
 };
 
+// Answered with `folder` too.
 struct GetStatus {};
 
 // Answered with `ticket` and a writable file of at least that size, which holds old contents; or
@@ -104,11 +105,17 @@ struct Fetch {
   static auto fields(auto& self) { return std::tie(self.key, self.recheck, self.holders); }
 };
 
+// Answered once `status.claim_granted` is of that epoch.
+struct RequestClaim {
+  Claim claim;
+  static auto fields(auto& self) { return std::tie(self.claim); }
+};
+
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.
 struct StopWaiting {};
 
 using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
-                               Settle, List, LoadFromDisk, Fetch, StopWaiting>;
+                               Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim>;
 
 struct Request {
   std::uint64_t id = 0;
@@ -125,11 +132,12 @@ struct Response {
   std::uint64_t checksum = 0;
   Version version;
   std::vector<ShardInfo> shards;
-  ShardRanges lost;  // The shards of the committed version that cannot be rebuilt.
+  ShardRanges lost;    // The shards of the committed version that cannot be rebuilt.
+  std::string folder;  // The one that this node uses.
 
   static auto fields(auto& self) {
     return std::tie(self.request_id, self.status, self.failure_text, self.ticket, self.size,
-                    self.checksum, self.version, self.shards, self.lost);
+                    self.checksum, self.version, self.shards, self.lost, self.folder);
   }
 };
 

@@ -111,6 +111,7 @@ void Transfer::copy_from(NodeId holder) {
 }
 
 void Transfer::rebuild_from(std::uint64_t offset) {
+  rebuild_->began_at = offset;
   const Rebuild& rebuild = *rebuild_;
   const auto remains = [&](NodeId seat) {
     const auto host = rebuild.hosts.find(seat);
@@ -164,6 +165,8 @@ void Transfer::on_rebuilt(std::optional<Chains::Break> broken) {
     rebuild.cleared.clear();
     return rebuild_from(had_suspect ? 0 : broken->done);
   }
+  // Its damage may be in what was kept from before the break.
+  if (!shard_.is_intact() && rebuild.began_at != 0) return rebuild_from(0);
   if (!shard_.is_intact()) return try_next_suspect();
   if (rebuild.suspect) {
     context_.log_bad_copy(key_.version, fmt::format("node {} has damaged bytes, so shard {} was "

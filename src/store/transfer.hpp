@@ -39,6 +39,7 @@ class Transfer {
     std::map<NodeId, NodeId> hosts;  // Of the seats that may still have their terms.
     std::deque<NodeId> informants;  // Seats that have the owner's manifest, and were not asked yet.
     std::uint64_t column_offset = 0;
+    std::uint64_t began_at = 0;  // Where in the shard this attempt took over from one that broke.
     std::optional<NodeId> suspect;  // Left out of this attempt.
     std::set<NodeId> cleared;       // Leaving these out did not help.
   };

@@ -53,6 +53,9 @@ Progress CommitProtocol::subtree(Progress own) const {
 
 void CommitProtocol::decide(RootStep& step) {
   coordinate_memory(step);
+  if (watermarks_.claim_granted.epoch < watermarks_.claim_requested.epoch) {
+    watermarks_.claim_granted = watermarks_.claim_requested;
+  }
   if (!watermarks_.is_searching() && watermarks_.reload_begun < watermarks_.reload_requested) {
     watermarks_.reload_begun = watermarks_.reload_requested;
     watermarks_.search = {watermarks_.search.id + 1};

@@ -29,6 +29,16 @@ struct Rollback {
   static auto fields(auto& self) { return std::tie(self.next, self.restored); }
 };
 
+// The store holds one series of versions, so of several communicators with no member in common only
+// one may use it. The first to ask is known by one of its members.
+struct Claim {
+  std::uint64_t epoch = 0;  // Grows with each recovery and restart, which make new communicators.
+  ProcessId member;
+
+  friend auto operator<=>(const Claim&, const Claim&) = default;
+  static auto fields(auto& self) { return std::tie(self.epoch, self.member); }
+};
+
 // A node's part in a layout is called its seat. A seat that is read back from disk may be hosted by
 // any node of the job that reads it.
 struct HostedSeat {
@@ -132,6 +142,8 @@ struct Watermarks {
   Rollback rollback;
   // Every node knew of that rollback. Its abandoned versions may be dropped.
   Stamp rollback_settled = 0;
+  Claim claim_requested;
+  Claim claim_granted;  // The root grants one in each epoch.
 
   std::string folder;       // For nodes that have no rank to name the folder.
   Version flush_requested;  // A rank is waiting for it to reach the disk.
@@ -157,10 +169,10 @@ struct Watermarks {
   static auto fields(auto& self) {
     return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
                     self.memory_failure, self.adoption, self.rollback, self.rollback_settled,
-                    self.folder, self.flush_requested, self.last, self.flushing, self.written,
-                    self.on_disk, self.degraded, self.flush_failure, self.search, self.loading,
-                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
-                    self.history, self.history_settled);
+                    self.claim_requested, self.claim_granted, self.folder, self.flush_requested,
+                    self.last, self.flushing, self.written, self.on_disk, self.degraded,
+                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
+                    self.reload_requested, self.reload_begun, self.history, self.history_settled);
   }
 
   // Such a version is not to be committed.

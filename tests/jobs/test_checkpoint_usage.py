@@ -1,0 +1,41 @@
+"""Unusual uses of recovery.h either work or are refused. See tests/programs/checkpoint_usage.c."""
+
+from harness import program
+
+USAGE = program("checkpoint_usage")
+
+
+def restored(job):
+    return [record["version"] for record in job.records("restored")]
+
+
+def test_a_restore_right_after_a_checkpoint_gives_that_checkpoint(run):
+    job = run(USAGE, "restores_at_once", "", ranks=4, nodes=2)
+    assert job.status == 0 and restored(job) == [1, 2, 3, 4]
+
+
+def test_a_shard_with_a_long_list_of_blocks_reaches_the_store(run):
+    assert run(USAGE, "has_many_blocks", "", ranks=3, nodes=3).status == 0
+
+
+def test_a_last_checkpoint_that_has_no_room_for_its_copies_is_reported(run):
+    job = run(USAGE, "saves_much", "saved", ranks=4, nodes=4,
+              flags=["--checkpoint-memory", "5M", "--checkpoint-spill", "none"])
+    assert job.status == 0 and "checkpoint 7 did not reach the disk: node" in job.stderr
+
+
+def test_one_part_of_the_job_may_save_and_a_second_is_refused(run, tmp_path):
+    refused = run(USAGE, "two_halves", tmp_path / "saved", ranks=4, nodes=2)
+    assert refused.status == 3 and "on another communicator" in refused.stderr
+    job = run(USAGE, "one_half", tmp_path / "saved", ranks=4, nodes=2)
+    assert job.status == 0 and restored(job) == [1]
+
+
+def test_the_ranks_of_a_node_must_name_one_folder(run, tmp_path):
+    def run_in_own_directories(folder):
+        script = f'mkdir -p {tmp_path}/run.$TOCSIN_RANK && cd {tmp_path}/run.$TOCSIN_RANK && exec "$@"'
+        return run("sh", "-c", script, "sh", USAGE, "saves_little", folder, ranks=4)
+
+    refused = run_in_own_directories("saved")
+    assert refused.status == 3 and "have named different folders" in refused.stderr
+    assert [restored(run_in_own_directories("../saved")) for _ in range(2)] == [[-1], [7]]

@@ -1,0 +1,78 @@
+/* Unusual ways to use tocsin/recovery.h, with no fault. Each is named by the first argument. */
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <tocsin/recovery.h>
+
+static MPI_Comm comm;
+static int rank, size;
+static int64_t version;
+static char memory[8 << 20];
+
+static void check(int error) {
+  if (error == MPI_SUCCESS) return;
+  fprintf(stderr, "error %d: %s\n", error, tocsin_error_text());
+  MPI_Abort(MPI_COMM_WORLD, 3);
+}
+
+/* The last rank is late, so the others begin to restore before its shard is in the store. */
+static void restores_at_once(void) {
+  const size_t bytes = rank == size - 1 ? sizeof memory : 8;
+  check(tocsin_protect(rank, memory, bytes));
+  check(tocsin_restore(comm, &version));
+  for (int64_t step = 1; step <= 4; ++step) {
+    check(tocsin_checkpoint(comm, step));
+    if (rank == size - 1 && step % 2) check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
+    check(tocsin_restore(comm, &version));
+    if (rank == 0) printf("restored version=%d\n", (int)version);
+  }
+}
+
+static void has_many_blocks(void) {
+  static char cells[50000];
+  for (size_t cell = 0; cell < sizeof cells; ++cell)
+    check(tocsin_protect((int64_t)cell * size + rank, &cells[cell], 1));
+  check(tocsin_restore(comm, &version));
+  check(tocsin_checkpoint(comm, 1));
+  if (rank == 0) check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
+  MPI_Barrier(comm);
+}
+
+static void saves_once(size_t bytes) {
+  for (size_t at = 0; at < bytes; ++at) memory[at] = (char)rand();
+  check(tocsin_protect(rank, memory, bytes));
+  check(tocsin_restore(comm, &version));
+  if (rank == 0) printf("restored version=%d\n", (int)version);
+  check(tocsin_checkpoint(comm, 7));
+}
+
+/* The upper half goes first, and `halves` says how many take part. */
+static void saves_in_halves(int halves) {
+  MPI_Comm half = MPI_COMM_NULL;
+  const int turn = rank < size / 2;
+  MPI_Comm_split(comm, turn, rank, &half);
+  check(tocsin_protect(0, &size, sizeof size));
+  for (int now = 0; now < halves; ++now, MPI_Barrier(comm)) {
+    if (now != turn) continue;
+    check(tocsin_restore(half, &version));
+    if (rank % (size / 2) == 0) printf("restored version=%d\n", (int)version);
+    check(tocsin_checkpoint(half, 1));
+    check(tocsin_wait(half, TOCSIN_ON_DISK));
+  }
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  check(tocsin_start(TOCSIN_REPAIR, argv[2], &comm));
+  MPI_Comm_rank(comm, &rank);
+  MPI_Comm_size(comm, &size);
+  if (strcmp(argv[1], "restores_at_once") == 0) restores_at_once();
+  if (strcmp(argv[1], "has_many_blocks") == 0) has_many_blocks();
+  if (strcmp(argv[1], "saves_little") == 0) saves_once(64);
+  if (strcmp(argv[1], "saves_much") == 0) saves_once(3 << 20);
+  if (strcmp(argv[1], "one_half") == 0) saves_in_halves(1);
+  if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
+  check(tocsin_recover(&comm, MPI_SUCCESS));
+  return MPI_Finalize();
+}
