@@ -9,6 +9,7 @@ exited with 0 and wrong files.
 done. A closed one that differs ends the job only if the job opens it to go on with it, so results can be moved away between runs. The list of
 journals identifies the folder that each was made in, so a removed one is told from one on another disk. The checkpoint stays usable after each
 refusal.
+An attack found that a rank on another node, or a rename, got past that doubt. Every host that shares the disk now has it, and knows the file by its inode.
 
 **Test.** The tests of refusals in `tests/jobs/test_protect_resuming.py`, and one that results may be moved away.
 

@@ -147,6 +147,24 @@ def test_a_job_does_not_go_on_with_an_output_that_has_changed(next_run, steps, c
     assert (job.folder / "history").read_text() == "one\ntwo\n"
 
 
+@pytest.mark.parametrize("command, status", [
+    ("echo two >> history", 1),
+    ("mv history older; echo two >> older", 1),
+    ("echo one > history", 0),
+])
+def test_a_changed_output_is_in_doubt_on_every_node_until_the_job_replaces_it(next_run, command, status):
+    def start():
+        return next_run().start(STEPS, "0:echo one > history", "@a", f"1:{command}", "0:echo three >> history",
+                                ranks=2, nodes=2, flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    (job.folder / "history").write_text("1.0\n")
+    assert start().wait() == status
+    (result,) = (path for path in job.folder.iterdir() if path.name in ("history", "older"))
+    assert result.read_text() == ("one\nthree\n" if status == 0 else "1.0\n")
+
+
 def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "0:echo 1 > day; echo 1 > latest", "@a", "0=two", "0:echo 2 > latest",

@@ -84,6 +84,9 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
   known_[path] = {{path, journal.folder(), writer_}, ++change_count_};
+  // The job has made it anew, and may yet remove it.
+  if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
+    doubts_.erase(doubt);
 }
 
 // The call may yet fail, so the old names stay until `save` finds them gone.
@@ -98,20 +101,25 @@ void OutputStates::on_rename(const std::string& from, const std::string& to) {
     known.is_stale = true;
     known_[known.state.path] = known;
   }
-  changed_.erase(from);
+}
+
+bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
+  return found && file ? found->id == file->id && found->stamp == file->stamp : !found && !file;
 }
 
 void OutputStates::before_open(const change::Open& open) {
-  const auto found = changed_.find(open.file);
-  if (found == changed_.end()) return;
-  const Difference difference = compare(found->second);
-  const bool only_reads = (open.flags & O_ACCMODE) == O_RDONLY;
-  if (only_reads && difference == Difference::gone) return;  // The program sees that by itself.
-  const bool is_harmless = (open.flags & (O_TRUNC | O_EXCL)) != 0 ||
-                           difference == Difference::none ||
-                           (difference == Difference::longer && (open.flags & O_APPEND) != 0);
-  if (!is_harmless) refuse(found->second, difference);
-  changed_.erase(found);
+  if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
+  if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
+  const std::optional<Status> file = status_of(open.file);
+  if (!file && (open.flags & O_CREAT) == 0) return;  // The program sees that by itself.
+  for (const auto& [path, doubt] : doubts_) {
+    if (!doubt.is_about(file) || (!file && path != open.file)) continue;
+    OutputState state = doubt.state;
+    state.path = open.file;  // It may have been renamed.
+    const Difference difference = compare(state);
+    const bool appends = difference == Difference::longer && (open.flags & O_APPEND) != 0;
+    if (difference != Difference::none && !appends) refuse(state, difference);
+  }
 }
 
 bool OutputStates::bring_up_to_date(Known& known) {
@@ -146,55 +154,62 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
     states.push_back(known.state);
     known_[known.state.path] = known;
   }
-  for (const OutputState& state : changed_ | std::views::values | std::views::take(closed_max_)) {
-    states.push_back(state);
+  std::size_t doubt_count = 0;
+  for (const auto& [path, doubt] : doubts_) {
+    if (!doubt.is_own || known_.contains(path) || doubt_count++ >= closed_max_) continue;
+    if (doubt.is_about(status_of(path))) states.push_back(doubt.state);
   }
   return wire::encode(states);
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
-  const std::vector<OutputState> others = decode(refresh.other_outputs);
+  std::vector<OutputState> states = decode(refresh.outputs);
+  const std::size_t own_count = states.size();
+  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  std::multimap<std::string_view, const OutputState*> by_path;
+  for (const OutputState& state : states) by_path.emplace(state.path, &state);
   // Hosts that write one file each see it at their cut, and only the last sees all of the writes.
-  const auto is_as_left = [&](const OutputState& state) {
-    return compare(state) == Difference::none ||
-           std::ranges::any_of(others, [&](const OutputState& other) {
-             return other.path == state.path && compare(other) == Difference::none;
-           });
+  const auto is_as_left = [&](const std::string& path) {
+    const auto [first, last] = by_path.equal_range(path);
+    return std::any_of(first, last,
+                       [](const auto& each) { return compare(*each.second) == Difference::none; });
   };
+
   known_.clear();
-  changed_.clear();
+  doubts_.clear();
+  has_doubted_inode_ = false;
   std::vector<std::string> warnings;
-  const std::vector<OutputState> states = decode(refresh.outputs);
-  for (const OutputState& state : states | std::views::reverse) {
+  for (std::size_t index = states.size(); index-- > 0;) {
+    const OutputState& state = states[index];
+    const bool is_own = index < own_count;
+    const bool is_open = state.use == Use::appending || state.use == Use::writing;
+    const bool needs_look = refresh.resumes || state.use == Use::changed;
     if (journals_.is_ignored(state.path)) continue;
-    if (state.use == Use::changed) {
-      changed_[state.path] = state;
+    // Another host's file matters only if this one shares its disk.
+    if (!is_own && (is_open || !needs_look || !Journal::has_writer(state.journal, state.writer)))
       continue;
-    }
-    known_[state.path] = {state, ++change_count_};
-    const auto is_same_and_as_left = [&](const OutputState& each) {
-      return each.path == state.path && is_as_left(each);
-    };
-    if (refresh.resumes && std::ranges::none_of(states, is_same_and_as_left)) {
-      on_difference(state, warnings);
+    const bool differs = needs_look && !is_as_left(state.path);
+    if (differs && is_own && state.use != Use::changed) check(state, warnings);
+    // An empty file is only a mark, which the user may well remove.
+    if (differs && !is_open && state.stamp.size > 0) {
+      Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
+      doubt.state.use = Use::changed;
+      has_doubted_inode_ |= doubt.found.has_value();
+    } else if (is_own) {
+      known_[state.path] = {state, ++change_count_};
     }
   }
   return warnings;
 }
 
-void OutputStates::on_difference(const OutputState& state, std::vector<std::string>& warnings) {
+// For a file that differs from `state`.
+void OutputStates::check(const OutputState& state, std::vector<std::string>& warnings) {
   const Difference difference = compare(state);
-  if (!Journal::has_writer(state.journal, state.writer)) refuse(state, difference);
-  if (state.use != Use::closed && (state.use != Use::appending || difference != Difference::longer))
-    refuse(state, difference);
-  if (difference == Difference::longer) {
-    warnings.push_back(
-        fmt::format("somebody else has added to {} since the checkpoint", state.path));
-  }
-  // An empty file is only a mark, which the user may well remove.
-  if (state.use != Use::closed || state.stamp.size == 0) return;
-  known_.erase(state.path);
-  (changed_[state.path] = state).use = Use::changed;
+  const bool may_go_on =
+      state.use == Use::closed || (state.use == Use::appending && difference == Difference::longer);
+  if (!may_go_on || !Journal::has_writer(state.journal, state.writer)) refuse(state, difference);
+  if (difference != Difference::longer) return;
+  warnings.push_back(fmt::format("somebody else has added to {} since the checkpoint", state.path));
 }
 
 }  // namespace tocsin::snapshot::files

@@ -47,12 +47,20 @@ class OutputStates {
     bool is_stale = true;     // The job has changed it since its fingerprint was taken.
   };
 
+  // A closed output that is not as the job left it. Any host may be the next to open it.
+  struct Doubt {
+    OutputState state;
+    std::optional<Status> found;  // Once the file differs from this too, the job has replaced it.
+    bool is_own = false;          // This host passes it on to later checkpoints.
+
+    [[nodiscard]] bool is_about(const std::optional<Status>& file) const;
+  };
+
  public:
   OutputStates(const Journals& journals, const Settings& settings);
 
   void on_change(const Journal& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
-  void on_remove(const std::string& path) { changed_.erase(path); }
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
 
@@ -67,7 +75,7 @@ class OutputStates {
 
  private:
   [[nodiscard]] static bool bring_up_to_date(Known& known);
-  void on_difference(const OutputState& state, std::vector<std::string>& warnings);
+  static void check(const OutputState& state, std::vector<std::string>& warnings);
 
   const Journals& journals_;
   std::string writer_;
@@ -75,7 +83,8 @@ class OutputStates {
   std::size_t closed_max_;
   std::uint64_t change_count_ = 0;
   std::map<std::string, Known> known_;
-  std::map<std::string, OutputState> changed_;
+  std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
+  bool has_doubted_inode_ = false;
 };
 
 }  // namespace tocsin::snapshot::files

@@ -31,7 +31,6 @@ void Outputs::before_recording(const change::Change& change) {
 void Outputs::after_recording(const change::Change& change) {
   if (const auto* remove = std::get_if<change::Remove>(&change); remove != nullptr && durable_) {
     unsynced_.drop(remove->path);
-    states_.on_remove(remove->path);
   }
   const auto* rename = std::get_if<change::Rename>(&change);
   if (rename == nullptr) return;
@@ -40,7 +39,6 @@ void Outputs::after_recording(const change::Change& change) {
     on_rename(rename->to, rename->path);
   } else if (durable_ && status_of(rename->path)) {
     unsynced_.drop(rename->to);
-    states_.on_remove(rename->to);
   }
 }
 
