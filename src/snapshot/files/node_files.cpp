@@ -138,7 +138,9 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_listed();
-  for (Journal& journal : journals_.opened() | std::views::values) undo(journal, job_, request);
+  for (Journal& journal : journals_.opened() | std::views::values) {
+    undo(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_));
+  }
   return {};
 }
 

@@ -114,3 +114,17 @@ def test_a_look_up_that_fails_does_not_make_a_file_new(cluster, server):
     cluster[0].shell(f"exec 2> /dev/null; for name in {' '.join(names)}; do until echo new >> $name; do :; done; done")
     cluster.roll_back(0)
     assert tree(server) == before
+
+
+def test_a_node_sees_what_the_file_server_has_undone(cluster, server, folder, new_node):
+    exported = ["unshare", "--mount", "sh", "-c", f'mount --bind {server} {folder} && cd {folder} && exec "$@"', "-"]
+    cluster.nodes.insert(0, new_node(folder, 2, enter=exported))
+    cluster[1].shell("mkdir out")
+    cluster.cut(1)
+    cluster[1].shell("echo result > out/done; test -e out/done")
+    cluster.quiesce(1, holds=True)
+    request = cluster.undo_request(1)
+    for node in cluster.nodes:
+        node.request("undo", **request)
+    cluster.all("refresh")
+    assert not (cluster[1].mount.view / "out/done").exists()

@@ -145,3 +145,15 @@ def test_a_rename_between_file_systems_leaves_no_record(new_cluster, folder):
     logs = list((folder / JOURNAL).glob("*/log.*"))
     cluster.all("finish")
     assert (result, logs) == (f"errno {errno.EXDEV}", [])
+
+
+def test_a_removed_folder_comes_back_with_its_extended_attributes(new_cluster, folder):
+    (folder / "batch").mkdir()
+    try:
+        os.setxattr(folder / "batch", "user.origin", b"buoy 7")
+    except OSError as error:
+        pytest.skip(str(error))
+    cluster = new_cluster()
+    cluster[0].shell("rmdir batch")
+    cluster.roll_back(0)
+    assert os.getxattr(folder / "batch", "user.origin") == b"buoy 7"

@@ -1,9 +1,11 @@
 """What somebody outside the job has written is named, and never undone."""
 
 import os
+import subprocess
+import time
 
 import pytest
-from nodes import Refused, tree
+from nodes import Cluster, Refused, tree, wait_until
 
 
 def postdate(path):
@@ -41,7 +43,7 @@ def test_a_change_after_the_jobs_last_write(new_cluster, folder, change, ours):
     assert tree(folder, times=True) == before
 
 
-@pytest.mark.parametrize("change", [append, overwrite])
+@pytest.mark.parametrize("change", [append, overwrite, replace])
 @pytest.mark.parametrize("then", ["echo more >> out", "rm out", "mv out renamed"])
 @pytest.mark.parametrize("node", [0, 1])
 def test_a_change_between_two_of_the_jobs(new_cluster, folder, change, then, node):
@@ -100,3 +102,146 @@ def test_a_changed_input_is_named_once(new_cluster, folder, opened):
     assert f"somebody else has changed {folder}/input " in warning
     assert (folder / "input").read_text() == "old\ntheirs\n"
     assert cluster.roll_back(1) == []
+
+
+def check_named(cluster, folder, name):
+    before = tree(folder, times=True)
+    with pytest.raises(Refused, match=f"somebody else has changed {folder}/{name},"):
+        cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("change", [append, overwrite, replace])
+@pytest.mark.parametrize("renames", ["mv draft/deep draft/deeper; mv draft out", "mv draft out; mv out/deep out/deeper"])
+def test_a_change_below_a_folder_that_the_job_has_renamed(new_cluster, folder, change, renames):
+    cluster = new_cluster(2)
+    cluster[0].shell("mkdir -p draft/deep; echo ours > draft/deep/table")
+    cluster[1].shell(renames)
+    change(folder / "out/deeper/table")
+    check_named(cluster, folder, "out/deeper/table")
+
+
+def test_a_folder_in_the_place_of_one_that_the_job_has_renamed(new_cluster, folder):
+    (folder / "run").mkdir()
+    cluster = new_cluster()
+    cluster[0].shell("mv run done")
+    (folder / "run").mkdir()
+    check_named(cluster, folder, "run")
+
+
+def test_an_older_file_that_was_removed_and_that_the_job_has_made_again(new_cluster, folder):
+    (folder / "log").write_text("old\n")
+    cluster = new_cluster()
+    cluster[0].shell("echo ours >> log")
+    (folder / "log").unlink()
+    cluster[0].shell("echo ours >> log")
+    check_named(cluster, folder, "log")
+
+
+def test_a_new_file_with_the_inode_of_an_earlier_one_is_the_jobs(new_cluster, folder):
+    cluster = new_cluster()
+    worker = cluster[0].worker()
+    for _ in range(20):
+        assert worker("open('status', 'w').write('running'); os.unlink('status')\n"
+                      "file = os.open('.', os.O_TMPFILE | os.O_WRONLY); os.write(file, b'done')\n"
+                      "libc.linkat(-100, b'/proc/self/fd/%d' % file, -100, b'status', 0x400)\n"
+                      "os.close(file); os.unlink('status')") is None
+        cluster.all("quiesce", version=0)  # Ends the bursts, which hold their inodes.
+        cluster.all("refresh")
+    cluster.roll_back(0)
+    assert tree(folder) == {}
+
+
+@pytest.mark.parametrize("change", [append, overwrite, replace])
+@pytest.mark.parametrize("may_wake", [False, True])
+def test_a_change_to_a_file_that_a_lost_node_was_writing(new_cluster, folder, change, may_wake):
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[1].shell("echo ours >> out")
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake)
+    change(folder / "out")
+    check_named(cluster, folder, "out")
+
+
+def test_a_node_that_is_cut_off_and_writes_on_is_not_somebody_else(new_cluster, folder):
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[1].worker().send("file = os.open('out', os.O_WRONLY | os.O_APPEND)\nwhile True: os.write(file, b'ours')")
+    wait_until(lambda: (folder / "out").stat().st_size > 100)
+    cluster.evict(cluster[1], may_wake=True)
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
+@pytest.mark.parametrize("seconds_later", [0, 5])
+def test_a_change_between_a_crash_and_the_next_job(new_node, folder, seconds_later):
+    (folder / "out").write_text("old\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell("echo ours >> out")
+    first.kill()
+    with (folder / "out").open("r+" if seconds_later else "a") as file:
+        file.write("THE")
+    os.utime(folder / "out", ns=(0, time.time_ns() + seconds_later * 10**9))
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+@pytest.mark.parametrize("change", [append, overwrite, replace])
+def test_a_change_after_an_undo_was_interrupted(new_cluster, new_node, folder, change):
+    cluster = new_cluster()
+    cluster[0].shell("echo ours > out; mkdir results")
+    (folder / "results" / "notes").write_text("theirs")
+    with pytest.raises(Refused, match="results/notes"):  # That stops the undo halfway.
+        cluster.roll_back(0)
+    (folder / "results" / "notes").unlink()
+    change(folder / "out")
+    check_named(cluster, folder, "out")
+
+
+def test_an_append_to_a_log_that_nodes_write_in_turns(new_cluster, folder):
+    cluster = new_cluster(2)
+    workers = [node.worker() for node in cluster.nodes]
+    for turn in range(90):
+        workers[turn % 2]("with open('log', 'a') as log: log.write('ours')")
+        if turn == 80:
+            append(folder / "log")
+    check_named(cluster, folder, "log")
+
+
+@pytest.mark.parametrize("swap", ["ln -s ../private out", "truncate -r aside out; touch -r aside out; chown 61002 out"])
+def test_another_users_file_or_link_in_the_place_of_the_jobs(new_cluster, folder, tmp_path, swap):
+    if os.geteuid() != 0:
+        pytest.skip("a second user needs root")
+    (folder / "out").write_text("confidential")
+    cluster = new_cluster()
+    cluster[0].shell("echo 1<> out")
+    subprocess.run(f"mv out aside; {swap}", shell=True, cwd=folder, check=True)
+    check_named(cluster, folder, "out")
+
+
+@pytest.mark.parametrize("ours, ignored", [
+    ("echo ours >> logs/log", "logs/log"),
+    ("echo ours > draft; mv draft logs/log", "logs/log"),
+    ("rm -r logs; mkdir draft; echo ours > draft/log; mv draft logs", "logs"),
+])
+def test_the_next_job_can_ignore_a_file_that_has_been_changed(new_node, folder, ours, ignored):
+    (folder / "logs").mkdir()
+    (folder / "logs/log").write_text("old\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell(f"{ours}; echo ours > out")
+    first.request("quiesce", version=0)
+    first.kill()
+    append(folder / "logs/log")
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "logs/log")
+    Cluster([new_node(folder, 0, job=3, durable=True, ignored=[ignored])]).roll_back(0)
+    assert set(tree(folder)) == {"logs", "logs/log"}
+    assert (folder / "logs/log").read_text().endswith("ours\ntheirs\n")
+
+
+def test_a_folder_that_has_been_in_an_ignored_one_goes_back(new_cluster, folder):
+    (folder / "scratch").mkdir()
+    cluster = new_cluster(ignored=["scratch"])
+    cluster[0].shell("mkdir run; echo ours > run/log; mv run scratch; echo more >> scratch/run/log;"
+                     "mv scratch/run .; echo last >> run/log")
+    cluster.roll_back(0)
+    assert set(tree(folder)) == {"scratch"}

@@ -15,6 +15,10 @@ SHARED_WORK = [
     "rm -f out; echo $$ >> out",
     "echo $$ > new.$$; mv new.$$ latest",
     "touch log; chmod 600 log",
+    "mv log log.old; echo $$ >> log",
+    "echo $$ 1<> out; mv out latest; echo $$ 1<> latest; mv latest out",
+    "mkdir -p draft; echo $$ >> draft/part; rm -rf final; mv draft final",
+    "ln -f log twin; echo $$ >> twin; rm -f log; mv twin log",
 ]
 
 

@@ -43,6 +43,7 @@ std::string Journal::fence_path(const std::string& writer) const {
 void Journal::start_log(std::uint64_t version) {
   if (log_) log_->commit();
   log_.reset();
+  marks_.reset();
   version_ = version;
 }
 
@@ -59,6 +60,11 @@ void Journal::append(Entry entry, std::uint64_t call) {
     if (durable_ && !networked_) unsynced_.insert(folder_.path("clock"));
   }
   log_->append(time_, call, std::move(entry));
+}
+
+MarkWriter& Journal::marks() {
+  if (!marks_) marks_.emplace(marks_of(log_.value().path()), is_synchronous());
+  return *marks_;
 }
 
 void Journal::on_folder_changed(std::string folder) {
@@ -191,6 +197,10 @@ std::vector<std::string> Journal::files_in(const std::string& folder, std::strin
 
 std::string Journal::kept_path(const std::string& version_folder, std::uint64_t inode) {
   return join(version_folder, fmt::format("kept.{}", inode));
+}
+
+std::string Journal::marks_of(const std::string& log) {
+  return join(parent_of(log), "marks" + log.substr(log.find('.', log.rfind('/'))));
 }
 
 std::string Journal::writer_of(std::string_view path) {

@@ -5,6 +5,7 @@
 #include "base/error.hpp"
 #include "snapshot/files/journal/journal_folder.hpp"
 #include "snapshot/files/journal/log.hpp"
+#include "snapshot/files/journal/marks.hpp"
 #include "snapshot/files/journal/names.hpp"
 
 namespace tocsin::snapshot::files {
@@ -18,6 +19,7 @@ namespace tocsin::snapshot::files {
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
+//   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   oldest.VERSION           The records before that version are gone.
@@ -47,6 +49,10 @@ class Journal {
   void start_log(std::uint64_t version);
   // Read the old state first: that makes the record's time a true one.
   void append(Entry entry, std::uint64_t call = 0);
+  // Of the last record.
+  [[nodiscard]] std::uint64_t time() const { return time_; }
+  // For the bursts in the current log, which must have a record.
+  [[nodiscard]] MarkWriter& marks();
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
@@ -74,6 +80,7 @@ class Journal {
                                                          std::string_view prefix);
   [[nodiscard]] static std::string kept_path(const std::string& version_folder,
                                              std::uint64_t inode);
+  [[nodiscard]] static std::string marks_of(const std::string& log);
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
@@ -90,6 +97,7 @@ class Journal {
   std::uint64_t log_count_ = 0;
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
+  std::optional<MarkWriter> marks_;
   std::set<std::string> unsynced_;
 };
 

@@ -16,6 +16,7 @@ class LogWriter {
   // If `synchronous`, a commit reaches the disk or the file server.
   LogWriter(std::string path, bool synchronous);
 
+  [[nodiscard]] const std::string& path() const { return path_; }
   void append(std::uint64_t time, std::uint64_t call, Entry entry);
   void commit();
   // Takes back the records that were committed last.

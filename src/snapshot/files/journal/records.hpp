@@ -14,16 +14,57 @@
 
 namespace tocsin::snapshot::files {
 
+// A file of any kind, as a node found it just before it made a record.
+struct Sighting {
+  std::uint64_t inode = 0;
+  std::uint32_t mode = 0;
+  std::uint32_t owner = 0;
+  Stamp stamp;
+  bool has_other_names = false;
+
+  [[nodiscard]] std::uint32_t type() const { return mode & S_IFMT; }
+  static auto fields(auto& self) {
+    return std::tie(self.inode, self.mode, self.owner, self.stamp, self.has_other_names);
+  }
+};
+
+[[nodiscard]] inline Sighting sighting_of(const Status& status) {
+  return {status.id.inode, status.attributes.mode, status.attributes.owner, status.stamp,
+          !status.is_folder() && status.links > 1};
+}
+
 // A burst is a run of one node's writes to one file. Undoing its start restores the file's size.
 struct BurstStart {
   std::string path;
   std::uint64_t inode = 0;
   Stamp before;
   bool has_other_names = false;
+  std::uint32_t owner = 0;
 
+  [[nodiscard]] Sighting seen() const { return {inode, S_IFREG, owner, before, has_other_names}; }
   static auto fields(auto& self) {
-    return std::tie(self.path, self.inode, self.before, self.has_other_names);
+    return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner);
   }
+};
+
+[[nodiscard]] inline std::uint64_t saturated_sum(std::uint64_t first, std::uint64_t second) {
+  return first + std::min(second, UINT64_MAX - first);
+}
+
+// How far a burst can have made its file grow, whatever other nodes did meanwhile.
+struct Growth {
+  std::uint64_t appended = 0;  // The bytes of its writes at the file's end.
+  std::uint64_t end = 0;       // The furthest that any other write has reached.
+
+  void add(const Growth& other) {
+    appended = saturated_sum(appended, other.appended);
+    end = std::max(end, other.end);
+  }
+  [[nodiscard]] bool covers(const Growth& other) const {
+    return other.appended <= appended && other.end <= end;
+  }
+  friend bool operator==(const Growth&, const Growth&) = default;
+  static auto fields(auto& self) { return std::tie(self.appended, self.end); }
 };
 
 // The least and the greatest of some times of modification. A program can set them back.
@@ -38,6 +79,7 @@ struct TimeRange {
   [[nodiscard]] bool contains(std::int64_t time_ns) const {
     return first_ns <= time_ns && time_ns <= last_ns;
   }
+  friend bool operator==(const TimeRange&, const TimeRange&) = default;
   static auto fields(auto& self) { return std::tie(self.first_ns, self.last_ns); }
 };
 
@@ -45,13 +87,15 @@ struct TimeRange {
 struct BurstEnd {
   std::uint64_t inode = 0;
   Stamp after;
-  // False if `after` may include others' changes, as when the file is mapped or networked.
+  // False if others may have changed the file unnoticed, as when it is mapped or networked.
   bool is_exact = true;
   std::uint64_t own_size = 0;  // The size after this node's last write.
   TimeRange times;             // That the file had during the burst.
+  Growth growth;
 
+  friend bool operator==(const BurstEnd&, const BurstEnd&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times);
+    return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times, self.growth);
   }
 };
 
@@ -69,8 +113,9 @@ struct OldBytes {
 struct OldAttributes {
   std::string path;
   Attributes attributes;
+  Sighting seen;
 
-  static auto fields(auto& self) { return std::tie(self.path, self.attributes); }
+  static auto fields(auto& self) { return std::tie(self.path, self.attributes, self.seen); }
 };
 
 struct OldExtendedAttribute {
@@ -101,9 +146,10 @@ struct Removed {
   // before this one fill it.
   std::optional<std::string> kept;
   std::string target;  // Of a symbolic link.
+  Sighting seen;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.attributes, self.kept, self.target);
+    return std::tie(self.path, self.attributes, self.kept, self.target, self.seen);
   }
 };
 
@@ -111,16 +157,15 @@ struct Removed {
 struct Renamed {
   std::string path;
   std::string to;
-  // In an exchange both names exist before and after. It has happened if this inode is at `to`.
-  std::optional<std::uint64_t> exchanged;
+  Sighting seen;
+  // In an exchange both names exist before and after, so only the inode tells if it has happened.
+  bool ends_exchange = false;
+  bool crosses_edge = false;  // Its call had one name that was ignored, and one that was not.
 
-  static auto fields(auto& self) { return std::tie(self.path, self.to, self.exchanged); }
+  static auto fields(auto& self) {
+    return std::tie(self.path, self.to, self.seen, self.ends_exchange, self.crosses_edge);
+  }
 };
-
-[[nodiscard]] inline bool has_happened(const Renamed& exchange) {
-  const std::optional<Status> status = look_up(exchange.to);
-  return status && status->id.inode == exchange.exchanged;
-}
 
 // A call by path is about to run. If its node wakes before it has returned, it may yet change
 // whatever then has that name.
@@ -132,8 +177,9 @@ struct CallStart {
 
 struct CallEnd {
   bool failed = false;
+  std::optional<Sighting> made;  // What the call has created.
 
-  static auto fields(auto& self) { return std::tie(self.failed); }
+  static auto fields(auto& self) { return std::tie(self.failed, self.made); }
 };
 
 // How far an undo has come. Only an undo's own log has these.
@@ -158,9 +204,16 @@ struct Copying {
   static auto fields(auto& self) { return std::tie(self.path); }
 };
 
+// An undo is changing this file's contents, which may be left in between states.
+struct Restoring {
+  std::uint64_t inode = 0;
+
+  static auto fields(auto& self) { return std::tie(self.inode); }
+};
+
 using Entry =
     std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
-                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying>;
+                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying, Restoring>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

@@ -16,15 +16,17 @@ inline constexpr std::uint64_t to_the_end = UINT64_MAX;
 
 struct Write {
   std::string file;
-  // Where the write starts, or `to_the_end` if it appends. It is asked only if old bytes are at
-  // risk, because it takes a read of /proc.
+  // Where the write starts, or `to_the_end` if it appends. It is asked only for a regular file,
+  // because it takes a read of /proc.
   std::function<std::uint64_t()> offset;
   std::uint64_t size = 0;
+  bool grows_freely = false;  // The file may grow by more than those bytes.
 };
 
 struct Truncate {
   std::string file;
   std::uint64_t size = 0;
+  bool grows_freely = false;  // Other contents take the place of what is cut off.
 };
 
 // A shared mapping, through which the process may write at any time.

@@ -16,14 +16,16 @@ constexpr unsigned interruptions_max = 16;
 // Each burst holds a descriptor.
 constexpr std::size_t bursts_max = 512;
 
-std::uint64_t saturated_sum(std::uint64_t first, std::uint64_t second) {
-  return first + std::min(second, UINT64_MAX - first);
-}
-
 }  // namespace
 
 bool Contents::File::is_exact() const {
   return !journal->is_networked() && !is_mapped && interruption_count < interruptions_max;
+}
+
+BurstEnd Contents::File::so_far(FileId id) const {
+  BurstEnd end{id.inode, last_stamp, is_exact(), last_stamp.size, times, growth};
+  end.growth.add(growth_under_way);
+  return end;
 }
 
 Contents::Contents(Journals& journals, std::function<void(Journal&, const std::string&)> on_burst)
@@ -33,28 +35,67 @@ Contents::Contents(Journals& journals, std::function<void(Journal&, const std::s
   }
 }
 
-std::optional<FileId> Contents::before_write(const std::string& file,
-                                             const std::function<std::uint64_t()>& offset,
-                                             std::uint64_t size) {
+std::optional<Contents::Writing> Contents::before_write(const change::Write& write) {
   FileId id;
-  File* state = continue_burst(file, id);
-  if (state == nullptr) return std::nullopt;
+  File* file = continue_burst(write.file, id);
+  if (file == nullptr) return std::nullopt;
   // A write under way through the same descriptor may yet move the offset.
-  state->bytes_under_way = saturated_sum(state->bytes_under_way, size);
-  if (!state->saved.contains({0, state->first_size})) {
-    const std::uint64_t begin = offset();
-    save(*state, {begin, saturated_sum(begin, state->bytes_under_way)});
-  }
-  ++state->writes_under_way;
-  return id;
+  const std::uint64_t bytes = saturated_sum(file->bytes_under_way, write.size);
+  const std::uint64_t begin = write.offset();
+  const std::uint64_t end = saturated_sum(begin, bytes);
+  save(*file, {begin, end});
+  file->bytes_under_way = bytes;
+  if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
+  return start_writing(
+      *file, {id, begin == change::to_the_end ? Growth{.appended = write.size} : Growth{.end = end},
+              write.size});
 }
 
-void Contents::after_write(FileId id) {
-  File& file = files_.at(id);
-  if (--file.writes_under_way == 0) file.bytes_under_way = 0;
+std::optional<Contents::Writing> Contents::before_truncation(const change::Truncate& truncate) {
+  FileId id;
+  File* file = continue_burst(truncate.file, id);
+  if (file == nullptr) return std::nullopt;
+  save(*file, {truncate.size, UINT64_MAX});
+  return start_writing(*file, {id, {.end = truncate.grows_freely ? UINT64_MAX : truncate.size}});
+}
+
+Contents::Writing Contents::start_writing(File& file, Writing writing) {
+  file.growth_under_way.add(writing.growth);
+  ++file.writes_under_way;
+  try {
+    update_mark(file, writing.id);
+  } catch (const Error&) {
+    --file.writes_under_way;
+    throw;
+  }
+  return writing;
+}
+
+void Contents::after_write(const Writing& writing, std::optional<long> result) {
+  File& file = files_.at(writing.id);
+  // A call that fails may have written a part first, as on a file server that is full.
+  const std::uint64_t unwritten =
+      result >= 0 ? writing.size - std::min<std::uint64_t>(*result, writing.size) : 0;
+  const auto less = [&](std::uint64_t bytes) {
+    return bytes == UINT64_MAX ? bytes : bytes - std::min(bytes, unwritten);
+  };
+  file.growth.add({less(writing.growth.appended), less(writing.growth.end)});
+  if (--file.writes_under_way == 0) {
+    file.bytes_under_way = 0;
+    file.growth_under_way = {};
+  }
   file.last_write = Clock::now();
   if (const auto status = cached_status_of(file.handle.get())) file.last_stamp = status->stamp;
   file.times.add(file.last_stamp.modified_ns);
+  update_mark(file, writing.id);
+}
+
+void Contents::update_mark(const File& file, FileId id) {
+  file.journal->marks().set({.start_time = file.start_time,
+                             .so_far = file.so_far(id),
+                             .may_change = file.writes_under_way > 0 || file.is_mapped,
+                             .is_mapped = file.is_mapped,
+                             .is_networked = file.journal->is_networked()});
 }
 
 void Contents::before_mapping(const std::string& file) {
@@ -63,6 +104,7 @@ void Contents::before_mapping(const std::string& file) {
   if (state == nullptr) return;
   save(*state, {0, state->first_size});
   state->is_mapped = true;
+  update_mark(*state, id);
 }
 
 void Contents::before_removal(const std::string& file) {
@@ -116,7 +158,9 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   target->journal->append(BurstStart{.path = target->path,
                                      .inode = id.inode,
                                      .before = status.stamp,
-                                     .has_other_names = !target->is_removed && status.links > 1});
+                                     .has_other_names = !target->is_removed && status.links > 1,
+                                     .owner = status.attributes.owner});
+  const std::uint64_t start_time = target->journal->time();
   target->journal->commit();
   if (!target->is_removed) on_burst_(*target->journal, target->path);
 
@@ -127,7 +171,10 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   state.last_stamp = status.stamp;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
   state.last_write = Clock::now();
+  state.start_time = start_time;
+  state.growth = {};
   bursting_.insert(id);
+  update_mark(state, id);
   return &state;
 }
 
@@ -167,11 +214,12 @@ void Contents::end_burst(FileId id) {
   const Descriptor handle = std::move(file.handle);
   bursting_.erase(id);
   if (file.journal->is_networked()) sync_path(path_through(handle.get()));
-  BurstEnd end{id.inode, file.last_stamp, file.is_exact(), file.last_stamp.size, file.times};
-  file.is_mapped = false;
-  if (!end.is_exact) {
+  file.journal->marks().release(id.inode);
+  BurstEnd end = file.so_far(id);
+  if (std::exchange(file.is_mapped, false) || file.journal->is_networked()) {
     const std::optional<Status> status = status_of(handle.get());
-    if (!status) return;  // Another node has removed it.
+    // Another node has removed it. FUSE then answers for whatever has its old name.
+    if (!status || status->id != id) return;
     end.after = status->stamp;
     end.times.add(end.after.modified_ns);
   }

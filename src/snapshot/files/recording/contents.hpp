@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/time.hpp"
+#include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/extents.hpp"
 #include "snapshot/files/recording/target.hpp"
 
@@ -21,12 +22,17 @@ class Contents {
   // `on_burst` gets the path of each file at which a burst starts.
   Contents(Journals& journals, std::function<void(Journal&, const std::string& path)> on_burst);
 
-  // Saves what is at risk. Unless the result is empty, pass it to `after_write` when the call has
-  // returned. `offset` and `size` are as in change::Write.
-  [[nodiscard]] std::optional<FileId> before_write(const std::string& file,
-                                                   const std::function<std::uint64_t()>& offset,
-                                                   std::uint64_t size);
-  void after_write(FileId id);
+  struct Writing {
+    FileId id;
+    Growth growth;           // At most.
+    std::uint64_t size = 0;  // Of a call that returns how many bytes it has written. Else zero.
+  };
+
+  // These save what is at risk. Unless the result is empty, pass it to `after_write` when the call
+  // has returned, with its result if that is known.
+  [[nodiscard]] std::optional<Writing> before_write(const change::Write& write);
+  [[nodiscard]] std::optional<Writing> before_truncation(const change::Truncate& truncate);
+  void after_write(const Writing& writing, std::optional<long> result);
   // Saves the whole file, whose burst then lasts until `end_all`.
   void before_mapping(const std::string& file);
   // Saves the whole file, which is about to be removed and cannot be kept.
@@ -56,6 +62,9 @@ class Contents {
     std::string path;  // At its start.
     Stamp last_stamp;  // As this node's last write left the file.
     TimeRange times;
+    std::uint64_t start_time = 0;
+    Growth growth;            // By the writes that have returned.
+    Growth growth_under_way;  // At most, by the others.
     Instant last_write;
     bool is_mapped = false;
     unsigned interruption_count = 0;
@@ -64,10 +73,13 @@ class Contents {
 
     // Whether a stamp other than `last_stamp` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
+    [[nodiscard]] BurstEnd so_far(FileId id) const;
   };
 
   File* continue_burst(const std::string& file, FileId& id);
   File* start_burst(const std::string& file, FileId& id);
+  [[nodiscard]] Writing start_writing(File& file, Writing writing);
+  static void update_mark(const File& file, FileId id);
   void save(File& file, Extent extent);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);

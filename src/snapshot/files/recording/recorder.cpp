@@ -22,6 +22,22 @@ std::optional<std::string> extended_attribute(const std::string& path, const std
   return value;
 }
 
+std::vector<std::string> extended_attribute_names(const std::string& path) {
+  std::string list(XATTR_LIST_MAX, '\0');
+  const ssize_t size = ::llistxattr(ShortPath(path).c_str(), list.data(), list.size());
+  if (size < 0 && errno != ENOTSUP && !is_lasting(errno)) throw LookupError(path, errno);
+  std::vector<std::string> names;
+  for (ssize_t at = 0; at < size; at += std::ssize(names.back()) + 1) names.emplace_back(&list[at]);
+  return names;
+}
+
+// Its names are still locked, so they show whether the call ran.
+bool has_happened(const Recorder::Call& call) {
+  if (!call.takes) return !call.may_create || look_up(*call.may_create);
+  const std::optional<Status> status = look_up(call.takes->first);
+  return !status || status->id != call.takes->second;
+}
+
 }  // namespace
 
 Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::string&)> on_change)
@@ -36,39 +52,44 @@ Recorder::Call Recorder::before(const change::Change& change) {
   try {
     std::visit([&](const auto& kind) { record(kind, call); }, change);
     if (call.journal != nullptr) call.journal->commit();
-  } catch (const LookupError&) {
-    if (!call.is_empty()) after(call, true);
+  } catch (const LookupError& error) {
+    if (!call.is_empty()) after(call, -error.number());
     throw;
   } catch (const Error&) {
-    if (call.written) contents_.after_write(*call.written);
+    if (call.written) contents_.after_write(*call.written, 0);
     throw;
   }
   is_in_call_by_path_ = is_in_call_by_path_ || call.journal != nullptr;
   return call;
 }
 
-void Recorder::after(const Call& call, bool failed) {
+void Recorder::after(const Call& call, std::optional<long> result) {
   if (call.journal != nullptr) is_in_call_by_path_ = false;
-  if (call.written) contents_.after_write(*call.written);
+  if (call.written) contents_.after_write(*call.written, result);
   if (call.journal == nullptr) return;
   for (const std::string& folder : call.folders) call.journal->on_folder_changed(folder);
   if (call.may_create && !call.found) call.journal->on_folder_changed(parent_of(*call.may_create));
-  if (call.may_create && !failed) after_creation(call);
-  if (call.exchange && !failed) failed = !has_happened(*call.exchange);
-  call.journal->append(CallEnd{failed}, call.number);
+  const bool failed = result ? *result < 0 : !has_happened(call);
+  const std::optional<Sighting> made =
+      call.may_create && !failed ? after_creation(call) : std::nullopt;
+  call.journal->append(CallEnd{failed, made}, call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once.
   if (call.journal->is_networked()) call.journal->commit();
 }
 
-void Recorder::after_creation(const Call& call) {
+std::optional<Sighting> Recorder::after_creation(const Call& call) {
   const std::string& path = *call.may_create;
   const std::optional<Status> status = status_of(path);
-  if (!status || !status->is_regular() || status->id == call.found) return;
-  if (!call.opens) note_other_name(status->id, path);
-  if (!call.opens || status->stamp.size > 0) return contents_.identify(path);
-  // The file that the call was expected to open has been removed meanwhile, by another node.
-  if (call.found) call.journal->append(Created{path}, call.number);
-  contents_.on_created(path);
+  if (!status || status->id == call.found) return std::nullopt;
+  if (!call.opens && status->is_regular()) note_other_name(status->id, path);
+  if (call.opens && status->is_regular() && status->stamp.size == 0) {
+    // Somebody else has removed the file that the call was expected to open.
+    if (call.found) call.journal->append(Created{path}, call.number);
+    contents_.on_created(path);
+  } else if (status->is_regular()) {
+    contents_.identify(path);
+  }
+  return sighting_of(*status);
 }
 
 // A path that only a container has counts as ignored too, but must reach `start_call` to be
@@ -96,12 +117,11 @@ void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
 }
 
 void Recorder::record(const change::Write& write, Call& call) {
-  call.written = contents_.before_write(write.file, write.offset, write.size);
+  call.written = contents_.before_write(write);
 }
 
 void Recorder::record(const change::Truncate& truncate, Call& call) {
-  call.written = contents_.before_write(
-      truncate.file, [&] { return truncate.size; }, change::to_the_end);
+  call.written = contents_.before_truncation(truncate);
   if (call.written) start_call_if_by_path(truncate.file, call);
 }
 
@@ -159,7 +179,8 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   const std::optional<Target> target = find_target(path, journals_);
   if (!target || target->is_removed) return;
   const Status& status = target->status;
-  Removed removed{.path = path, .attributes = status.attributes};
+  Removed removed{.path = path, .attributes = status.attributes, .seen = sighting_of(status)};
+  call.takes = {path, status.id};
   if (status.is_symbolic_link()) {
     const std::optional<std::string> text = read_link(path);
     if (!text) throw LookupError(path, errno);
@@ -170,6 +191,12 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   }
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
+  if (!removed.kept && !contents_.is_new(status.id)) {
+    for (const std::string& name : extended_attribute_names(path)) {
+      call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},
+                           call.number);
+    }
+  }
   call.journal->append(std::move(removed), call.number);
   call.folders.push_back(parent_of(path));
 }
@@ -200,21 +227,23 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   if (moved->is_regular()) contents_.identify(rename.path);
 
   call.folders = {parent_of(rename.path), parent_of(rename.to)};
-  const auto append = [&](const std::string& from, const std::string& to) {
-    call.journal->append(Renamed{from, to}, call.number);
+  const auto append = [&](const std::string& from, const std::string& to, const Status& file,
+                          bool ends_exchange = false) {
+    call.journal->append(Renamed{from, to, sighting_of(file), ends_exchange, source != destination},
+                         call.number);
   };
   if (rename.exchanges) {
     if (replaced->is_regular()) contents_.identify(rename.to);
     // Undone as three renames, since each of those shows whether it has been undone already.
     const std::string aside = temporary_beside(rename.path);
-    append(rename.path, aside);
-    append(rename.to, rename.path);
-    call.exchange = Renamed{aside, rename.to, moved->id.inode};
-    call.journal->append(*call.exchange, call.number);
-    return;
+    append(rename.path, aside, *moved);
+    append(rename.to, rename.path, *replaced);
+    append(aside, rename.to, *moved, true);
+  } else {
+    if (replaced) record_removal(rename.to, call, Keep::a_link);
+    append(rename.path, rename.to, *moved);
   }
-  if (replaced) record_removal(rename.to, call, Keep::a_link);
-  append(rename.path, rename.to);
+  call.takes = {rename.path, moved->id};
 }
 
 // A copy in the file's place would not stop such a call, so it counts as one by path.
@@ -223,7 +252,9 @@ std::optional<std::string> Recorder::record_attributes(const std::string& file, 
   if (!target) return std::nullopt;
   start_call(*target->journal, target->path, call);
   if (!target->is_removed) on_change_(*target->journal, target->path);
-  call.journal->append(OldAttributes{target->path, target->status.attributes}, call.number);
+  call.journal->append(
+      OldAttributes{target->path, target->status.attributes, sighting_of(target->status)},
+      call.number);
   return target->path;
 }
 
@@ -232,8 +263,7 @@ void Recorder::record(const change::SetAttributes& set, Call& call) {
 }
 
 void Recorder::record(const change::SetTimes& set, Call& call) {
-  call.written = contents_.before_write(
-      set.file, [] { return change::to_the_end; }, 0);
+  call.written = contents_.before_write({set.file, [] { return change::to_the_end; }});
   if (call.written) start_call_if_by_path(set.file, call);
 }
 

@@ -12,15 +12,15 @@ class Recorder {
  public:
   // What has to be completed once a call has returned.
   struct Call {
-    std::optional<FileId> written;
+    std::optional<Contents::Writing> written;
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
     std::optional<std::string> may_create;
     std::optional<FileId> found;  // What was at `may_create` before the call.
     bool opens = false;
-    std::optional<Renamed> exchange;   // Its last record.
-    std::vector<std::string> folders;  // Whose entries it changes.
+    std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
+    std::vector<std::string> folders;                     // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
   };
@@ -36,8 +36,8 @@ class Recorder {
   }
   // Unless the result is empty, pass it to `after`.
   [[nodiscard]] Call before(const change::Change& change);
-  // `failed` is false also if the process died before its call was seen to return.
-  void after(const Call& call, bool failed);
+  // There is no result if the process died before its call was seen to return.
+  void after(const Call& call, std::optional<long> result);
 
   // The files that have been locked since the last call.
   std::set<FileId> take_locked() { return std::exchange(locked_, {}); }
@@ -68,7 +68,7 @@ class Recorder {
   void record_removal(const std::string& path, Call& call, Keep keep);
   // Returns the path that the record has, if the file is rolled back.
   std::optional<std::string> record_attributes(const std::string& file, Call& call);
-  void after_creation(const Call& call);
+  [[nodiscard]] std::optional<Sighting> after_creation(const Call& call);
 
   Journals& journals_;
   std::function<void(Journal&, const std::string&)> on_change_;

@@ -91,7 +91,7 @@ Decoded allocate(const Tracee& t) {
   const bool keeps_bytes = (mode & ~FALLOC_FL_KEEP_SIZE) == 0;
   const bool shifts = (mode & (FALLOC_FL_COLLAPSE_RANGE | FALLOC_FL_INSERT_RANGE)) != 0;
   const std::uint64_t offset = keeps_bytes ? to_the_end : t.argument(2);
-  return Write{*descriptor(t), [=] { return offset; }, shifts ? to_the_end : t.argument(3)};
+  return Write{*descriptor(t), [=] { return offset; }, shifts ? to_the_end : t.argument(3), true};
 }
 
 // A mapping that is read-only counts too, since mprotect can change that.
@@ -197,7 +197,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_splice, copy},
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},
-    {SYS_ioctl, DECODE(make<Truncate>(descriptor(t), 0UL)), file_is_cloned},
+    {SYS_ioctl, DECODE(make<Truncate>(descriptor(t), 0UL, true)), file_is_cloned},
     {SYS_flock, lock_whole},
     {SYS_fcntl, lock_part, lock_is_set},
     {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1)))},

@@ -174,7 +174,7 @@ void Tracer::start_change(pid_t thread, const change::Change& change, bool has_l
   }
   if (call.is_empty() && !has_locks) return resume(thread);
   if (write != nullptr && call.written) {
-    companions_.on_write(thread, *call.written, recorder_.contents().path_of(*call.written));
+    companions_.on_write(thread, call.written->id, recorder_.contents().path_of(call.written->id));
   }
   calls_.emplace(thread, std::move(call));
   resume_until_return(thread);
@@ -196,13 +196,14 @@ void Tracer::on_call_returned(pid_t thread) {
       !attempt(thread, [&] { hide_journals(thread, *registers); })) {
     return;
   }
-  if (complete_call(thread, registers && static_cast<long>(registers->rax) < 0)) resume(thread);
+  const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
+  if (complete_call(thread, result)) resume(thread);
 }
 
-bool Tracer::complete_call(pid_t thread, bool failed) {
+bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
   const auto call = calls_.extract(thread);
   if (!call) return true;
-  const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), failed); });
+  const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), result); });
   if (locks_.owner() == thread) {
     release_names(thread);
   } else if (call.mapped().journal != nullptr) {
@@ -271,7 +272,7 @@ void Tracer::on_gone(pid_t thread) {
   companions_.on_gone(thread);
   fatal_deliveries_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
-  complete_call(thread, false);
+  complete_call(thread, std::nullopt);
   if (locks_.owner() == thread) release_names(thread);
 }
 

@@ -67,7 +67,7 @@ class Tracer {
   [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
-  bool complete_call(pid_t thread, bool failed);
+  bool complete_call(pid_t thread, std::optional<long> result);
   // False if `action` throws. The thread is then left stopped, for the agent to kill.
   bool attempt(pid_t thread, const std::function<void()>& action) const;
 

@@ -15,7 +15,7 @@ void publish_paths(const Journal& journal, const History& history, const Undo& r
                                 fmt::format("undone.{}.{}", journal.writer(), request.round));
   const Descriptor file = open_file(list, O_WRONLY | O_CREAT | O_EXCL);
   write_at(file.get(), 0, wire::encode(std::vector(paths.begin(), paths.end())), list);
-  sync_file(file.get(), list);
+  if (journal.is_networked()) sync_file(file.get(), list);
 }
 
 void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen) {

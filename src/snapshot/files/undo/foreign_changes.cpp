@@ -2,141 +2,212 @@
 
 #include <algorithm>
 #include <ranges>
-#include <set>
+#include <span>
 
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
+using File = Lineage::File;
 using Outcome = History::Outcome;
 using Step = History::Step;
 
+// How much later than the last sign of its writer a change may be timed. A file server times a
+// write when it leaves the client's cache, which Linux allows half a minute.
+constexpr Duration burst_slack = 2 * MarkWriter::lease;
+constexpr Duration undo_slack = 5s;
+constexpr Duration networked_slack = 60s;
+
 const BurstStart& burst_of(const Step& step) { return std::get<BurstStart>(step.entry); }
 
-bool is_below_any(std::string path, const std::set<std::string>& folders) {
-  while (path.size() > 1 && path.starts_with('/')) {
-    path = parent_of(path);
-    if (folders.contains(path)) return true;
-  }
-  return false;
-}
-
-std::optional<Status> reachable_status_of(const std::string& path) {
-  try {
-    return Place(path).status();
-  } catch (const LookupError& error) {
-    if (error.number() != EACCES) throw;
-    return std::nullopt;
-  }
+bool is_within(std::int64_t time_ns, std::int64_t sign_ns, Duration slack) {
+  return time_ns <= sign_ns ||
+         static_cast<std::uint64_t>(time_ns) - sign_ns <=
+             static_cast<std::uint64_t>(std::chrono::nanoseconds(slack).count());
 }
 
 class Audit {
  public:
-  Audit(const History& history, std::string_view this_job)
-      : history_(history), this_job_(this_job) {
-    for (const Step& step : history.steps) add(step);
+  Audit(const Journal& journal, const History& history, const Lineage& lineage)
+      : journal_(journal),
+        history_(history),
+        lineage_(lineage),
+        is_continued_(!history.interruptions.empty()) {
+    for (const std::string& folder : journal.versions(0)) {
+      newest_version_ = std::max(newest_version_, version_of(folder));
+    }
   }
 
-  // A change that shows only in the size, of a file that one node alone writes.
-  [[nodiscard]] std::optional<std::string> during_bursts() const {
-    for (const std::vector<const Step*>& bursts : bursts_ | std::views::values) {
-      const std::string writer = history_.writer_of(*bursts.front());
-      const auto is_its = [&](const Step* step) { return history_.writer_of(*step) == writer; };
-      const auto resized = std::ranges::find_if(
-          bursts, [](const Step* step) { return step->end.after.size != step->end.own_size; });
-      if (resized != bursts.end() && std::ranges::all_of(bursts, is_its)) {
-        return burst_of(**resized).path;
-      }
+  // The undo that was interrupted has made this check, and has left the files in between states.
+  [[nodiscard]] std::optional<std::string> in_the_past() const {
+    if (is_continued_) return std::nullopt;
+    if (lineage_.surprise()) return lineage_.surprise();
+    for (const File& file : lineage_.files()) {
+      if (file.is_untracked || file.bursts.empty()) continue;
+      if (const Step* step = find_unexplained(file)) return burst_of(*step).path;
     }
     return std::nullopt;
   }
 
-  // A change that the job has since written over, or after.
-  [[nodiscard]] std::optional<std::string> between_bursts() const {
-    for (const std::vector<const Step*>& bursts : bursts_ | std::views::values) {
-      std::set<std::string> paths;
-      for (const Step* step : bursts) {
-        const BurstStart& burst = burst_of(*step);
-        // A file under a new name, or an empty one, may have the inode of one that was removed.
-        if (paths.insert(burst.path).second || burst.before.size == 0) continue;
-        const auto explains_it = [&](const Step* other) { return explains(*other, *step); };
-        if (std::ranges::none_of(bursts, explains_it)) return burst.path;
-      }
+  [[nodiscard]] bool is_as_left(const std::string& path, const Lineage::Name& name) const {
+    std::optional<Status> status;
+    try {
+      status = Place(journal_.reach(path)).status();
+    } catch (const LookupError& error) {
+      if (error.number() == EACCES) return true;  // The job has closed a folder on the way.
+      throw;
     }
-    return std::nullopt;
-  }
-
-  [[nodiscard]] std::optional<std::string> since_last_burst() const {
-    for (const std::string& path : paths_) {
-      if (unsure_.contains(path) || is_below_any(path, renamed_)) continue;
-      const std::optional<Status> status = reachable_status_of(path);
-      const bool may_be_gone = named_.contains(path) || path.find("/kept.") != std::string::npos;
-      if (status ? status->is_regular() && !is_left_by_job(*status) : !may_be_gone) {
-        return path;
-      }
+    if (name.is_sure && !is_continued_) {
+      if (!status) return !name.is_needed;
+      return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status);
     }
-    return std::nullopt;
+    // The name may lead to what it did before the last call, or to a file that an undo has made.
+    if (!status || !status->is_regular() || status->stamp.size == 0) return true;
+    const auto fits = [&](const File* file) {
+      return file != nullptr &&
+             (file->last.mode == 0 || (file->last.type() == S_IFREG && is_own(*file, *status)));
+    };
+    return fits(name.file) || fits(lineage_.file_with(status->id.inode)) ||
+           is_being_restored(*status) ||
+           (is_continued_ && std::ranges::any_of(lineage_.files(), [&](const File& file) {
+              return !file.bursts.empty() && file.last.stamp == status->stamp;
+            }));
   }
 
  private:
-  void add(const Step& step) {
-    const std::string path = path_of(step.entry);
-    if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
-      bursts_[burst->inode].push_back(&step);
-      paths_.insert(path);
-      if (step.outcome == Outcome::succeeded) left_by_job_.insert(step.end.after);
-      return;
+  static std::uint64_t version_of(const std::string& folder) {
+    return std::strtoull(folder.c_str() + folder.rfind('/') + 1, nullptr, 10);
+  }
+
+  // An undo to a later version may have made the file anew, and inode numbers need last neither
+  // from one job to the next nor from one client of a file server to another.
+  [[nodiscard]] bool is_same(const File& file, const Status& status) const {
+    const Sighting now = sighting_of(status);
+    if (now.type() != file.last.type()) return false;
+    const bool has_known_owner =
+        now.owner == file.last.owner || now.owner == history_.user || file.may_have_new_owner;
+    return has_known_owner &&
+           (now.inode == file.last.inode || file.is_untracked || history_.is_networked ||
+            file.is_of_earlier_job || version_of(file.folder_of_logs) < newest_version_);
+  }
+
+  // Whether its contents are the job's work.
+  [[nodiscard]] bool is_own(const File& file, const Status& status) const {
+    if (!status.is_regular() || file.is_untracked || is_being_restored(status)) return true;
+    const bool has_same_inode = status.id.inode == file.last.inode;
+    if (file.bursts.empty()) return has_same_inode || status.stamp == file.last.stamp;
+    if (!is_continued_ && status.stamp.size > size_max(file)) return false;
+    return std::ranges::any_of(file.bursts | std::views::reverse, [&](const Step* step) {
+      const BurstEnd* end = end_of(*step);
+      if (end == nullptr) return may_have_left(*step, status.stamp);
+      const std::int64_t time_ns = status.stamp.modified_ns;
+      return status.stamp == end->after || (is_continued_ && end->times.contains(time_ns)) ||
+             (has_same_inode && history_.is_of_earlier_job(*step) && time_ns <= end->times.last_ns);
+    });
+  }
+
+  [[nodiscard]] bool is_being_restored(const Status& status) const {
+    return std::ranges::any_of(history_.interruptions, [&](const History::Interruption& undo) {
+      return undo.restoring.contains(status.id.inode) &&
+             is_within(status.stamp.modified_ns, undo.ended_ns,
+                       history_.is_networked ? networked_slack : undo_slack);
+    });
+  }
+
+  // A change that the job has since written over, or after.
+  [[nodiscard]] const Step* find_unexplained(const File& file) const {
+    const std::vector<const Step*>& bursts = file.bursts;
+    const std::uint64_t limit = size_max(file);
+    const std::string writer = history_.writer_of(*bursts.front());
+    const bool has_one_writer = std::ranges::all_of(
+        bursts, [&](const Step* step) { return history_.writer_of(*step) == writer; });
+    for (std::size_t index = 0; index < bursts.size(); ++index) {
+      const Step& step = *bursts[index];
+      const Stamp found = burst_of(step).before;
+      const std::uint64_t left = step.end.after.size;
+      const bool is_resized = left > limit || (has_one_writer && left != step.end.own_size);
+      // Writes to a file that has lost its last name are not recorded.
+      if (found.size > limit || (is_resized && !file.names.empty())) return &step;
+      // Nodes that read the same time had all seen the file before any of them changed it.
+      if (step.time == bursts.front()->time || (found.size == 0 && !file.is_old)) continue;
+      std::size_t count = index + 1;
+      while (count < bursts.size() && bursts[count]->time == step.time) ++count;
+      const auto explains_it = [&](const Step* other) { return explains(*other, step); };
+      if (std::ranges::none_of(std::span(bursts).first(count) | std::views::reverse, explains_it)) {
+        return &step;
+      }
     }
-    const auto* renamed = std::get_if<Renamed>(&step.entry);
-    const bool names = renamed != nullptr || std::holds_alternative<Created>(step.entry) ||
-                       std::holds_alternative<Removed>(step.entry);
-    if (!names || step.outcome == Outcome::failed) return;
-    for (const std::string& name : {path, renamed != nullptr ? renamed->to : path}) {
-      paths_.insert(name);
-      named_.insert(name);
-      if (renamed != nullptr) renamed_.insert(name);
-      if (step.outcome == Outcome::unknown) unsure_.insert(name);
-    }
+    return nullptr;
   }
 
   // Whether `other` accounts for the stamp with which `step` found the file.
-  [[nodiscard]] static bool explains(const Step& other, const Step& step) {
-    if (&other == &step || other.time > step.time) return false;
+  [[nodiscard]] bool explains(const Step& other, const Step& step) const {
+    if (&other == &step) return false;
     const Stamp found = burst_of(step).before;
-    if (other.outcome == Outcome::unknown || found == other.end.after) return true;
+    const BurstEnd* end = end_of(other);
+    if (end == nullptr) return may_have_left(other, found);
+    if (found == end->after) return true;
     if (other.log == step.log) return false;
-    return other.end.times.contains(found.modified_ns) ||
-           (!other.end.is_exact && other.end_time >= step.time);
+    return end->times.contains(found.modified_ns) ||
+           (!end->is_exact && other.end_time >= step.time) ||
+           (history_.is_of_earlier_job(other) && !history_.is_of_earlier_job(step) &&
+            found.modified_ns <= end->times.last_ns);
   }
 
-  [[nodiscard]] bool is_left_by_job(const Status& status) const {
-    if (left_by_job_.contains(status.stamp)) return true;
-    const auto found = bursts_.find(status.id.inode);
-    return found != bursts_.end() && std::ranges::any_of(found->second, [&](const Step* step) {
-             return step->outcome == Outcome::unknown ||
-                    (status.stamp.modified_ns <= step->end.after.modified_ns &&
-                     !history_.writer_of(*step).starts_with(this_job_));
-           });
+  // Whether the mark is certainly the last that the node wrote.
+  [[nodiscard]] bool has_last_mark(const Step& step) const {
+    return step.mark && !step.mark->is_networked && !history_.is_of_earlier_job(step);
   }
 
+  // Null if it is not known exactly how the burst has left the file.
+  [[nodiscard]] const BurstEnd* end_of(const Step& step) const {
+    if (step.outcome == Outcome::succeeded) return &step.end;
+    return has_last_mark(step) && !step.mark->may_change ? &step.mark->so_far : nullptr;
+  }
+
+  // For a burst with no known end. Its growth is counted in `size_max`.
+  [[nodiscard]] static bool may_have_left(const Step& step, Stamp stamp) {
+    const std::optional<Mark>& mark = step.mark;
+    return !mark || mark->may_change || mark->so_far.times.contains(stamp.modified_ns) ||
+           is_within(stamp.modified_ns, step.marked_ns,
+                     mark->is_networked ? networked_slack : burst_slack);
+  }
+
+  [[nodiscard]] std::uint64_t size_max(const File& file) const {
+    Growth growth{.end = burst_of(*file.bursts.front()).before.size};
+    for (const Step* step : file.bursts) {
+      if (step->outcome == Outcome::succeeded) {
+        growth.add(step->end.growth);
+      } else if (step->mark) {
+        growth.add(has_last_mark(*step) ? step->mark->so_far.growth : step->mark->granted);
+      } else {
+        return UINT64_MAX;
+      }
+    }
+    return saturated_sum(growth.end, growth.appended);
+  }
+
+  const Journal& journal_;
   const History& history_;
-  std::string_view this_job_;
-  std::map<std::uint64_t, std::vector<const Step*>> bursts_;  // By inode, oldest first.
-  std::set<Stamp> left_by_job_;
-  std::set<std::string> paths_;    // All that an undo would change.
-  std::set<std::string> named_;    // Those that the job has created, removed or renamed.
-  std::set<std::string> renamed_;  // What was recorded below these is no longer there.
-  std::set<std::string> unsure_;   // Those of calls that were not seen to return.
+  const Lineage& lineage_;
+  bool is_continued_;
+  std::uint64_t newest_version_ = 0;
 };
 
 }  // namespace
 
-std::optional<std::string> find_foreign_change(const History& history, std::string_view this_job) {
-  const Audit audit(history, this_job);
-  if (auto path = audit.during_bursts()) return path;
-  if (auto path = audit.between_bursts()) return path;
-  return audit.since_last_burst();
+std::optional<std::string> find_foreign_change(const Journal& journal, const History& history,
+                                               const Lineage& lineage) {
+  const Audit audit(journal, history, lineage);
+  if (auto path = audit.in_the_past()) return path;
+  for (const auto& [path, name] : lineage.names()) {
+    if (audit.is_as_left(path, name)) continue;
+    // The user knows a removed file by its old name.
+    const bool is_kept = is_at_or_under(path, journal.folder()) && name.file != nullptr;
+    return is_kept && !name.file->bursts.empty() ? burst_of(*name.file->bursts.front()).path : path;
+  }
+  return std::nullopt;
 }
 
 bool is_changed_by_job(const History& history, const std::string& path) {

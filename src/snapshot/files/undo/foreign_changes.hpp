@@ -1,17 +1,21 @@
 #pragma once
 
-#include "snapshot/files/undo/history.hpp"
+#include "snapshot/files/undo/lineage.hpp"
 
 namespace tocsin::snapshot::files {
 
 // A file that undoing `history` would touch, and that somebody outside the job has changed since
-// the job did. Each burst notes the file's stamp before and after it. A stamp is explained if some
-// burst left the file so, or if another node's burst was under way at the time.
+// the job did. Throws Error.
 //
-// `this_job` starts the names of this job's writers. Those of an earlier job may have lost power,
-// and their last writes with it.
-[[nodiscard]] std::optional<std::string> find_foreign_change(const History& history,
-                                                             std::string_view this_job);
+//   Each name    has to lead to what the job left there: of that type, owner and inode.
+//   Each stamp   that a burst found, or that a file has now, has to be one that a burst left, or
+//                from a time when another node's burst was under way.
+//   Each size    has to be within what all of the file's bursts can have added.
+//
+// A burst with no end is known by its mark, and an interrupted undo by its log.
+[[nodiscard]] std::optional<std::string> find_foreign_change(const Journal& journal,
+                                                             const History& history,
+                                                             const Lineage& lineage);
 
 // Whether the job has changed whatever is at `path`.
 [[nodiscard]] bool is_changed_by_job(const History& history, const std::string& path);

@@ -17,6 +17,9 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
     LogReader(log).for_each([&](const Record& record, std::uint64_t) {
       if (const auto* call = std::get_if<CallStart>(&record.entry)) interruption.path = call->path;
       if (const auto* copy = std::get_if<Copying>(&record.entry)) interruption.copy = copy->path;
+      if (const auto* file = std::get_if<Restoring>(&record.entry)) {
+        interruption.restoring.insert(file->inode);
+      }
       const auto* progress = std::get_if<Progress>(&record.entry);
       if (progress == nullptr) return;
       interruption.path.reset();
@@ -29,9 +32,15 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
         least = std::min(least, size);
       }
     });
+    interruption.ended_ns = look_up(log).value_or(Status()).stamp.modified_ns;
     history.interruptions.push_back(std::move(interruption));
   }
   return remainders;
+}
+
+std::vector<Mark> marks_beside(const std::string& log) {
+  const std::string path = Journal::marks_of(log);
+  return look_up(path) ? read_marks(path) : std::vector<Mark>();
 }
 
 void read_log(const std::string& log, std::uint64_t remainder, History& history) {
@@ -43,6 +52,7 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     if (const auto* end = std::get_if<CallEnd>(&record.entry)) {
       while (const auto found = in_calls.extract(record.call)) {
         steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
+        steps[found.mapped()].made = end->made;
       }
       return;
     }
@@ -57,14 +67,14 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     if (offset >= remainder) return;
 
     History::Step step{std::move(record.entry), record.time, history.logs.size(), offset,
-                       Outcome::unknown};
+                       Outcome::unknown,        record.call};
     if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
-      step.has_other_names = burst->has_other_names;
+      step.seen = burst->seen();
       in_bursts.emplace(burst->inode, steps.size());
     } else if (auto* old = std::get_if<OldBytes>(&step.entry)) {
       old->bytes = Bytes();
       const auto earlier = in_bursts.find(old->inode);
-      step.has_other_names = earlier != in_bursts.end() && steps[earlier->second].has_other_names;
+      if (earlier != in_bursts.end()) step.seen = steps[earlier->second].seen;
       in_bursts.emplace(old->inode, steps.size());
     } else if (record.call != 0) {
       in_calls.emplace(record.call, steps.size());
@@ -74,12 +84,25 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
     steps.push_back(std::move(step));
   });
   history.logs.push_back(log);
+  if (in_bursts.empty()) return;
+
+  const std::vector<Mark> marks = marks_beside(log);
+  const Status marked = look_up(Journal::marks_of(log)).value_or(Status());
+  for (const Mark& mark : marks) {
+    for (auto [open, end] = in_bursts.equal_range(mark.so_far.inode); open != end; ++open) {
+      History::Step& step = steps[open->second];
+      if (step.time != mark.start_time) continue;
+      step.mark = mark;
+      step.marked_ns = marked.stamp.modified_ns;
+    }
+  }
 }
 
 }  // namespace
 
 History read_history(const Journal& journal, std::uint64_t version) {
-  History history;
+  History history{.is_networked = journal.is_networked(),
+                  .this_job = journal.writer().substr(0, journal.writer().find('-'))};
   if (const auto own = cached_status_of(journal.path())) history.user = own->attributes.owner;
   const Remainders remainders = read_progress(journal, version, history);
   for (const std::string& folder : journal.versions(version)) {
@@ -90,6 +113,20 @@ History read_history(const Journal& journal, std::uint64_t version) {
   }
   std::ranges::stable_sort(history.steps, {}, &History::Step::time);
   return history;
+}
+
+bool drop_changed_marks(History& history) {
+  std::map<std::size_t, std::vector<Mark>> by_log;
+  bool has_dropped = false;
+  for (History::Step& step : history.steps) {
+    if (!step.mark) continue;
+    const auto [marks, is_new] = by_log.try_emplace(step.log);
+    if (is_new) marks->second = marks_beside(history.logs[step.log]);
+    if (std::ranges::count(marks->second, *step.mark) > 0) continue;
+    step.mark.reset();
+    has_dropped = true;
+  }
+  return has_dropped;
 }
 
 std::string path_of(const Entry& entry) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <map>
+#include <set>
 #include <vector>
 
 #include "snapshot/files/journal/journal.hpp"
@@ -18,21 +19,29 @@ struct History {
     std::uint64_t offset = 0;
     // Of its call by path. For a record of a burst, `unknown` means that the burst has no end.
     Outcome outcome = Outcome::succeeded;
+    std::uint64_t call = 0;
+    std::optional<Sighting> made;  // By its call.
     // Of its burst.
-    bool has_other_names = false;
-    std::optional<std::uint32_t> owner;
+    Sighting seen;
+    bool may_have_new_owner = false;  // Since then.
     BurstEnd end;
     std::uint64_t end_time = 0;
+    std::optional<Mark> mark;    // Only if it has no end.
+    std::int64_t marked_ns = 0;  // When its node last wrote any mark.
   };
 
   // An undo that did not finish.
   struct Interruption {
     std::string log;
-    std::optional<std::string> path;  // If it was in the midst of a call by path.
-    std::optional<std::string> copy;  // A temporary file that it may have left.
+    std::optional<std::string> path;    // If it was in the midst of a call by path.
+    std::optional<std::string> copy;    // A temporary file that it may have left.
+    std::set<std::uint64_t> restoring;  // The inodes of the files whose contents it has changed.
+    std::int64_t ended_ns = 0;          // When it last logged anything.
   };
 
   std::uint32_t user = 0;  // Owns the files that we make, as this file system has it.
+  bool is_networked = false;
+  std::string this_job;  // Starts the names of its writers.
   std::vector<std::string> logs;
   std::vector<Step> steps;  // Oldest first. BurstEnd and CallEnd are folded into their starts.
   std::vector<Interruption> interruptions;
@@ -40,7 +49,15 @@ struct History {
   [[nodiscard]] std::string writer_of(const Step& step) const {
     return Journal::writer_of(logs[step.log]);
   }
+  // Such a job may have lost power, and its last changes with it.
+  [[nodiscard]] bool is_of_earlier_job(const Step& step) const {
+    return !writer_of(step).starts_with(this_job);
+  }
 };
+
+// Takes away the marks that have changed since they were read: their nodes are still writing.
+// False if there are none. Throws Error.
+bool drop_changed_marks(History& history);
 
 // Throws Error.
 [[nodiscard]] History read_history(const Journal& journal, std::uint64_t version);

@@ -82,21 +82,23 @@ void Pass::undo_bytes(const Step& step) {
   const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
   const auto* old = std::get_if<OldBytes>(&record.entry);
   if (old == nullptr) throw Error(shown(history_.logs[step.log]) + " has changed");
-  for (const std::string& path : find(step, journal_.reach(old->path), old->inode)) {
+  for (const std::string& path : find(step, journal_.reach(path_of(step.entry)), old->inode)) {
     undo_contents(step, path, UINT64_MAX, [&](int file) { reverse(*old, file); });
   }
 }
 
 void Pass::undo_rename(const Step& step, const Renamed& renamed) {
-  const bool is_unsure = renamed.exchanged && step.outcome == History::Outcome::unknown;
-  if (is_unsure && !has_happened(renamed)) return;
+  if (renamed.ends_exchange && step.outcome == History::Outcome::unknown) {
+    const std::optional<Status> status = Place(renamed.to).status();
+    if (!status || status->id.inode != renamed.seen.inode) return;
+  }
   undo_by_path(renamed);
   unsynced_.insert(parent_of(renamed.to));
 }
 
-// When nodes race for one name, the order of their records may not be that of their calls. Then a
-// record's path can lead to no file, or to another. That matters only for files that are to be
-// kept, and their links in the journal tell them apart.
+// Wrappers that run before an undo take no locks, so the order of their records may not be that of
+// their calls. Then a record's path can lead to no file, or to another. That matters only for files
+// that are to be kept, and their links in the journal tell them apart.
 std::vector<std::string> Pass::find(const Step& step, const std::string& path,
                                     std::uint64_t inode) const {
   const std::optional<Status> status = Place(path).status();
@@ -129,6 +131,7 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
     replace(step, path, size_needed);
     file = open_to_undo(hold(step, path).get(), path);
   }
+  if (const std::optional<Status> opened = cached_status_of(file.get())) log_restoring(opened->id);
   journal_.check_fence();
   restore(file.get());
   unsynced_.insert(path);
@@ -140,8 +143,8 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
   const bool writer_may_wake =
       may_wake(history_.writer_of(step)) || std::ranges::any_of(predecessors_, may_wake);
   if ((!writer_may_wake && !journal_.is_networked()) || is_copy(path)) return;
-  if (step.has_other_names && !writer_may_wake) return;
-  if (step.has_other_names) {
+  if (step.seen.has_other_names && !writer_may_wake) return;
+  if (step.seen.has_other_names) {
     throw Error(fmt::format(
         "a lost node may yet write to {}, which has hard links and so cannot be replaced", path));
   }
@@ -160,7 +163,10 @@ Descriptor Pass::hold(const Step& step, const std::string& path) const {
   const std::optional<Status> status = handle ? cached_status_of(handle.get()) : std::nullopt;
   if (!status || !status->is_regular()) throw_changed_by_others(path);
   const std::uint32_t owner = status->attributes.owner;
-  if (step.owner.value_or(owner) != owner && owner != history_.user) throw_changed_by_others(path);
+  const bool knows_owner = S_ISREG(step.seen.mode) && !step.may_have_new_owner;
+  if (knows_owner && owner != step.seen.owner && owner != history_.user) {
+    throw_changed_by_others(path);
+  }
   return handle;
 }
 
@@ -169,7 +175,9 @@ void Pass::replace(const Step& step, const std::string& path, std::uint64_t size
   const Place copy(temporary_beside(path));
   progress_->append(0, 0, Copying{copy.name()});
   journal_.commit(*progress_);
-  copies_.insert(make_copy(hold(step, path).get(), copy, size_needed).id);
+  const FileId id = make_copy(hold(step, path).get(), copy, size_needed).id;
+  copies_.insert(id);
+  log_restoring(id);
   by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
   unsynced_.insert(parent_of(path));
 }
@@ -189,6 +197,14 @@ void Pass::by_path(const std::string& path, const std::function<void()>& action)
   progress_->append(0, 0, Progress{version_});
 }
 
+// The log's own time tells the next undo which changes of the file cannot be this one's.
+void Pass::log_restoring(FileId id) {
+  progress_->append(0, 0, Restoring{id.inode});
+  if (!restoring_.insert(id).second && Clock::now() < restoring_committed_ + 1s) return;
+  journal_.commit(*progress_);
+  restoring_committed_ = Clock::now();
+}
+
 void Pass::log_progress() {
   for (const std::string& path : std::exchange(unsynced_, {})) {
     if (journal_.is_synchronous()) sync_path(path);
@@ -202,7 +218,7 @@ void Pass::log_progress() {
 
 void Pass::remove_history() {
   for (const std::string& folder : journal_.versions(version_)) {
-    for (const std::string_view kind : {"log.", "kept."}) {
+    for (const std::string_view kind : {"log.", "marks.", "kept."}) {
       for (const std::string& path : Journal::files_in(folder, kind)) {
         if (::unlink(path.c_str()) != 0 && errno != ENOENT)
           throw_system_error("remove " + shown(path));

@@ -41,6 +41,7 @@ class Pass {
   void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
+  void log_restoring(FileId id);
   void log_progress();
   void remove_history();
 
@@ -53,6 +54,8 @@ class Pass {
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.
   std::set<std::string> unsynced_;
   std::set<FileId> copies_;
+  std::set<FileId> restoring_;
+  Instant restoring_committed_;
   // The writers of interrupted undos, while this one is in the run of steps that they were in.
   std::vector<std::string> predecessors_;
 };

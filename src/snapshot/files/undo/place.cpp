@@ -53,6 +53,15 @@ Descriptor Place::handle() const {
   return found;
 }
 
+std::optional<Status> reachable_status_of(const std::string& path) {
+  try {
+    return Place(path).status();
+  } catch (const LookupError& error) {
+    if (error.number() != EACCES) throw;
+    return std::nullopt;
+  }
+}
+
 void throw_changed_by_others(const std::string& path) {
   throw Error(
       fmt::format("somebody else has changed {}, and a rollback would undo that\n"

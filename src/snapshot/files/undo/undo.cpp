@@ -54,7 +54,7 @@ std::optional<std::string> find_call_under_way(const History& history,
 
 }  // namespace
 
-void undo(Journal& journal, JobId job, const Undo& request) {
+void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored) {
   journal.check_fence();
   if (!claim(journal, job, request.round)) return;
   if (journal.has_forgotten(request.version)) {
@@ -62,20 +62,19 @@ void undo(Journal& journal, JobId job, const Undo& request) {
   }
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
-  const History history = read_history(journal, request.version);
+  History history = read_history(journal, request.version);
   if (history.logs.empty() && history.interruptions.empty()) return;
 
   if (const std::optional<std::string> path = find_call_under_way(history, may_wake)) {
     throw Error(fmt::format(
         "a node was lost in the midst of changing {}, and may yet wake and finish that", *path));
   }
-  // An undo that was interrupted has made this check, and has left the files in between states.
-  if (const std::optional<std::string> path = history.interruptions.empty()
-                                                  ? find_foreign_change(history, job_name(job))
-                                                  : std::nullopt) {
-    throw_changed_by_others(*path);
+  const Lineage lineage(history, is_ignored);
+  while (const auto path = find_foreign_change(journal, history, lineage)) {
+    if (!drop_changed_marks(history)) throw_changed_by_others(*path);
   }
-  if (journal.is_networked()) publish_paths(journal, history, request);
+  // A file server that is also a node sees its folder as local, while the others cache it.
+  publish_paths(journal, history, request);
   Pass(journal, history, request.version, request.round, std::move(may_wake)).run();
 }
 

@@ -1,0 +1,234 @@
+#include "snapshot/files/undo/lineage.hpp"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <ranges>
+
+#include "base/overloaded.hpp"
+#include "snapshot/files/undo/place.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+using Outcome = History::Outcome;
+using Step = History::Step;
+
+bool is_kept_link(std::string_view path, std::uint64_t inode) {
+  return path.ends_with("/kept." + std::to_string(inode));
+}
+
+// A loss of power may have taken back the last call of each node, and so may an interrupted undo.
+std::vector<std::uint64_t> find_unsure_calls(const History& history) {
+  std::vector<std::uint64_t> calls(history.logs.size());
+  for (const Step& step : history.steps) {
+    if (step.call != 0 && (!history.interruptions.empty() || history.is_of_earlier_job(step))) {
+      calls[step.log] = step.call;
+    }
+  }
+  return calls;
+}
+
+}  // namespace
+
+Lineage::Lineage(History& history, IsIgnored is_ignored)
+    : is_ignored_(std::move(is_ignored)),
+      is_networked_(history.is_networked),
+      can_change_owners_(history.user == 0) {
+  const std::vector<std::uint64_t> unsure_calls = find_unsure_calls(history);
+  for (Step& step : history.steps) {
+    if (step.outcome == Outcome::failed) continue;
+    std::string folder = parent_of(history.logs[step.log]);
+    if (folder != folder_of_logs_) moved_folders_.clear();
+    folder_of_logs_ = std::move(folder);
+    is_of_earlier_job_ = history.is_of_earlier_job(step);
+    if (leave_out(step)) continue;
+    replay(step, step.call == 0 ||
+                     (step.outcome == Outcome::succeeded && step.call != unsure_calls[step.log]));
+  }
+}
+
+// A job may resume with more paths ignored than the one that made the records.
+bool Lineage::leave_out(Step& step) {
+  const std::string path = path_of(step.entry);
+  const auto* renamed = std::get_if<Renamed>(&step.entry);
+  if (renamed == nullptr
+          ? !is_ignored_(path)
+          : renamed->crosses_edge || !(is_ignored_(path) || is_ignored_(renamed->to))) {
+    return false;
+  }
+  if (renamed != nullptr && is_ignored_(path) != is_ignored_(renamed->to)) {
+    is_sure_ = false;
+    const bool is_new = !is_ignored_(path) && !meet(path, renamed->seen).is_old;
+    const std::map<std::string, Name> moved = take(path);
+    if (!is_new || std::ranges::any_of(moved | std::views::values, &Name::is_needed)) {
+      throw Error(
+          fmt::format("the job has renamed {} to {}, and only one of them can go back\n"
+                      "  Name both with --protect-ignore.",
+                      path, renamed->to));
+    }
+  }
+  step.outcome = Outcome::failed;
+  return true;
+}
+
+void Lineage::replay(Step& step, bool is_sure) {
+  is_sure_ = is_sure;
+  const auto follow_or_drop = [&](std::string& path, const Sighting& seen) {
+    File* file = follow(path, seen);
+    if (file == nullptr) step.outcome = Outcome::failed;
+    return file;
+  };
+  std::visit(Overloaded{
+                 [&](BurstStart& burst) {
+                   File* file = follow_or_drop(burst.path, burst.seen());
+                   if (file == nullptr) return;
+                   file->bursts.push_back(&step);
+                   Name& name = names_.at(burst.path);
+                   name.is_needed = name.is_needed || file->is_old;
+                 },
+                 [&](OldBytes& old) {
+                   const File* file = follow_or_drop(old.path, step.seen);
+                   step.may_have_new_owner = file != nullptr && file->may_have_new_owner;
+                 },
+                 [&](OldAttributes& old) {
+                   File* file = follow_or_drop(old.path, old.seen);
+                   if (file != nullptr) file->may_have_new_owner = can_change_owners_;
+                 },
+                 [&](const Created& created) { on_created(created.path, step.made); },
+                 [&](const Removed& removed) { on_removed(removed); },
+                 [&](const Renamed& renamed) { on_renamed(renamed); },
+                 [](const auto&) {},
+             },
+             step.entry);
+}
+
+void Lineage::on_created(const std::string& path, const std::optional<Sighting>& made) {
+  const Name before = take(path)[""];
+  if (before.is_needed && before.is_sure) on_surprise(path);
+  const auto known = made && made->has_other_names ? by_inode_.find(made->inode) : by_inode_.end();
+  File& file = known != by_inode_.end() ? *known->second : files_.emplace_back();
+  if (known == by_inode_.end()) file.is_old = made && made->has_other_names;
+  if (made) note(file, *made);
+  give(path, {&file, is_sure_ && made});
+}
+
+void Lineage::on_removed(const Removed& removed) {
+  File& file = meet(removed.path, removed.seen);
+  take(removed.path);
+  if (removed.kept) give(*removed.kept, {.file = &file, .is_needed = true});
+}
+
+void Lineage::on_renamed(const Renamed& renamed) {
+  const bool is_folder = S_ISDIR(renamed.seen.mode);
+  File& file = meet(renamed.path, renamed.seen);
+  if (!is_sure_ && is_folder && !reachable_status_of(renamed.to)) {
+    return give(renamed.path, {&file, false});
+  }
+  std::map<std::string, Name> moved = take(renamed.path);
+  take(renamed.to);
+  moved[""].is_needed = file.is_old;
+  for (auto& [rest, name] : moved) {
+    name.is_sure = name.is_sure && is_sure_;
+    if (!is_ignored_(renamed.to)) {
+      give(renamed.to + rest, name);
+    } else if (name.file != nullptr) {
+      name.file->is_untracked = true;
+      give(renamed.to + rest, {name.file, false});
+    }
+  }
+  if (is_ignored_(renamed.path)) names_.erase(renamed.path);
+  if (is_folder && is_sure_) moved_folders_[renamed.path] = renamed.to;
+}
+
+Lineage::File* Lineage::follow(std::string& path, const Sighting& seen) {
+  std::size_t moves_left = moved_folders_.size();
+  for (std::string folder = parent_of(path);
+       folder.starts_with('/') && folder != "/" && moves_left > 0;) {
+    if (const auto moved = moved_folders_.find(folder); moved != moved_folders_.end()) {
+      folder = path.replace(0, folder.size(), moved->second);
+      --moves_left;
+    }
+    folder = parent_of(folder);
+  }
+  const auto known = by_inode_.find(seen.inode);
+  if (known != by_inode_.end() && known->second->folder_of_logs == folder_of_logs_ &&
+      known->second->former_names.contains(path)) {
+    if (known->second->names.empty()) return nullptr;
+    path = *known->second->names.begin();
+  }
+  return &meet(path, seen);
+}
+
+// A name keeps its file though the inode differs. The stamps tell whether that was an undo's doing.
+Lineage::File& Lineage::meet(const std::string& path, const Sighting& seen) {
+  const auto name = names_.find(path);
+  const auto found = by_inode_.find(seen.inode);
+  File* known = found != by_inode_.end() ? found->second : nullptr;
+  const bool is_known_name = name != names_.end();
+  File* file = is_known_name ? name->second.file : nullptr;
+  const bool is_sure = is_known_name && name->second.is_sure;
+  if (is_sure && file == nullptr && (!S_ISREG(seen.mode) || seen.stamp.size > 0)) on_surprise(path);
+
+  if (file == nullptr || (!is_sure && known != nullptr && !known->names.empty())) {
+    const bool is_alias = known != nullptr && !is_networked_ && !known->names.empty() &&
+                          known->folder_of_logs == folder_of_logs_;
+    const bool is_linked = seen.has_other_names || is_kept_link(path, seen.inode) ||
+                           (known != nullptr && known->last.has_other_names);
+    const bool is_same = known != nullptr && known->last.type() == seen.type() &&
+                         (is_alias || is_linked || (is_known_name && !is_sure));
+    file = is_same ? known : &files_.emplace_back();
+    give(path, {file});
+  }
+  note(*file, seen);
+  return *file;
+}
+
+void Lineage::note(File& file, const Sighting& seen) {
+  if (std::exchange(file.folder_of_logs, folder_of_logs_) != folder_of_logs_) {
+    file.former_names.clear();
+  }
+  file.last = seen;
+  file.is_of_earlier_job = is_of_earlier_job_;
+  by_inode_[seen.inode] = &file;
+}
+
+void Lineage::give(const std::string& path, Name name) {
+  Name& entry = names_[path];
+  if (entry.file != nullptr) entry.file->names.erase(path);
+  entry = name;
+  if (name.file == nullptr) return;
+  name.file->names.insert(path);
+  name.file->former_names.erase(path);
+  // Whatever was moved away from here or from below is no longer meant by these paths.
+  moved_folders_.erase(path);
+  moved_folders_.erase(moved_folders_.lower_bound(path + '/'),
+                       moved_folders_.lower_bound(path + static_cast<char>('/' + 1)));
+}
+
+std::map<std::string, Lineage::Name> Lineage::take(const std::string& folder) {
+  std::map<std::string, Name> taken;
+  const auto take_one = [&](const std::string& path, const Name& name) {
+    taken[path.substr(folder.size())] = name;
+    if (name.file == nullptr) return;
+    name.file->names.erase(path);
+    if (is_sure_) name.file->former_names.insert(path);
+  };
+  take_one(folder, std::exchange(names_[folder], {.is_sure = is_sure_}));
+  for (auto below = names_.lower_bound(folder + '/');
+       below != names_.end() && is_at_or_under(below->first, folder); below = names_.erase(below)) {
+    take_one(below->first, below->second);
+  }
+  return taken;
+}
+
+void Lineage::on_surprise(const std::string& path) {
+  if (!surprise_ && is_sure_) surprise_ = path;
+}
+
+const Lineage::File* Lineage::file_with(std::uint64_t inode) const {
+  const auto found = by_inode_.find(inode);
+  return found != by_inode_.end() ? found->second : nullptr;
+}
+
+}  // namespace tocsin::snapshot::files
