@@ -190,7 +190,7 @@ class Engine {
   void for_each_operation(
       const std::function<void(board::BlockedCall::Kind, std::optional<ProcessId>)>& visit);
   void note_wait(Instant now, Duration so_far);
-  void note_call(Instant now, Instant began);
+  void note_call(Instant now, Duration so_far);
   void note_failed_test();
   void end_call() {
     last_failed_test_ = {};

@@ -52,8 +52,8 @@ void Engine::note_wait(Instant now, Duration so_far) {
   agent_client_->slot().wait.write(wait, now);
 }
 
-void Engine::note_call(Instant now, Instant began) {
-  if (now - began < long_wait || now < next_call_note_) return;
+void Engine::note_call(Instant now, Duration so_far) {
+  if (so_far < long_wait || now < next_call_note_) return;
   next_call_note_ = now + long_wait;
 
   std::map<NodeId, ProcessId> remote;
@@ -66,7 +66,7 @@ void Engine::note_call(Instant now, Instant began) {
   });
   // A probe posts no operation, and nor does it wait for the agent.
   const bool is_probe = !has_operations && observers_.empty() && !is_finalizing_;
-  board::BlockedCall call{.milliseconds = static_cast<std::uint64_t>((now - began) / 1ms)};
+  board::BlockedCall call{.milliseconds = static_cast<std::uint64_t>(so_far / 1ms)};
   if (!has_wildcard && !is_probe && remote.size() <= board::BlockedCallRecord::peers_max) {
     if (remote.empty()) return agent_client_->slot().network_call.erase();
     for (const auto& [node, peer] : remote) call.peers.push_back(peer);
@@ -79,7 +79,7 @@ void Engine::note_failed_test() {
   if (now - std::exchange(last_failed_test_, now) > board::BlockedCallRecord::lifetime) {
     first_failed_test_ = now;
   }
-  note_call(now, first_failed_test_);
+  note_call(now, now - first_failed_test_);
 }
 
 }  // namespace tocsin::messaging

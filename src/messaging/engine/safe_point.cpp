@@ -60,6 +60,7 @@ void SafePoint::reattach(Descriptor channel) {
   engine_.agent_client().reattach(std::move(channel));
   engine_.generation_seen_ = 0;
   engine_.failures_seen_ = 0;
+  engine_.next_call_note_ = engine_.last_failed_test_ = {};  // They are on the old host's clock.
   engine_.links_->reconnect();
   ++engine_.restore_count_;
   if (engine_.is_finalizing_) engine_.agent_client().send(board::Finalizing{});

@@ -1,22 +1,16 @@
 // How the engine waits: by spinning, yielding or sleeping, as WaitPolicy decides.
 #include <sched.h>
-#include <sys/resource.h>
 
 #include <optional>
 
 #include "base/error.hpp"
 #include "base/scoped_value.hpp"
+#include "base/unwatched.hpp"
 #include "board/wakeups.hpp"
 #include "messaging/engine/engine.hpp"
 
 namespace tocsin::messaging {
 namespace {
-
-long involuntary_switches() {
-  rusage usage{};
-  getrusage(RUSAGE_THREAD, &usage);
-  return usage.ru_nivcsw;
-}
 
 void relax_core() {
 #if defined(__x86_64__)
@@ -82,9 +76,9 @@ void Engine::block(const std::function<bool()>& condition) {
         moved = progress();
         break;
       case WaitPolicy::Step::sleep:
-        note_call(now, *began);
+        // After a restore on another host, only the coarse clock is still the agent's too.
+        note_call(coarse_now(), now - *began);
         if (now - *idle_since > long_wait) {
-          // After a restore on another host, only the coarse clock is still the agent's too.
           note_wait(coarse_now(), now - *idle_since);
           noted = true;
         }

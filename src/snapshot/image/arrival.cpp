@@ -54,6 +54,7 @@ void arrive(const Arrival* arrival) {
   if (!arrival->keeps_vdso) redirect_vdso(start.vdso, arrival->start.vdso);
   set_shifts(arrival->clock_shifts);
   running_clock::restore();
+  restore_processor_time();
   // A thread's binding means something only among the cores that the process had.
   keeps_cores = CPU_EQUAL(&start.cores, &arrival->start.cores);
   const pid_t saved_pid = std::exchange(start, arrival->start).pid;
@@ -69,6 +70,7 @@ void arrive(const Arrival* arrival) {
   for (Thread* thread = departure.saver; thread != nullptr; thread = thread->next) {
     if (thread->saved_id == saved_pid) main_thread = thread;
     thread->restored_id = thread == main_thread ? start.pid : start_thread(*thread);
+    restore_processor_time(thread->restored_id, thread->processor_time);
     if (thread == departure.saver && thread != main_thread) {
       give_real_id(*thread);
     } else {

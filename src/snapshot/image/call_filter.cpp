@@ -7,6 +7,8 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "base/unwatched.hpp"
+#include "snapshot/image/start.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -27,12 +29,27 @@ class Program {
     decide(SECCOMP_RET_ALLOW);
   }
 
-  // What `add_body` adds runs only if the value is equal, and must end in a decision.
+  void allow_if_same(std::size_t offset, std::size_t other_offset) {
+    load(offset);
+    add(BPF_MISC | BPF_TAX, 0);
+    load(other_offset);
+    add(BPF_JMP | BPF_JEQ | BPF_X, 0, 0, 1);
+    decide(SECCOMP_RET_ALLOW);
+  }
+
+  // What `add_body` adds runs only if the value is equal, or is among the `count` from `first`.
   void if_equal(std::uint64_t value, const auto& add_body) {
     const std::size_t jump = instructions_.size();
     add(BPF_JMP | BPF_JEQ | BPF_K, value);
     add_body();
     instructions_[jump].jf = instructions_.size() - jump - 1;
+  }
+  void if_among(std::uint64_t first, std::uint64_t count, const auto& add_body) {
+    add(BPF_ALU | BPF_SUB | BPF_K, first);
+    const std::size_t jump = instructions_.size();
+    add(BPF_JMP | BPF_JGE | BPF_K, count);
+    add_body();
+    instructions_[jump].jt = instructions_.size() - jump - 1;
   }
 
   [[nodiscard]] sock_fprog finish() {
@@ -48,6 +65,28 @@ class Program {
   boost::container::static_vector<sock_filter, 1024> instructions_;
 };
 
+constexpr std::size_t argument_offset(std::size_t index) {
+  return offsetof(seccomp_data, args) + sizeof(std::uint64_t) * index;
+}
+
+// The vDSO asks the kernel for processor time, and on some hosts for any time. The other clocks are
+// shifted once it has returned (clocks.hpp).
+void allow_clocks_of_vdso(Program& program) {
+  program.load(offsetof(seccomp_data, instruction_pointer));
+  program.if_among(start.vdso.start, start.vdso.size(), [&] {
+    const auto allow = [&] { program.decide(SECCOMP_RET_ALLOW); };
+    program.load(argument_offset(0));
+    program.if_among(0, CLOCK_PROCESS_CPUTIME_ID, allow);
+    program.if_among(CLOCK_THREAD_CPUTIME_ID + 1, INT32_MAX / 2, allow);
+  });
+}
+
+void allow_marked_usage(Program& program) {
+  program.load(argument_offset(5));
+  program.if_equal(unwatched_mark,
+                   [&] { program.allow_if_same(argument_offset(1), argument_offset(4)); });
+}
+
 }  // namespace
 
 void install_call_filter(std::span<const CallPattern> patterns) {
@@ -60,9 +99,11 @@ void install_call_filter(std::span<const CallPattern> patterns) {
     program.if_equal(pattern.number, [&] {
       for (const auto [index, mask] : pattern.conditions) {
         if (mask == 0) continue;
-        program.load(offsetof(seccomp_data, args) + sizeof(std::uint64_t) * index);
+        program.load(argument_offset(index));
         program.allow_unless(BPF_JSET, mask);
       }
+      if (pattern.number == SYS_clock_gettime) allow_clocks_of_vdso(program);
+      if (pattern.number == SYS_getrusage) allow_marked_usage(program);
       program.load(offsetof(seccomp_data, instruction_pointer));
       program.allow_if_equal(as_argument(tocsin_system_call_return));
       program.allow_if_equal(as_argument(tocsin_unblocked_call_return));

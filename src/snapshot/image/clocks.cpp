@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <atomic>
 
+#include "base/coarse_clock.hpp"
+
 namespace tocsin::image {
 namespace {
 
@@ -16,17 +18,18 @@ std::int64_t read(clockid_t clock) {
   return time.tv_sec * second + time.tv_nsec;
 }
 
+}  // namespace
+
 std::int64_t shift_of(clockid_t clock) {
+  if (clock == CLOCK_MONOTONIC_COARSE) clock = CLOCK_MONOTONIC;
   const auto* found = std::ranges::find(shifted_clocks, clock);
   return found != shifted_clocks.end() ? current_shifts[found - shifted_clocks.begin()].load() : 0;
 }
 
-timespec add(timespec time, std::int64_t nanoseconds) {
+timespec shifted(timespec time, std::int64_t nanoseconds) {
   time.tv_nsec += nanoseconds % second + second;
   return {time.tv_sec + nanoseconds / second - 1 + time.tv_nsec / second, time.tv_nsec % second};
 }
-
-}  // namespace
 
 ClockReadings ClockReadings::now() {
   ClockReadings readings{.time_of_day_ns = read(CLOCK_REALTIME)};
@@ -47,7 +50,10 @@ ClockValues shifts_from(const ClockReadings& saved) {
   return is_needed || shifts[0] < -5 * second ? shifts : ClockValues{};
 }
 
-void set_shifts(const ClockValues& shifts) { std::ranges::copy(shifts, current_shifts.begin()); }
+void set_shifts(const ClockValues& shifts) {
+  std::ranges::copy(shifts, current_shifts.begin());
+  coarse_clock_shift = Duration(shift_of(CLOCK_MONOTONIC));
+}
 
 bool are_clocks_shifted() { return shift_of(CLOCK_MONOTONIC) != 0; }
 
@@ -58,7 +64,7 @@ long shifted_clock_gettime(clockid_t clock, timespec* time) {
     if (const long error = host_clock_gettime(clock, time); static_cast<int>(error) != 0)
       return error;
     if (shift != shift_of(clock)) continue;
-    *time = add(*time, shift);
+    *time = shifted(*time, shift);
     return 0;
   }
 }
@@ -67,7 +73,7 @@ timespec to_host_time(clockid_t clock, timespec instant) {
   // No host has been up for thirty years, so that is a time of day, or means "never".
   const bool is_valid = instant.tv_sec >= 0 && instant.tv_nsec >= 0 && instant.tv_nsec < second;
   if (!is_valid || instant.tv_sec > 1'000'000'000) return instant;
-  instant = add(instant, -shift_of(clock));
+  instant = shifted(instant, -shift_of(clock));
   return instant.tv_sec >= 0 ? instant : timespec{0, 1};
 }
 

@@ -2,7 +2,7 @@
 // another time. From then on they are shifted: readings, by way of the vDSO (vdso.hpp), and the
 // deadlines that the process gives to the kernel, by diverting those calls (diversion.hpp).
 //
-// CLOCK_MONOTONIC_COARSE stays the host's own, so that a rank can compare it with its agent's.
+// The library takes the shift off CLOCK_MONOTONIC_COARSE again (base/coarse_clock.hpp).
 #pragma once
 
 #include <array>
@@ -31,6 +31,8 @@ struct ClockReadings {
 
 void set_shifts(const ClockValues& shifts);
 [[nodiscard]] bool are_clocks_shifted();
+[[nodiscard]] std::int64_t shift_of(clockid_t clock);
+[[nodiscard]] timespec shifted(timespec time, std::int64_t nanoseconds);
 
 // Takes the place of the vDSO's clock_gettime, which it calls as `host_clock_gettime`.
 long shifted_clock_gettime(clockid_t clock, timespec* time);

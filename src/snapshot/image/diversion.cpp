@@ -12,6 +12,7 @@
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
@@ -25,6 +26,7 @@ enum class Use : std::uint8_t {
   takes_thread_id,
   takes_both,
   takes_clock,  // The clock of a thread's processor time is named after its id.
+  reads_usage,
   takes_event,
   takes_path,
   starts_thread,
@@ -71,7 +73,9 @@ constexpr auto rules = std::to_array<Rule>({
     unless_zero(SYS_open, Use::takes_path),
     unless_zero(SYS_openat, Use::takes_path, 1),
     unless_zero(SYS_set_robust_list, Use::starts_thread),
-    {Use::takes_clock, 0, {SYS_clock_gettime, {{{0, negative}}}}},
+    {Use::takes_clock, 0, {SYS_clock_gettime}},
+    {Use::reads_usage, 0, {SYS_getrusage}},
+    {Use::reads_usage, 0, {SYS_times}},
     {Use::takes_clock, 0, {SYS_clock_getres, {{{0, negative}}}}},
     {Use::waits_until, 2, {SYS_clock_nanosleep, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::waits_until, 3, {SYS_futex, {{{1, futex_bitset_operations}, {3, UINT32_MAX}}}}},
@@ -166,8 +170,11 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       argument = real_thread_id(id);
       break;
     case Use::takes_clock:
-      argument = as_argument(~real_thread_id(~(id >> 3)) * 8 | (id & 7));
-      break;
+      if (id < 0) argument = as_argument(~real_thread_id(~(id >> 3)) * 8 | (id & 7));
+      if (call.number == SYS_clock_getres) break;
+      [[fallthrough]];
+    case Use::reads_usage:
+      return read_clock(call);
     case Use::takes_event:
       event = *reinterpret_cast<const sigevent*>(argument);
       event._sigev_un._tid = real_thread_id(event._sigev_un._tid);

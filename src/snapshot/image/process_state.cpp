@@ -25,6 +25,7 @@ MaybeObstacle ProcessState::save(Thread& saver) {
   for (std::size_t resource = 0; resource < limits_.size(); ++resource) {
     system_call(SYS_prlimit64, 0, resource, 0, &limits_[resource]);
   }
+  save_processor_time();
   creation_mask_ = ::umask(0);
   ::umask(creation_mask_);
 

@@ -48,6 +48,19 @@ bool is_guard(std::uint64_t page, std::uint64_t entry) {
          system_call(SYS_madvise, page, page_size, populate_read) == -EFAULT;
 }
 
+// The kernel reads the set before it finds that the request is invalid.
+bool can_read(std::uint64_t address) {
+  return system_call(SYS_rt_sigprocmask, -1, address, 0, sizeof(std::uint64_t)) != -EFAULT;
+}
+
+std::uint64_t end_of_readable(Range range) {
+  while (range.size() > 0) {
+    const std::uint64_t middle = range.start + range.size() / page_size / 2 * page_size;
+    range = can_read(middle) ? Range{middle + page_size, range.end} : Range{range.start, middle};
+  }
+  return range.start;
+}
+
 class MemoryLister {
  public:
   MemoryLister(Draft& draft, const Exclusions& exclusions)
@@ -136,7 +149,14 @@ class MemoryLister {
     if (!is_known) {
       // A file that has been unlinked or replaced cannot be mapped again.
       if (status.st_ino != mapping_.inode) {
-        if (!is_shared || (region.flags & Region::may_write) == 0) return add_copy(region.range);
+        const bool may_write = (region.flags & Region::may_write) != 0;
+        if (is_shared && !may_write && is_open_for_writing()) {
+          return passing(
+              "has a shared mapping of {} and can write to that file, which a copy would not "
+              "follow; have the program keep the file's name",
+              name);
+        }
+        if (!is_shared || !may_write) return add_copy_of_file(region.range);
         return lasting(
             "has a writable shared mapping of {}, which other processes may have too; have the "
             "program keep the file's name, or use MPI_Win_allocate_shared",
@@ -165,9 +185,31 @@ class MemoryLister {
     return identify(Descriptor(::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), status);
   }
 
+  [[nodiscard]] bool is_open_for_writing() const {
+    return std::ranges::any_of(draft_.open_files, [&](const OpenFile& file) {
+      const Inode inode = draft_.open_inodes[&file - draft_.open_files.data()];
+      return file.kind == OpenFile::Kind::unlinked && inode.number == mapping_.inode &&
+             (file.status_flags & O_ACCMODE) != O_RDONLY;
+    });
+  }
+
+  // Pages with no access hold the file's bytes too. Those beyond its end cannot be read.
+  MaybeObstacle add_copy_of_file(Range piece) {
+    const std::uint32_t protection = mapping_.region.protection;
+    ::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection) | PROT_READ);
+    const std::uint64_t end = end_of_readable(piece);
+    ::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection));
+    if (end > piece.start) {
+      if (auto obstacle =
+              add_region({.range = {piece.start, end}, .protection = protection}, Pages::all))
+        return obstacle;
+    }
+    if (end == piece.end) return std::nullopt;
+    return add_region({.range = {end, piece.end}, .protection = protection}, Pages::none);
+  }
+
   MaybeObstacle add_copy(Range piece) {
     const std::uint32_t protection = mapping_.region.protection;
-    // The gaps that the dynamic linker leaves in a library may lie beyond the file's end.
     return add_region({.range = piece, .protection = protection},
                       protection != PROT_NONE ? Pages::all : Pages::written);
   }

@@ -63,6 +63,7 @@ void Thread::save() {
   system_call(SYS_prctl, PR_GET_NAME, name.data());
   system_call(SYS_sched_getaffinity, 0, sizeof cores, &cores);
   nice = 20 - static_cast<int>(system_call(SYS_getpriority, PRIO_PROCESS, 0));
+  processor_time = ProcessorTime::of_thread();
 }
 
 void Thread::restore(bool keeps_cores) {

@@ -9,6 +9,7 @@
 #include <atomic>
 #include <csignal>
 
+#include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
@@ -43,6 +44,7 @@ struct Thread {
   std::array<char, 16> name{};
   cpu_set_t cores{};
   int nice = 0;
+  ProcessorTime processor_time;
 };
 
 [[nodiscard]] std::uint64_t own_thread_pointer();

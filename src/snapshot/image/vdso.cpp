@@ -9,6 +9,7 @@
 #include "base/error.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -42,8 +43,7 @@ void for_each_function(Range code, Visitor visit) {
 // Stand-ins for the functions that the new kernel lacks.
 template <long number>
 long as_system_call(long first, long second, long third) {
-  const long result = ::syscall(number, first, second, third);
-  return result < 0 ? -errno : result;
+  return system_call(number, first, second, third);
 }
 long unsupported() { return -ENOSYS; }
 

@@ -131,6 +131,17 @@ TEST_F(Memory, AMappingOutlivesItsFile) {
   EXPECT_EQ(file[page_size], 'f');
 }
 
+TEST_F(Memory, AHiddenMappingOutlivesItsFileToo) {
+  std::ofstream(folder / "gone") << std::string(2 * page_size, 'f');
+  char* file = map(5 * page_size, MAP_PRIVATE,
+                   Descriptor(::open((folder / "gone").c_str(), O_RDONLY)).get(), PROT_NONE);
+  std::filesystem::remove(folder / "gone");
+  crash_and_restore();
+  ::mprotect(file, 2 * page_size, PROT_READ);
+  EXPECT_EQ(file[2 * page_size - 1], 'f');
+  ::munmap(file, 5 * page_size);
+}
+
 TEST_F(Memory, ASharedMappingStillWritesToItsFile) {
   char* file = map_file(folder / "output", page_size, MAP_SHARED);
   char* anonymous = map(page_size, MAP_SHARED);

@@ -46,6 +46,16 @@ TEST_F(Refusals, MemoryThatMayBeSharedIsNamed) {
   ::munmap(table, page_size);
 }
 
+TEST_F(Refusals, AMappingThatFollowsWritesToAnUnlinkedFileIsNamed) {
+  const auto path = folder / "scratch";
+  const Descriptor writer(::open(path.c_str(), O_RDWR | O_CREAT, 0600));
+  void* view = ::mmap(nullptr, page_size, PROT_READ, MAP_SHARED,
+                      Descriptor(::open(path.c_str(), O_RDONLY)).get(), 0);
+  std::filesystem::remove(path);
+  EXPECT_THAT(checkpoint(), HasSubstr("shared mapping of " + path.string()));
+  ::munmap(view, page_size);
+}
+
 TEST_F(Refusals, AnUnlinkedFileThatAnotherProcessHasOpenIsNamed) {
   const auto path = folder / "scratch";
   const Descriptor file(::open(path.c_str(), O_RDWR | O_CREAT, 0600));

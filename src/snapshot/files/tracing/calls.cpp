@@ -183,6 +183,14 @@ Decoded submit(const Tracee& t) {
 
 Decoded refuse_io_uring(const Tracee&) { throw Error("it uses io_uring"); }
 
+Decoded refuse_semaphore(const Tracee&) {
+  throw Error("it uses a System V semaphore, which no checkpoint holds; use MPI instead");
+}
+
+Decoded refuse_queue(const Tracee&) {
+  throw Error("it uses a System V message queue, which no checkpoint holds; use MPI instead");
+}
+
 #define DECODE(expression) [](const Tracee& t) -> Decoded { return expression; }
 
 // The most frequent come first, since older kernels run the filter from the top for every call.
@@ -247,6 +255,11 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_getdents64, [](const Tracee&) { return Decoded(); }},  // See listings.hpp.
     {SYS_io_submit, submit},
     {io_uring_setup, refuse_io_uring},
+    // These have no descriptor or mapping by which a checkpoint would notice them.
+    {SYS_semop, refuse_semaphore},
+    {SYS_semtimedop, refuse_semaphore},
+    {SYS_msgsnd, refuse_queue},
+    {SYS_msgrcv, refuse_queue},
 });
 
 #undef DECODE

@@ -1,0 +1,106 @@
+#include "snapshot/image/processor_time.hpp"
+
+#include <sys/resource.h>
+#include <sys/times.h>
+
+#include <algorithm>
+#include <array>
+#include <span>
+
+#include "snapshot/image/clocks.hpp"
+#include "snapshot/image/parking.hpp"
+
+namespace tocsin::image {
+namespace {
+
+constexpr std::int64_t tick_ns = 10'000'000;  // The unit of times(2).
+constexpr clockid_t thread_clock_flag = 4;    // In a clock that is named after an id.
+
+struct ProcessTimes {
+  ProcessorTime own;
+  ProcessorTime children;
+};
+ProcessTimes saved;
+ProcessTimes added;
+
+struct ThreadTime {
+  pid_t id = 0;
+  ProcessorTime added;
+};
+std::array<ThreadTime, thread_count_max + 1> threads;
+std::size_t thread_count = 0;
+
+ProcessorTime added_to_thread(long id) {
+  const auto known = std::span(threads).first(thread_count);
+  const auto found = std::ranges::find(known, id, &ThreadTime::id);
+  return found != known.end() ? found->added : ProcessorTime{};
+}
+
+ProcessorTime added_to_usage(int who) {
+  if (who == RUSAGE_THREAD) return added_to_thread(system_call(SYS_gettid));
+  return who == RUSAGE_SELF ? added.own : added.children;
+}
+
+std::int64_t added_to_clock(clockid_t clock) {
+  if (clock == CLOCK_PROCESS_CPUTIME_ID) return added.own.total_ns;
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return added_to_usage(RUSAGE_THREAD).total_ns;
+  if (clock >= 0) return shift_of(clock);
+  const long id = ~(clock >> 3);
+  if ((clock & thread_clock_flag) != 0) {
+    return added_to_thread(id != 0 ? id : system_call(SYS_gettid)).total_ns;
+  }
+  return id == 0 || id == system_call(SYS_getpid) ? added.own.total_ns : 0;
+}
+
+std::int64_t ticks_of(timeval time) {
+  return (time.tv_sec * 1'000'000 + time.tv_usec) * 1000 / tick_ns;
+}
+
+ProcessorTime read(int who, clockid_t clock) {
+  rusage usage{};
+  timespec total{};
+  std::ignore = read_clock({SYS_getrusage, {as_argument(who), as_argument(&usage)}});
+  std::ignore = read_clock({SYS_clock_gettime, {as_argument(clock), as_argument(&total)}});
+  return {total.tv_sec * 1'000'000'000 + total.tv_nsec, usage.ru_utime, usage.ru_stime};
+}
+
+}  // namespace
+
+ProcessorTime ProcessorTime::of_thread() { return read(RUSAGE_THREAD, CLOCK_THREAD_CPUTIME_ID); }
+
+void save_processor_time() {
+  saved = {read(RUSAGE_SELF, CLOCK_PROCESS_CPUTIME_ID),
+           read(RUSAGE_CHILDREN, CLOCK_PROCESS_CPUTIME_ID)};
+}
+
+void restore_processor_time() {
+  added = saved;
+  thread_count = 0;
+}
+
+void restore_processor_time(pid_t thread, const ProcessorTime& used) {
+  threads[thread_count++] = {thread, used};
+}
+
+long read_clock(const SystemCall& call) {
+  const long result = tocsin_system_call(&call);
+  if (result < 0) return result;
+  const auto which = static_cast<int>(call.arguments[0]);
+  if (call.number == SYS_clock_gettime) {
+    auto& time = *reinterpret_cast<timespec*>(call.arguments[1]);
+    time = shifted(time, added_to_clock(which));
+  } else if (call.number == SYS_getrusage) {
+    auto& usage = *reinterpret_cast<rusage*>(call.arguments[1]);
+    const ProcessorTime used = added_to_usage(which);
+    timeradd(&usage.ru_utime, &used.user, &usage.ru_utime);
+    timeradd(&usage.ru_stime, &used.system, &usage.ru_stime);
+  } else if (auto* times = reinterpret_cast<tms*>(call.arguments[0])) {
+    times->tms_utime += ticks_of(added.own.user);
+    times->tms_stime += ticks_of(added.own.system);
+    times->tms_cutime += ticks_of(added.children.user);
+    times->tms_cstime += ticks_of(added.children.system);
+  }
+  return call.number == SYS_times ? result + shift_of(CLOCK_MONOTONIC) / tick_ns : result;
+}
+
+}  // namespace tocsin::image
