@@ -16,6 +16,8 @@
 
 #include "agent/children/input_spool.hpp"
 #include "agent/network/address.hpp"
+#include "agent/output/child_output.hpp"
+#include "agent/output/flush.hpp"
 #include "agent/protect_settings.hpp"
 #include "base/descriptor.hpp"
 #include "base/ids.hpp"
@@ -82,7 +84,8 @@ struct Resources {
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
   // If not set, children share the agent's streams.
-  std::function<void(Descriptor output, Descriptor errors)> forward_output;
+  std::function<ChildOutput(Descriptor output, Descriptor errors)> forward_output;
+  FlushSocket output_flushes;  // Answered once a child has been forwarded.
   // Prints whole lines to standard error. Must not block. If not set, the agent writes them itself.
   std::function<void(std::string lines)> print;
   // When the write of output to a file that is now under way began, if any. May be unset.
@@ -109,12 +112,13 @@ struct NodeExit {
   bool job_is_over = false;  // If not, this node left or was fenced off, and others may go on.
   bool is_final = false;     // If not, this node may have ended it alone, while cut off.
   std::vector<NodeId> evicted;
+  std::vector<NodeId> unconfirmed;  // The nodes whose last flush the launcher did not answer.
 
   [[nodiscard]] bool knows_more_than(const NodeExit& other) const {
     return std::pair(job_is_over, is_final) > std::pair(other.job_is_over, other.is_final);
   }
   static auto fields(auto& self) {
-    return std::tie(self.status, self.job_is_over, self.is_final, self.evicted);
+    return std::tie(self.status, self.job_is_over, self.is_final, self.evicted, self.unconfirmed);
   }
 };
 

@@ -67,7 +67,9 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                      std::bind_front(&NodeAgent::obey, this)),
       signals_(watch_signals(loop_, [this](int signal) { on_signal(signal); })),
       protection_(make_protection()),
-      job_(context_, {resources_, program_, connections_, checkpoint_server_, host_health_},
+      output_flusher_(context_, std::move(resources_.output_flushes)),
+      job_(context_,
+           {resources_, program_, connections_, checkpoint_server_, host_health_, output_flusher_},
            protection_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
@@ -108,7 +110,7 @@ NodeExit NodeAgent::run() {
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
   close_log();
-  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_};
+  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_, output_flusher_.unconfirmed()};
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {
@@ -266,6 +268,8 @@ void NodeAgent::on_connected(bool dialled_here, const ConnectRequest& request, D
 void NodeAgent::on_announced(const protocol::Announcement& announcement) {
   if (topic_of(announcement) == Topic::wait_line) {
     wait_reporter_.on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::unconfirmed_output) {
+    output_flusher_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::exclusion) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {

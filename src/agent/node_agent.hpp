@@ -89,6 +89,7 @@ class NodeAgent {
   IoWatcher supervisor_;
 
   std::unique_ptr<Protection> protection_;  // Null unless the job is protected.
+  OutputFlusher output_flusher_;
   Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;

@@ -20,9 +20,11 @@ enum class Topic : std::uint8_t {
   first_death,
   bad_exit,
   blamed_death,
+  lost_output,
 
   told_of_death,  // job/death_ledger.hpp
   residents,      // job/death_ledger.hpp
+  unconfirmed_output,  // output/flusher.hpp
   exclusion,      // job/host_health.hpp
   wait_line,      // waits/wait_arbiter.hpp
   loaded_code,    // code/code_registry.hpp

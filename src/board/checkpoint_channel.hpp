@@ -36,6 +36,7 @@ struct CheckpointMessage {
     park,  // `number` is how many milliseconds to wait for an obstacle to pass.
     // `number` is how much of the agent's feed of standard input has been read. It comes with the
     // file for the image, since only parking makes a process take the descriptors sent before.
+    // `characters` hold the lines of output that the process has begun.
     save,
     // `number` is the image's size. A second descriptor is the node's new file for shared regions.
     restore,
@@ -45,7 +46,7 @@ struct CheckpointMessage {
     parked,
     saved,  // `number` is the image's size.
     shared,
-    restored,   // `number` is that of the order to save.
+    restored,   // `number` and `characters` are those of the order to save.
     postponed,  // It cannot be saved now. `number` changes as the program makes MPI calls.
     refused,    // The process can never be saved, or its image cannot be restored anywhere.
     damaged,    // Its image does not match the checksum. It awaits another order to restore.

@@ -112,11 +112,16 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   }
   if (has_checkpoint_folder(settings)) note_working_folder(*settings.protect);
   if (!options.output_folder.empty()) {
-    output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index));
+    // A job that resumes does not print its earlier lines again.
+    output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index),
+                       /*appends=*/has_checkpoint_folder(settings));
   }
   agent::block_signals();
   resources.input.reset(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
   resources.forward_output = std::bind_front(&agent::OutputForwarder::adopt, &output);
+  auto [asking, answering] = agent::FlushSocket::make_pair();
+  resources.output_flushes = std::move(asking);
+  output.serve_flushes(std::move(answering));
   resources.print = [&](const std::string& lines) { output.print(lines); };
   resources.output_busy_since = [&] { return output.busy_with_files_since(); };
   return agent::run(settings, std::move(resources));
@@ -176,13 +181,13 @@ CoreShares plan_cores(RunOptions& options, std::size_t first) {
 }
 
 agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, std::size_t first,
-                          std::vector<agent::Resources> nodes) {
+                          std::vector<agent::Resources> nodes, agent::FlushSocket proxy) {
   if (options.job.protect) {
     const auto spool = std::make_shared<const agent::InputSpool>();
     for (agent::Resources& node : nodes) node.input_spool = spool;
   }
   const agent::NodeExit outcome =
-      supervise_nodes(options.job, first, std::move(nodes),
+      supervise_nodes(options.job, first, std::move(nodes), std::move(proxy),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
   if (has_checkpoint_folder(options.job)) remove_checkpoints_if_finished(*options.job.protect);
   return outcome;

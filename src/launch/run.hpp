@@ -24,7 +24,8 @@ void prepare_to_run(RunOptions& options, std::size_t first);
 using CoreShares = std::vector<std::vector<cpu_set_t>>;
 [[nodiscard]] CoreShares plan_cores(RunOptions& options, std::size_t first);
 [[nodiscard]] agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares,
-                                        std::size_t first, std::vector<agent::Resources> nodes);
+                                        std::size_t first, std::vector<agent::Resources> nodes,
+                                        agent::FlushSocket proxy = {});
 
 // Runs the agent for a singleton: a program that was started without a launcher, as a job of one
 // rank. Standard input is the channel to that program.

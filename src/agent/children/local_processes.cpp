@@ -260,7 +260,9 @@ void LocalProcesses::execute(Start& start) {
   children_.emplace(start.exec->pid(), &process);
   process.on_started(start.exec->pid(), std::move(start.channel));
   if (resources_.forward_output) {
-    resources_.forward_output(std::move(output.reading), std::move(errors.reading));
+    ++forwarded_count_;
+    process.output =
+        resources_.forward_output(std::move(output.reading), std::move(errors.reading));
   }
 }
 

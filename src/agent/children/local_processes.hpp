@@ -60,6 +60,8 @@ class LocalProcesses {
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   // Includes dead processes, which may still be members of a group.
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }
+  // Of the processes whose output has been handed to the forwarder.
+  [[nodiscard]] std::size_t forwarded_count() const { return forwarded_count_; }
   [[nodiscard]] const ProcessNames& names() const { return names_; }
   [[nodiscard]] board::Board& board() { return *board_; }
   // Null unless rank 0 runs here, is protected, and reads from a pipe or a socket.
@@ -133,6 +135,7 @@ class LocalProcesses {
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
   std::uint32_t next_serial_ = 0;
+  std::size_t forwarded_count_ = 0;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;
   bool is_checking_ = false;

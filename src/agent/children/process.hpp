@@ -96,6 +96,8 @@ class Process {
   // Destroying the result kills the rest of its process group.
   [[nodiscard]] KillGuard take_group() { return std::move(group_); }
 
+  ChildOutput output;
+
  private:
   void read(std::size_t requests_max);
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);

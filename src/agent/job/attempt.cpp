@@ -91,6 +91,24 @@ void Attempt::kill() {
   local_processes_.terminate();
 }
 
+void Attempt::flush_output(std::function<void()> done) {
+  if (local_processes_.forwarded_count() == 0) return done();
+  services_.output.flush({.is_durable = has_checkpoint_folder(context_.settings)},
+                         lifetime_.guard([this, done = std::move(done)](const FlushReply& reply) {
+                           attribution_.on_flushed(reply);
+                           if (!attribution_.status_flags().has(StatusFlag::stopped)) done();
+                         }));
+}
+
+bool Attempt::has_delivered_output() {
+  const std::size_t count = local_processes_.forwarded_count();
+  if (local_processes_.is_terminated()) return true;
+  if (std::exchange(flushing_count_, count) != count) {
+    flush_output([this, count] { flushed_count_ = count; });
+  }
+  return flushed_count_ == count;
+}
+
 ConnectReply Attempt::admit(ProcessId local) {
   if (local.attempt > number_) return ConnectReply::later;
   const Process* process = local_processes_.find(local);

@@ -9,7 +9,9 @@
 #include "agent/job/spawner.hpp"
 #include "agent/job/termination.hpp"
 #include "agent/network/connection_manager.hpp"
+#include "agent/output/flusher.hpp"
 #include "agent/waits/progress_monitor.hpp"
+#include "base/lifetime.hpp"
 #include "protocol/recovery/placement.hpp"
 
 namespace tocsin::agent {
@@ -25,6 +27,7 @@ class Attempt final : Process::Observer {
     ConnectionManager& connections;
     CheckpointServerHost& checkpoint_server;
     HostHealth& host_health;
+    OutputFlusher& output;
   };
 
   // For the generation that `recovery` has planned. `earlier` is the attempt before, if any.
@@ -43,6 +46,11 @@ class Attempt final : Process::Observer {
   // This host cannot run its ranks. Ends the attempt, or the job if no other host would do better.
   void on_unfit(const std::string& reason);
   void kill();
+
+  // Calls `done`, unless the job has to stop, once what was printed so far has left this machine.
+  void flush_output(std::function<void()> done);
+  // For when no process is left. Begins the last flush, if that is due.
+  [[nodiscard]] bool has_delivered_output();
 
   // The filter sees each request of a local process first, and returns true if it has served it.
   using RequestFilter = std::function<bool(Process&, board::AgentRequest&, std::span<Descriptor>)>;
@@ -110,6 +118,10 @@ class Attempt final : Process::Observer {
   bool has_warned_of_corruption_ = false;
   RequestFilter filter_;
   std::optional<std::vector<ProcessLink>> held_links_;
+  // How many processes had been forwarded when the last flush began, and when it ended.
+  std::size_t flushing_count_ = 0;
+  std::size_t flushed_count_ = 0;
+  Lifetime lifetime_;
   bool has_events_ = false;
   bool has_events_for_others_ = false;  // Revokes of contexts not in use here, which woke nobody.
 };

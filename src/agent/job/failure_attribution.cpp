@@ -2,7 +2,10 @@
 
 #include <fmt/format.h>
 
+#include <csignal>
+
 #include "agent/job/wording.hpp"
+#include "agent/output/sinks.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -41,6 +44,16 @@ void FailureAttribution::on_exit_record(const ExitRecord& record) {
 }
 
 void FailureAttribution::on_handles_errors() { publish(key_of(Topic::handles_errors), {}); }
+
+void FailureAttribution::on_flushed(const FlushReply& reply) {
+  if (reply.error == 0) return;
+  const Explanation why{static_cast<std::uint8_t>(reply.error == EPIPE ? 128 + SIGPIPE : 1),
+                        fmt::format("some output of {} was lost, since {}",
+                                    context_.describe(context_.settings.self), in_words(reply))};
+  // The checkpoint on disk is older than the loss, so a job that resumes from it prints that again.
+  if (has_checkpoint_folder(context_.settings)) return stop(why);
+  publish(key_of(Topic::lost_output), make_report(wall_clock_ns(), why.status, why.text));
+}
 
 void FailureAttribution::abort(const board::Abort& request) {
   FailureReport report = make_report(wall_clock_ns(), static_cast<std::uint8_t>(request.status),
@@ -98,7 +111,8 @@ StatusFlags FailureAttribution::status_flags() const {
   flags.set(StatusFlag::stopped, known(Topic::stop) != nullptr);
   flags.set(StatusFlag::aborted, abort != nullptr);
   flags.set(StatusFlag::handles_errors, known(Topic::handles_errors) != nullptr);
-  flags.set(StatusFlag::exited_nonzero, known(Topic::bad_exit) != nullptr);
+  flags.set(StatusFlag::exited_nonzero,
+            known(Topic::bad_exit) != nullptr || known(Topic::lost_output) != nullptr);
   flags.set(StatusFlag::died, first_death() != nullptr || (abort != nullptr && abort->victim));
   flags.set(StatusFlag::interrupted,
             known(Topic::interruption) != nullptr ||
@@ -151,11 +165,13 @@ std::optional<FailureAttribution::Explanation> FailureAttribution::explanation(
     if (!flags.has(StatusFlag::handles_errors) || !flags.has(StatusFlag::exited_nonzero))
       return plain_text(death);
     // The program dealt with the death, so the failure is what it went on to report.
+    if (bad_exit == nullptr) bad_exit = known(Topic::lost_output);
     if (death == nullptr || bad_exit == nullptr) return std::nullopt;
     return Explanation{bad_exit->status,
                        death->text + "\n  The program went on, and then " + bad_exit->text};
   }
-  return flags.has(StatusFlag::exited_nonzero) ? plain_text(bad_exit) : Explanation{};
+  if (!flags.has(StatusFlag::exited_nonzero)) return Explanation{};
+  return plain_text(bad_exit != nullptr ? bad_exit : known(Topic::lost_output));
 }
 
 std::string FailureAttribution::crash() const {
@@ -167,7 +183,9 @@ std::string FailureAttribution::crash() const {
 }
 
 protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subject) const {
-  subject.attempt = topic == Topic::stop ? 0 : attempt_;
+  const bool outlasts_attempt =
+      topic == Topic::stop || topic == Topic::lost_output;
+  subject.attempt = outlasts_attempt ? 0 : attempt_;
   return key_for(topic, subject);
 }
 

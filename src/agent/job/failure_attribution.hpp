@@ -39,6 +39,8 @@ class FailureAttribution {
   // Local events.
   void on_exit_record(const ExitRecord& exit_record);
   void on_handles_errors();
+  // Lost output fails the job, whichever attempt printed it.
+  void on_flushed(const FlushReply& reply);
   void abort(const board::Abort& request);
   // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
   void interrupt();

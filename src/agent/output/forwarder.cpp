@@ -1,50 +1,19 @@
 #include "agent/output/forwarder.hpp"
 
-#include <fcntl.h>
-#include <fmt/format.h>
 #include <poll.h>
 #include <sys/eventfd.h>
-#include <sys/stat.h>
 
+#include <algorithm>
 #include <csignal>
-#include <system_error>
 #include <utility>
 
-#include "agent/output/lines.hpp"
 #include "base/error.hpp"
 
 namespace tocsin::agent {
-namespace {
-
-constexpr std::uint64_t own_writer_id = 0;
-
-bool same_file(int first, int second) {
-  struct stat one {};
-  struct stat other {};
-  return ::fstat(first, &one) == 0 && ::fstat(second, &other) == 0 && one.st_dev == other.st_dev &&
-         one.st_ino == other.st_ino;
-}
-
-bool is_file(int descriptor) {
-  struct stat status {};
-  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
-}
-
-Descriptor create_file(const std::string& path, std::string& error_text) {
-  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0666));
-  if (!file) {
-    error_text += fmt::format("mpiexec: cannot create {}: {}\n", path,
-                              std::generic_category().message(errno));
-  }
-  return file;
-}
-
-}  // namespace
 
 OutputForwarder::OutputForwarder(int output, int errors)
-    : output_(output),
-      errors_(errors),
-      wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")) {}
+    : wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
+      sinks_(output, errors) {}
 
 OutputForwarder::~OutputForwarder() {
   if (!close(Duration::zero())) thread_.wait();
@@ -60,9 +29,10 @@ bool OutputForwarder::close(Duration limit) {
   return thread_.wait_for(limit) == std::future_status::ready;
 }
 
-void OutputForwarder::keep_copies(std::string stem) {
+void OutputForwarder::keep_copies(std::string stem, bool appends) {
   const std::scoped_lock lock(mutex_);
   inbox_.stem_of_copies = std::move(stem);
+  inbox_.appends = appends;
 }
 
 std::optional<Instant> OutputForwarder::busy_with_files_since() const {
@@ -70,10 +40,22 @@ std::optional<Instant> OutputForwarder::busy_with_files_since() const {
   return since != Instant::max() ? std::optional(since) : std::nullopt;
 }
 
-void OutputForwarder::adopt(Descriptor output, Descriptor errors) {
+ChildOutput OutputForwarder::adopt(Descriptor output, Descriptor errors) {
   const std::scoped_lock lock(mutex_);
-  inbox_.pipes.push_back({std::move(output), std::move(errors)});
+  const auto add = [this](Descriptor pipe, LineSink& sink, LineSink& copy) {
+    return inbox_.sources.emplace_back(
+        std::make_shared<LineSource>(std::move(pipe), sink, copy, ++last_writer_id_));
+  };
+  ChildOutput child{add(std::move(output), sinks_.output(), sinks_.output_copy()),
+                    add(std::move(errors), sinks_.errors(), sinks_.error_copy())};
   wake();
+  return child;
+}
+
+void OutputForwarder::serve_flushes(FlushSocket socket, ChildOutput child) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.clients.push_back({std::move(socket), std::move(child)});
+  if (thread_.valid()) wake();  // No flush comes before the first child.
 }
 
 void OutputForwarder::print(std::string_view lines) {
@@ -95,58 +77,66 @@ void OutputForwarder::wake() {
   pthread_sigmask(SIG_SETMASK, &before, nullptr);
 }
 
-OutputForwarder::Inbox OutputForwarder::take_inbox() {
+bool OutputForwarder::take_inbox() {
   eventfd_t ignored = 0;
   ::eventfd_read(wakeup_.get(), &ignored);
-  const std::scoped_lock lock(mutex_);
-  return std::exchange(inbox_, {});
+  std::unique_lock lock(mutex_);
+  Inbox inbox = std::exchange(inbox_, {});
+  lock.unlock();
+
+  if (inbox.stem_of_copies) {
+    busy_since_ = Clock::now();
+    sinks_.open_copies(*inbox.stem_of_copies, inbox.appends);
+  }
+  std::ranges::move(inbox.sources, std::back_inserter(sources_));
+  std::ranges::move(inbox.clients, std::back_inserter(clients_));
+  if (inbox.lines.empty() && !inbox.closing) return true;
+  for (const auto& source : sources_) inbox.closing ? source->close() : source->forward();
+  sinks_.print(inbox.lines);
+  return !inbox.closing;
+}
+
+void OutputForwarder::answer(Client& client) {
+  const std::optional<FlushRequest> request = client.socket.receive<FlushRequest>();
+  if (!request) {
+    client.socket = {};
+    return;
+  }
+  // The second read finds the end of a pipe, and so passes on its last line.
+  for (const auto& source : sources_) source->forward(), source->forward();
+  for (const auto& source : {client.child.output.lock(), client.child.errors.lock()}) {
+    if (source) source->forward_all();
+  }
+  client.socket.send(sinks_.flush(*request));
 }
 
 void OutputForwarder::forward() {
-  LineSink output_sink(output_);
-  LineSink separate_error_sink(errors_);
-  LineSink& error_sink = same_file(output_, errors_) ? output_sink : separate_error_sink;
-  Pipes files;
-  LineSink output_copy(-1);
-  LineSink error_copy(-1);
-  std::vector<LineSource> sources;
-  std::uint64_t last_writer_id = own_writer_id;
   std::vector<pollfd> waits;
-  bool writes_files = is_file(output_) || is_file(errors_);
-
-  for (;;) {
-    std::erase_if(sources, [](const LineSource& source) { return !source.open(); });
+  for (bool is_open = true; is_open;) {
+    std::erase_if(sources_, [](const auto& source) { return !source->open(); });
+    std::erase_if(clients_, [](const Client& client) { return !client.socket; });
     waits.clear();
-    for (const LineSource& source : sources) waits.push_back({source.pipe(), POLLIN});
+    for (const auto& source : sources_) waits.push_back({source->pipe(), POLLIN});
+    for (const Client& client : clients_) waits.push_back({client.socket.descriptor(), POLLIN});
     waits.push_back({wakeup_.get(), POLLIN});
     busy_since_ = Instant::max();
     ::poll(waits.data(), waits.size(), -1);
-    if (writes_files) busy_since_ = Clock::now();
-    for (std::size_t index = 0; index < sources.size(); ++index) {
-      if (waits[index].revents != 0) sources[index].forward();
-    }
-    if (waits.back().revents == 0) continue;
+    if (sinks_.writes_files()) busy_since_ = Clock::now();
 
-    Inbox inbox = take_inbox();
-    if (const std::optional<std::string>& stem = inbox.stem_of_copies) {
-      writes_files = true;
-      busy_since_ = Clock::now();
-      files = {create_file(*stem + ".out", inbox.lines), create_file(*stem + ".err", inbox.lines)};
-      output_copy = LineSink(files.output.get());
-      error_copy = LineSink(files.errors.get());
+    const std::size_t source_count = sources_.size();
+    const std::size_t client_count = clients_.size();
+    for (std::size_t index = 0; index < source_count; ++index) {
+      if (waits[index].revents != 0) sources_[index]->forward();
     }
-    for (Pipes& pipes : inbox.pipes) {
-      sources.emplace_back(std::move(pipes.output), output_sink, output_copy, ++last_writer_id);
-      sources.emplace_back(std::move(pipes.errors), error_sink, error_copy, ++last_writer_id);
+    // A flush also covers a child that was adopted just before it.
+    if (std::any_of(waits.begin() + std::ptrdiff_t(source_count), waits.end(),
+                    [](const pollfd& wait) { return wait.revents != 0; })) {
+      is_open = take_inbox();
     }
-    if (inbox.lines.empty() && !inbox.closing) continue;
-    for (LineSource& source : sources) {
-      if (source.open()) source.forward();
-      if (inbox.closing) source.close();
+    for (std::size_t index = 0; index < client_count; ++index) {
+      if (waits[source_count + index].revents != 0) answer(clients_[index]);
     }
-    error_copy.write(own_writer_id, inbox.lines);
-    error_sink.write(own_writer_id, inbox.lines);
-    if (inbox.closing) return;
+    sinks_.report_failure();
   }
 }
 

@@ -10,6 +10,8 @@
 #include <string_view>
 #include <vector>
 
+#include "agent/output/child_output.hpp"
+#include "agent/output/sinks.hpp"
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
 
@@ -31,40 +33,57 @@ class OutputForwarder {
 
   // From now on, also writes everything to the files STEM.out and STEM.err, or prints why it
   // cannot. Call it before adopting any child.
-  void keep_copies(std::string stem);
+  void keep_copies(std::string stem, bool appends);
+  // Another process of ours reads the streams, so flushes go on to it. Call this first of all.
+  void flush_through(FlushSocket next) { sinks_.flush_through(std::move(next)); }
 
   // Takes the reading ends of a child's pipes.
-  void adopt(Descriptor output, Descriptor errors);
+  ChildOutput adopt(Descriptor output, Descriptor errors);
+  // Answers the flushes that come on this socket. If they come from a child that is a forwarder
+  // itself, its unfinished lines are passed on too.
+  void serve_flushes(FlushSocket socket, ChildOutput child = {});
 
   // Prints whole lines on standard error, after what the children have printed so far.
   void print(std::string_view lines);
+
+  // What a flush would answer. Valid once `close` has returned true.
+  [[nodiscard]] FlushReply final_flush() { return sinks_.flush({}); }
 
   // When the thread began its current writes. Empty if it is idle or writes to no regular file,
   // because a slow reader of a pipe is not a fault.
   [[nodiscard]] std::optional<Instant> busy_with_files_since() const;
 
  private:
-  struct Pipes {
-    Descriptor output;
-    Descriptor errors;
+  using Sources = std::vector<std::shared_ptr<LineSource>>;
+  struct Client {
+    FlushSocket socket;
+    ChildOutput child;
   };
   struct Inbox {
-    std::vector<Pipes> pipes;
+    Sources sources;
+    std::vector<Client> clients;
     std::optional<std::string> stem_of_copies;
+    bool appends = false;
     std::string lines;
     bool closing = false;
   };
 
   void wake();
-  Inbox take_inbox();
   void forward();
+  // False once the forwarder is closing.
+  bool take_inbox();
+  void answer(Client& client);
 
-  int output_;
-  int errors_;
   Descriptor wakeup_;
   std::mutex mutex_;
   Inbox inbox_;
+  std::uint64_t last_writer_id_ = 0;
   std::atomic<Instant> busy_since_ = Instant::max();
+
+  // These are the thread's.
+  Sinks sinks_;
+  Sources sources_;
+  std::vector<Client> clients_;
   std::future<void> thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,7 @@ namespace tocsin::agent {
 
 void LineSink::write(std::uint64_t writer_id, std::string_view text) {
   if (text.empty() || descriptor_ < 0) return;
+  ++write_count_;
   if (writer_in_mid_line_.value_or(writer_id) != writer_id) write_all("\n");
   write_all(text);
   writer_in_mid_line_ = text.back() == '\n' ? std::nullopt : std::optional(writer_id);
@@ -29,9 +31,24 @@ void LineSink::write_all(std::string_view text) {
     } else if (errno != EINTR) {
       // A full disk loses this text, but is no reason to break the pipes of a healthy job.
       broken_ = errno == EPIPE;
+      if (error_ == 0) error_ = errno;
       return;
     }
   }
+}
+
+void LineSink::flush(bool is_durable) {
+  struct stat status {};
+  if (synced_count_ == write_count_ || ::fstat(descriptor_, &status) < 0 ||
+      !S_ISREG(status.st_mode)) {
+    return;
+  }
+  // NFS and FUSE write back a file's pages when any of its descriptors is closed.
+  const int copy = ::fcntl(descriptor_, F_DUPFD_CLOEXEC, 0);
+  const bool has_failed = (copy >= 0 && ::close(copy) < 0) ||
+                          (is_durable && ::fdatasync(descriptor_) < 0 && errno != EINVAL);
+  if (has_failed && error_ == 0) error_ = errno;
+  if (is_durable) synced_count_ = write_count_;
 }
 
 LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uint64_t writer_id)
@@ -39,33 +56,59 @@ LineSource::LineSource(Descriptor pipe, LineSink& sink, LineSink& copy, std::uin
   ::fcntl(pipe_.get(), F_SETFL, O_NONBLOCK);
 }
 
-void LineSource::forward() {
+bool LineSource::read() {
+  if (!pipe_) return false;
   // One read takes all that is there, so a child that never stops printing cannot starve the rest.
   int available = 0;
   ::ioctl(pipe_.get(), FIONREAD, &available);
-  const std::size_t held = unfinished_.size();
-  unfinished_.resize(held + static_cast<std::size_t>(std::max(available, 1)));
-  const ssize_t count = ::read(pipe_.get(), &unfinished_[held], unfinished_.size() - held);
+  const std::size_t held = text_.size();
+  text_.resize(held + static_cast<std::size_t>(std::max(available, 1)));
+  const ssize_t count = ::read(pipe_.get(), &text_[held], text_.size() - held);
   const bool ended = count == 0 || (count < 0 && errno != EAGAIN && errno != EINTR);
-  unfinished_.resize(held + static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
+  text_.resize(held + static_cast<std::size_t>(std::max<ssize_t>(count, 0)));
 
-  const std::size_t newline = std::string_view(unfinished_).substr(held).rfind('\n');
-  std::size_t whole = newline == std::string_view::npos ? 0 : held + newline + 1;
-  if (unfinished_.size() - whole > line_size_max) whole = unfinished_.size();
-  write(std::string_view(unfinished_).substr(0, whole));
-  unfinished_.erase(0, whole);
-
-  if (ended || sink_->broken()) close();
+  const std::size_t newline = std::string_view(text_).substr(held).rfind('\n');
+  if (newline != std::string_view::npos) ready_size_ = held + newline + 1;
+  if (text_.size() - ready_size_ > line_size_max) ready_size_ = text_.size();
+  return !ended;
 }
 
-void LineSource::write(std::string_view text) {
-  copy_->write(writer_id_, text);
-  sink_->write(writer_id_, text);
+void LineSource::pass_on(bool with_unfinished) {
+  std::string ready;
+  {
+    const std::scoped_lock lock(mutex_);
+    if (!read() || sink_->broken()) pipe_.reset();
+    if (with_unfinished || !pipe_) ready_size_ = text_.size();
+    ready = text_.substr(0, ready_size_);
+    text_.erase(0, std::exchange(ready_size_, 0));
+  }
+  copy_->write(writer_id_, ready);
+  sink_->write(writer_id_, ready);
+  if (!sink_->broken()) return;
+  const std::scoped_lock lock(mutex_);
+  pipe_.reset();
 }
+
+void LineSource::forward() { pass_on(false); }
+
+void LineSource::forward_all() { pass_on(true); }
 
 void LineSource::close() {
-  write(std::exchange(unfinished_, {}));
+  forward_all();
+  const std::scoped_lock lock(mutex_);
   pipe_.reset();
+}
+
+std::string LineSource::unfinished_line(std::size_t size_max) {
+  const std::scoped_lock lock(mutex_);
+  read();
+  if (text_.size() - ready_size_ > size_max) ready_size_ = text_.size();
+  return text_.substr(ready_size_);
+}
+
+void LineSource::continue_line(std::string_view beginning) {
+  const std::scoped_lock lock(mutex_);
+  text_ += beginning;
 }
 
 }  // namespace tocsin::agent

@@ -105,6 +105,9 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) 
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);
   } else if (report.kind == Kind::restored) {
     if (placement().rank_of(process) == 0) rewind_input(report.number);
+    if (const Process* restored = services_.attempt.local_processes().find(process)) {
+      restored->output.restore_unfinished_lines(report.characters);
+    }
     count_down();
   } else if (report.kind == Kind::damaged && !std::exchange(parts_.at(process).was_damaged, true)) {
     fetch_image(process, [this, process] { send_image(process); });

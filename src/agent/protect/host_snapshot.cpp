@@ -92,13 +92,18 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
   const InputFeed* input = services_.attempt.local_processes().input_feed();
   const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
-    if (!services_.channels.send(id, {Kind::save, placement().rank_of(id) == 0 ? position : 0},
-                                 std::array{part.buffer.file.get()})) {
+    CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? position : 0};
+    if (const Process* process = services_.attempt.local_processes().find(id)) {
+      process->output.save_unfinished_lines(order.characters);
+    }
+    if (!services_.channels.send(id, order, std::array{part.buffer.file.get()})) {
+      flush_output();
       return count_down(
           Obstacle{true, "this user has too many descriptors in flight; raise `ulimit -Hn`"});
     }
     part.stage = Stage::saving;
   }
+  flush_output();
   snapshot::files::Cut cut{stamp};
   for (const Process& process :
        services_.attempt.local_processes().processes() | std::views::values) {
@@ -137,13 +142,28 @@ void HostSnapshot::publish(const store::Version& version, const Roster& roster, 
   if (has_roster) publish_roster(version, roster);
   services_.files.sync(lifetime_, [=, this](const std::string& error) {
     if (!error.empty()) return count_down_or_fail(error);
-    for (auto& [id, part] : parts_) {
-      services_.store.publish(std::move(part.buffer), {version, roster.shard_of(id, placement())},
-                              part.size, lifetime_,
-                              std::bind_front(&HostSnapshot::count_down_or_fail, this));
-    }
-    count_down();
+    after_flush_ = [=, this] { publish_images(version, roster); };
+    if (!output_wait_) after_flush_();
   });
+}
+
+// A restored program does not print its earlier lines again, so they must not depend on this host.
+void HostSnapshot::flush_output() {
+  output_wait_ = services_.context.waits.add(
+      WaitKind::program, "the reader of the job's output, before it can confirm a checkpoint");
+  services_.attempt.flush_output(lifetime_.guard([this] {
+    output_wait_.reset();
+    if (after_flush_) after_flush_();
+  }));
+}
+
+void HostSnapshot::publish_images(const store::Version& version, const Roster& roster) {
+  for (auto& [id, part] : parts_) {
+    services_.store.publish(std::move(part.buffer), {version, roster.shard_of(id, placement())},
+                            part.size, lifetime_,
+                            std::bind_front(&HostSnapshot::count_down_or_fail, this));
+  }
+  count_down();
 }
 
 void HostSnapshot::publish_roster(const store::Version& version, const Roster& roster) {

@@ -53,6 +53,8 @@ class HostSnapshot {
   };
 
   void on_parking_timeout();
+  void flush_output();
+  void publish_images(const store::Version& version, const Roster& roster);
   void publish_roster(const store::Version& version, const Roster& roster);
   void begin_step(std::size_t unfinished, Handler done);
   void count_down(const std::optional<Obstacle>& obstacle = {});
@@ -68,6 +70,8 @@ class HostSnapshot {
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
   Bytes output_states_;
   bool has_resumed_ = false;
+  WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
+  std::function<void()> after_flush_;
 
   Handler done_;                // Of the step that is under way.
   std::size_t unfinished_ = 0;  // How many things that step still waits for.

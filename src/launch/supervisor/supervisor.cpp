@@ -45,8 +45,9 @@ agent::SocketAddress address_of(const Descriptor& socket) {
 class Supervisor {
  public:
   Supervisor(const agent::AgentSettings& job, std::size_t first,
-             std::vector<agent::Resources> nodes, const NodeRunner& run_node)
-      : job_(job), run_node_(run_node) {
+             std::vector<agent::Resources> nodes, agent::FlushSocket proxy,
+             const NodeRunner& run_node)
+      : job_(job), run_node_(run_node), next_flush_(std::move(proxy)) {
     for (agent::Resources& resources : nodes) {
       const agent::SocketAddress port = address_of(resources.datagram_socket);
       children_.push_back(
@@ -61,7 +62,10 @@ class Supervisor {
     gate_.writing.reset();
 
     agent::OutputForwarder output;
-    for (auto& [printed, errors] : pipes_) output.adopt(std::move(printed), std::move(errors));
+    if (!pipes_.empty()) output.flush_through(std::move(next_flush_));
+    for (auto& [printed, errors, flushes] : pipes_) {
+      output.serve_flushes(std::move(flushes), output.adopt(std::move(printed), std::move(errors)));
+    }
     supervise(output);
     for (const pid_t pid : agent::end_children()) {
       output.print(as_message(fmt::format(
@@ -86,6 +90,9 @@ class Supervisor {
     const bool merges_output = children_.size() > 1;
     Pipe printed = merges_output ? make_pipe() : Pipe();
     Pipe errors = merges_output ? make_pipe() : Pipe();
+    agent::FlushSocket asking;
+    agent::FlushSocket answering;
+    if (merges_output) std::tie(asking, answering) = agent::FlushSocket::make_pair();
     const pid_t supervisor = ::getpid();
     const pid_t pid = checked(::fork(), "start a node");
     if (pid == 0) {
@@ -93,6 +100,8 @@ class Supervisor {
       if (merges_output) {
         ::dup2(std::exchange(printed, {}).writing.get(), STDOUT_FILENO);
         ::dup2(std::exchange(errors, {}).writing.get(), STDERR_FILENO);
+        answering = {};
+        next_flush_ = std::move(asking);
       }
       const int status = report_errors([&] { return become(std::move(child), supervisor); });
       if (!agent::has_other_threads()) std::exit(status);
@@ -101,7 +110,9 @@ class Supervisor {
     }
     agents_[pid] = &child;
     child.resources = {};  // Its port has to close when it dies.
-    if (merges_output) pipes_.emplace_back(std::move(printed.reading), std::move(errors.reading));
+    if (!merges_output) return;
+    pipes_.emplace_back(std::move(printed.reading), std::move(errors.reading),
+                        std::move(answering));
   }
 
   int become(SupervisedAgent own, pid_t supervisor) {
@@ -117,6 +128,7 @@ class Supervisor {
     own.resources.save_acceptor_state =
         std::bind_front(&SharedAgentState::save_acceptor_state, &own.shared_state);
     agent::OutputForwarder output;
+    output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
     own.shared_state.write_outcome(outcome);
     die_with(supervisor);  // Cleanup is done, and only output remains, which may block.
@@ -243,8 +255,9 @@ class Supervisor {
 
   const agent::AgentSettings& job_;
   const NodeRunner& run_node_;
+  agent::FlushSocket next_flush_;  // To whoever of ours reads this process's output.
   std::vector<SupervisedAgent> children_;
-  std::vector<std::pair<Descriptor, Descriptor>> pipes_;
+  std::vector<std::tuple<Descriptor, Descriptor, agent::FlushSocket>> pipes_;
   // Agents wait until this closes, after the last fork. They run at a higher priority than this
   // process, so the first one could otherwise starve it.
   Pipe gate_ = make_pipe();
@@ -261,8 +274,9 @@ class Supervisor {
 }  // namespace
 
 agent::NodeExit supervise_nodes(const agent::AgentSettings& job, std::size_t first,
-                                std::vector<agent::Resources> nodes, const NodeRunner& run_node) {
-  return Supervisor(job, first, std::move(nodes), run_node).run();
+                                std::vector<agent::Resources> nodes, agent::FlushSocket proxy,
+                                const NodeRunner& run_node) {
+  return Supervisor(job, first, std::move(nodes), std::move(proxy), run_node).run();
 }
 
 }  // namespace tocsin::launch

@@ -86,7 +86,7 @@ class Checkpoint {
     }
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
-    ask({Kind::restored, order.number});
+    ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
     return Descriptor(saved.passed[passed_channel]);
   }
 

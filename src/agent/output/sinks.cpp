@@ -1,0 +1,94 @@
+#include "agent/output/sinks.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <system_error>
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::uint64_t own_writer_id = 0;
+
+bool same_file(int first, int second) {
+  struct stat one {};
+  struct stat other {};
+  return ::fstat(first, &one) == 0 && ::fstat(second, &other) == 0 && one.st_dev == other.st_dev &&
+         one.st_ino == other.st_ino;
+}
+
+bool is_file(int descriptor) {
+  struct stat status {};
+  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
+}
+
+}  // namespace
+
+Sinks::Sinks(int output, int errors)
+    : output_(output),
+      errors_(errors),
+      shares_file_(same_file(output, errors)),
+      writes_files_(is_file(output) || is_file(errors)) {}
+
+void Sinks::open_copies(const std::string& stem, bool appends) {
+  writes_files_ = true;
+  copies_[0].path = stem + ".out";
+  copies_[1].path = stem + ".err";
+  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (appends ? O_APPEND : O_TRUNC);
+  for (Copy& copy : copies_) {
+    copy.file.reset(::open(copy.path.c_str(), flags, 0666));
+    copy.open_error = copy.file ? 0 : errno;
+    copy.sink = LineSink(copy.file.get());
+  }
+}
+
+void Sinks::print(std::string_view lines) {
+  error_copy().write(own_writer_id, lines);
+  errors().write(own_writer_id, lines);
+}
+
+void Sinks::report_failure() {
+  if (has_reported_) return;
+  FlushReply failure = failure_of_copies();
+  if (failure.error == 0) failure = failure_of_streams();
+  if (failure.error == 0 || failure.error == EPIPE) return;
+  has_reported_ = true;
+  print(fmt::format("mpiexec: {}\n", in_words(failure)));
+}
+
+FlushReply Sinks::flush(FlushRequest request) {
+  if (!copies_[0].path.empty()) {
+    for (Copy& copy : copies_) copy.sink.flush(request.is_durable);
+    return failure_of_copies();
+  }
+  output_.flush(request.is_durable);
+  errors_.flush(request.is_durable);
+  const std::uint64_t count = output_.write_count() + errors_.write_count();
+  if (next_ && (std::exchange(flushed_count_, count) != count || next_reply_.is_unconfirmed)) {
+    next_.send(request);
+    next_reply_ = next_.receive<FlushReply>().value_or(FlushReply{.is_unconfirmed = true});
+  }
+  const FlushReply own = failure_of_streams();
+  return own.error != 0 && next_reply_.error == 0 ? own : next_reply_;
+}
+
+FlushReply Sinks::failure_of_streams() const {
+  if (output_.error() != 0) return {output_.error(), "standard output"};
+  return {errors_.error(), "standard error"};
+}
+
+FlushReply Sinks::failure_of_copies() const {
+  for (const Copy& copy : copies_) {
+    const int error = copy.open_error != 0 ? copy.open_error : copy.sink.error();
+    if (error != 0) return {error, copy.path};
+  }
+  return {};
+}
+
+std::string in_words(const FlushReply& failure) {
+  return fmt::format("{} could not be written: {}", failure.target,
+                     std::generic_category().message(failure.error));
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,57 @@
+#pragma once
+
+#include <array>
+#include <string>
+
+#include "agent/output/flush.hpp"
+#include "agent/output/lines.hpp"
+
+namespace tocsin::agent {
+
+// Where a forwarder writes: two streams, and perhaps a copy of each in a file.
+class Sinks {
+ public:
+  Sinks(int output, int errors);
+  Sinks(const Sinks&) = delete;
+
+  [[nodiscard]] LineSink& output() { return output_; }
+  [[nodiscard]] LineSink& errors() { return shares_file_ ? output_ : errors_; }
+  [[nodiscard]] LineSink& output_copy() { return copies_[0].sink; }
+  [[nodiscard]] LineSink& error_copy() { return copies_[1].sink; }
+  [[nodiscard]] bool writes_files() const { return writes_files_; }
+
+  void open_copies(const std::string& stem, bool appends);
+  void flush_through(FlushSocket next) { next_ = std::move(next); }
+  void print(std::string_view lines);
+  // Says so once, if a write has failed. That a reader has gone is no news to the user.
+  void report_failure();
+  // If there are copies, only their failures count. Blocks.
+  [[nodiscard]] FlushReply flush(FlushRequest request);
+
+ private:
+  struct Copy {
+    std::string path;
+    Descriptor file;
+    int open_error = 0;
+    LineSink sink{-1};
+  };
+
+  [[nodiscard]] FlushReply failure_of_streams() const;
+  [[nodiscard]] FlushReply failure_of_copies() const;
+
+  LineSink output_;
+  LineSink errors_;
+  bool shares_file_;
+  bool writes_files_;
+  std::array<Copy, 2> copies_;
+  bool has_reported_ = false;
+
+  FlushSocket next_;  // To the process that reads the streams, if that is one of ours.
+  FlushReply next_reply_;
+  std::uint64_t flushed_count_ = 0;  // Of the writes that `next_reply_` covers.
+};
+
+// Such as "standard output could not be written: No space left on device".
+[[nodiscard]] std::string in_words(const FlushReply& failure);
+
+}  // namespace tocsin::agent

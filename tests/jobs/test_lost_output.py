@@ -1,0 +1,98 @@
+"""Status 0 means that all output has arrived, and a checkpoint stands only on output that has."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import SANITIZED, program
+
+PRINTER = program("printer")
+PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
+protected = pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+
+
+@pytest.fixture
+def marks(job):
+    (job.folder / "marks").mkdir()
+    return job.folder / "marks"
+
+
+def saved(job):
+    return [event for event in job.events("checkpoint") if event["state"] == "saved"]
+
+
+def wait_for_a_later_checkpoint(job, marks):
+    job.wait_until((marks / "printed").exists, "the lines to be printed")
+    now = time.time_ns()
+    job.wait_until(lambda: any(event["parked_ns"] > now for event in saved(job)), "a checkpoint")
+
+
+def lines(count):
+    return {f"line {number} of the results" for number in range(count)} | {"energy = 42"}
+
+
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_full_disk_fails_the_job(job, nodes):
+    with open("/dev/full", "w") as full:
+        job.start("echo", "the result", ranks=2, nodes=nodes, stdout=full)
+    assert job.wait() == 1
+    assert "standard output could not be written: No space left on device" in job.stderr
+
+
+def test_every_host_fails_if_one_has_lost_output(job):
+    job.plan("echo", "the result", ranks=2, nodes=2)
+    job.start_node(0)
+    with open("/dev/full", "w") as full:
+        job.start_node(1, stdout=full)
+    job.wait()
+    assert [launcher.returncode for launcher in job.launchers] == [1, 1]
+
+
+@pytest.mark.parametrize("full, status", [("stream", 0), ("copy", 1)])
+def test_with_an_output_folder_its_files_decide(job, full, status):
+    (job.folder / "logs").mkdir()
+    if full == "copy":
+        (job.folder / "logs/node-0.out").symlink_to("/dev/full")
+    with open("/dev/full" if full == "stream" else "/dev/null", "w") as output:
+        job.start("echo", "the result", flags=["--output-dir", "logs"], stdout=output)
+    assert job.wait() == status and "No space left on device" in job.stderr
+
+
+@protected
+def test_half_of_a_line_is_kept_in_the_checkpoint(job, marks):
+    job.start(PRINTER, 10, ranks=3, nodes=3, flags=PROTECT)
+    wait_for_a_later_checkpoint(job, marks)
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (marks / "go").touch()
+    assert job.wait() == 0 and lines(10) <= set(job.stdout.splitlines())
+
+
+@protected
+def test_no_checkpoint_is_confirmed_while_earlier_lines_wait_on_the_node(job, marks):
+    # The lines fit into two pipes, but not into the one that has no reader yet.
+    job.plan(PRINTER, 4000, ranks=3, nodes=3, flags=PROTECT)
+    launchers = [job.start_node(node, stdout=subprocess.PIPE) for node in range(3)]
+    job.wait_until((marks / "printed").exists, "the lines to be printed")
+    time.sleep(1)  # Time for checkpoints that must not be confirmed.
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (marks / "go").touch()
+    readers = [job.launch("cat", stdin=launcher.stdout) for launcher in launchers]
+    assert job.wait() == 0 and all(reader.returncode == 0 for reader in readers)
+    assert lines(4000) <= set(job.stdout.splitlines())
+
+
+@protected
+def test_a_job_that_resumes_keeps_its_earlier_copy(job, marks):
+    flags = [*PROTECT, "--checkpoint-dir", "saved", "--output-dir", "logs"]
+    job.start(PRINTER, 10, flags=flags)
+    wait_for_a_later_checkpoint(job, marks)
+    job.launchers[0].send_signal(signal.SIGTERM)
+    assert job.wait() == 85
+    (marks / "go").touch()
+    job.start(PRINTER, 10, flags=flags).wait()
+    assert job.launchers[1].returncode == 0
+    assert (job.folder / "logs/node-0.out").read_text().count("line 0 of") == 1
+    assert "energy = 42\n" in (job.folder / "logs/node-0.out").read_text()
