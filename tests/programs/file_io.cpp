@@ -361,6 +361,23 @@ void caching_mounts() {
     CHECK_EQ(position, turn + 1);
     synchronize();
   }
+
+  // Rank 0 has cached the old size each time.
+  const auto grow = [&](MPI_Offset offset) {
+    if (world_rank == 1) write(MPI_File_write_at, 4, offset);
+    synchronize();
+  };
+  grow(6 * count);
+  CHECK_OK(MPI_File_preallocate(file, 8 * count * sizeof(int)));
+  expect(MPI_File_read_at, 4, 6 * count);
+  synchronize();
+  grow(8 * count);
+  CHECK_OK(MPI_File_close(&file));
+  file = open_file("data", MPI_MODE_RDONLY | MPI_MODE_APPEND);
+  MPI_Offset end = 0;
+  CHECK_OK(MPI_File_get_position(file, &end));
+  CHECK_EQ(end, 9 * count * sizeof(int));
+  expect(MPI_File_read_at, 4, 8 * count * sizeof(int));
   CHECK_OK(MPI_File_close(&file));
 }
 

@@ -55,8 +55,12 @@ int open_here(File& file, bool may_create) {
   }
   file.is_cached_here = io::may_cache_old_bytes(file.path);
   if (file.is_cached_here && !has(MPI_MODE_RDONLY)) flags |= O_DSYNC;
+  // This node may remember that the name was missing, which only a creation looks past.
+  if (file.is_cached_here && has(MPI_MODE_CREATE)) flags |= O_CREAT;
   file.descriptor.reset(::open(file.path.c_str(), flags | O_CLOEXEC, 0666));
-  return error_of(file.descriptor.get());
+  if (!file.descriptor) return errno;
+  if (file.is_cached_here) io::drop_client_cache(file.descriptor.get());
+  return 0;
 }
 
 // What rank 0 tells the others, once it has opened the file.
@@ -73,6 +77,7 @@ Result resize(File& file, MPI_Offset size, int (*call)(int descriptor, MPI_Offse
   // Waiting first keeps a slow rank's earlier write from undoing a truncation.
   io::Outcome result = io::share_error(*file.comm, 0);
   if (result.ok()) {
+    see_others_writes(file);  // The C library may preallocate by writing what it takes for zeros.
     result =
         io::share_error(*file.comm, file.comm->rank() == 0 ? call(file.descriptor.get(), size) : 0);
   }
