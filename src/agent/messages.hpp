@@ -29,9 +29,9 @@ struct SpawnReply {
 // How the job ended. Sending it is also the sender's part of the ShutdownHandshake.
 struct JobResult {
   std::uint8_t status = 0;
-  std::string explanation;             // Empty if the job succeeded.
-  NodeId reporter{};                   // The one node that prints it.
-  bool is_agreed = false;              // If not, a node has given up waiting for the others' votes.
+  std::string explanation;  // Empty if the job succeeded.
+  NodeId reporter{};        // The one node that prints it.
+  bool is_agreed = false;   // If not, a node has given up waiting for the others' votes.
 
   // MPI_Abort may have been given the status 0.
   [[nodiscard]] bool is_success() const { return status == 0 && explanation.empty(); }

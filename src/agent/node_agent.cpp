@@ -110,7 +110,8 @@ NodeExit NodeAgent::run() {
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
   close_log();
-  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_, output_flusher_.unconfirmed()};
+  return {result.status, shutdown_.has_value(), shutdown_ && shutdown_->is_final(), evicted_,
+          output_flusher_.unconfirmed()};
 }
 
 std::unique_ptr<Protection> NodeAgent::make_protection() {

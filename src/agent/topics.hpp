@@ -22,16 +22,16 @@ enum class Topic : std::uint8_t {
   blamed_death,
   lost_output,
 
-  told_of_death,  // job/death_ledger.hpp
-  residents,      // job/death_ledger.hpp
+  told_of_death,       // job/death_ledger.hpp
+  residents,           // job/death_ledger.hpp
   unconfirmed_output,  // output/flusher.hpp
-  exclusion,      // job/host_health.hpp
-  wait_line,      // waits/wait_arbiter.hpp
-  loaded_code,    // code/code_registry.hpp
-  files_visible,  // code/spare_check.hpp
-  demand,         // protect/demands.hpp
-  file_manifest,  // protect/file_rollback.hpp
-  journal,        // protect/journal_exchange.hpp
+  exclusion,           // job/host_health.hpp
+  wait_line,           // waits/wait_arbiter.hpp
+  loaded_code,         // code/code_registry.hpp
+  files_visible,       // code/spare_check.hpp
+  demand,              // protect/demands.hpp
+  file_manifest,       // protect/file_rollback.hpp
+  journal,             // protect/journal_exchange.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

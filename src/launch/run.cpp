@@ -186,7 +186,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
     const auto spool = std::make_shared<const agent::InputSpool>();
     for (agent::Resources& node : nodes) node.input_spool = spool;
   }
-  const agent::NodeExit outcome =
+  agent::NodeExit outcome =
       supervise_nodes(options.job, first, std::move(nodes), std::move(proxy),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
   if (has_checkpoint_folder(options.job)) remove_checkpoints_if_finished(*options.job.protect);

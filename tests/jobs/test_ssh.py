@@ -5,6 +5,7 @@ import os
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import processes, program, tool
@@ -193,3 +194,22 @@ def test_the_launchers_default_transport_reaches_every_host(site, job):
     site.launch(job, "mpiexec", *EVERY_HOST, program("transfers"), "sizes",
                 env={"TOCSIN_TRANSPORT": "libfabric", "FI_PROVIDER": "pigeon"})
     assert finish(site, job) != 0 and "FI_PROVIDER=pigeon" in job.stderr
+
+
+def test_a_full_disk_at_the_launcher_fails_the_job(site, job):
+    site.launch(job, "sh", "-c", "mpiexec --hosts h0,h1 echo result >/dev/full")
+    assert finish(site, job) == 1 and "No space left on device" in job.stderr
+
+
+@pytest.mark.parametrize("lines, status", [(1_000_000, 0), (4_000_000, 1)])
+def test_a_stopped_launcher_gets_the_last_output_or_fails(site, job, lines, status):
+    script = f"echo waiting; until [ -e go ]; do sleep 0.05; done; seq {lines}"
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0", "--events", "events.jsonl", "sh", "-c", script)
+    job.wait_for_output("^waiting")
+    launcher.send_signal(signal.SIGSTOP)
+    (job.folder / "go").touch()
+    job.wait_until(lambda: job.events("agent_end"), "the job to end")
+    time.sleep(1)  # A proxy that does not wait is gone by then.
+    launcher.send_signal(signal.SIGCONT)
+    assert finish(site, job) == status
+    assert job.stdout.count("\n") == lines + 1 if status == 0 else "may be missing" in job.stderr

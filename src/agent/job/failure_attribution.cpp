@@ -183,8 +183,7 @@ std::string FailureAttribution::crash() const {
 }
 
 protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subject) const {
-  const bool outlasts_attempt =
-      topic == Topic::stop || topic == Topic::lost_output;
+  const bool outlasts_attempt = topic == Topic::stop || topic == Topic::lost_output;
   subject.attempt = outlasts_attempt ? 0 : attempt_;
   return key_for(topic, subject);
 }

@@ -10,7 +10,9 @@ struct Confirmation {
   NodeId node{};
   bool is_missing = false;
 
-  static auto fields(auto& self) { return std::tie(self.versions_left, self.node, self.is_missing); }
+  static auto fields(auto& self) {
+    return std::tie(self.versions_left, self.node, self.is_missing);
+  }
 };
 
 }  // namespace

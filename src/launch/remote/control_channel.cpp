@@ -32,9 +32,11 @@ std::optional<LauncherMessage> ControlChannel::next_message() {
   return next;
 }
 
-void ControlChannel::send_final(const Ended& ended) {
+void ControlChannel::send_final(const Ended& ended, Duration patience) {
   send(ended);
-  for (; !is_launcher_gone(); run_once()) {
+  Timer waiting(loop_, [] {});
+  for (waiting.start(patience); !has_ended() && (silence_.running() || waiting.running());
+       run_once()) {
     while (const std::optional<LauncherMessage> next = next_message()) {
       if (std::holds_alternative<Released>(*next)) return;
     }

@@ -24,10 +24,12 @@ class ControlChannel {
   void send(const ProxyMessage& report) { reports_.write(frame(host_, wire::encode(report))); }
   // Waits until everything has been written, or the launcher is gone.
   void flush();
-  // Sends `ended`, and waits until the launcher acknowledges it or is gone.
-  void send_final(const Ended& ended);
+  // Sends `ended`, and waits until the launcher acknowledges it or is gone. One that is only
+  // silent may have been stopped, and is given `patience` more.
+  void send_final(const Ended& ended, Duration patience);
 
   [[nodiscard]] bool is_drained() const { return reports_.is_drained(); }
+  [[nodiscard]] std::size_t backlog_size() const { return reports_.backlog_size(); }
   [[nodiscard]] bool has_ended() const {
     return from_launcher_.has_ended() || reports_.is_closed();
   }

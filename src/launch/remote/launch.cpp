@@ -71,6 +71,20 @@ std::vector<HostIndex> unreported_hosts(const ProxySet& proxies, const RunOption
   return hosts;
 }
 
+// Those, and the hosts that dropped some output, or were lost while some of theirs was held up.
+std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions& options) {
+  std::set<HostIndex> hosts;
+  for (const HostIndex host : unreported_hosts(proxies, options)) hosts.insert(host);
+  for (const NodeId node : proxies.outcome().value_or(agent::NodeExit{}).unconfirmed) {
+    const auto host = static_cast<HostIndex>(index_of(node) / options.local_nodes);
+    if (!proxies.hosts().at(host).exit) hosts.insert(host);
+  }
+  for (HostIndex host = 0; host < proxies.hosts().size(); ++host) {
+    if (proxies.hosts()[host].has_dropped_output) hosts.insert(host);
+  }
+  return {hosts.begin(), hosts.end()};
+}
+
 std::string names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts) {
   std::vector<std::string> names;
   names.reserve(hosts.size());
@@ -205,7 +219,7 @@ int launch_job(RunOptions options, Words given) {
     proxies.print_message(
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
-  } else if (const auto silent = unreported_hosts(proxies, options);
+  } else if (const auto silent = hosts_with_gaps(proxies, options);
              !silent.empty() && has_done_its_work(proxies)) {
     const bool is_kept = !options.output_folder.empty();
     proxies.print_message(fmt::format(
@@ -214,6 +228,9 @@ int launch_job(RunOptions options, Words given) {
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
     if (outcome.status == EXIT_SUCCESS && !is_kept) outcome.status = EXIT_FAILURE;
   }
+  const int error = proxies.finish_printing().error;
+  if (error != 0 && outcome.status == EXIT_SUCCESS && options.output_folder.empty())
+    outcome.status = error == EPIPE ? 128 + SIGPIPE : EXIT_FAILURE;
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);
   return stopped_by_us ? 128 + *signal : outcome.status;

@@ -75,8 +75,13 @@ struct StdinData {
 // task's lines whole once the task has closed its output.
 struct Released {};
 
+struct FlushAck {
+  std::uint64_t number = 0;
+  static auto fields(auto& self) { return std::tie(self.number); }
+};
+
 using LauncherMessage =
-    std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData, Released>;
+    std::variant<JobSpec, AddressTable, Go, LauncherHeartbeat, Stop, StdinData, Released, FlushAck>;
 
 struct Ready {
   std::vector<ListenAddress> nodes;
@@ -115,14 +120,21 @@ struct OutputData {
   static auto fields(auto& self) { return std::tie(self.is_error, self.text); }
 };
 
+// Answered by a FlushAck, which shows that all earlier output has arrived.
+struct Flush {
+  std::uint64_t number = 0;
+  static auto fields(auto& self) { return std::tie(self.number); }
+};
+
 struct StdinAck {};
 
 struct Ended {
   agent::NodeExit outcome;
+  bool has_dropped_output = false;
 
-  static auto fields(auto& self) { return std::tie(self.outcome); }
+  static auto fields(auto& self) { return std::tie(self.outcome, self.has_dropped_output); }
 };
 
-using ProxyMessage = std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended>;
+using ProxyMessage = std::variant<Ready, Refusal, Checked, OutputData, StdinAck, Ended, Flush>;
 
 }  // namespace tocsin::launch

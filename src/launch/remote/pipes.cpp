@@ -1,11 +1,17 @@
 #include "launch/remote/pipes.hpp"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 
 #include <array>
 #include <cerrno>
 
 namespace tocsin::launch {
+namespace {
+
+constexpr int block_size = 64 << 10;
+
+}  // namespace
 
 PipeReader::PipeReader(EventLoop& loop, Descriptor pipe, Handler handler)
     : loop_(loop), pipe_(std::move(pipe)), handler_(std::move(handler)) {
@@ -21,6 +27,12 @@ void PipeReader::pause(bool paused) {
   }
 }
 
+void PipeReader::catch_up() {
+  int size = 0;
+  if (pipe_) ::ioctl(pipe_.get(), FIONREAD, &size);
+  while (size > 0 && read()) size -= block_size;
+}
+
 void PipeReader::finish() {
   while (pipe_ && read()) {
   }
@@ -29,7 +41,7 @@ void PipeReader::finish() {
 }
 
 bool PipeReader::read() {
-  std::array<char, 65536> block;
+  std::array<char, block_size> block;
   const ssize_t size = ::read(pipe_.get(), block.data(), block.size());
   if (size > 0) {
     handler_({block.data(), static_cast<std::size_t>(size)});

@@ -20,6 +20,8 @@ class PipeReader {
 
   // While paused, nothing is read, so the writer eventually blocks.
   void pause(bool paused);
+  // Reads all that the pipe holds now, even while paused.
+  void catch_up();
   // Reads what is available, and closes the pipe.
   void finish();
 
@@ -43,6 +45,7 @@ class PipeWriter {
 
   [[nodiscard]] bool is_closed() const { return !pipe_; }
   [[nodiscard]] bool is_drained() const { return backlog_.empty(); }
+  [[nodiscard]] std::size_t backlog_size() const { return backlog_.size(); }
 
  private:
   void flush();

@@ -97,6 +97,12 @@ void ProxySet::send_input(std::string_view text, bool to_all_hosts) {
 
 void ProxySet::print_message(const std::string& text) { forwarder_.print(as_message(text)); }
 
+agent::FlushReply ProxySet::finish_printing() {
+  while (!forwarder_.close(heartbeat_interval)) {
+  }
+  return forwarder_.final_flush();
+}
+
 void ProxySet::terminate() {
   commands_.clear();
   for (ProxyProcess& process : processes_) {
@@ -111,23 +117,25 @@ void ProxySet::terminate() {
 void ProxySet::on_report(HostIndex index, ProxyMessage report) {
   last_heard_ = Clock::now();
   Host& host = hosts_[index];
-  std::visit(Overloaded{
-                 [&](Ready& ready) { host.ready = std::move(ready); },
-                 [&](Refusal& refusal) {
-                   if (started_) print_message(fmt::format("on {}, {}", host.name, refusal.reason));
-                   host.problem = std::move(refusal.reason);
-                 },
-                 [&](Checked& checked) { host.checked = std::move(checked); },
-                 [&](const OutputData& output) { on_output(index, output); },
-                 [&](StdinAck) { awaits_input_ = true; },
-                 [&](const Ended& ended) {
-                   host.exit = ended.outcome;
-                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_))
-                     outcome_ = ended.outcome;
-                   process_of(index).to_proxy().write(framed(Released{}));
-                 },
-             },
-             report);
+  std::visit(
+      Overloaded{
+          [&](Ready& ready) { host.ready = std::move(ready); },
+          [&](Refusal& refusal) {
+            if (started_) print_message(fmt::format("on {}, {}", host.name, refusal.reason));
+            host.problem = std::move(refusal.reason);
+          },
+          [&](Checked& checked) { host.checked = std::move(checked); },
+          [&](const OutputData& output) { on_output(index, output); },
+          [&](Flush flush) { process_of(index).to_proxy().write(framed(FlushAck{flush.number})); },
+          [&](StdinAck) { awaits_input_ = true; },
+          [&](const Ended& ended) {
+            host.exit = ended.outcome;
+            host.has_dropped_output = ended.has_dropped_output;
+            if (!outcome_ || ended.outcome.knows_more_than(*outcome_)) outcome_ = ended.outcome;
+            process_of(index).to_proxy().write(framed(Released{}));
+          },
+      },
+      report);
 }
 
 // Each host has pipes of its own into the forwarder, which is what keeps its lines whole.

@@ -26,6 +26,7 @@ class ProxySet {
     std::optional<Checked> checked;
     std::optional<std::string> problem;   // Why it cannot take part.
     std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
+    bool has_dropped_output = false;
   };
 
   // There is one command for each host, in their order.
@@ -35,6 +36,8 @@ class ProxySet {
   void send(const LauncherMessage& message);
   void send_input(std::string_view text, bool to_all_hosts);
   void print_message(const std::string& text);
+  // Waits until all is written. Nothing can be printed after that.
+  [[nodiscard]] agent::FlushReply finish_printing();
   // Closes the proxies' input, and waits briefly for them to exit, which they do if the job has not
   // started.
   void terminate();

@@ -14,14 +14,18 @@
 namespace tocsin::launch {
 namespace {
 
+// While the launcher is silent, ranks do not wait for it. This much of their output does.
+constexpr std::size_t backlog_max = 16 << 20;
+
 struct StdioPipes {
   Pipe input = make_pipe();
   Pipe output = make_pipe();
   Pipe errors = make_pipe();
   Pipe completion = make_pipe();  // Carries the child's NodeExit.
+  std::pair<agent::FlushSocket, agent::FlushSocket> flushes = agent::FlushSocket::make_pair();
 };
 
-pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& body) {
+pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
   const pid_t parent = ::getpid();
   const pid_t child = checked(::fork(), "start a node");
   if (child != 0) return child;
@@ -34,8 +38,9 @@ pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& bod
   pipes.input = {};
   pipes.output = {};
   pipes.errors = {};
+  pipes.flushes.second = {};
   std::exit(report_errors([&] {
-    const agent::NodeExit outcome = body();
+    const agent::NodeExit outcome = body(std::move(pipes.flushes.first));
     const Bytes report = wire::encode(outcome);
     checked(::write(pipes.completion.writing.get(), report.data(), report.size()), "report");
     return outcome.status;
@@ -44,11 +49,10 @@ pid_t start_child(StdioPipes& pipes, const std::function<agent::NodeExit()>& bod
 
 class StdioRelay {
  public:
-  StdioRelay(EventLoop& loop, ControlChannel& control, const std::string& host_name,
-             bool takes_input, pid_t child, StdioPipes pipes)
+  StdioRelay(EventLoop& loop, ControlChannel& control, const RelaySettings& settings, pid_t child,
+             StdioPipes pipes)
       : control_(control),
-        host_name_(host_name),
-        takes_input_(takes_input),
+        settings_(settings),
         child_(child),
         input_(loop, std::move(pipes.input.writing)),
         output_(loop, std::move(pipes.output.reading),
@@ -57,13 +61,16 @@ class StdioRelay {
                 std::bind_front(&StdioRelay::pass_on, this, true)),
         completion_(loop, std::move(pipes.completion.reading),
                     [this](std::string_view text) { report_ += text; }),
+        flushes_(std::move(pipes.flushes.second)),
+        flush_watch_(loop, flushes_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_flush(); }),
         signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })) {}
 
-  agent::NodeExit run() {
+  int run() {
     while (!exit_) {
       while (const std::optional<LauncherMessage> message = control_.next_message())
         handle(*message);
       forward_input();
+      answer_flush();
       const bool must_wait = !control_.is_drained() && !control_.is_launcher_gone();
       output_.pause(must_wait);
       errors_.pause(must_wait);
@@ -72,21 +79,25 @@ class StdioRelay {
     agent::end_children();  // The child has already reported any that are stuck.
     for (PipeReader* reader : {&output_, &errors_, &completion_}) reader->finish();
     if (exit_->signal != 0) {
-      report_to_launcher(
-          fmt::format("tocsin on {} was killed by {}", host_name_, signal_name(exit_->signal)));
+      report_to_launcher(fmt::format("tocsin on {} was killed by {}", settings_.host_name,
+                                     signal_name(exit_->signal)));
     }
     auto outcome = wire::decode<agent::NodeExit>(std::as_bytes(std::span(report_)))
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
-    return outcome;
+    flush_watch_.reset();
+    control_.send_final({outcome, has_dropped_},
+                        arrived_count_ < sent_count_ ? settings_.output_patience : Duration());
+    return outcome.status;
   }
 
  private:
   void handle(const LauncherMessage& message) {
     if (const auto* stop = std::get_if<Stop>(&message))
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
+    if (const auto* ack = std::get_if<FlushAck>(&message)) arrived_count_ = ack->number;
     const auto* input = std::get_if<StdinData>(&message);
-    if (input == nullptr || !takes_input_) return;
+    if (input == nullptr || !settings_.takes_input) return;
     input_.write(input->text);
     (input->text.empty() ? input_has_ended_ : must_ack_input_) = true;
   }
@@ -94,17 +105,35 @@ class StdioRelay {
   void forward_input() {
     if (!input_.is_drained() || input_.is_closed()) return;
     if (std::exchange(must_ack_input_, false)) control_.send(StdinAck{});
-    if (input_has_ended_ || control_.has_ended() || !takes_input_) input_.close();
+    if (input_has_ended_ || control_.has_ended() || !settings_.takes_input) input_.close();
   }
 
   void pass_on(bool is_error, std::string_view text) {
-    if (control_.is_drained() || !control_.is_launcher_gone()) {
+    if (control_.backlog_size() < backlog_max || !control_.is_launcher_gone()) {
       is_dropping_ = false;
+      ++sent_count_;
       control_.send(OutputData{is_error, std::string(text)});
     } else if (!std::exchange(is_dropping_, true)) {
+      has_dropped_ = true;
       report_to_launcher(fmt::format(
-          "some output of {} was dropped while the launcher did not answer", host_name_));
+          "some output of {} was dropped while the launcher did not answer", settings_.host_name));
     }
+  }
+
+  void on_flush() {
+    if (!flushes_.receive<agent::FlushRequest>()) return flush_watch_.reset();
+    output_.catch_up();
+    errors_.catch_up();
+    awaited_count_ = sent_count_;
+    if (std::exchange(asked_count_, sent_count_) != sent_count_) control_.send(Flush{sent_count_});
+  }
+
+  void answer_flush() {
+    if (!awaited_count_) return;
+    const bool has_arrived = arrived_count_ >= *awaited_count_;
+    if (!has_arrived && !control_.is_launcher_gone()) return;
+    flushes_.send(agent::FlushReply{.is_unconfirmed = !has_arrived || has_dropped_});
+    awaited_count_.reset();
   }
 
   void report_to_launcher(const std::string& text) {
@@ -119,33 +148,41 @@ class StdioRelay {
   }
 
   ControlChannel& control_;
-  const std::string& host_name_;
-  bool takes_input_;
+  const RelaySettings& settings_;
   pid_t child_;
   PipeWriter input_;
   PipeReader output_;
   PipeReader errors_;
   PipeReader completion_;
+  agent::FlushSocket flushes_;
+  IoWatcher flush_watch_;
   IoWatcher signals_;
+
+  // These count pieces of output.
+  std::uint64_t sent_count_ = 0;
+  std::uint64_t asked_count_ = 0;
+  std::uint64_t arrived_count_ = 0;
+  std::optional<std::uint64_t> awaited_count_;  // By the flush that has no answer yet.
 
   bool must_ack_input_ = false;
   bool input_has_ended_ = false;
   bool is_dropping_ = false;
+  bool has_dropped_ = false;
   std::string report_;
   std::optional<agent::ExitStatus> exit_;
 };
 
 }  // namespace
 
-agent::NodeExit relay_stdio(EventLoop& loop, ControlChannel& control, const std::string& host_name,
-                            bool takes_input, const std::function<agent::NodeExit()>& body,
-                            const std::function<void()>& after_fork) {
+int relay_stdio(EventLoop& loop, ControlChannel& control, const RelaySettings& settings,
+                const RelayedBody& body, const std::function<void()>& after_fork) {
   agent::adopt_orphans();
   agent::block_signals();
   StdioPipes pipes;
   const pid_t child = start_child(pipes, body);
   after_fork();
-  return StdioRelay(loop, control, host_name, takes_input, child, std::move(pipes)).run();
+  StdioRelay relay(loop, control, settings, child, std::move(pipes));
+  return relay.run();
 }
 
 }  // namespace tocsin::launch

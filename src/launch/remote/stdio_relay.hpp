@@ -7,13 +7,22 @@
 
 namespace tocsin::launch {
 
+struct RelaySettings {
+  std::string host_name;
+  bool takes_input = false;
+  // How long output that has not arrived waits, at the end, for a launcher that is silent.
+  Duration output_patience{};
+};
+
+// Gets the socket on which the relay answers flushes.
+using RelayedBody = std::function<agent::NodeExit(agent::FlushSocket)>;
+
 // Runs `body`, this host's part of the job, in a child process, and relays its standard streams to
 // and from the launcher. That isolates agents and ranks from failures of the launcher or its
-// connection. `after_fork` is called in the parent. Returns when the child and all its descendants
-// have exited.
-[[nodiscard]] agent::NodeExit relay_stdio(EventLoop& loop, ControlChannel& control,
-                                          const std::string& host_name, bool takes_input,
-                                          const std::function<agent::NodeExit()>& body,
-                                          const std::function<void()>& after_fork);
+// connection. `after_fork` is called in the parent. Once the child and all its descendants have
+// exited, it reports that to the launcher, and returns the child's status.
+[[nodiscard]] int relay_stdio(EventLoop& loop, ControlChannel& control,
+                              const RelaySettings& settings, const RelayedBody& body,
+                              const std::function<void()>& after_fork);
 
 }  // namespace tocsin::launch

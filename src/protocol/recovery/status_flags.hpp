@@ -12,14 +12,14 @@ enum class StatusFlag : std::uint8_t {
   running,   // Some process has yet to exit.
   unfrozen,  // Some host has not reached Phase::freeze, so its vote says nothing of a next plan.
   // These stay true for the rest of the generation.
-  aborted,             // By the program, or by a fatal error handler.
-  stopped,             // From outside, or for a reason that no recovery would cure.
-  interrupted,         // The generation cannot go on, but another could.
-  died,                // Some process, or some host with ranks.
-  exited_nonzero,      // Some process finalized, and then exited with a status other than 0.
-  succeeded,           // Some process finalized, and then exited with 0.
-  handles_errors,      // Some process has set an error handler that is not fatal.
-  untold_death,  // All processes have ended, and none was told of some death. Nobody votes this.
+  aborted,         // By the program, or by a fatal error handler.
+  stopped,         // From outside, or for a reason that no recovery would cure.
+  interrupted,     // The generation cannot go on, but another could.
+  died,            // Some process, or some host with ranks.
+  exited_nonzero,  // Some process finalized, and then exited with a status other than 0.
+  succeeded,       // Some process finalized, and then exited with 0.
+  handles_errors,  // Some process has set an error handler that is not fatal.
+  untold_death,    // All processes have ended, and none was told of some death. Nobody votes this.
 };
 
 class StatusFlags {
