@@ -77,10 +77,9 @@ struct AgentSettings {
 }
 
 struct Resources {
-  Descriptor datagram_socket;  // Bound.
-  Descriptor stream_socket;    // Bound. The agent makes it listen.
-  Descriptor input;  // Rank 0's standard input, if that runs here; else /dev/null is used.
-  std::shared_ptr<const InputSpool> input_spool;  // Takes its place under --protect.
+  Descriptor datagram_socket;                     // Bound.
+  Descriptor stream_socket;                       // Bound. The agent makes it listen.
+  std::shared_ptr<const InputSpool> input_spool;  // Rank 0's standard input. Null for none.
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
   // If not set, children share the agent's streams.

@@ -117,7 +117,6 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
                        /*appends=*/has_checkpoint_folder(settings));
   }
   agent::block_signals();
-  resources.input.reset(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0));
   resources.forward_output = std::bind_front(&agent::OutputForwarder::adopt, &output);
   auto [asking, answering] = agent::FlushSocket::make_pair();
   resources.output_flushes = std::move(asking);
@@ -181,13 +180,15 @@ CoreShares plan_cores(RunOptions& options, std::size_t first) {
 }
 
 agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, std::size_t first,
-                          std::vector<agent::Resources> nodes, agent::FlushSocket proxy) {
-  if (options.job.protect) {
-    const auto spool = std::make_shared<const agent::InputSpool>();
-    for (agent::Resources& node : nodes) node.input_spool = spool;
-  }
+                          std::vector<agent::Resources> nodes, std::optional<RelayEnds> relay) {
+  const auto spool = std::make_shared<const agent::InputSpool>(agent::InputSpool::Settings{
+      .keeps_all = keeps_all_input(options.job),
+      .may_be_other = !relay && first != 0,
+      .cut_signal = relay ? std::move(relay->input_cut) : Descriptor()});
+  for (agent::Resources& node : nodes) node.input_spool = spool;
   agent::NodeExit outcome =
-      supervise_nodes(options.job, first, std::move(nodes), std::move(proxy),
+      supervise_nodes(options.job, first, std::move(nodes),
+                      relay ? std::move(relay->flushes) : agent::FlushSocket(),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
   if (has_checkpoint_folder(options.job)) remove_checkpoints_if_finished(*options.job.protect);
   return outcome;

@@ -6,6 +6,16 @@
 
 namespace tocsin::launch {
 
+// What leads, besides the standard streams, to a launch proxy that relays them.
+struct RelayEnds {
+  agent::FlushSocket flushes;
+  Descriptor input_cut;  // See InputSpool::Settings.
+};
+
+[[nodiscard]] inline bool keeps_all_input(const agent::AgentSettings& job) {
+  return job.protect || job.max_restarts > 0;
+}
+
 // Whether the job must be started with `launch_job`. Throws Error.
 [[nodiscard]] bool needs_other_hosts(const RunOptions& options);
 
@@ -25,7 +35,7 @@ using CoreShares = std::vector<std::vector<cpu_set_t>>;
 [[nodiscard]] CoreShares plan_cores(RunOptions& options, std::size_t first);
 [[nodiscard]] agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares,
                                         std::size_t first, std::vector<agent::Resources> nodes,
-                                        agent::FlushSocket proxy = {});
+                                        std::optional<RelayEnds> relay = {});
 
 // Runs the agent for a singleton: a program that was started without a launcher, as a job of one
 // rank. Standard input is the channel to that program.

@@ -1,6 +1,7 @@
 #include "agent/children/input_feed.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/ioctl.h>
 
 #include <vector>
@@ -8,46 +9,89 @@
 namespace tocsin::agent {
 namespace {
 
+constexpr Duration bait_interval = 100ms;
+
 std::size_t unread_size(int pipe) {
   int size = 0;
   checked(::ioctl(pipe, FIONREAD, &size), "examine rank 0's standard input");
   return size;
 }
 
+// The descriptor must not block.
+void discard_unread(int pipe) {
+  std::vector<char> stale(unread_size(pipe));
+  std::ignore = ::read(pipe, stale.data(), stale.size());
+}
+
 }  // namespace
 
-InputFeed::InputFeed(EventLoop& loop, const InputSpool& spool)
-    : loop_(loop), spool_(spool), reading_(make_pipe().reading) {
+InputFeed::InputFeed(EventLoop& loop, const InputSpool& spool, Handlers handlers)
+    : loop_(loop),
+      spool_(spool),
+      handlers_(std::move(handlers)),
+      reading_(make_pipe().reading),
+      lacks_start_(spool.kind() == InputSpool::Kind::stream && !spool.is_whole()),
+      bait_timer_(loop, [this] { on_end(); }) {
   seek(0);
 }
 
-std::uint64_t InputFeed::position() const { return fed_ - unread_size(reading_end()); }
+bool InputFeed::has_ended() const {
+  pollfd entry{.fd = reading_end()};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+std::uint64_t InputFeed::position() const {
+  return has_bait_ ? fed_ : fed_ - unread_size(reading_end());
+}
 
 void InputFeed::seek(std::uint64_t position) {
   // By way of /proc, a pipe whose writing end has been closed can be given another.
   Descriptor both_ends(checked(::open(fmt::format("/proc/self/fd/{}", reading_end()).c_str(),
                                       O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                "open rank 0's standard input"));
-  std::vector<char> stale(unread_size(reading_end()));
-  std::ignore = ::read(both_ends.get(), stale.data(), stale.size());
+  discard_unread(both_ends.get());
+  has_bait_ = false;
+  bait_timer_.stop();
   fed_ = position;
   writing_ = {loop_, std::move(both_ends), EPOLLOUT, [this](std::uint32_t) { feed(); }};
 }
 
 // One block at a time, so that endless input neither holds up the loop nor is read far ahead.
 void InputFeed::feed() {
+  if (lacks_start_ || spool_.kind() != InputSpool::Kind::stream) return on_end();
   const bool is_open = fed_ < spool_.size() || spool_.fill();
   if (fed_ < spool_.size()) {
     fed_ += spool_.copy(fed_, writing_.get());
+    spool_.forget_before(fed_);
     source_.reset();
     writing_.set_events(EPOLLOUT);
   } else if (is_open) {
     writing_.set_events(0);
     if (!source_) source_ = {loop_, spool_.source(), EPOLLIN, [this](std::uint32_t) { feed(); }};
   } else {
-    source_.reset();
-    writing_.reset();
+    on_end();
   }
+}
+
+void InputFeed::on_end() {
+  source_.reset();
+  const std::uint64_t size = spool_.kind() == InputSpool::Kind::stream ? spool_.size() : 0;
+  const bool is_in_doubt = size == 0 && spool_.may_be_other() && !handlers_.is_job_input_empty();
+  if (!lacks_start_ && !spool_.is_cut() && fed_ <= size && !is_in_doubt) {
+    check_bait();
+    if (std::exchange(has_bait_, false)) discard_unread(writing_.get());
+    if (size == 0 && !spool_.may_be_other() && handlers_.on_empty) handlers_.on_empty();
+    return writing_.reset();
+  }
+  writing_.set_events(0);
+  bait_timer_.start(bait_interval);
+  check_bait();
+  if (!has_bait_ && unread_size(reading_end()) == 0)
+    has_bait_ = ::write(writing_.get(), "\n", 1) == 1;
+}
+
+void InputFeed::check_bait() {
+  if (has_bait_ && unread_size(reading_end()) == 0) handlers_.on_missing();
 }
 
 }  // namespace tocsin::agent

@@ -1,6 +1,7 @@
 #include "agent/children/input_spool.hpp"
 
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/mman.h>
 #include <sys/stat.h>
 
@@ -8,6 +9,7 @@ namespace tocsin::agent {
 namespace {
 
 constexpr std::size_t block_size = 64 << 10;
+constexpr dev_t null_device = 1 << 8 | 3;
 
 struct stat status_of(int file) {
   struct stat status {};
@@ -17,8 +19,11 @@ struct stat status_of(int file) {
 
 }  // namespace
 
-InputSpool::InputSpool()
-    : source_(checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep standard input")) {
+InputSpool::InputSpool() : InputSpool(Settings{}) {}
+
+InputSpool::InputSpool(Settings settings)
+    : settings_(std::move(settings)),
+      source_(checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep standard input")) {
   const mode_t mode = status_of(source()).st_mode;
   if (S_ISREG(mode)) {
     kind_ = Kind::file;
@@ -28,6 +33,11 @@ InputSpool::InputSpool()
     relay_ = make_pipe();
     kept_.reset(checked(::memfd_create("tocsin-input", MFD_CLOEXEC), "keep standard input"));
   }
+}
+
+bool InputSpool::is_empty() const {
+  const struct stat status = status_of(source());
+  return kind_ == Kind::file ? status.st_size <= first_offset_ : status.st_rdev == null_device;
 }
 
 Descriptor InputSpool::reopen() const {
@@ -58,6 +68,17 @@ void InputSpool::empty_relay() const {
 }
 
 std::uint64_t InputSpool::size() const { return status_of(kept_.get()).st_size; }
+
+bool InputSpool::is_cut() const {
+  pollfd signal{.fd = settings_.cut_signal.get(), .events = POLLIN};
+  return ::poll(&signal, 1, 0) > 0;
+}
+
+void InputSpool::forget_before(std::uint64_t offset) const {
+  if (is_whole()) return;
+  ::fallocate(kept_.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0,
+              static_cast<off_t>(offset));
+}
 
 std::size_t InputSpool::copy(std::uint64_t offset, int pipe) const {
   std::array<char, block_size> block;

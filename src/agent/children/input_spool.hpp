@@ -1,4 +1,5 @@
-// Keeps a protected job's standard input, so that rank 0 can read it again after a rollback.
+// Keeps a job's standard input, so that rank 0 can read it again after a rollback or a restart, and
+// so that its replacement can.
 #pragma once
 
 #include <sys/types.h>
@@ -19,12 +20,28 @@ class InputSpool {
     device,  // /dev/null needs no keeping, and a terminal's user can type again.
   };
 
+  // A job that can neither roll back nor restart keeps only a stream that is no longer than this.
+  static constexpr std::uint64_t short_size_max = 1 << 20;
+
+  struct Settings {
+    bool keeps_all = true;
+    // This machine was started by itself, and is not the first. Its input may not be the job's.
+    bool may_be_other = false;
+    // Becomes readable before the stream is closed, if that is not the end of the job's input.
+    Descriptor cut_signal;
+  };
+
   // For the calling process's standard input, of which it reads nothing yet. Throws Error.
   InputSpool();
+  explicit InputSpool(Settings settings);
 
   [[nodiscard]] Kind kind() const { return kind_; }
   [[nodiscard]] int source() const { return source_.get(); }
 
+  [[nodiscard]] bool may_be_other() const { return settings_.may_be_other; }
+
+  // Not for a stream. False for a terminal.
+  [[nodiscard]] bool is_empty() const;
   // Not for a stream. A file is opened anew, at the offset at which the job found it.
   [[nodiscard]] Descriptor reopen() const;
 
@@ -33,12 +50,19 @@ class InputSpool {
   // Keeps what has arrived. Returns false once the stream has ended.
   bool fill() const;
   [[nodiscard]] std::uint64_t size() const;
+  // Whether the stream, once it has ended, has done so early.
+  [[nodiscard]] bool is_cut() const;
+  // Whether it can still be read from its start.
+  [[nodiscard]] bool is_whole() const { return settings_.keeps_all || size() <= short_size_max; }
+  // Frees the memory of what has been read, unless it is to be kept.
+  void forget_before(std::uint64_t offset) const;
   // Returns how much the pipe took.
   [[nodiscard]] std::size_t copy(std::uint64_t offset, int pipe) const;
 
  private:
   void empty_relay() const;
 
+  Settings settings_;
   Descriptor source_;
   Kind kind_ = Kind::device;
   off_t first_offset_ = 0;

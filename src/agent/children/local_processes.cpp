@@ -57,7 +57,8 @@ LocalProcesses::StartFailure failure_from(const std::string& error) {
 
 LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                                const protocol::Placement& placement, std::uint16_t attempt,
-                               Process::Observer& observer, FailureHandler on_start_failure)
+                               Process::Observer& observer, FailureHandler on_start_failure,
+                               InputFeed::Handlers input_handlers)
     : context_(context),
       resources_(resources),
       program_(program),
@@ -68,6 +69,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       initial_world_(rank_blocks(protocol::Placement(shape_of(context.settings)))),
       observer_(observer),
       on_start_failure_(std::move(on_start_failure)),
+      input_handlers_(std::move(input_handlers)),
       board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
@@ -231,13 +233,18 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
 
 Descriptor LocalProcesses::open_input(const Process& process) {
   const InputSpool* spool = resources_.input_spool.get();
-  if (placement_.rank_of(process.id()) != 0 || !resources_.input) {
+  if (process.rank() != 0 || spool == nullptr) {
     return Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   }
-  if (spool != nullptr && spool->kind() != InputSpool::Kind::stream) return spool->reopen();
-  if (spool != nullptr) input_feed_ = std::make_unique<InputFeed>(context_.loop, *spool);
-  const int input = input_feed_ ? input_feed_->reading_end() : resources_.input.get();
-  return Descriptor(checked(::fcntl(input, F_DUPFD_CLOEXEC, 0), "pass on standard input"));
+  if (spool->kind() != InputSpool::Kind::stream) {
+    if (spool->is_empty() && !spool->may_be_other()) input_handlers_.on_empty();
+    if (!spool->is_empty() || !spool->may_be_other() || input_handlers_.is_job_input_empty())
+      return spool->reopen();
+  }
+  input_reader_ = process.id();
+  input_feed_ = std::make_unique<InputFeed>(context_.loop, *spool, input_handlers_);
+  return Descriptor(
+      checked(::fcntl(input_feed_->reading_end(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
 }
 
 void LocalProcesses::execute(Start& start) {
@@ -403,6 +410,11 @@ void LocalProcesses::keep_interrupted_starts() {
 void LocalProcesses::remove_exited() {
   keep_interrupted_starts();
   for (Process& process : processes_ | std::views::values) {
+    if (input_feed_ && process.id() == input_reader_ && process.is_gone()) {
+      input_feed_->check_bait();
+      // It must not take input from a replacement's feed, on another node of this machine.
+      if (process.stage() != ExitRecord::Stage::finalized) input_feed_.reset();
+    }
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
       leftover_groups_.push_back(process.take_group());
     }

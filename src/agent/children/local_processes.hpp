@@ -32,7 +32,8 @@ class LocalProcesses {
 
   LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                  const protocol::Placement& placement, std::uint16_t attempt,
-                 Process::Observer& observer, FailureHandler on_start_failure);
+                 Process::Observer& observer, FailureHandler on_start_failure,
+                 InputFeed::Handlers input_handlers);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
   // responsive. `variables` are NAME=VALUE, and add to the environment of these alone. For a
@@ -64,7 +65,7 @@ class LocalProcesses {
   [[nodiscard]] std::size_t forwarded_count() const { return forwarded_count_; }
   [[nodiscard]] const ProcessNames& names() const { return names_; }
   [[nodiscard]] board::Board& board() { return *board_; }
-  // Null unless rank 0 runs here, is protected, and reads from a pipe or a socket.
+  // Null unless rank 0 runs here, and reads from a pipe or a socket.
   [[nodiscard]] InputFeed* input_feed() { return input_feed_.get(); }
 
   // See `board::wakeups::await_woken`.
@@ -127,6 +128,7 @@ class LocalProcesses {
   std::vector<board::RankBlock> initial_world_;
   Process::Observer& observer_;
   FailureHandler on_start_failure_;
+  InputFeed::Handlers input_handlers_;
 
   std::shared_ptr<board::Board> board_;
   std::map<std::uint32_t, Process> processes_;  // By slot.
@@ -134,6 +136,7 @@ class LocalProcesses {
   board::ChannelBroker channel_broker_;
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
+  ProcessId input_reader_;
   std::uint32_t next_serial_ = 0;
   std::size_t forwarded_count_ = 0;
   std::deque<Start> unstarted_;

@@ -30,7 +30,10 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
                        ? earlier->crash_loops_
                        : CrashLoopDetector(context.settings.protect.has_value())),
       local_processes_(context, services.resources, services.program, placement_, number_, *this,
-                       std::bind_front(&Attempt::on_start_failure, this)),
+                       std::bind_front(&Attempt::on_start_failure, this),
+                       {.is_job_input_empty = [this] { return attribution_.is_input_empty(); },
+                        .on_empty = [this] { attribution_.on_empty_input(); },
+                        .on_missing = [this] { attribution_.on_missing_input(); }}),
       agreement_proxy_(context.node, local_processes_),
       spawner_(context, local_processes_, services.host_health, number_),
       attribution_(context, placement_, number_),

@@ -55,6 +55,13 @@ void FailureAttribution::on_flushed(const FlushReply& reply) {
   publish(key_of(Topic::lost_output), make_report(wall_clock_ns(), why.status, why.text));
 }
 
+void FailureAttribution::on_missing_input() {
+  stop({1, fmt::format("rank 0 needs more of its standard input than {} has\n"
+                       "The launcher was lost, or this host was given less, or the input was too "
+                       "long to keep. Have the program open a file instead.",
+                       context_.describe(context_.settings.self))});
+}
+
 void FailureAttribution::abort(const board::Abort& request) {
   FailureReport report = make_report(wall_clock_ns(), static_cast<std::uint8_t>(request.status),
                                      request.reason.substr(0, 4096));
@@ -183,7 +190,8 @@ std::string FailureAttribution::crash() const {
 }
 
 protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subject) const {
-  const bool outlasts_attempt = topic == Topic::stop || topic == Topic::lost_output;
+  const bool outlasts_attempt =
+      topic == Topic::stop || topic == Topic::lost_output || topic == Topic::empty_input;
   subject.attempt = outlasts_attempt ? 0 : attempt_;
   return key_for(topic, subject);
 }

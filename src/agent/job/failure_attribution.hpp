@@ -41,6 +41,10 @@ class FailureAttribution {
   void on_handles_errors();
   // Lost output fails the job, whichever attempt printed it.
   void on_flushed(const FlushReply& reply);
+  // See InputFeed.
+  void on_empty_input() { publish(key_of(Topic::empty_input), {}); }
+  [[nodiscard]] bool is_input_empty() const { return known(Topic::empty_input) != nullptr; }
+  void on_missing_input();
   void abort(const board::Abort& request);
   // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
   void interrupt();

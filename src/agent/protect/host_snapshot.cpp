@@ -89,7 +89,8 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
   begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
-  const InputFeed* input = services_.attempt.local_processes().input_feed();
+  InputFeed* input = services_.attempt.local_processes().input_feed();
+  if (input != nullptr) input->check_bait();
   const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
     CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? position : 0};

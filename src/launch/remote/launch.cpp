@@ -115,15 +115,14 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
   const agent::AgentSettings& job = options.job;
   const Duration silence_max = job.pause_tolerance + 2s;
   bool has_named_wait = false;
-  const bool is_protected = job.protect.has_value();
+  const bool is_all_kept = keeps_all_input(job);
   PipeReader input(proxies.loop(), input_as_a_pipe(),
-                   [&](std::string_view text) { proxies.send_input(text, is_protected); });
+                   [&](std::string_view text) { proxies.send_input(text, is_all_kept); });
   bool input_ended = false;
   std::optional<Instant> stopped;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
-    if (input.has_ended() && !std::exchange(input_ended, true))
-      proxies.send_input("", is_protected);
+    if (input.has_ended() && !std::exchange(input_ended, true)) proxies.send_input("", is_all_kept);
     input.pause(!proxies.awaits_input());
 
     // The terminal has closed. The launcher exits, and the job keeps running.

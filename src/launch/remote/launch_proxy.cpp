@@ -70,14 +70,13 @@ class LaunchProxy {
   }
 
   int run() {
-    const RelaySettings settings{
-        .host_name = host_name(),
-        .takes_input = control_.host() == 0 || options_.job.protect.has_value(),
-        .output_patience =
-            options_.output_folder.empty() ? options_.job.outage_timeout : Duration()};
+    const RelaySettings settings{.host_name = host_name(),
+                                 .output_patience = options_.output_folder.empty()
+                                                        ? options_.job.outage_timeout
+                                                        : Duration()};
     return relay_stdio(
         loop_, control_, settings,
-        [this](agent::FlushSocket relay) {
+        [this](RelayEnds relay) {
           return run_nodes(options_, shares_, first_, std::move(sockets_), std::move(relay));
         },
         [this] { sockets_.clear(); });  // A port has to close when its agent dies.

@@ -64,11 +64,12 @@ struct Stop {
 };
 
 // Input for rank 0. Each is sent only after the previous one's StdinAck, so that a Stop never
-// queues behind input. Under --protect every host gets it, and keeps it until rank 0 moves there.
+// queues behind input. Every host gets what an InputSpool would keep, since rank 0 may move there.
 struct StdinData {
-  std::string text;  // Empty at the end.
+  std::string text;     // Empty at the end.
+  bool is_cut = false;  // With the end: there is more, which this host does not get.
 
-  static auto fields(auto& self) { return std::tie(self.text); }
+  static auto fields(auto& self) { return std::tie(self.text, self.is_cut); }
 };
 
 // Acknowledges a host's Ended. The proxy stays until it arrives, because srun stops keeping a

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
@@ -88,11 +89,15 @@ void ProxySet::send(const LauncherMessage& message) {
   }
 }
 
-void ProxySet::send_input(std::string_view text, bool to_all_hosts) {
+void ProxySet::send_input(std::string_view text, bool is_all_kept) {
   const StdinData message{std::string(text)};
   awaits_input_ = false;
-  if (to_all_hosts) return send(message);
+  const std::uint64_t sent_before = std::exchange(input_size_, input_size_ + text.size());
+  if (is_all_kept || input_size_ <= agent::InputSpool::short_size_max) return send(message);
   processes_.front().to_proxy().write(framed(message));
+  if (sent_before > agent::InputSpool::short_size_max) return;
+  for (ProxyProcess& other : processes_ | std::views::drop(1))
+    other.to_proxy().write(framed(StdinData{.is_cut = true}));
 }
 
 void ProxySet::print_message(const std::string& text) { forwarder_.print(as_message(text)); }

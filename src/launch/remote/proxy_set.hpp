@@ -34,7 +34,7 @@ class ProxySet {
 
   void run_once();
   void send(const LauncherMessage& message);
-  void send_input(std::string_view text, bool to_all_hosts);
+  void send_input(std::string_view text, bool is_all_kept);
   void print_message(const std::string& text);
   // Waits until all is written. Nothing can be printed after that.
   [[nodiscard]] agent::FlushReply finish_printing();
@@ -88,6 +88,7 @@ class ProxySet {
 
   bool started_ = false;
   bool awaits_input_ = true;
+  std::uint64_t input_size_ = 0;
   std::optional<agent::NodeExit> outcome_;
   std::optional<int> signal_;
   Instant last_heard_ = Clock::now();

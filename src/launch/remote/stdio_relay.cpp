@@ -1,6 +1,7 @@
 #include "launch/remote/stdio_relay.hpp"
 
 #include <fmt/format.h>
+#include <sys/eventfd.h>
 #include <sys/prctl.h>
 
 #include <csignal>
@@ -23,6 +24,7 @@ struct StdioPipes {
   Pipe errors = make_pipe();
   Pipe completion = make_pipe();  // Carries the child's NodeExit.
   std::pair<agent::FlushSocket, agent::FlushSocket> flushes = agent::FlushSocket::make_pair();
+  Descriptor input_cut{checked(::eventfd(0, EFD_CLOEXEC), "make an eventfd")};
 };
 
 pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
@@ -40,7 +42,8 @@ pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
   pipes.errors = {};
   pipes.flushes.second = {};
   std::exit(report_errors([&] {
-    const agent::NodeExit outcome = body(std::move(pipes.flushes.first));
+    const agent::NodeExit outcome =
+        body({std::move(pipes.flushes.first), std::move(pipes.input_cut)});
     const Bytes report = wire::encode(outcome);
     checked(::write(pipes.completion.writing.get(), report.data(), report.size()), "report");
     return outcome.status;
@@ -55,6 +58,7 @@ class StdioRelay {
         settings_(settings),
         child_(child),
         input_(loop, std::move(pipes.input.writing)),
+        input_cut_(std::move(pipes.input_cut)),
         output_(loop, std::move(pipes.output.reading),
                 std::bind_front(&StdioRelay::pass_on, this, false)),
         errors_(loop, std::move(pipes.errors.reading),
@@ -97,7 +101,8 @@ class StdioRelay {
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
     if (const auto* ack = std::get_if<FlushAck>(&message)) arrived_count_ = ack->number;
     const auto* input = std::get_if<StdinData>(&message);
-    if (input == nullptr || !settings_.takes_input) return;
+    if (input == nullptr) return;
+    is_input_cut_ |= input->is_cut;
     input_.write(input->text);
     (input->text.empty() ? input_has_ended_ : must_ack_input_) = true;
   }
@@ -105,7 +110,9 @@ class StdioRelay {
   void forward_input() {
     if (!input_.is_drained() || input_.is_closed()) return;
     if (std::exchange(must_ack_input_, false)) control_.send(StdinAck{});
-    if (input_has_ended_ || control_.has_ended() || !settings_.takes_input) input_.close();
+    if (!input_has_ended_ && !control_.has_ended()) return;
+    if (is_input_cut_ || !input_has_ended_) ::eventfd_write(input_cut_.get(), 1);
+    input_.close();
   }
 
   void pass_on(bool is_error, std::string_view text) {
@@ -151,6 +158,7 @@ class StdioRelay {
   const RelaySettings& settings_;
   pid_t child_;
   PipeWriter input_;
+  Descriptor input_cut_;
   PipeReader output_;
   PipeReader errors_;
   PipeReader completion_;
@@ -166,6 +174,7 @@ class StdioRelay {
 
   bool must_ack_input_ = false;
   bool input_has_ended_ = false;
+  bool is_input_cut_ = false;
   bool is_dropping_ = false;
   bool has_dropped_ = false;
   std::string report_;

@@ -4,18 +4,17 @@
 #include <string>
 
 #include "launch/remote/control_channel.hpp"
+#include "launch/run.hpp"
 
 namespace tocsin::launch {
 
 struct RelaySettings {
   std::string host_name;
-  bool takes_input = false;
   // How long output that has not arrived waits, at the end, for a launcher that is silent.
   Duration output_patience{};
 };
 
-// Gets the socket on which the relay answers flushes.
-using RelayedBody = std::function<agent::NodeExit(agent::FlushSocket)>;
+using RelayedBody = std::function<agent::NodeExit(RelayEnds)>;
 
 // Runs `body`, this host's part of the job, in a child process, and relays its standard streams to
 // and from the launcher. That isolates agents and ranks from failures of the launcher or its

@@ -1,0 +1,88 @@
+"""Rank 0 gets all of the job's standard input once, or the job fails and says so."""
+
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import SANITIZED, program
+
+SUMS = program("sums_input")
+PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
+MISSING = "needs more of its standard input"
+protected = pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+
+
+def numbers(count):
+    return subprocess.Popen(["seq", str(count)], stdout=subprocess.PIPE).stdout
+
+
+def go_on(job):
+    (job.folder / "marks").mkdir(exist_ok=True)
+    (job.folder / "marks/go").touch()
+
+
+def wait_for_a_later_checkpoint(job):
+    job.wait_for_output("^waiting")
+    now = time.time_ns()
+    job.wait_until(lambda: any(event.get("parked_ns", 0) > now for event in job.events("checkpoint")), "a checkpoint")
+
+
+@pytest.mark.parametrize("kind", ["file", "pipe"])
+def test_a_restart_reads_it_from_the_start(job, kind):
+    (job.folder / "input").write_bytes(numbers(1000).read())
+    with open(job.folder / "input") if kind == "file" else numbers(1000) as source:
+        job.start(SUMS, ranks=2, nodes=2, flags=["--max-restarts", 1], stdin=source)
+    job.wait_for_output("^waiting")
+    job.kill_nodes(0)
+    job.wait_for_output("^waiting", count=2)
+    go_on(job)
+    assert job.wait() == 0 and "sum 500500" in job.stdout
+
+
+def test_a_replacement_for_rank_0_reads_it_from_the_start(job):
+    script = '[ "$TOCSIN_RANK" != 0 ] || echo "input lines=$(wc -l)"; exec "$@"'
+    job.start("sh", "-c", script, "wrapper", program("checkpoints"), "stop=stop", ranks=2, nodes=2, stdin=numbers(1000))
+    job.wait_for_output("^restored", count=2)
+    job.kill_rank(0)
+    job.wait_for_output("^restored.* recoveries=1", count=2)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and job.records("input") == [{"lines": 1000}] * 2
+
+
+@protected
+def test_a_rank_that_has_opened_it_by_name_reads_on_after_a_rollback(job):
+    job.start(SUMS, 10_000, flags=PROTECT, stdin=numbers(10_000))
+    wait_for_a_later_checkpoint(job)
+    job.kill_rank(0)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    go_on(job)
+    assert job.wait() == 0 and "sum 50005000" in job.stdout
+
+
+@pytest.mark.parametrize("flags", [["--max-restarts", 1], pytest.param(PROTECT, marks=protected)], ids=["restart", "rollback"])
+@pytest.mark.parametrize("others", [0, 100_000])
+def test_another_host_needs_the_same_input(job, flags, others):
+    job.plan(SUMS, ranks=3, nodes=3, flags=flags)
+    for node in range(3):
+        job.start_node(node, stdin=numbers(others if node else 100_000))
+    wait_for_a_later_checkpoint(job) if flags is PROTECT else job.wait_for_output("^waiting")
+    job.kill_nodes(0)
+    go_on(job)
+    job.wait()
+    status = job.launchers[1].returncode
+    assert (status, "sum 5000050000" in job.stdout, MISSING in job.stderr) == ((0, True, False) if others else (1, False, True))
+
+
+def test_the_loss_of_the_launcher_is_not_the_end_of_the_input(new_site, job):
+    site = new_site(2).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "--events", "events.jsonl", SUMS, stdin=subprocess.PIPE)
+    launcher.stdin.write(numbers(200).read())
+    launcher.stdin.flush()
+    job.wait_for_output("^waiting")
+    launcher.send_signal(signal.SIGKILL)
+    job.wait_for_exit(launcher)
+    go_on(job)
+    site.wait_until_clean()
+    ends = job.events("agent_end")
+    assert [end["status"] for end in ends] == [1, 1] and MISSING in ends[0]["cause"]
