@@ -15,7 +15,6 @@
 #include <vector>
 
 #include "base/close_descriptors.hpp"
-#include "base/inode.hpp"
 #include "snapshot/image/image.hpp"
 
 namespace {
@@ -74,8 +73,7 @@ void time_round(const std::vector<char>& state) {
 }  // namespace
 
 int main(int count, char** arguments) {
-  image::note_start(
-      std::array{inode_of(STDIN_FILENO), inode_of(STDOUT_FILENO), inode_of(STDERR_FILENO)});
+  image::note_start();
   if (::fcntl(image_file, F_GETFD) >= 0) restore();
   if (count < 3) return EXIT_FAILURE;
   if (count > 3) ::prctl(PR_SET_THP_DISABLE, 1, 0, 0, 0);

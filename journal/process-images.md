@@ -62,4 +62,4 @@ kernel, and only on such a host. The lease reads the coarse clock, which is neve
 
 ## Standard input
 A file only needs its offset. A pipe is spooled by `splice`, so that no byte is ever in the memory of an agent that may be killed, and each
-generation is fed from the start, for its wrapper, and then from the checkpoint's position. Once the input has ended, the rest is in the image.
+generation is fed from the checkpoint's position. Once the input has ended, the rest is in the image.

@@ -37,6 +37,10 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
               ? make_watcher(
                     loop_, settings,
                     {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
+                     .on_exit =
+                         [this](const snapshot::files::Exit& exit) {
+                           job_.attempt().local_processes().on_descendant_exit(exit);
+                         },
                      .on_tracer_lost = [this] { give_up(Error("its tracer has been killed")); },
                      .on_new_journal =
                          [this](const auto& made) { protection_->files().on_new_journal(made); }})
@@ -120,7 +124,7 @@ std::unique_ptr<Protection> NodeAgent::make_protection() {
     job_.attempt().attribution().stop({status, text});
   };
   const auto depart = [this](const std::string& text) { leave({128 + SIGTERM, text}); };
-  return std::make_unique<Protection>(context_, checkpoint_server_, program_,
+  return std::make_unique<Protection>(context_, checkpoint_server_,
                                       PlannedExits::Handlers{stop_job, depart});
 }
 
@@ -417,11 +421,6 @@ void NodeAgent::on_supervisor_gone() {
 
 void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
   if (is_over()) return;
-  // A shell also writes when its program has been killed, which must not prevent the rollback.
-  if (refusal.writes_orphan && job_.attempt().local_processes().is_doomed(refusal.pid)) {
-    ::kill(refusal.pid, SIGKILL);
-    return;
-  }
   const std::optional<std::uint32_t> rank =
       job_.attempt().local_processes().rank_above(refusal.pid);
   job_.attempt().attribution().stop(

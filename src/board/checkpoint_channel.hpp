@@ -22,13 +22,8 @@
 
 namespace tocsin::board {
 
-// The agent sets the first in the environment of every protected process. It sets the second if the
-// process is to become a saved one, to the paths of the job's executables, one on each line.
+// The agent sets this in the environment of every protected process.
 inline constexpr const char* protect_variable = "TOCSIN_PROTECT";
-inline constexpr const char* restore_variable = "TOCSIN_RESTORE";
-// The inodes of the descriptors that the agent gave the process, by which it can tell them
-// from pipes that a wrapper has put in their place.
-inline constexpr const char* streams_variable = "TOCSIN_STREAMS";
 
 struct CheckpointMessage {
   enum class Kind : std::uint8_t {
@@ -44,7 +39,8 @@ struct CheckpointMessage {
     resume,
     // Reports. Those after `restored` have a text, which follows the words "rank N ".
     parked,
-    saved,  // `number` is the image's size.
+    saved,    // `number` is the image's size.
+    started,  // `number` is the pid of the process that is to become the rank. It has no answer.
     shared,
     restored,   // `number` and `characters` are those of the order to save.
     postponed,  // It cannot be saved now. `number` changes as the program makes MPI calls.

@@ -154,9 +154,8 @@ struct OpenStore {};
 
 // Descriptors: one end of a new CheckpointChannel.
 struct OpenCheckpointChannel {
-  std::int32_t pid = 0;
-  bool awaits_image = false;  // The process is held at its entry, and has not attached.
-  static auto fields(auto& self) { return std::tie(self.pid, self.awaits_image); }
+  bool awaits_image = false;  // The process is a restorer, and has not attached.
+  static auto fields(auto& self) { return std::tie(self.awaits_image); }
 };
 
 // Memory that processes of one node share, named by the part of the file that it maps.

@@ -11,7 +11,7 @@ foreach(header mpi-ext.h mpif-ext.h)
 endforeach()
 set(generated ${PROJECT_BINARY_DIR}/generated)
 
-tocsin_layer(mpi tocsin_messaging tocsin_image)
+tocsin_layer(mpi tocsin_messaging tocsin_family)
 target_include_directories(tocsin_mpi PUBLIC ${PROJECT_BINARY_DIR}/include ${generated})
 set_property(SOURCE environment/inquiries.cpp PROPERTY COMPILE_DEFINITIONS
              TOCSIN_VERSION="${PROJECT_VERSION}")

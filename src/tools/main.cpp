@@ -10,6 +10,7 @@
 #include "launch/remote/launch.hpp"
 #include "launch/remote/launch_proxy.hpp"
 #include "launch/run.hpp"
+#include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/files/tracer_process.hpp"
 #include "tools/control.hpp"
 #include "tools/doctor.hpp"
@@ -83,6 +84,7 @@ int dispatch(launch::Words words) {
   }
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
+  if (command == snapshot::family::restorer_command) return snapshot::family::run_restorer();
   constexpr auto commands = std::to_array<std::string_view>(
       {"run", "status", "checkpoint", "drain", "report", "doctor", "--help", "--version"});
   throw Error(

@@ -1,5 +1,7 @@
 """What the tests of `mpiexec --protect` share."""
 
+import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -13,6 +15,23 @@ ORDINARY = program("ordinary")
 PROTECT = ["--protect", "--checkpoint-every", "200ms"]
 
 needs_images = pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+
+
+class Gate:
+    """Holds restores up. A program behind `wrapper` has a shared lock, which a restore has to take again."""
+
+    def __init__(self, path):
+        self._path = path
+        path.touch()
+        self.wrapper = ["sh", "-c", f'exec 9<{path}; flock --shared 9; exec "$@"', "sh"]
+
+    @contextlib.contextmanager
+    def closed(self):
+        """A job that runs has the lock, so this takes one on a new file of that name. Take no checkpoint meanwhile."""
+        self._path.unlink()
+        with self._path.open("w") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            yield
 
 
 def generation(job):

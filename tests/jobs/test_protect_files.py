@@ -77,11 +77,13 @@ def test_somebody_elses_change_ends_the_job_and_is_kept(job):
 
 
 def test_ignored_files_keep_what_a_rollback_would_undo(job):
-    job.start(*behind("echo started >> starts"), ORDINARY, "files", flags=[*PROTECT, "--protect-ignore", "starts"])
-    kill_after_checkpoints(job, [0])
-    await_checkpoint(job)
+    flags = ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "starts"]
+    job.start(*behind("echo started >> starts; echo started >> watched"), ORDINARY, "files", flags=flags)
+    job.wait_for_output("^running")
+    assert kill_rank(job, 0)["version"] == 0
     check_files(job, 1, finish(job, 1))
     assert (job.folder / "starts").read_text() == "started\n" * 2
+    assert (job.folder / "watched").read_text() == "started\n"
 
 
 def test_a_rank_that_stays_stopped_is_rolled_back(job):
@@ -104,12 +106,6 @@ def test_io_uring_is_refused_by_name(run):
     ended = run("/usr/bin/python3", "-c", uses_it, flags=PROTECT)
     assert ended.status == 1
     assert "rank 0" in ended.stderr and "io_uring" in ended.stderr
-
-
-def test_a_process_that_writes_beside_a_rank_is_named(job):
-    monitor = 'while :; do echo alive; sleep 0.05; done > monitor & "$@"'
-    job.start("sh", "-c", monitor, "wrapper", ORDINARY, "messages", flags=PROTECT)
-    job.wait_for_output(f"checkpoint: the process `sh` writes {job.folder}/monitor")
 
 
 @contextlib.contextmanager

@@ -4,7 +4,7 @@ import signal
 
 import pytest
 from harness import processes
-from protecting import ORDINARY, check_files, finish, generation, kill_nodes, kill_rank, needs_images, tocsin
+from protecting import ORDINARY, Gate, check_files, finish, generation, kill_nodes, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -84,23 +84,20 @@ def test_after_the_loss_of_all_nodes_the_files_go_back_to_the_version_on_disk(ne
 
 @pytest.mark.parametrize("fault", [lambda job: kill_rank(job, 3), lambda job: kill_nodes(job, 1)], ids=["rank", "node"])
 def test_a_fault_during_the_restore_from_disk_goes_back_to_the_same_version(next_run, tmp_path, fault):
-    """The wrapper holds the restore up for as long as the file `gate` exists."""
-    gate = tmp_path / "gate"
+    gate = Gate(tmp_path / "gate")
 
     def start():
-        wrapper = ["sh", "-c", f'while [ -e {gate} ]; do sleep 0.05; done; exec "$@"', "sh"]
-        return next_run().start(*wrapper, ORDINARY, "files", ranks=6, nodes=3, flags=[*ON_DEMAND, *ON_DISK])
+        return next_run().start(*gate.wrapper, ORDINARY, "files", ranks=6, nodes=3, flags=[*ON_DEMAND, *ON_DISK])
 
     job = start()
     await_steps(job)
     job.launchers[0].send_signal(signal.SIGTERM)
     assert job.wait() == SAVED
 
-    gate.touch()
-    job = start()
-    job.wait_until(lambda: len(job.events("start")) == 6, "the wrappers")
-    assert fault(job)["version"] > 0
-    gate.unlink()
+    with gate.closed():
+        job = start()
+        job.wait_until(lambda: len(job.events("start")) == 6, "the restorers")
+        assert fault(job)["version"] > 0
     check_files(job, 6, finish(job, 6))
     assert not job.records("running")
 

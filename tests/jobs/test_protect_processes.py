@@ -68,7 +68,7 @@ def read_across_a_rollback(job):
     (job.folder / "go").touch()
 
 
-def test_input_from_a_file_is_read_on_after_a_wrapper_has_read_its_part_again(job):
+def test_input_from_a_file_is_read_on_after_a_wrapper_has_read_its_part(job):
     (job.folder / "input").write_text("header\n" + numbers(0, 200))
     with open(job.folder / "input") as source:
         job.start("sh", "-c", f'[ $TOCSIN_RANK = 1 ] || {{ read line; [ "$line" = header ]; }} && {READER}',
@@ -91,12 +91,6 @@ def test_descriptors_that_a_shell_leaks_into_mpiexec_do_no_harm(job):
     finish(job, 1)
     for number in sum(pipes, ()):
         os.close(number)
-
-
-def test_a_pipeline_in_a_wrapper_is_refused(run):
-    job = run("sh", "-c", f"{READER} | tee log", ranks=1, flags=PROTECT)
-    assert job.status == 1
-    assert job.stderr.count("rank 0 has a pipe to or from another process (descriptor 1)") == 1
 
 
 def test_a_wrapper_that_turns_a_kill_into_an_error_does_not_end_the_job(job):

@@ -75,7 +75,7 @@ def test_a_fortran_model_leaves_the_files_of_a_run_without_faults(job, tmp_path,
     assert len(re.findall("^mpiexec: rollback to checkpoint", job.stdout, re.MULTILINE)) >= 2
 
 
-def test_what_a_wrapper_truncates_when_it_runs_again_is_put_back(job, tmp_path):
+def test_what_a_wrapper_truncates_is_truncated_once(job, tmp_path):
     (tmp_path / "wrapper").write_text(WRAPPER)
     (tmp_path / "wrapper").chmod(0o755)
     run_through_faults(job, tmp_path / "wrapper", compile_model(tool("mpifort"), tmp_path))

@@ -1,48 +1,286 @@
-"""Promise 19 for a wrapper script that has a file open while a rollback takes that file's name."""
+"""Promises 18 and 19 for a wrapper script: it is saved with its rank, and so runs once."""
 
-from protecting import ORDINARY, PROTECT, await_checkpoint, kill_after_checkpoints, needs_images
+import os
+import signal
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from harness import BUILD, processes
+from protecting import (ORDINARY, PROTECT, Gate, await_checkpoint, await_rollback, finish, generation, kill_nodes,
+                        kill_rank, needs_images, pid_of, tocsin)
 
 pytestmark = needs_images
 
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+PROGRAM = [ORDINARY, "counts_aloud"]
+LIBRARY = BUILD / "lib" / "libmpi.so"
 
-def start(job, script):
-    job.start("sh", "-c", script, "wrapper", ORDINARY, "messages", flags=PROTECT)
+
+def start(job, script, shell="sh", flags=PROTECT, **options):
+    job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=flags, **options)
 
 
-def end(job):
+def descendants(pid):
+    return [pid, *(each for child in processes.children(pid) for each in descendants(child))]
+
+
+def program_of(job, rank=0):
+    def found():
+        return [pid for pid in descendants(pid_of(job, rank)) if processes.read(pid, "comm").strip() == "ordinary"]
+
+    return job.wait_until(found, "the program")[0]
+
+
+def kill_program(job, rank=0, number=signal.SIGKILL):
+    return await_rollback(job, lambda: os.kill(program_of(job, rank), number))
+
+
+def kill_twice(job):
+    """The second checkpoint is of processes that have been restored."""
+    for _ in range(2):
+        confirmed = await_checkpoint(job)
+        assert kill_program(job)["version"] >= confirmed
     await_checkpoint(job)
-    (job.folder / "stop").touch()
+
+
+def save(job):
+    job.wait_until(lambda: job.events("start"), "the job to start")
+    assert tocsin(job, "checkpoint").returncode == 0
+
+
+def end(job, stop="stop"):
+    (job.folder / stop).touch()
     return job.wait()
 
 
-def check_log(job, ending=""):
-    log = (job.folder / "log").read_text()
-    assert log.startswith("running") and log.count("passed") == 1 and log.endswith(ending)
+def text(job, name):
+    return (job.folder / name).read_text()
 
 
-def test_a_write_to_a_file_that_the_undo_removed_ends_the_job(job):
-    start(job, 'rm -f log; exec >log 2>&1; "$@"; echo done')
-    kill_after_checkpoints(job, [0, 0])  # What the script writes after a kill is rolled back, and so no loss.
-    assert end(job) == 1
-    assert f"writing to {job.folder}/log, which a rollback has removed or replaced" in job.stderr
-    check_log(job)
+def check_log(log, first="", last=""):
+    """Between those lines is the output of a run without faults."""
+    assert log.startswith(first + "running rank=") and log.endswith(last) and log.count("passed") == 1
+    steps = [int(line.rpartition("=")[2]) for line in log.splitlines() if line.startswith("step")]
+    assert steps == list(range(len(steps))) and f"steps={len(steps)}\n" in log
 
 
-def test_a_wrapper_may_open_the_file_again_and_use_its_scratch_file(job):
-    start(job, 'rm -f log; exec >log 3<>scratch; rm scratch; "$@"; echo done >&3 && cat /dev/fd/3 >>log')
-    kill_after_checkpoints(job, [0, 0])
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_script_keeps_its_variables_its_folder_and_its_files(job, shell):
+    """Each step before the program would fail, or choose another name, if it ran again."""
+    (job.folder / "script").write_text("""
+        mkdir results || exit
+        scratch=$(mktemp -d scratch.XXXXXX)
+        echo $$ >>pids
+        cd $scratch; ln -s ../stop stop
+        exec >log.$$ 3<>unlinked; rm unlinked; echo kept >&3
+        echo begun
+        "$@" || exit
+        echo too >&3; cat /dev/fd/3
+        cd ..; cp $scratch/log.$$ results; rm -r $scratch""")
+    unprivileged = ["setpriv", "--bounding-set=-all"] if os.geteuid() == 0 else []
+    job.start(shell, "script", *PROGRAM, flags=PROTECT, under=unprivileged)
+    kill_twice(job)
     assert end(job) == 0
-    check_log(job, "\ndone\n")
+    (pid,) = text(job, "pids").split()
+    check_log(text(job, f"results/log.{pid}"), "begun\n", "\nkept\ntoo\n")
+    assert not list(job.folder.glob("scratch.*"))
 
 
-def test_a_wrapper_shares_its_offset_again_after_the_next_rollback(job):
-    """Only the first rollback takes the file from the wrapper, as when a silent node's file is copied."""
-    start(job, 'if [ -e anew ]; then rm log; fi; exec >log; "$@"; echo done')
-    await_checkpoint(job)
-    (job.folder / "anew").touch()
-    kill_after_checkpoints(job, [0])
-    await_checkpoint(job)
-    (job.folder / "anew").unlink()
-    kill_after_checkpoints(job, [0])
+PYTHON = """import subprocess, sys, threading
+threading.Thread(target=threading.Event().wait, daemon=True).start()
+ended = subprocess.Popen(["sh", "-c", "exit 7"])
+output = subprocess.run(sys.argv[1:], capture_output=True, check=True).stdout
+open("log", "xb").write(output)
+sys.exit(ended.wait() != 7)"""
+
+
+@pytest.mark.parametrize("wrapper", [
+    ["sh", "-c", '"$@" | cat | tee log >/dev/null', "sh"],
+    ["bash", "-c", 'set -o pipefail; exec > >(cat >log); "$@" 2>&1; exec >&-; wait $!', "bash"],
+    ["sh", "-c", 'output=$("$@") && echo "$output" >>log', "sh"],
+    ["bash", "-c", '"$@" >log & child=$!; while kill -0 $child 2>/dev/null; do sleep 0.05; done; wait $child', "bash"],
+    ["sh", "-c", 'env -i TOCSIN_CHANNEL="$TOCSIN_CHANNEL" TOCSIN_PROTECT=1 timeout 1h flock lock "$@" >log; exit', "sh"],
+    [sys.executable, "-c", PYTHON],
+], ids=["pipeline", "process_substitution", "command_substitution", "polling", "nested", "python"])
+def test_the_processes_around_a_program_go_back_with_it(job, wrapper):
+    job.start("sh", "-c", 'mkdir once && exec "$@"', "sh", *wrapper, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
     assert end(job) == 0
-    check_log(job, "\ndone\n")
+    check_log(text(job, "log"))
+
+
+def test_a_script_can_signal_and_wait_for_what_it_started_before(job):
+    start(job, 'mkdir once || exit; i=0; while :; do echo $((i += 1)); sleep 0.02; done >beats & helper=$!\n'
+               '"$@" >log; kill $helper; wait $helper; echo $? >status')
+    kill_twice(job)
+    assert end(job) == 0
+    beats = text(job, "beats").split()
+    assert beats == [str(number + 1) for number in range(len(beats))] and text(job, "status") == "143\n"
+
+
+def test_a_step_in_the_background_runs_once(job):
+    start(job, '(until [ -e go ]; do sleep 0.02; done; echo converted >>steps) & "$@" >log || exit; wait')
+    (job.folder / "go").touch()
+    job.wait_until((job.folder / "steps").exists, "the step")
+    kill_twice(job)
+    assert end(job) == 0 and text(job, "steps") == "converted\n"
+
+
+def python_program(before="", after=""):
+    return [sys.executable, "-c", f"""import ctypes, os, threading, time
+def work():
+    {before}
+    mpi = ctypes.CDLL("{LIBRARY}")
+    mpi.MPI_Init(None, None)
+    {after}
+    print("running", flush=True)
+    while not os.path.exists("stop"):
+        time.sleep(0.01)
+    mpi.MPI_Finalize()
+"""]
+
+
+def run_through_a_kill(job, *command):
+    job.start(*command, flags=ON_DEMAND)
+    job.wait_for_output("^running")
+    save(job)
+    assert kill_rank(job, 0)["version"] > 0
+    job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "the restore")
+
+
+@pytest.mark.parametrize("call", ["work()", "threading.Thread(target=work).start()"], ids=["main", "thread"])
+def test_what_a_program_does_before_it_loads_mpi_happens_once(job, call):
+    *command, source = python_program(before='os.mkdir("results")')
+    run_through_a_kill(job, *command, source + call)
+    assert end(job) == 0 and generation(job) == 1
+
+
+def test_a_command_that_a_rank_has_left_in_the_background_goes_on(job):
+    command = "(until [ -e go ]; do sleep 0.02; done; echo plotted >>plot) &"
+    *python, source = python_program(after=f'os.system("{command}")')
+    run_through_a_kill(job, *python, source + "work()")
+    (job.folder / "go").touch()
+    job.wait_until(lambda: processes.text_of(job.folder / "plot") == "plotted\n", "the command")
+    assert end(job) == 0
+
+
+def test_a_restored_program_has_its_executable_its_stack_and_its_cores(job):
+    core = max(os.sched_getaffinity(0))
+    start(job, f'ulimit -S -s 1000000; taskset -c {core} "$@" >log; exit')
+    kill_twice(job)
+    pid = program_of(job)
+    assert Path(f"/proc/{pid}/exe").samefile(ORDINARY) and os.sched_getaffinity(pid) == {core}
+    assert str(1000000 << 10) in processes.read(pid, "limits")
+    assert end(job) == 0
+
+
+def test_wrappers_move_off_a_lost_node_and_go_on_in_another_run(new_job):
+    script = 'mkdir run.$TOCSIN_RANK || exit; exec >run.$TOCSIN_RANK/$$; echo begun; "$@" || exit; echo ended'
+    flags = [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    job = new_job()
+    start(job, script, ranks=3, nodes=3, flags=flags)
+    save(job)
+    assert kill_nodes(job, 2)["version"] > 0
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+
+    folder, job = job.folder, new_job()
+    job.folder = folder
+    start(job, script, ranks=3, nodes=3, flags=flags)
+    assert end(job) == 0
+    for rank in range(3):
+        (log,) = (folder / f"run.{rank}").iterdir()
+        assert log.read_text().startswith("begun\nrunning") and log.read_text().endswith(f"rank={rank}\nended\n")
+
+
+def test_a_wrappers_log_survives_a_silent_node(job):
+    start(job, 'exec >log.$TOCSIN_RANK; echo begun; "$@" || exit 1; echo ended', ranks=3, nodes=3,
+          flags=[*PROTECT, "--stall-timeout", "4s"])
+    await_checkpoint(job)
+    await_rollback(job, lambda: job.freeze_nodes(2))
+    await_checkpoint(job)
+    job.thaw_nodes(2)
+    job.wait_for_output("node 2 .* evicted")
+    assert end(job) == 0
+    assert text(job, "log.2").startswith("begun\nrunning") and text(job, "log.2").endswith("rank=2\nended\n")
+
+
+def test_a_rollback_that_fails_leaves_the_files_as_the_fault_did(job):
+    start(job, 'rm -f restart; echo ours >>notes; "$@" >log; rm notes', flags=ON_DEMAND)
+    job.wait_until(lambda: "step" in processes.text_of(job.folder / "log"), "the program")
+    (job.folder / "restart").write_text("ten days of work\n")
+    save(job)
+    size = len(text(job, "log"))
+    job.wait_until(lambda: len(text(job, "log")) > size, "more output")
+    os.kill(program := program_of(job), signal.SIGSTOP)
+    job.wait_until(lambda: processes.read(program, "stat").rpartition(")")[2].split()[0] in "tT", "the stop")
+    with (job.folder / "log").open("a") as log:
+        log.write("theirs\n")
+    before = text(job, "log")
+    os.kill(pid_of(job, 0), signal.SIGKILL)
+    assert job.wait() == 1 and "somebody else" in job.stderr
+    assert (text(job, "restart"), text(job, "notes")) == ("ten days of work\n", "ours\n")
+    assert text(job, "log").startswith(before)
+
+
+@pytest.mark.parametrize("number, commands", [(signal.SIGKILL, 4200), (signal.SIGTERM, 1)], ids=["kill", "term"])
+def test_a_wrapper_cannot_hide_a_kill_that_comes_after_mpi_finalize(job, number, commands):
+    *python, source = python_program()
+    source += """work()
+print("finalized", os.getpid(), flush=True)
+while not os.path.exists("write"):
+    time.sleep(0.01)
+open("results", "w")"""
+    script = f'"$@"; [ -e results ] || for i in $(seq {commands}); do (:); done; true'
+    (job.folder / "stop").touch()
+    job.start("sh", "-c", script, "sh", *python, source, flags=ON_DEMAND)
+    job.wait_for_output("^finalized")
+    await_rollback(job, lambda: os.kill(int(job.stdout.split()[-1]), number))
+    assert end(job, "write") == 0 and (job.folder / "results").exists()
+
+
+def test_a_wrapper_may_end_its_program_on_purpose(job):
+    start(job, '"$@" >log & until [ -e enough ]; do sleep 0.02; done; kill $!; wait $!; exit 9')
+    kill_twice(job)
+    assert end(job, "enough") == 9
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGBUS, signal.SIGSTOP], ids=["kill", "bus", "stop"])
+def test_a_fault_behind_a_wrapper_begins_the_rollback_again(job, tmp_path, number):
+    """Rank 1 holds the rollback open."""
+    gate = Gate(tmp_path / "gate")
+    script = f'[ $TOCSIN_RANK = 0 ] || exec sh -c \'{gate.wrapper[2]}\' sh "$@"; "$@"; exit'
+    start(job, script, ranks=2, flags=[*ON_DEMAND, "--stall-timeout", "3s"])
+    job.wait_for_output("^running", count=2)
+    save(job)
+    with gate.closed():
+        kill_program(job, 1)
+        restored = job.wait_until(lambda: [event for event in job.events("start") if event["cause"] == "restored"],
+                                  "rank 0's program")
+        os.kill(restored[0]["pid"], number)
+        # Once it is parked, only a signal that cannot be blocked reaches it before the ranks go on.
+        if number != signal.SIGBUS:
+            job.wait_until(lambda: generation(job) == 2, "another rollback")
+    finish(job, 2)
+    assert generation(job) == 2
+
+
+@pytest.mark.parametrize("flags", [[], PROTECT], ids=["unprotected", "protected"])
+def test_a_wrapper_that_stays_stopped_is_killed(job, flags):
+    start(job, '"$@"; exit', flags=[*flags, "--stall-timeout", "2s"])
+    job.wait_for_output("^running")
+    os.kill(pid_of(job, 0), signal.SIGSTOP)
+    job.wait_until(lambda: job.events("death"), "the death")
+    assert "stayed stopped" in job.events("death")[0]["cause"]
+    assert end(job) == (0 if flags else 128 + signal.SIGKILL)
+
+
+def test_a_wrapper_that_cannot_be_saved_is_named(job, tmp_path):
+    (tmp_path / "static.c").write_text(
+        "#include <unistd.h>\n#include <sys/wait.h>\n"
+        "int main(int, char** words) { return fork() ? wait(0) < 0 : execv(words[1], words + 1); }")
+    subprocess.run(["c++", "-static", "-o", tmp_path / "static", tmp_path / "static.c"], check=True)
+    job.start(tmp_path / "static", *PROGRAM, flags=PROTECT)
+    assert job.wait() == 1
+    assert "rank 0 has a wrapper" in job.stderr and "static) that cannot load" in job.stderr

@@ -19,7 +19,8 @@ ExitRecord::Kind ExitRecord::kind() const {
   if (signal() != 0 || stalled) return Kind::died;
   const int code = status ? status->code : 0;
   if (stage == Stage::finalized) return code == 0 ? Kind::succeeded : Kind::exited_nonzero;
-  return stage == Stage::started && code == 0 ? Kind::never_initialized : Kind::died;
+  return stage == Stage::started && code == 0 && !is_restored ? Kind::never_initialized
+                                                              : Kind::died;
 }
 
 bool ExitRecord::is_own_exit() const {
@@ -37,7 +38,8 @@ std::string ExitRecord::cause() const {
   if (signal() != 0) return "was killed by " + signal_name(signal());
   if (!status || (is_status_a_wrappers() && status->code == 0))
     return "ended without calling MPI_Finalize";
-  const char* when = stage == Stage::started     ? " before MPI_Init"
+  const char* when = stage == Stage::started
+                         ? (is_restored ? " while it was being restored" : " before MPI_Init")
                      : stage == Stage::finalized ? ""
                                                  : " without calling MPI_Finalize";
   return fmt::format("exited with status {}{}", status->code, when);

@@ -30,6 +30,7 @@ struct ExitRecord {
   bool outlived_channel = false;        // It closed its channel but kept running, and was killed.
   bool wrapped = false;                 // It was started by a wrapper script.
   bool is_status_the_programs = false;  // Although it was wrapped.
+  bool is_restored = false;             // Its program called MPI_Init in an earlier generation.
   std::optional<ExitStatus> status;     // Empty if the agent could not learn it.
 
   [[nodiscard]] Kind kind() const;

@@ -9,10 +9,10 @@
 #include "agent/job/wording.hpp"
 #include "agent/limits.hpp"
 #include "base/error.hpp"
-#include "base/inode.hpp"
 #include "base/pipe.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
+#include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/files/watcher.hpp"
 
 namespace tocsin::agent {
@@ -82,8 +82,13 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
       sweeper_(context.loop, [this] { sweep(); }) {}
 
-void LocalProcesses::start_ranks(const std::vector<std::string>& variables,
-                                 std::span<const ProcessId> spawned) {
+void LocalProcesses::start_ranks() { start_first_processes(false, {}); }
+
+void LocalProcesses::start_restorers(std::span<const ProcessId> spawned) {
+  start_first_processes(true, spawned);
+}
+
+void LocalProcesses::start_first_processes(bool restores, std::span<const ProcessId> spawned) {
   if (terminated_) return;
   const std::vector<std::string>& command = context_.settings.command;
   if (resources_.singleton) {
@@ -102,7 +107,7 @@ void LocalProcesses::start_ranks(const std::vector<std::string>& variables,
       const ProcessId id = names_.for_agents(name);
       if (id.node == context_.settings.self) enqueue(id, {}, {}, command, nullptr);
     }
-    for (Start& start : unstarted_) start.variables = variables;
+    for (const Start& start : unstarted_) start.process->set_restoring(restores);
   } catch (const Error& error) {
     on_start_failure_(failure_from(error.what()));
   }
@@ -220,14 +225,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
-  if (context_.settings.protect) {
-    std::vector<int> given{streams.input, streams.output, streams.errors};
-    std::ranges::copy(program_.inherited(), std::back_inserter(given));
-    variables.push_back(fmt::format("{}={}", board::streams_variable,
-                                    fmt::join(given | std::views::transform(inode_of), " ")));
-    variables.push_back(fmt::format("{}=1", board::protect_variable));
-  }
-  variables.insert(variables.end(), start.variables.begin(), start.variables.end());
+  if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
   return variables;
 }
 
@@ -258,6 +256,10 @@ void LocalProcesses::execute(Start& start) {
                                    .channel = start.channel.get()};
   AsyncExec::Request request =
       program_.make_request(*start.plan, std::move(start.command), variables_of(start, streams));
+  if (process.is_restoring()) {
+    request.executable = "/proc/self/exe";
+    request.arguments = {"tocsin", snapshot::family::restorer_command};
+  }
   request.streams = streams;
   if (const cpu_set_t* share = take_share(process.id())) request.cores = *share;
   if (context_.watcher != nullptr) request.enlistment = context_.watcher->enlistment();
@@ -319,12 +321,6 @@ void LocalProcesses::fail(Start& start, const std::string& error) {
 std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
   const auto child = children_.find(child_above(thread));
   return child == children_.end() ? std::nullopt : child->second->rank();
-}
-
-bool LocalProcesses::is_doomed(pid_t thread) const {
-  if (terminated_ || ::getpgid(thread) < 0) return true;
-  const auto child = children_.find(child_above(thread));
-  return child != children_.end() && child->second->failure_behind_wrapper().has_value();
 }
 
 std::vector<Process*> LocalProcesses::newborn() {
@@ -395,6 +391,10 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
   }
   children_.erase(found);
   process.on_child_reaped(*change.exit);
+}
+
+void LocalProcesses::on_descendant_exit(const snapshot::files::Exit& exit) {
+  for (Process& process : processes_ | std::views::values) process.on_descendant_exit(exit);
 }
 
 void LocalProcesses::keep_interrupted_starts() {

@@ -36,10 +36,11 @@ class LocalProcesses {
                  InputFeed::Handlers input_handlers);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
-  // responsive. `variables` are NAME=VALUE, and add to the environment of these alone. For a
-  // restore, `spawned` has the logical ids of further processes, of which this host starts its own.
-  void start_ranks(const std::vector<std::string>& variables = {},
-                   std::span<const ProcessId> spawned = {});
+  // responsive.
+  void start_ranks();
+  // Starts restorers in place of the job's command. `spawned` has the logical ids of further
+  // processes, of which this host starts its own.
+  void start_restorers(std::span<const ProcessId> spawned);
   // Either throws Error, or calls `on_done` later.
   void spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done);
 
@@ -49,6 +50,7 @@ class LocalProcesses {
   void abandon_newborn();
 
   void on_child_change(const ChildChange& change);
+  void on_descendant_exit(const snapshot::files::Exit& exit);
   // Removes the processes that are gone. Call it between events, when no Process& is in use.
   void remove_exited();
 
@@ -56,8 +58,6 @@ class LocalProcesses {
   [[nodiscard]] Process* find(ProcessId process);
   // The rank whose process, or whose descendant, has this thread.
   [[nodiscard]] std::optional<std::uint32_t> rank_above(pid_t thread) const;
-  // Whether this thread is gone, or belongs to a run that can no longer succeed.
-  [[nodiscard]] bool is_doomed(pid_t thread) const;
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
   // Includes dead processes, which may still be members of a group.
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }
@@ -92,9 +92,9 @@ class LocalProcesses {
     SpawnHandler on_done;           // Empty for the attempt's first ranks.
     std::optional<StartPlan> plan;  // Once the files have been checked.
     std::unique_ptr<AsyncExec> exec;
-    std::vector<std::string> variables;
   };
 
+  void start_first_processes(bool restores, std::span<const ProcessId> spawned);
   [[nodiscard]] ProcessId next_spawned_id(NodeId node) const;
   Process& add(ProcessId id, Descriptor channel, std::optional<std::uint32_t> rank,
                std::optional<ProcessId> parent, const std::vector<std::string>& command);

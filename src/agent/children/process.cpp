@@ -43,11 +43,8 @@ Process::Process(const AgentContext& context, Observer& observer,
                      [this](std::uint32_t) { read(requests_per_turn); }),
       backlog_timer_(context.loop, [this] { flush_backlog(); }),
       exit_record_{.process = id, .rank = rank},
-      stall_detector_(context,
-                      [this] {
-                        exit_record_.stalled = true;
-                        kill();
-                      }),
+      child_stall_(context, [this] { on_stalled(); }),
+      wrapped_program_stall_(context, [this] { on_stalled(); }),
       wrapper_grace_(context.loop,
                      [this] {
                        report_exit();
@@ -76,26 +73,33 @@ void Process::on_started(pid_t child, Descriptor own_end) {
   group_ = KillGuard::to_group(child);
 }
 
-void Process::on_child_stopped() {
-  if (!exit_record_.wrapped || has_ended()) stall_detector_.watch(child_);
+void Process::on_child_stopped() { child_stall_.watch(child_); }
+
+void Process::on_stalled() {
+  exit_record_.stalled = true;
+  kill();
 }
 
 void Process::on_child_reaped(ExitStatus status) {
   drain();
   child_ = 0;
   exit_wait_.reset();
-  stall_detector_.stop();
+  child_stall_.stop();
+  wrapped_program_stall_.stop();
   wrapper_grace_.stop();
   if (!exit_record_.status) exit_record_.status = status;
-  if (const std::optional<ExitStatus> failure = failure_behind_wrapper()) {
-    exit_record_.status = failure;
+  if (context_.watcher != nullptr) {
+    for (const snapshot::files::Exit& exit : context_.watcher->unhandled_exits()) note_exit(exit);
+  }
+  if (failure_behind_wrapper_) {
+    exit_record_.status = failure_behind_wrapper_;
     exit_record_.is_status_the_programs = true;
   }
   if (status.as_number() != 0 && !dumping_core_) group_.kill();
 
   if (has_ended()) {
     report_exit();
-  } else if (exit_record_.wrapped && !terminated_) {
+  } else if (exit_record_.wrapped && stage() != Stage::started && !terminated_) {
     // The program has outlived its wrapper. It counts as dead only once its liveness lock is
     // released.
     wrapped_program_.kill();
@@ -106,26 +110,31 @@ void Process::on_child_reaped(ExitStatus status) {
 
 // A script may turn a kill into an error of its own, or an error into success. Under --protect that
 // decides whether the job is rolled back, and the tracer has seen how the program really ended.
-std::optional<ExitStatus> Process::failure_behind_wrapper() const {
-  if (context_.watcher == nullptr) return std::nullopt;
-  const auto is_of_program = [&](const snapshot::files::Exit& exit) {
-    if (stage() != Stage::started) return exit_record_.wrapped && exit.pid == exit_record_.pid;
-    // The program has not yet said which of the wrapper's descendants it is.
-    return exit.first_group == exit_record_.pid && WIFSIGNALED(exit.wait_status) &&
-           WTERMSIG(exit.wait_status) == SIGKILL;
-  };
-  const auto& exits = context_.watcher->recent_exits();
-  const auto exit = std::ranges::find_if(exits, is_of_program);
-  if (exit == exits.end()) return std::nullopt;
-
-  const int status = exit->wait_status;
-  // After MPI_Finalize, the script may yet fail, or forgive an error. SIGTERM is what a wrapper
-  // such as timeout(1) sends on purpose.
-  if (WIFEXITED(status) ? stage() == Stage::finalized : WTERMSIG(status) == SIGTERM) {
-    return std::nullopt;
+void Process::note_exit(const snapshot::files::Exit& exit) {
+  const int status = exit.wait_status;
+  if (exit_record_.wrapped) {
+    if (exit.pid != exit_record_.pid) return;
+    // After MPI_Finalize, the script may yet fail, or forgive an error. A wrapper such as
+    // timeout(1) sends SIGTERM on purpose.
+    if (WIFEXITED(status) ? stage() == Stage::finalized
+                          : WTERMSIG(status) == SIGTERM && !exit.was_told_to_end) {
+      return;
+    }
+  } else if (stage() != Stage::started || is_restoring() || exit.first_group != exit_record_.pid ||
+             !WIFSIGNALED(status) || WTERMSIG(status) != SIGKILL) {
+    return;  // The program has not yet said which of the wrapper's descendants it is.
   }
-  return WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
-                           : ExitStatus{.signal = WTERMSIG(status)};
+  failure_behind_wrapper_ = WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
+                                              : ExitStatus{.signal = WTERMSIG(status)};
+}
+
+void Process::on_descendant_exit(const snapshot::files::Exit& exit) {
+  if (child_ == 0) return;
+  if (stage() == Stage::started) drain();
+  note_exit(exit);
+  // All that the script did from here on would be undone, but for such things as mail.
+  if (exit_record_.wrapped && failure_behind_wrapper_ && failure_behind_wrapper_->signal != 0)
+    kill();
 }
 
 void Process::send(const board::AgentReply& reply, std::span<const int> descriptors) {
@@ -172,7 +181,7 @@ void Process::read(std::size_t requests_max) {
 }
 
 void Process::on_request(board::AgentRequest request, std::vector<Descriptor> descriptors) {
-  // A process that is held for a rollback has started, though it attaches only once it is restored.
+  // A restorer has started, though it attaches only once it is restored.
   if (std::holds_alternative<board::OpenCheckpointChannel>(request)) start_wait_.reset();
   const bool reports_code = std::holds_alternative<board::CodeLoaded>(request);
   std::visit(Overloaded{
@@ -204,6 +213,11 @@ void Process::on_attached(pid_t pid) {
   exit_watcher_.emplace(context_.loop,
                         std::shared_ptr<board::LivenessLock>(board_, &slot_.liveness_lock),
                         [this] { on_liveness_lock_released(); });
+  if (!is_restoring()) failure_behind_wrapper_.reset();
+  on_program_found(pid);
+}
+
+void Process::on_program_found(pid_t pid) {
   // An adopted process is not a child, and has no wrapper.
   if (child_ == 0 || pid == exit_record_.pid) return;
 
@@ -214,7 +228,7 @@ void Process::on_attached(pid_t pid) {
   if (is_descendant || ::getpgid(pid) < 0) exit_record_.pid = pid;
   if (!is_descendant) return;
   wrapped_program_ = KillGuard::to_process(pid);
-  stall_detector_.watch(pid);
+  wrapped_program_stall_.watch(pid);
 }
 
 void Process::on_liveness_lock_released() {
@@ -233,7 +247,8 @@ void Process::end() {
   exit_record_.time_ns = wall_clock_ns();
   channel_watch_.reset();
   backlog_timer_.stop();
-  stall_detector_.stop();
+  if (!exit_record_.wrapped) child_stall_.stop();
+  wrapped_program_stall_.stop();
   channel_.reset();
   own_end_.reset();
   slot_.doorbell.finish();

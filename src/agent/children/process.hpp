@@ -14,6 +14,7 @@
 #include "board/board.hpp"
 #include "board/channel.hpp"
 #include "board/messages.hpp"
+#include "snapshot/files/messages.hpp"
 
 namespace tocsin::agent {
 
@@ -55,6 +56,12 @@ class Process {
   void on_adopted(pid_t pid) { exit_record_.pid = pid; }
   void on_child_stopped();
   void on_child_reaped(ExitStatus status);
+  // The program is not the agent's child, but `pid`.
+  void on_program_found(pid_t pid);
+  // Under --protect, for any process on this host that is not the agent's child.
+  void on_descendant_exit(const snapshot::files::Exit& exit);
+  // It begins as a restorer, and not as the job's command.
+  void set_restoring(bool restoring) { exit_record_.is_restored = restoring; }
 
   void send(const board::AgentReply& reply, std::span<const int> descriptors = {});
   // Like `send`, but the result and `position` are those of `wakeups::wake_in_batch`.
@@ -82,8 +89,7 @@ class Process {
   // The process's own end of the channel, until it has attached. After that, -1.
   [[nodiscard]] int unclaimed_channel() const { return own_end_.get(); }
   [[nodiscard]] ExitRecord::Stage stage() const { return exit_record_.stage; }
-  // How a wrapped program has ended, if that is a failure whatever its wrapper makes of it.
-  [[nodiscard]] std::optional<ExitStatus> failure_behind_wrapper() const;
+  [[nodiscard]] bool is_restoring() const { return exit_record_.is_restored; }
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_starting() const { return start_wait_ && !has_ended(); }
   // Until it has, it has had no contact with any peer.
@@ -102,6 +108,8 @@ class Process {
   void read(std::size_t requests_max);
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
+  void note_exit(const snapshot::files::Exit& exit);
+  void on_stalled();
   void on_liveness_lock_released();
   void start_wrapper_grace();
   void end();
@@ -124,6 +132,8 @@ class Process {
   std::deque<std::function<void()>> deferred_;
 
   ExitRecord exit_record_;
+  // How a wrapped program has ended, if that is a failure whatever its wrapper makes of it.
+  std::optional<ExitStatus> failure_behind_wrapper_;
   pid_t child_ = 0;  // Zero before it starts and after it is reaped.
   Instant attached_at_;
   Instant killed_at_;
@@ -139,7 +149,8 @@ class Process {
   KillGuard group_;
   KillGuard wrapped_program_;  // It may have left the wrapper's group.
   std::optional<ExitWatcher> exit_watcher_;
-  StallDetector stall_detector_;
+  StallDetector child_stall_;
+  StallDetector wrapped_program_stall_;
   Timer wrapper_grace_;
   Timer exit_grace_;
 };

@@ -15,7 +15,7 @@
 
 namespace tocsin::agent {
 
-// The job's own program, which is the only one that an agent ever runs. No call here blocks: its
+// The job's own program, which is the only one that an agent runs for it. No call here blocks: its
 // files are touched only by a background thread.
 class Program {
  public:
@@ -38,8 +38,6 @@ class Program {
                                                 std::span<const std::string> variables) const;
   // Turns an errno from `AsyncExec` into a message for the user.
   [[nodiscard]] std::string explain(int error) const;
-  // The descriptors beyond the standard ones that mpiexec was started with, and passes on.
-  [[nodiscard]] const std::vector<int>& inherited() const { return inherited_; }
 
  private:
   using TaskContext = store::DiskThread::Context;
@@ -50,7 +48,7 @@ class Program {
   std::optional<Duration> time_to_init_;
   std::string name_;
   std::vector<std::string> environment_;
-  std::vector<int> inherited_;
+  std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
   CodeRegistry code_;

@@ -51,7 +51,6 @@ bool CodeRegistry::insert(const CodeFile& file) {
              !installed_.insert({file.name(), file.build_id, file.path}).second) {
     return false;
   }
-  if (file.kind == CodeFile::Kind::executable) executables_.insert(file.path);
   on_added_(file);
   return true;
 }

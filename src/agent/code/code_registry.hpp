@@ -33,9 +33,6 @@ class CodeRegistry {
   [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files,
                                                      bool may_replace) const;
 
-  // The paths of those that the job's processes run. A job that resumes another adds that one's.
-  [[nodiscard]] std::set<std::string>& executables() { return executables_; }
-
  private:
   struct Build {
     std::string name;
@@ -49,7 +46,6 @@ class CodeRegistry {
   protocol::Node& node_;
   std::function<void(const board::CodeFile&)> on_added_;
   std::set<Build> installed_;
-  std::set<std::string> executables_;
   std::set<std::string> generated_paths_;  // Any build may be loaded from these.
 };
 

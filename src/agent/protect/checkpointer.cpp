@@ -124,8 +124,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   ++stamp_;
   obstacles_.begin_try();
   parked_at_ = Clock::now();
-  const std::set<std::string>& executables = services_.executables;
-  roster_ = {context_.settings.rank_count, {}, {executables.begin(), executables.end()}};
+  roster_ = {context_.settings.rank_count};
   for (const Bytes& note : decision.notes) {
     const auto spawned = wire::decode<std::vector<ProcessId>>(note);
     if (spawned) roster_.spawned.insert(roster_.spawned.end(), spawned->begin(), spawned->end());

@@ -45,11 +45,8 @@ void HostRestore::fetch_roster(bool recheck) {
 
 void HostRestore::start(const Roster& roster) {
   services_.files.expect(roster.outputs, placement());
-  services_.executables.insert(roster.executables.begin(), roster.executables.end());
   LocalProcesses& processes = services_.attempt.local_processes();
-  processes.start_ranks(
-      {fmt::format("{}={}", board::restore_variable, fmt::join(roster.executables, "\n"))},
-      roster.spawned);
+  processes.start_restorers(roster.spawned);
   unfinished_ = 2 * processes.processes().size();  // Each is to be held, and to have its image.
   for (const Process& process : processes.processes() | std::views::values) {
     parts_[process.id()].shard_number = roster.shard_of(process.id(), placement());
@@ -101,7 +98,9 @@ void HostRestore::resend_images() {
 }
 
 void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) {
-  if (report.kind == Kind::shared) {
+  if (report.kind == Kind::started) {
+    on_started(process, static_cast<pid_t>(report.number));
+  } else if (report.kind == Kind::shared) {
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);
   } else if (report.kind == Kind::restored) {
     if (placement().rank_of(process) == 0) rewind_input(report.number);
@@ -116,6 +115,16 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) 
           fmt::format("{} cannot be restored: {}", name_process(process, placement()),
                       report.text())});
   }
+}
+
+void HostRestore::on_started(ProcessId id, pid_t pid) {
+  Process* process = services_.attempt.local_processes().find(id);
+  if (process == nullptr || pid == process->pid()) return;
+  process->on_program_found(pid);
+  // The first `start` event has named what is to become the wrapper.
+  LogEvent event{"start", "restored", {{"pid", pid}}};
+  describe(id, process->rank(), event);
+  services_.context.log.record(std::move(event));
 }
 
 void HostRestore::rewind_input(std::uint64_t position) {

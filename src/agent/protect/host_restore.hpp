@@ -10,9 +10,6 @@
 namespace tocsin::agent {
 
 // This host's part in restoring one checkpoint's processes. Each step calls its handler once.
-//
-// The job's command runs again, wrapper and all, since an agent runs nothing else. So the files can
-// be undone only once every process is held at its entry, with its wrapper's work behind it.
 class HostRestore {
  public:
   using Handler = std::function<void(PhaseResult)>;
@@ -20,7 +17,8 @@ class HostRestore {
   HostRestore(const ProtectServices& services, store::Version version)
       : services_(services), version_(version) {}
 
-  // Starts the processes, waits until all are held, and fetches their images meanwhile.
+  // Starts a restorer for each process, waits until all are held, and fetches their images
+  // meanwhile.
   void prepare(Handler done);
   // Turns them into the saved processes, which stay parked.
   void restore(Handler done);
@@ -41,6 +39,7 @@ class HostRestore {
   void fetch_image(ProcessId process, std::function<void()> next);
   void send_image(ProcessId process);
   void resend_images();
+  void on_started(ProcessId id, pid_t pid);
   void rewind_input(std::uint64_t position);
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();

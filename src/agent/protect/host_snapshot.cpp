@@ -105,15 +105,9 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
-  snapshot::files::Cut cut{stamp};
-  for (const Process& process :
-       services_.attempt.local_processes().processes() | std::views::values) {
-    cut.ranks.push_back(process.pid());
-  }
-  services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
+  services_.files.cut({stamp}, lifetime_, [this](const snapshot::files::Answer& answer) {
     output_states_ = answer.outputs;
-    answer.obstacle.empty() ? count_down_or_fail(answer.error)
-                            : count_down(Obstacle{true, answer.obstacle});
+    count_down_or_fail(answer.error);
   });
 }
 

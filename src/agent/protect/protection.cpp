@@ -39,9 +39,8 @@ std::optional<ContextId> context_id_for(ProcessId process, const protocol::Place
 }  // namespace
 
 Protection::Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
-                       Program& program, PlannedExits::Handlers exits)
+                       PlannedExits::Handlers exits)
     : context_(context),
-      program_(program),
       store_(context.loop, checkpoint_server),
       files_(context),
       interval_(context.settings.protect->interval),
@@ -51,7 +50,7 @@ void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> don
   if (!run_) return begin_run(done);
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
-  // An undo that was cut short must end before the next generation's wrappers run.
+  // An undo that was cut short must end before the next generation begins.
   files_.sync(lifetime_, [this, ended, done = std::move(done)](const std::string&) {
     settle(first_stamp_of(*run_, ended + 1), done);
   });
@@ -103,10 +102,8 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   const std::uint64_t stamp = plan.version;
   if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
-  const auto on_held = [this, stamp, done](const PhaseResult& result) {
-    if (result.kind != PhaseResult::Kind::ok) return on_unavailable(result.reason);
-    // Once more, for what the wrappers have written.
-    files_.quiesce({.version = stamp, .holds = true}, current_->lifetime, finishing(done));
+  const auto on_held = [this, done](const PhaseResult& result) {
+    result.kind == PhaseResult::Kind::ok ? done({}) : on_unavailable(result.reason);
   };
   files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
@@ -123,13 +120,7 @@ void Protection::on_unavailable(const std::string& reason) {
 }
 
 ProtectServices Protection::services() {
-  return {context_,
-          current_->attempt,
-          current_->channels,
-          exits_.demands(),
-          program_.code().executables(),
-          store_,
-          files_,
+  return {context_, current_->attempt, current_->channels, exits_.demands(), store_, files_,
           sizes_};
 }
 
@@ -255,14 +246,7 @@ void Protection::on_channel_opened(Process& process, const board::OpenCheckpoint
                                    Descriptor socket) {
   current_->channels.add(process.id(), std::move(socket));
   current_->has_synced_results.reset();  // It may have been spawned after the others here ended.
-  if (!opened.awaits_image || !current_->restore) return;
-  // The `start` event of a wrapped program has named only the wrapper.
-  if (opened.pid != process.pid()) {
-    LogEvent event{"start", "restored", {{"pid", opened.pid}}};
-    describe(process.id(), process.rank(), event);
-    context_.log.record(std::move(event));
-  }
-  current_->restore->on_held();
+  if (opened.awaits_image && current_->restore) current_->restore->on_held();
 }
 
 void Protection::on_report(ProcessId process, const board::CheckpointMessage& report) {

@@ -17,7 +17,7 @@ namespace tocsin::agent {
 // or starts them afresh, and then takes checkpoints until the next fault.
 class Protection final : public Rollback {
  public:
-  Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server, Program& program,
+  Protection(const AgentContext& context, CheckpointServerHost& checkpoint_server,
              PlannedExits::Handlers exits);
 
   void freeze(Generation ended, std::function<void(std::uint64_t)> done) override;
@@ -64,7 +64,6 @@ class Protection final : public Rollback {
   void log_resumption(const protocol::Plan& plan) const;
 
   const AgentContext& context_;
-  Program& program_;
   ImageStore store_;
   FileRollback files_;
   ImageSizes sizes_;

@@ -24,9 +24,8 @@ struct HostOutputs {
 // first, each under its own number, then the roster, and then the processes that were spawned.
 struct Roster {
   std::uint32_t rank_count = 0;
-  std::vector<ProcessId> spawned;        // Logical ids, sorted.
-  std::vector<std::string> executables;  // The paths of those that the processes run.
-  std::vector<HostOutputs> outputs;      // Only with a --checkpoint-dir.
+  std::vector<ProcessId> spawned;    // Logical ids, sorted.
+  std::vector<HostOutputs> outputs;  // Only with a --checkpoint-dir.
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {
@@ -40,9 +39,7 @@ struct Roster {
     return own_shard() + 1 + static_cast<std::uint32_t>(found - spawned.begin());
   }
 
-  static auto fields(auto& self) {
-    return std::tie(self.rank_count, self.spawned, self.executables, self.outputs);
-  }
+  static auto fields(auto& self) { return std::tie(self.rank_count, self.spawned, self.outputs); }
 };
 
 // "rank 3", for a message. `process` is a physical id.

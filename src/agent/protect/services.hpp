@@ -1,8 +1,5 @@
 #pragma once
 
-#include <set>
-#include <string>
-
 #include "agent/job/attempt.hpp"
 #include "agent/protect/checkpoint_channels.hpp"
 #include "agent/protect/demands.hpp"
@@ -18,7 +15,6 @@ struct ProtectServices {
   Attempt& attempt;
   const CheckpointChannels& channels;
   const Demands& demands;
-  std::set<std::string>& executables;  // The paths of those that the job's processes run.
   ImageStore& store;
   FileRollback& files;
   ImageSizes& sizes;

@@ -13,7 +13,6 @@
 #include "mpi/environment/join_result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/protect/checkpoint_thread.hpp"
-#include "mpi/protect/restore.hpp"
 
 namespace tocsin::mpi {
 namespace {
@@ -77,7 +76,6 @@ void init(int* argc, char*** argv) {
 // There is no barrier: no rank waits for one that is slow to start, or that dies before MPI_Init.
 void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
   if (phase != Phase::before_init) reject(MPI_ERR_OTHER, "MPI has already been initialized");
-  restore_if_asked();
   provided = thread_level = std::clamp(required, MPI_THREAD_SINGLE, MPI_THREAD_MULTIPLE);
   main_thread = std::this_thread::get_id();
   // Standard output is a pipe, which is fully buffered: a killed rank would lose its last lines.

@@ -12,7 +12,7 @@
 #include "board/real_pid.hpp"
 #include "messaging/engine/library_thread.hpp"
 #include "messaging/engine/safe_point.hpp"
-#include "mpi/protect/restore.hpp"
+#include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
 #include "transport/shared_memory/shared_region.hpp"
 
@@ -22,9 +22,14 @@ namespace {
 using board::CheckpointMessage;
 using messaging::SafePoint;
 using transport::SharedRegion;
+namespace family = snapshot::family;
 using Kind = CheckpointMessage::Kind;
 
 constexpr int resend_interval_ms = 5;
+
+[[gnu::constructor]] void on_library_loaded() {
+  if (std::getenv(board::protect_variable) != nullptr) image::note_start();
+}
 
 // The program stops at its next MPI call, so a child process that comes and goes is soon gone.
 std::optional<image::Obstacle> park(Duration patience) {
@@ -60,6 +65,7 @@ class Checkpoint {
   // Returns once the process is saved or the agent has given up, and again in a restored process.
   void take(Duration patience) {
     Descriptor new_channel = park_and_save(patience);
+    if (!new_channel) family::release_relatives();
     image::resume();
     if (new_channel) safe_point_.reattach(std::move(new_channel));
     safe_point_.leave();
@@ -68,11 +74,16 @@ class Checkpoint {
  private:
   // In a restored process, returns the channel to the new agent.
   Descriptor park_and_save(Duration patience) {
-    const std::optional<image::Obstacle> obstacle = park(patience);
-    auto [order, files] = ask(obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked});
+    auto [order, files] = ask(park_all(patience));
     if (order.kind != Kind::save) return {};
 
-    const image::Saved saved = image::save(files[0].get(), {descriptors_, omitted_, as_private_});
+    const family::SavedRelatives relatives = family::save_relatives(files[0].get());
+    if (relatives.obstacle) {
+      ask(report_of(*relatives.obstacle));
+      return {};
+    }
+    const image::Saved saved = image::save(
+        files[0].get(), {descriptors_, omitted_, as_private_, relatives.shared}, relatives.offset);
     switch (saved.kind) {
       case image::Saved::Kind::written:
         files[0].reset();
@@ -87,7 +98,15 @@ class Checkpoint {
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
     ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
-    return Descriptor(saved.passed[passed_channel]);
+    family::release_restored_relatives(saved.passed[family::passed_relatives]);
+    return Descriptor(saved.passed[family::passed_channel]);
+  }
+
+  // The relatives come last, since until then the program may start more.
+  [[nodiscard]] CheckpointMessage park_all(Duration patience) const {
+    std::optional<image::Obstacle> obstacle = park(patience);
+    if (!obstacle) obstacle = family::park_relatives(patience);
+    return obstacle ? report_of(*obstacle) : CheckpointMessage{Kind::parked};
   }
 
   [[nodiscard]] CheckpointMessage report_of(const image::Obstacle& obstacle) const {
@@ -100,10 +119,10 @@ class Checkpoint {
 
   CheckpointMessage share_regions(std::span<const int> passed) {
     board::restored_pid = image::real_pid();
-    const Descriptor orders(passed[passed_checkpoint_channel]);
+    const Descriptor orders(passed[family::passed_checkpoint_channel]);
     ::dup3(orders.get(), orders_.descriptor(), O_CLOEXEC);
 
-    const Descriptor regions(passed[passed_regions]);
+    const Descriptor regions(passed[family::passed_regions]);
     auto place = places_.begin();
     for (SharedRegion& region : SharedRegion::all()) {
       if (!region.share_again(regions.get(), *place++))
@@ -147,7 +166,7 @@ void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
 
 void start_checkpoint_thread(messaging::Engine& engine) {
   auto [own_end, agent_end] = board::Channel::make_pair();
-  engine.agent_client().send(board::OpenCheckpointChannel{::getpid()}, std::array{agent_end.get()});
+  engine.agent_client().send(board::OpenCheckpointChannel{}, std::array{agent_end.get()});
   agent_end.reset();
   SafePoint::allow(engine);
 

@@ -47,12 +47,11 @@ struct ListEntry {
 };
 
 // Changes from now on come after `version`. No rank may run until every node has answered. The
-// answer has a manifest, outputs if the journal is durable, and may have an obstacle.
+// answer has a manifest, and outputs if the journal is durable.
 struct Cut {
   std::uint64_t version = 0;
-  std::vector<int> ranks;  // The pids of the processes that are being saved.
 
-  static auto fields(auto& self) { return std::tie(self.version, self.ranks); }
+  static auto fields(auto& self) { return std::tie(self.version); }
 };
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
@@ -64,13 +63,12 @@ struct Sync {
 };
 
 // Completes this node's part of the journal, for a rollback to `version`. Later changes come after
-// `version`, so send it also before a rollback starts any process. The answer has warnings,
-// and the first may have entries that the other nodes must learn before the undo.
+// `version`. No process may change a file from then until the undo is over. The answer has
+// warnings, and the first may have entries that the other nodes must learn before the undo.
 struct Quiesce {
   std::uint64_t version = 0;
-  bool holds = false;  // Holds every change until the next Refresh or Quiesce, as an undo needs.
 
-  static auto fields(auto& self) { return std::tie(self.version, self.holds); }
+  static auto fields(auto& self) { return std::tie(self.version); }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
@@ -132,14 +130,12 @@ using Request =
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
-  Bytes manifest;        // Where this node has written.
-  std::string obstacle;  // Why the version must not be used, though a later one may be.
-  Bytes outputs;         // For the checkpoint to keep (recording/output_states.hpp).
+  Bytes manifest;  // Where this node has written.
+  Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<ListEntry> entries;
 
   static auto fields(auto& self) {
-    return std::tie(self.error, self.warnings, self.manifest, self.obstacle, self.outputs,
-                    self.entries);
+    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries);
   }
 };
 
@@ -147,9 +143,8 @@ struct Answer {
 struct Refusal {
   int pid = 0;
   std::string reason;
-  bool writes_orphan = false;  // See orphans.hpp. That matters only if the run is not rolled back.
 
-  static auto fields(auto& self) { return std::tie(self.pid, self.reason, self.writes_orphan); }
+  static auto fields(auto& self) { return std::tie(self.pid, self.reason); }
 };
 
 // A signal has stopped a process, or continued it. /proc does not tell this from a trapped call.
@@ -165,8 +160,11 @@ struct Exit {
   int pid = 0;
   int first_group = 0;  // The process group that it was born in.
   int wait_status = 0;
+  bool was_told_to_end = false;  // It has had a SIGTERM from outside the job.
 
-  static auto fields(auto& self) { return std::tie(self.pid, self.first_group, self.wait_status); }
+  static auto fields(auto& self) {
+    return std::tie(self.pid, self.first_group, self.wait_status, self.was_told_to_end);
+  }
 };
 
 // This node has a journal that other hosts may not know of. Changes wait for UseJournal.

@@ -65,7 +65,6 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
-                     .obstacle = tracer_.companions().find(cut.ranks),
                      .outputs = save_outputs()}};
 }
 
@@ -131,7 +130,6 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   }
   inputs_.start_version(quiesce.version);
   name_locks_.suspend(true);
-  tracer_.hold(quiesce.holds);
   return work;
 }
 
@@ -150,7 +148,6 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   }
   Work work{.answer = {.warnings = outputs_.restore(refresh, journals_)}};
   name_locks_.suspend(false);
-  tracer_.hold(false);
   return work;
 }
 

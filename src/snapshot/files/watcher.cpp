@@ -15,8 +15,6 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::size_t recent_exits_max = 4096;
-
 // Returns minus the error number on failure.
 pid_t spawn_tracer(int channel, int enlisting_pipe) {
   // Copies under high numbers, since either may now have the number that the other is to get.
@@ -98,20 +96,21 @@ void Watcher::flush() {
     channel_watch_.set_events(channel_->has_backlog() ? EPOLLIN | EPOLLOUT : EPOLLIN);
 }
 
-const std::deque<Exit>& Watcher::recent_exits() {
+std::vector<Exit> Watcher::unhandled_exits() {
   if (channel_watch_) {
     read_reports();
     handling_timer_.start(Duration::zero());  // The caller is not ready for other handlers to run.
   }
-  return recent_exits_;
+  std::vector<Exit> exits;
+  for (const Report& report : unhandled_) {
+    if (const auto* exit = std::get_if<Exit>(&report)) exits.push_back(*exit);
+  }
+  return exits;
 }
 
 void Watcher::read_reports() {
   while (const auto received = channel_->receive()) {
-    Report report = wire::decode<Report>(received->message).value();
-    if (const auto* exit = std::get_if<Exit>(&report)) recent_exits_.push_front(*exit);
-    if (recent_exits_.size() > recent_exits_max) recent_exits_.pop_back();
-    unhandled_.push_back(std::move(report));
+    unhandled_.push_back(wire::decode<Report>(received->message).value());
   }
 }
 
@@ -132,7 +131,7 @@ void Watcher::receive() {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);
                           },
-                          [](const Exit&) {}},
+                          [this](const Exit& exit) { handlers_.on_exit(exit); }},
                report);
   }
   if (!channel_->closed()) return;

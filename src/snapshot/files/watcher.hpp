@@ -20,6 +20,7 @@ class Watcher {
   using AnswerHandler = std::function<void(const Answer&)>;
   struct Handlers {
     std::function<void(const Refusal&)> on_refusal;
+    std::function<void(const Exit&)> on_exit;
     // The tracer has died, and with it every process that it watched.
     std::function<void()> on_tracer_lost;
     // Only if there are other hosts.
@@ -40,9 +41,9 @@ class Watcher {
   void request(const Request& request, AnswerHandler on_answer);
   // Whether a signal such as SIGSTOP has stopped this process.
   [[nodiscard]] bool is_stopped(pid_t pid) const { return stopped_.contains(pid); }
-  // The newest is first. A process is here by the time that the agent can reap any ancestor that
-  // waited for it.
-  [[nodiscard]] const std::deque<Exit>& recent_exits();
+  // Those that `on_exit` has yet to get. The end of a process has been reported by the time that
+  // the agent can reap any ancestor that waited for it.
+  [[nodiscard]] std::vector<Exit> unhandled_exits();
 
  private:
   void send(ByteView message);
@@ -59,7 +60,6 @@ class Watcher {
   std::deque<Report> unhandled_;
   Timer handling_timer_;
   std::set<pid_t> stopped_;
-  std::deque<Exit> recent_exits_;
   std::thread parent_thread_;
 };
 

@@ -60,7 +60,8 @@ void arrive(const Arrival* arrival) {
   const pid_t saved_pid = std::exchange(start, arrival->start).pid;
   departure.arrival = arrival;
   departure.state.restore_settings();
-  reset_old_ids(saved_pid);
+  renew_pids({saved_pid, start.pid}, {arrival->pids.data(), arrival->pids.size()});
+  reset_old_ids();
   renew_old_inodes();
   renew_old_listings();
   if (can_divert()) divert_calls();

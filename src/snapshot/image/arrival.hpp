@@ -3,6 +3,7 @@
 
 #include <boost/container/static_vector.hpp>
 
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/process_state.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/thread_state.hpp"
@@ -18,6 +19,7 @@ struct Arrival {
   ClockValues clock_shifts{};
   Start start;
   PassedDescriptors passed;
+  boost::container::static_vector<NewPid, relatives_max> pids;
 };
 
 // What save() leaves in memory for arrive(), and what arrive() leaves for save()'s second return.

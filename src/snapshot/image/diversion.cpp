@@ -2,6 +2,7 @@
 
 #include <linux/futex.h>
 #include <sys/mman.h>
+#include <sys/wait.h>
 
 #include <algorithm>
 
@@ -11,6 +12,7 @@
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/unblocked_call.hpp"
@@ -22,7 +24,10 @@ namespace {
 enum class Use : std::uint8_t {
   returns_pid,
   returns_thread_id,
+  returns_parent,
   takes_pid,
+  takes_two_pids,
+  waits_for_child,
   takes_thread_id,
   takes_both,
   takes_clock,  // The clock of a thread's processor time is named after its id.
@@ -58,6 +63,10 @@ constexpr auto rules = std::to_array<Rule>({
     unless_zero(SYS_prlimit64, Use::takes_pid),
     unless_zero(SYS_getpgid, Use::takes_pid),
     unless_zero(SYS_getsid, Use::takes_pid),
+    {Use::returns_parent, 0, {SYS_getppid}},
+    {Use::takes_two_pids, 0, {SYS_setpgid}},
+    {Use::waits_for_child, 0, {SYS_wait4}},
+    {Use::waits_for_child, 1, {SYS_waitid}},
     unless_zero(SYS_tgkill, Use::takes_both),
     unless_zero(SYS_rt_tgsigqueueinfo, Use::takes_both),
     unless_zero(SYS_tkill, Use::takes_thread_id),
@@ -95,6 +104,11 @@ bool is_about_files(const Rule& rule) {
 
 bool is_about_time(const Rule& rule) {
   return rule.use == Use::waits_until || rule.use == Use::sets_timer;
+}
+
+bool is_about_relatives(const Rule& rule) {
+  return rule.use == Use::returns_parent || rule.use == Use::takes_two_pids ||
+         rule.use == Use::waits_for_child;
 }
 
 Mailbox* mailbox = nullptr;
@@ -148,6 +162,41 @@ long list_folder(const SystemCall& call) {
   return result ? *result : tocsin_system_call(&call);
 }
 
+// Gives the child whose status wait4 or waitid has returned its old id.
+long name_child(const SystemCall& call, long result, const PidAliases& aliases) {
+  if (call.number == SYS_wait4) {
+    if (result <= 0) return result;
+    const pid_t child = aliases.known_child(static_cast<pid_t>(result));
+    const int status = *reinterpret_cast<const int*>(call.arguments[1]);
+    if (WIFEXITED(status) || WIFSIGNALED(status)) on_child_reaped(child);
+    return child;
+  }
+  auto& info = *reinterpret_cast<siginfo_t*>(call.arguments[2]);
+  if (result < 0 || info.si_pid == 0) return result;
+  info.si_pid = aliases.known_child(info.si_pid);
+  const bool has_ended =
+      info.si_code == CLD_EXITED || info.si_code == CLD_KILLED || info.si_code == CLD_DUMPED;
+  if (has_ended && (call.arguments[3] & WNOWAIT) == 0) on_child_reaped(info.si_pid);
+  return result;
+}
+
+long wait_for_child(SystemCall call, std::size_t index, SignalSet blocked) {
+  siginfo_t own_status{};
+  if (call.arguments[index + 1] == 0) call.arguments[index + 1] = as_argument(&own_status);
+  const auto known = static_cast<pid_t>(call.arguments[index]);
+  const bool names_process =
+      call.number == SYS_wait4 || call.arguments[0] == P_PID || call.arguments[0] == P_PGID;
+  while (true) {
+    // A restore may follow the call at once, and its result is then an id from before.
+    const PidAliases aliases = pid_aliases();
+    if (names_process) call.arguments[index] = as_argument(real_pid_of(known));
+    if (const auto result = call_unblocked(call, blocked))
+      return name_child(call, *result, aliases);
+    const SignalAction action = claim_pending_signal(blocked);
+    if (action.has_handler() && (action.flags & SA_RESTART) == 0) return -EINTR;
+  }
+}
+
 long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
   std::uint64_t& argument = call.arguments[rule.index];
   const auto id = static_cast<pid_t>(argument);
@@ -162,10 +211,18 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       if (id == mailbox->first_pid) {
         call.arguments[1] = real_thread_id(static_cast<pid_t>(call.arguments[1]));
       }
+      argument = as_argument(real_pid_of(id));
+      break;
+    case Use::takes_two_pids:
+      call.arguments[1] = as_argument(real_pid_of(static_cast<pid_t>(call.arguments[1])));
       [[fallthrough]];
     case Use::takes_pid:
-      if (id == mailbox->first_pid) argument = mailbox->real_pid;
+      argument = as_argument(real_pid_of(id));
       break;
+    case Use::returns_parent:
+      return pid_aliases().known_id(static_cast<pid_t>(tocsin_system_call(&call)));
+    case Use::waits_for_child:
+      return wait_for_child(call, rule.index, blocked);
     case Use::takes_thread_id:
       argument = real_thread_id(id);
       break;
@@ -208,9 +265,11 @@ extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
   const Rule& rule =
       *std::ranges::find(rules, call->number, [](const Rule& each) { return each.pattern.number; });
   const SignalSet blocked = set_blocked(all_signals);
-  // A child that was forked has the filter, the translator and the clocks, but ids of its own.
-  const bool is_translated =
-      is_about_time(rule) || is_about_files(rule) || real_pid() == mailbox->real_pid;
+  // A child that was forked has the filter, the translator and the clocks, and knows other
+  // processes by their old ids. Its own ids are real.
+  const bool is_translated = is_about_time(rule) || is_about_files(rule) ||
+                             is_about_relatives(rule) || rule.use == Use::takes_pid ||
+                             real_pid() == mailbox->real_pid;
   const long result = is_translated ? translate(*call, rule, blocked) : 0;
   set_blocked(blocked);
   return is_translated ? result : tocsin_system_call(call);
@@ -254,16 +313,18 @@ bool can_divert() { return read_field("/proc/self/status", "TracerPid:") > 0U; }
 
 void divert_calls() {
   if (mailbox == nullptr) {
-    const long address = system_call(SYS_mmap, Mailbox::address, page_size, PROT_READ | PROT_WRITE,
-                                     MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
-    if (as_argument(address) != Mailbox::address) require_success(-EEXIST, "map its mailbox");
-    mailbox = reinterpret_cast<Mailbox*>(address);
+    // A process that a restored rank has forked has the mailbox of that rank's copy of this code.
+    mailbox = reinterpret_cast<Mailbox*>(
+        require_success(system_call(SYS_mmap, Mailbox::address, page_size, PROT_READ | PROT_WRITE,
+                                    MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
+                        "map its mailbox"));
   }
   *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(), real_pid()};
 
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {
+    if (is_about_relatives(rule) && !has_relatives()) continue;
     if (rule.use == Use::returns_status && !has_old_inodes()) continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!is_about_time(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;

@@ -10,14 +10,9 @@
 #include <string_view>
 
 #include "snapshot/image/format.hpp"
+#include "snapshot/image/inode.hpp"
 
 namespace tocsin::image {
-
-struct Inode {
-  dev_t device = 0;
-  ino_t number = 0;
-  bool operator==(const Inode&) const = default;
-};
 
 // It has a mapping of its own, of which only the pages in use cost memory.
 class Draft {
@@ -57,6 +52,7 @@ class Draft {
   Table<OpenFile, 1 << 16> open_files;
   Table<Inode, 1 << 16> open_inodes;  // Of each open file. They are not written.
   Table<std::byte, 1 << 24> blob;
+  std::span<const Inode> shared_inodes;  // See Exclusions.
   bool overflowed = false;
 };
 

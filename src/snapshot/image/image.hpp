@@ -10,8 +10,11 @@
 #include <cstdint>
 #include <optional>
 #include <span>
+#include <utility>
 
+#include "snapshot/image/inode.hpp"
 #include "snapshot/image/obstacle.hpp"
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::image {
@@ -28,28 +31,36 @@ struct Exclusions {
   std::span<const int> descriptors;   // They come back as /dev/null, under the same numbers.
   std::span<const Range> omitted;     // They come back reserved, with no access.
   std::span<const Range> as_private;  // Shared mappings, which come back as private copies.
+  // Files that relatives have open too, and which the caller will share among them again. Any other
+  // pipe or unlinked file is an obstacle while another process has it.
+  std::span<const Inode> shared;
+};
+
+// What a process is restored with, if its relatives are restored beside it.
+struct Relatives {
+  std::span<const NewPid> pids;
+  // Some of the image's descriptors are open already: its number for each, and the present one.
+  std::span<const std::pair<int, int>> opened;
 };
 
 struct Saved {
   enum class Kind : std::uint8_t { written, restored, refused };
   Kind kind = Kind::written;
-  std::uint64_t size = 0;       // If written: the image's length. The file may be longer.
+  std::uint64_t size = 0;       // If written: where the image ends. The file may be longer.
   std::span<const int> passed;  // If restored: the new numbers of what was passed to restore().
   Obstacle obstacle;            // If refused.
 };
 
 // Notes the descriptors and the cores that the process was started with. A restored process gets
 // those of the new process in their place. Call it as early as possible, and before park().
-// `own_streams` are the inodes of the pipes and sockets that the caller answers for. Any other,
-// such as a wrapper's, is an obstacle while its other end is open.
-void note_start(std::span<const ino_t> own_streams = {});
+void note_start();
 
 // Stops every other thread. Call resume() afterwards, even if there is an obstacle.
 [[nodiscard]] std::optional<Obstacle> park();
 
-// Writes the image at the start of `file`. Like setjmp, it returns again in a restored process,
-// whose other threads are then still parked.
-[[nodiscard]] Saved save(int file, const Exclusions& exclusions);
+// Writes the image at `offset` in `file`, which is a multiple of the page size. Like setjmp, it
+// returns again in a restored process, whose other threads are then still parked.
+[[nodiscard]] Saved save(int file, const Exclusions& exclusions, std::uint64_t offset = 0);
 
 void resume();
 
@@ -57,7 +68,8 @@ void resume();
 // `file`. Only its main thread may call this. Descriptors other than `passed` are closed.
 // It throws HostMismatch if another host might do, and Error if none would. After some point it
 // can only print an error and exit, with status 126.
-[[noreturn]] void restore(int file, std::uint64_t offset, std::span<const int> passed);
+[[noreturn]] void restore(int file, std::uint64_t offset, std::span<const int> passed,
+                          const Relatives& relatives = {});
 
 // The process's id as the kernel knows it. After a restore, getpid() still gives the first one.
 [[nodiscard]] pid_t real_pid();

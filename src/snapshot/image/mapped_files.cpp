@@ -36,6 +36,8 @@ Descriptor open_original(const FileIdentity& identity) {
   return {};
 }
 
+}  // namespace
+
 Descriptor open_unchanged(const std::string& path, const FileIdentity& identity) {
   Descriptor file = open_if_same(path, identity);
   if (!file) file = open_original(identity);
@@ -44,8 +46,6 @@ Descriptor open_unchanged(const std::string& path, const FileIdentity& identity)
       "{}, which the saved process had mapped, {}; put the original back", path,
       ::access(path.c_str(), R_OK) == 0 ? "is not the same file any more" : "cannot be read"));
 }
-
-}  // namespace
 
 std::vector<int> open_mapped_files(const Description& image, DescriptorTable& table) {
   std::vector<bool> is_written(image.mapped_files.size());

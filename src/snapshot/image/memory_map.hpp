@@ -15,6 +15,11 @@ struct MapsLine {
 
 [[nodiscard]] MapsLine parse_maps_line(std::string_view line);
 
+// For the name of a mapping that was made with MAP_SHARED and MAP_ANONYMOUS.
+[[nodiscard]] inline bool is_anonymous_shared(std::string_view name) {
+  return name == "/dev/zero (deleted)" || name.starts_with("[anon_shmem:");
+}
+
 // The flags of a Region, from what follows "VmFlags:".
 [[nodiscard]] std::uint32_t parse_flags(std::string_view words);
 

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/parking.hpp"
 
 namespace tocsin::image {
@@ -21,8 +22,6 @@ std::span<Alias> aliases;
 constexpr pid_t id_limit = 1 << 22;
 pid_t restore_count = 0;
 
-pid_t first_id = 0;
-
 bool take_prefix(std::string_view& text, std::string_view prefix) {
   if (!text.starts_with(prefix)) return false;
   text.remove_prefix(prefix.size());
@@ -31,8 +30,8 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
 
 }  // namespace
 
-void reset_old_ids(pid_t saved_pid) {
-  if (restore_count++ == 0) first_id = saved_pid;
+void reset_old_ids() {
+  ++restore_count;
   aliases = {};
 }
 
@@ -40,8 +39,6 @@ void add_old_id(const Thread& thread) {
   alias_table[aliases.size()] = {thread.known_id(), thread.restored_id};
   aliases = std::span(alias_table).first(aliases.size() + 1);
 }
-
-pid_t first_pid() { return first_id; }
 
 pid_t real_thread_id(pid_t known) {
   const auto alias = std::ranges::find(aliases, known, &Alias::known);
@@ -56,7 +53,7 @@ pid_t& own_known_id() {
 
 std::optional<ShortText> real_path(std::string_view path) {
   if (!take_prefix(path, "/proc/")) return std::nullopt;
-  const bool names_pid = take_prefix(path, ShortText("{}/", first_id).c_str());
+  const bool names_pid = take_prefix(path, ShortText("{}/", first_pid()).c_str());
   if (!names_pid && !take_prefix(path, "self/")) return std::nullopt;
   if (path != "task/" && take_prefix(path, "task/")) {
     const pid_t id = real_thread_id(static_cast<pid_t>(take_number(path)));

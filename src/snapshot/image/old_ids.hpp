@@ -1,4 +1,4 @@
-// Lets a restored process go on using its first process id and thread ids.
+// Lets a restored process go on using its first thread ids, as old_pids.hpp does for processes.
 //
 // Held locks contain thread ids, and so may the registers of a thread that waits for one. File
 // names contain the process id. None of these can be found and mended, and choosing a new process's
@@ -16,12 +16,10 @@
 
 namespace tocsin::image {
 
-// A restore calls the first once, with the saved process's real id, and then the second for each
-// thread that keeps its id.
-void reset_old_ids(pid_t saved_pid);
+// A restore calls the first once, and then the second for each thread that keeps its id.
+void reset_old_ids();
 void add_old_id(const Thread& thread);
 
-[[nodiscard]] pid_t first_pid();
 [[nodiscard]] pid_t real_thread_id(pid_t known);
 // The calling thread's id, as the C library has it.
 [[nodiscard]] pid_t& own_known_id();

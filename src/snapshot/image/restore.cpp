@@ -58,7 +58,8 @@ void add_clearing_steps(Script& script, Range area, Vdso& vdso, std::uint64_t sh
 
 }  // namespace
 
-void restore(int file, std::uint64_t offset, std::span<const int> passed) {
+void restore(int file, std::uint64_t offset, std::span<const int> passed,
+             const Relatives& relatives) {
   TOCSIN_ASSERT(system_call(SYS_gettid) == real_pid());
   if (start.pid == 0) note_start();
   raise_soft_limits();
@@ -75,8 +76,10 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed) {
   // Each mapped file, and then the image's.
   std::vector<int> sources = open_mapped_files(image, descriptors);
   sources.push_back(descriptors.keep(file));
+  for (const auto& [number, descriptor] : relatives.opened) descriptors.adopt(number, descriptor);
   descriptors.open_all();
-  arrival.start = start;  // Only now, since opening may change what counts as inherited.
+  arrival.start = start;
+  arrival.pids.assign(relatives.pids.begin(), relatives.pids.end());
   const std::string folder = image.text(image.header.working_folder);
   const std::string action = fmt::format("work in {} again", folder);
   checked(::fchdir(checked(open_folder_by_trusted_links(folder).get(), action)), action);

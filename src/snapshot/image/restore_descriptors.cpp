@@ -37,11 +37,6 @@ Start::Inherited* find_inherited(std::int64_t number) {
   return found != start.descriptors.end() ? &*found : nullptr;
 }
 
-bool is_regular(int descriptor) {
-  struct stat status {};
-  return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
-}
-
 // A program may itself open a file that it has inherited, and then has two offsets in it. Only one
 // descriptor can take over the inherited offset: the one under the same number, or else the first.
 bool is_heir(const Description& image, const OpenFile& file) {
@@ -56,7 +51,7 @@ bool is_heir(const Description& image, const OpenFile& file) {
 }  // namespace
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file)
-    : image_(image), image_file_(image_file), contents_offset_(image.contents_offset) {}
+    : image_(image), image_file_(image_file) {}
 
 // Under a number that the image does not use.
 int DescriptorTable::duplicate_aside(int descriptor) const {
@@ -99,6 +94,18 @@ void DescriptorTable::hold(std::int64_t number, int descriptor, std::string_view
   if (move_into_place(number, checked(descriptor, action))) return;
   const Descriptor opened(descriptor);
   held_[number] = checked(duplicate_aside(descriptor), action);
+}
+
+void DescriptorTable::adopt(int number, int descriptor) {
+  hold(number, descriptor, "duplicate a descriptor");
+}
+
+int DescriptorTable::open_one(const OpenFile& file) {
+  const bool needs_other =
+      file.kind == Kind::duplicate || (file.kind == Kind::unlinked && file.other >= 0);
+  if (needs_other) std::ignore = open_one(*image_.find_open_file(file.other));
+  if (!held_.contains(file.number)) open(file);
+  return held_[file.number];
 }
 
 void DescriptorTable::open_all() {
@@ -149,17 +156,16 @@ void DescriptorTable::open(const OpenFile& file) {
 
 void DescriptorTable::open_named(const OpenFile& file) {
   const std::string path = image_.text(file.path);
-  // A wrapper that redirected the program's output shares the offset, and may write after it.
+  // Whoever started the process shares the offset, and may write after it.
   Start::Inherited* inherited = find_inherited(file.other);
   struct stat status {};
-  const bool inherits =
-      inherited != nullptr && is_heir(image_, file) && ::stat(path.c_str(), &status) == 0;
+  const bool inherits = inherited != nullptr && !inherited->has_heir && is_heir(image_, file) &&
+                        ::stat(path.c_str(), &status) == 0;
   const Inode inode{status.st_dev, status.st_ino};
   const bool is_shared =
       inherits && inherited->inode == inode &&
       ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
-  // An undo may have taken the file from this wrapper. The next one must still share the offset.
-  if (inherits && is_regular(inherited->number)) inherited->inode = inode;
+  if (is_shared) inherited->has_heir = true;
   const int descriptor = is_shared
                              ? ::dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
@@ -177,12 +183,14 @@ void DescriptorTable::open_unlinked(const OpenFile& file) {
     const std::string folder = path.substr(0, path.rfind('/'));
     created.reset(::open(folder.c_str(), O_TMPFILE | O_RDWR, 0600));
     if (!created) created.reset(checked(::memfd_create("unlinked", 0), action));
-    auto offset = static_cast<off_t>(contents_offset_);
+    auto offset = static_cast<off_t>(image_.contents_offset);
+    for (const OpenFile* earlier = image_.open_files.data(); earlier != &file; ++earlier) {
+      offset += static_cast<off_t>(earlier->contents_size);
+    }
     for (std::uint64_t rest = file.contents_size; rest > 0;) {
       rest -= checked(::sendfile(created.get(), image_file_, &offset, rest), action);
     }
   }
-  contents_offset_ += file.contents_size;
   const ShortText link("/proc/self/fd/{}", created ? created.get() : held_[file.other]);
   hold(file.number, ::open(link.c_str(), file.status_flags & lasting_flags & ~O_DIRECT), action);
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);

@@ -21,7 +21,11 @@ class DescriptorTable {
   // The number that the next open gets, after install().
   [[nodiscard]] int lowest_unused() const;
 
-  // Throws Error if a file cannot be opened.
+  // Takes `descriptor` for the image's of that `number`, which is then not opened.
+  void adopt(int number, int descriptor);
+
+  // These throw Error if a file cannot be opened. The table keeps what the first returns.
+  [[nodiscard]] int open_one(const OpenFile& file);
   void open_all();
 
   // Closes all that was not kept, and moves the image's descriptors into place. It does not
@@ -41,7 +45,6 @@ class DescriptorTable {
 
   const Description& image_;
   int image_file_;
-  std::uint64_t contents_offset_;
   std::map<std::int64_t, int> held_;  // For each of the image's numbers, the present one.
   std::vector<int> kept_;
 };

@@ -38,9 +38,10 @@ MaybeObstacle note_working_folder(Draft& draft) {
 
 // Not inlined, so that the frame of save() holds nothing that a restored process must destroy.
 [[gnu::noinline]] MaybeObstacle write_all(int file, const Exclusions& exclusions,
-                                          std::uint64_t& size) {
+                                          std::uint64_t& end) {
   const auto draft = Draft::create();
   if (!draft) return cannot("map memory for saving itself");
+  draft->shared_inodes = exclusions.shared;
   draft->header.processor = start.processor;
   draft->header.clocks = ClockReadings::now();
   draft->header.entry = as_argument(arrive);
@@ -59,7 +60,7 @@ MaybeObstacle note_working_folder(Draft& draft) {
   if (draft->overflowed) {
     return lasting("has too many mappings, open files or scattered pages to save; use more ranks");
   }
-  return write_image(*draft, file, size);
+  return write_image(*draft, file, end);
 }
 
 Saved return_restored() {
@@ -83,7 +84,7 @@ MaybeObstacle park() {
   return check_for_children();
 }
 
-Saved save(int file, const Exclusions& exclusions) {
+Saved save(int file, const Exclusions& exclusions, std::uint64_t offset) {
   const SignalSet blocked = set_blocked(all_signals);
   Thread self;
   self.save();
@@ -95,10 +96,10 @@ Saved save(int file, const Exclusions& exclusions) {
   Saved saved;
   if (departure.arrival != nullptr) {
     saved = return_restored();
-  } else if (std::uint64_t size = 0; const auto obstacle = write_all(file, exclusions, size)) {
+  } else if (std::uint64_t end = offset; const auto obstacle = write_all(file, exclusions, end)) {
     saved = {.kind = Saved::Kind::refused, .obstacle = *obstacle};
   } else {
-    saved.size = size;
+    saved.size = end;
   }
   resume_old_inodes();
   departure.saver = nullptr;

@@ -70,8 +70,8 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     file.kind = Kind::unlinked;
     file.mode = status.st_mode & ALLPERMS;
     if (file.other < 0) file.contents_size = status.st_size;
-    // Whoever started the process, such as a shell with a here-document, may have the file too.
-    const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0;
+    const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0 &&
+                        std::ranges::count(draft.shared_inodes, inode) == 0;
     return is_own ? check_for_other_holders(inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {

@@ -37,10 +37,6 @@ bool starts_in(std::span<const Range> ranges, Range& piece) {
   return is_inside;
 }
 
-bool is_anonymous_shared(std::string_view name) {
-  return name == "/dev/zero (deleted)" || name.starts_with("[anon_shmem:");
-}
-
 // Pagemap shows a guard page as swapped, and Linux 6.13 shows no more. Reading it tells.
 bool is_guard(std::uint64_t page, std::uint64_t entry) {
   if ((entry & page_swapped) == 0) return false;
@@ -130,7 +126,7 @@ class MemoryLister {
   MaybeObstacle add_file_piece(Region region) {
     const std::string_view name = mapping_.name;
     const bool is_shared = (region.flags & Region::shared) != 0;
-    // The process has no children, so nobody else has this memory.
+    // The tracer has seen to it that no relative has this memory.
     if (is_anonymous_shared(name) || name == "/dev/zero") {
       region.kind = Region::Kind::anonymous;
       return add_region(region, is_shared ? Pages::all : Pages::written);

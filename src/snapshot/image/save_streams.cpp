@@ -116,7 +116,6 @@ bool can_be_inherited_again(const Draft& draft, std::size_t index) {
   const Inode inode = draft.open_inodes[index];
   const bool is_pipe = ::fcntl(file.number, F_GETPIPE_SZ) > 0;
   if (!is_pipe && socket_option<int>(file.number, SO_TYPE) == 0) return true;
-  if (std::ranges::count(start.own_streams, inode.number) == 0) return false;
   // Input that has ended is saved instead, and so needs nobody to feed it again.
   if (is_pipe && (file.status_flags & O_ACCMODE) == O_RDONLY && has_hung_up(file.number))
     return false;
@@ -130,15 +129,12 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   OpenFile& file = draft.open_files[index];
   file.kind = OpenFile::Kind::pipe;
   file.other = other_end_of_pipe(draft, index);
-  if (file.other < 0 && !has_hung_up(file.number)) {
-    Obstacle obstacle = passing(
-        "has a pipe to or from another process (descriptor {}), which cannot be saved; redirect it "
-        "to a file, or move the pipeline outside mpiexec",
+  const bool is_shared = std::ranges::count(draft.shared_inodes, draft.open_inodes[index]) > 0;
+  if (file.other < 0 && !is_shared && !has_hung_up(file.number)) {
+    return passing(
+        "has a pipe to or from a process outside its rank (descriptor {}), which cannot be saved; "
+        "use a file",
         file.number);
-    // Whatever a wrapper has put behind the program's output stays until the program ends.
-    obstacle.may_pass = (file.status_flags & O_ACCMODE) == O_RDONLY ||
-                        start.inherited_as(draft.open_inodes[index], file.number) < 0;
-    return obstacle;
   }
   const int capacity = ::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;

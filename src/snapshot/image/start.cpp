@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
-#include <algorithm>
-
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/system_call.hpp"
@@ -39,10 +37,8 @@ int Start::inherited_as(Inode inode, int preferred) const {
   return found;
 }
 
-void note_start(std::span<const ino_t> own_streams) {
+void note_start() {
   start = Start::of_this_process();
-  std::ranges::copy(own_streams.first(std::min(own_streams.size(), start.own_streams.size())),
-                    start.own_streams.begin());
   locate_rseq();
 }
 

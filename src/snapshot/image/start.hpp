@@ -15,6 +15,7 @@ struct Start {
   struct Inherited {
     int number = 0;
     Inode inode;
+    bool has_heir = false;  // In a restore, a descriptor of some image has taken over its offset.
   };
 
   [[nodiscard]] static Start of_this_process();
@@ -24,7 +25,6 @@ struct Start {
   [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
 
   boost::container::static_vector<Inherited, 64> descriptors;
-  std::array<ino_t, 64> own_streams{};
   cpu_set_t cores{};
   Processor processor;
   Range vdso;  // Its code.

@@ -12,7 +12,7 @@ namespace {
 // Gathers pieces of memory into few system calls. After an error it writes nothing more.
 class Writer {
  public:
-  explicit Writer(int file) : file_(file) {}
+  Writer(int file, off_t offset) : file_(file), size_(offset) {}
 
   void add(const void* bytes, std::size_t size) {
     if (size == 0) return;
@@ -61,7 +61,7 @@ class Writer {
   }
 
   int file_;
-  off_t size_ = 0;
+  off_t size_;
   int error_ = 0;
   boost::container::static_vector<iovec, 512> pieces_;
 };
@@ -78,7 +78,7 @@ void write_pages(Writer& writer, const Region& region, std::span<const Range> ru
 
 }  // namespace
 
-MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& size) {
+MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end) {
   Header& header = draft.header;
   header.region_count = draft.regions.size();
   header.run_count = draft.runs.size();
@@ -86,7 +86,7 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& size) {
   header.open_file_count = draft.open_files.size();
   header.blob_size = draft.blob.size();
 
-  Writer writer(file);
+  Writer writer(file, static_cast<off_t>(end));
   writer.add(&header, sizeof header);
   writer.add_table(draft.regions);
   writer.add_table(draft.runs);
@@ -107,7 +107,7 @@ MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& size) {
   }
   writer.flush();
 
-  size = writer.size();
+  end = writer.size();
   errno = writer.error();
   if (errno != 0) return cannot("write its image");
   return std::nullopt;

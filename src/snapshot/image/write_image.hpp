@@ -5,7 +5,7 @@
 
 namespace tocsin::image {
 
-// Writes the draft's tables to the start of `file`, and then the bytes that they list.
-[[nodiscard]] MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& size);
+// Writes the draft's tables at `end` in `file`, then the bytes that they list, and advances `end`.
+[[nodiscard]] MaybeObstacle write_image(Draft& draft, int file, std::uint64_t& end);
 
 }  // namespace tocsin::image

@@ -33,9 +33,9 @@ Undo parse_undo(const json& line) {
 
 Request parse_request(const json& line) {
   const std::string verb = line["verb"];
-  if (verb == "cut") return Cut{line["version"], line.value("ranks", std::vector<int>())};
+  if (verb == "cut") return Cut{line["version"]};
   if (verb == "sync") return Sync{};
-  if (verb == "quiesce") return Quiesce{line["version"], line.value("holds", false)};
+  if (verb == "quiesce") return Quiesce{line["version"]};
   if (verb == "undo") return parse_undo(line);
   if (verb == "refresh") return Refresh{};
   if (verb == "forget") return Forget{line["version"]};
@@ -51,6 +51,7 @@ class Node {
                       [](const Refusal& refusal) {
                         emit({{"refusal", refusal.reason}});
                       },
+                  .on_exit = [](const Exit&) {},
                   .on_tracer_lost =
                       [] {
                         emit({{"refusal", "the tracer is lost"}});
@@ -81,8 +82,7 @@ class Node {
       emit({{"answer",
              {{"error", answer.error},
               {"warnings", answer.warnings},
-              {"manifest", answer.manifest},
-              {"obstacle", answer.obstacle}}}});
+              {"manifest", answer.manifest}}}});
     });
   }
 

@@ -205,10 +205,10 @@ class Cluster:
         self.nodes.remove(node)
         self.lost.append([node.host, may_wake])
 
-    def quiesce(self, version, holds=False):
+    def quiesce(self, version):
         for node in self.nodes:
             node.kill_children()
-        answers = self.all("quiesce", version=version, holds=holds)
+        answers = self.all("quiesce", version=version)
         return [warning for answer in answers for warning in answer["warnings"]]
 
     def undo_request(self, version, manifests=()):
@@ -216,7 +216,7 @@ class Cluster:
 
     def roll_back(self, version, manifests=()):
         """Returns the warnings."""
-        warnings = self.quiesce(version, holds=True)
+        warnings = self.quiesce(version)
         self.all("undo", **self.undo_request(version, manifests))
         self.all("refresh")
         return warnings

@@ -122,7 +122,7 @@ def test_a_node_sees_what_the_file_server_has_undone(cluster, server, folder, ne
     cluster[1].shell("mkdir out")
     cluster.cut(1)
     cluster[1].shell("echo result > out/done; test -e out/done")
-    cluster.quiesce(1, holds=True)
+    cluster.quiesce(1)
     request = cluster.undo_request(1)
     for node in cluster.nodes:
         node.request("undo", **request)

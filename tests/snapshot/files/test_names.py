@@ -110,7 +110,7 @@ def test_jobs_in_one_folder_share_no_temporary_name(new_node, folder):
         cluster[1].worker()(f"open('{name}', 'a').write('more')")
         cluster[1].kill()
         cluster.evict(cluster[1], may_wake=True)
-        cluster.quiesce(0, holds=True)
+        cluster.quiesce(0)
     for cluster in clusters.values():
         cluster[0].send("undo", **cluster.undo_request(0))
     for name, cluster in clusters.items():

@@ -142,25 +142,6 @@ def test_a_program_does_not_see_the_journal(new_cluster, folder, buffer_size):
     assert sorted(names) == [".", "..", *"abcd"]
 
 
-def test_a_process_that_lives_through_an_undo_changes_nothing_during_it(new_cluster, folder):
-    cluster = new_cluster()
-    beat = "while True: open('beats', 'a').write('x')"
-    cluster[0].worker().send(beat)
-    wait_until((folder / "beats").exists)
-    for _ in range(3):
-        cluster.all("quiesce", version=0, holds=True)
-        cluster.all("undo", **cluster.undo_request(0))
-        assert tree(folder) == {}
-        cluster.all("refresh")
-        wait_until(lambda: (folder / "beats").exists() or cluster[0].refusals)
-        # Held between its open and its write, it may not write to the file that the undo removed.
-        if cluster[0].refusals:
-            assert "beats, which a rollback has removed" in str(cluster[0].refusals.pop())
-            assert tree(folder) == {}
-            cluster[0].worker().send(beat)
-            wait_until((folder / "beats").exists)
-
-
 def test_a_program_that_is_running_goes_back_too(new_cluster, folder):
     (folder / "program").write_text("old")
     cluster = new_cluster()

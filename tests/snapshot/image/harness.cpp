@@ -10,7 +10,6 @@
 
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
-#include "base/inode.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::image {
@@ -173,7 +172,7 @@ int main(int count, char** arguments) {
   const char* role = std::getenv(role_variable);
   // LeakSanitizer cannot work under a tracer.
   if (role == nullptr && can_be_saved) return supervise(arguments);
-  note_start(std::array{inode_of(STDOUT_FILENO), inode_of(STDERR_FILENO)});
+  note_start();
   if (role != nullptr && std::string_view(role) == "restored") {
     std::thread(::pause).detach();  // As a library's constructor might.
     restore(image_number, 0, std::array{image_number});

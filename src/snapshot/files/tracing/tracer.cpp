@@ -67,6 +67,7 @@ void Tracer::attach(pid_t child) {
     return;
   }
   processes_.insert(child);
+  families_.on_attached(child);
   ::kill(child, Enlistment::accepted_signal);
 }
 
@@ -79,9 +80,11 @@ bool Tracer::poll() {
     if (WIFSTOPPED(status)) {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
+      const bool was_told = told_to_end_.erase(thread) > 0;
       if (const auto group = first_groups_.extract(thread)) {
-        handlers_.on_exit({thread, group.mapped(), status});
+        handlers_.on_exit({thread, group.mapped(), status, was_told});
       }
+      families_.on_ended(thread);
       on_gone(thread);
     }
   }
@@ -107,7 +110,9 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     // If another thread than the first called execve, it has taken over the first one's id.
     on_gone(thread);
     processes_.insert(thread);
-    companions_.on_executed(thread);
+    families_.on_executed(thread);
+  } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
+    families_.on_forked(thread, static_cast<pid_t>(*child));
   }
   resume(thread);
 }
@@ -118,6 +123,7 @@ void Tracer::on_trap(pid_t thread) {
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers) return;
   const user_regs_struct& r = *registers;
+  if (families_.on_call(thread, r)) return;
   attempt(thread, [&] {
     if (*data == foreign_call) throw Error("it is a 32-bit program");
     const std::span<const WatchedCall> calls = watched_calls();
@@ -135,8 +141,7 @@ void Tracer::on_trap(pid_t thread) {
     try {
       on_watched_call(thread, [&] { return watched->decode(tracee); });
     } catch (const LookupError& error) {
-      // What an undo has half done must not decide a call's result.
-      holds_ ? waiting_.push_back(thread) : fail_call(thread, r, error.number());
+      fail_call(thread, r, error.number());
     } catch (const JournalUnknown&) {
       waiting_.push_back(thread);
     }
@@ -151,7 +156,7 @@ void Tracer::on_watched_call(pid_t thread,
                              const std::function<std::optional<change::Change>()>& decode) {
   // What a call means may change until its names are locked, so it is then decoded again.
   while (const std::optional<change::Change> change = decode()) {
-    if (holds_ || recorder_.must_wait(*change)) return waiting_.push_back(thread);
+    if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
     const NameLocks::Claim claim = recorder_.claim_of(*change);
     if (locks_.holds(thread, claim)) return start_change(thread, *change, claim.journal != nullptr);
     if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
@@ -160,11 +165,6 @@ void Tracer::on_watched_call(pid_t thread,
 }
 
 void Tracer::start_change(pid_t thread, const change::Change& change, bool has_locks) {
-  const auto* write = std::get_if<change::Write>(&change);
-  if (const std::string reason = write != nullptr ? orphans_.find(write->file) : "";
-      !reason.empty()) {
-    return handlers_.on_refusal({.pid = thread, .reason = reason, .writes_orphan = true});
-  }
   handlers_.before_recording(change);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change);
@@ -173,9 +173,6 @@ void Tracer::start_change(pid_t thread, const change::Change& change, bool has_l
     handlers_.on_opened(open->file);
   }
   if (call.is_empty() && !has_locks) return resume(thread);
-  if (write != nullptr && call.written) {
-    companions_.on_write(thread, call.written->id, recorder_.contents().path_of(call.written->id));
-  }
   calls_.emplace(thread, std::move(call));
   resume_until_return(thread);
 }
@@ -212,29 +209,24 @@ bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
   return is_done;
 }
 
-void Tracer::hold(bool holds) {
-  holds_ = holds;
-  if (holds) {
-    orphans_.before_undo(processes_);
-  } else {
-    orphans_.after_undo();
-  }
-  retry_waiting();
-}
-
 void Tracer::retry_waiting() {
   for (const pid_t thread : std::exchange(waiting_, {})) on_trap(thread);
 }
 
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
 // such as epoll_wait, which never restart by themselves.
-void Tracer::on_signal(pid_t thread, int signal) {
-  const bool is_dropped = (signal == SIGTERM && drops_sigterm_ && is_from_outside(thread)) ||
-                          image::is_disarmed(thread);
+void Tracer::on_signal(pid_t thread, int received) {
+  const std::optional<int> passed_on = families_.on_signal(thread, received);
+  if (!passed_on) return;
+  const int signal = *passed_on;
+  const bool is_told_to_end = signal == SIGTERM && is_from_outside(thread);
+  const bool is_dropped =
+      signal == 0 || (is_told_to_end && drops_sigterm_) || image::is_disarmed(thread);
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   image::on_signal_stop(thread, is_dropped ? 0 : signal);
   std::optional<user_regs_struct> registers = registers_of(thread);
   attempt(thread, [&] {
+    if (is_told_to_end && !is_dropped) told_to_end_.insert(process_of(thread));
     if (registers && static_cast<long>(registers->orig_rax) >= 0 &&
         static_cast<long>(registers->rax) == -EINTR && (is_dropped || is_ignored(thread, signal))) {
       registers->rax = restart_unless_handled;
@@ -260,6 +252,8 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
     if (process_of(thread) != thread) return;
     processes_.insert(thread);
     first_groups_.emplace(thread, group);
+    families_.on_started(thread);
+    families_.on_stopped(thread, stopped);
     if (stopped ? stopped_.insert(thread).second : stopped_.erase(thread) > 0) {
       handlers_.on_job_control({thread, stopped});
     }
@@ -269,7 +263,6 @@ void Tracer::on_job_control(pid_t thread, bool stopped) {
 void Tracer::on_gone(pid_t thread) {
   std::erase(waiting_, thread);
   processes_.erase(thread);
-  companions_.on_gone(thread);
   fatal_deliveries_.on_gone(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, std::nullopt);

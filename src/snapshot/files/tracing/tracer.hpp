@@ -4,9 +4,8 @@
 #include <map>
 #include <set>
 
+#include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
-#include "snapshot/files/tracing/companions.hpp"
-#include "snapshot/files/tracing/orphans.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 
 namespace tocsin::snapshot::files {
@@ -41,9 +40,6 @@ class Tracer {
   // Handles the threads that have stopped or ended. Call it on SIGCHLD. False if more may be left.
   bool poll();
 
-  // While set, threads wait at the start of their calls, and an undo may run. Throws Error.
-  void hold(bool holds);
-
   // Whether a thread waits for names that another node has locked. Nothing announces their release.
   [[nodiscard]] bool is_contending() const { return locks_.is_contending(); }
   void contend();
@@ -53,7 +49,6 @@ class Tracer {
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
-  [[nodiscard]] const Companions& companions() const { return companions_; }
 
  private:
   void begin_round();
@@ -63,7 +58,7 @@ class Tracer {
   void start_change(pid_t thread, const change::Change& change, bool has_locks);
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
-  void on_signal(pid_t thread, int signal);
+  void on_signal(pid_t thread, int received);
   [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
@@ -75,16 +70,15 @@ class Tracer {
   NameLocks& locks_;
   bool drops_sigterm_;
   Handlers handlers_;
-  bool holds_ = false;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;
   std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
-  Companions companions_;
-  Orphans orphans_;
   image::FatalDeliveries fatal_deliveries_;
+  family::Families families_;
+  std::set<pid_t> told_to_end_;  // By a SIGTERM from outside the job.
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
-  std::deque<pid_t> waiting_;              // Trapped, and held or behind another's call by path.
+  std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -127,7 +127,7 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
 
   if (!has_ended) replace_if_exposed(step, path, size_needed);
   Descriptor file = open_to_undo(hold(step, path).get(), path);
-  if (!file) {  // A wrapper has written the program, and the new rank is running it.
+  if (!file) {  // It is a program that somebody is running.
     replace(step, path, size_needed);
     file = open_to_undo(hold(step, path).get(), path);
   }

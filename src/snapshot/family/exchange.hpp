@@ -1,0 +1,109 @@
+// How a member of a family talks to the tracer. It makes a system call that the tracer traps, and
+// stays in it until the tracer has answered in the same struct. That takes no descriptor, and no
+// memory from the allocator.
+#pragma once
+
+#include <sched.h>
+
+#include <array>
+#include <cstdint>
+#include <span>
+#include <string_view>
+
+#include "snapshot/image/diversion.hpp"
+#include "snapshot/image/image.hpp"
+
+namespace tocsin::snapshot::family {
+
+// The call is a write of an Exchange to this descriptor.
+inline constexpr int exchange_descriptor = -0x746f63;
+
+template <typename Item, std::size_t capacity>
+struct FixedList {
+  // False if it is full.
+  bool add(const Item& item) {
+    if (count >= capacity) return false;
+    items[count++] = item;
+    return true;
+  }
+  [[nodiscard]] std::span<Item> all() { return {items.data(), std::min(count, capacity)}; }
+  [[nodiscard]] std::span<const Item> all() const {
+    return {items.data(), std::min(count, capacity)};
+  }
+
+  std::size_t count = 0;
+  std::array<Item, capacity> items{};
+};
+
+// What the agent started a family's first process with. It gives a restored family the like.
+struct Endowment {
+  struct Given {
+    int number = 0;
+    image::Inode inode;
+  };
+  FixedList<Given, 64> descriptors;
+  int channel = -1;
+  cpu_set_t cores{};
+};
+
+// A member's descriptor of a file that another member has open too.
+struct Holding {
+  pid_t pid = 0;
+  int number = 0;
+  // The same for all that share one open file description. Negative until that is known.
+  int description = -1;
+};
+
+// What a member needs in order to save itself.
+struct Briefing {
+  static constexpr std::size_t holdings_max = 512;
+
+  Endowment endowment;
+  FixedList<Holding, holdings_max> holdings;
+  FixedList<image::Inode, holdings_max> inodes;  // Of each holding.
+  std::array<char, 64> file{};                   // A path to the rank's shard.
+  std::uint64_t end = 0;                         // Of what the shard holds so far.
+};
+
+struct Exchange {
+  enum class Kind : std::uint8_t {
+    // From a rank.
+    park_relatives,  // Answered at once, so it is repeated until they are parked.
+    save_relatives,  // Into the descriptor `file`.
+    release_relatives,
+    // From a relative.
+    parked,
+    saved,
+    // From the tracer.
+    go_on,
+    save,
+    under_way,  // A relative has yet to answer.
+    busy,       // A relative cannot be parked just now.
+    // From a relative or the tracer.
+    postponed,
+    refused,
+  };
+
+  void set_text(std::string_view words);
+  [[nodiscard]] std::string_view text() const;
+  // Passes this to the tracer, and returns the kind of its answer.
+  Kind ask(Kind question);
+  // Has the next image count as inherited what the briefing's endowment lists.
+  void note_endowment() const;
+
+  Kind kind = Kind::go_on;
+  int file = -1;
+  std::array<char, 1024> characters{};  // From `under_way` on: why.
+  Briefing briefing;
+};
+
+// What the library tells the tracer, in a process that has loaded it.
+struct Doorplate {
+  static constexpr std::uint64_t address = image::Mailbox::address - image::page_size;
+  static constexpr std::uint64_t valid = 0x796c'696d'6166'2121;
+
+  std::uint64_t magic = 0;
+  std::uint64_t arm = 0;  // A function that makes the next park signal park the process.
+};
+
+}  // namespace tocsin::snapshot::family

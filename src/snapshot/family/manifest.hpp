@@ -1,0 +1,62 @@
+// The layout of a rank's shard in a checkpoint. Each part begins on a page.
+//
+//   Label | the image of each relative | Manifest | the rank's image
+#pragma once
+
+#include <cstdint>
+#include <optional>
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "snapshot/image/range.hpp"
+
+namespace tocsin::snapshot::family {
+
+struct Member {
+  // Its parent's index, which is lower than its own. The first member has none, nor has one whose
+  // parent had ended.
+  std::optional<std::uint32_t> parent;
+  int pid = 0;
+  int group = 0;
+  int session = 0;
+  std::optional<int> wait_status;  // If it has ended, and its parent has yet to reap it.
+  std::string name;
+  std::string executable;
+  std::uint64_t stack_limit = 0;
+  std::uint64_t offset = 0;  // Of its image, unless it is the rank.
+
+  static auto fields(auto& self) {
+    return std::tie(self.parent, self.pid, self.group, self.session, self.wait_status, self.name,
+                    self.executable, self.stack_limit, self.offset);
+  }
+};
+
+// A member's descriptor of a file that another member has open too.
+struct SharedDescriptor {
+  std::uint32_t member = 0;
+  int number = 0;
+  std::uint32_t file = 0;         // The same for all descriptors of one inode.
+  std::uint32_t description = 0;  // The same for all that share an offset.
+
+  static auto fields(auto& self) {
+    return std::tie(self.member, self.number, self.file, self.description);
+  }
+};
+
+struct Manifest {
+  // Gives the rank its offset too. Throws Error.
+  [[nodiscard]] static Manifest read(int shard);
+  // Writes it at `offset`, and the label. Returns where the rank's image goes. Throws Error.
+  [[nodiscard]] std::uint64_t write(int shard, std::uint64_t offset) const;
+
+  static constexpr std::uint64_t first_offset = image::page_size;
+
+  std::vector<Member> members;
+  std::uint32_t rank = 0;  // An index among them.
+  std::vector<SharedDescriptor> shared;
+
+  static auto fields(auto& self) { return std::tie(self.members, self.rank, self.shared); }
+};
+
+}  // namespace tocsin::snapshot::family

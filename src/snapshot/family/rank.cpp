@@ -1,0 +1,57 @@
+#include "snapshot/family/rank.hpp"
+
+#include <sys/socket.h>
+
+#include <thread>
+
+#include "base/descriptor.hpp"
+#include "snapshot/family/exchange.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+using Kind = Exchange::Kind;
+
+// The whole job is paused meanwhile, and a relative may compute for hours.
+constexpr Duration busy_patience_max = 100ms;
+// For one that has been signalled. It may have to load the library from a file server.
+constexpr Duration answer_patience = 3s;
+
+Exchange exchange;
+
+image::MaybeObstacle obstacle_in_answer() {
+  if (exchange.kind == Kind::go_on) return std::nullopt;
+  // The program's MPI calls say nothing of whether a relative will keep an obstacle.
+  const bool may_pass = exchange.kind != Kind::refused;
+  return image::Obstacle{.may_pass = may_pass, .never_lasts = may_pass, .text = exchange.text()};
+}
+
+}  // namespace
+
+image::MaybeObstacle park_relatives(Duration patience) {
+  const Instant began = Clock::now();
+  for (Duration pause = 100us;; pause = std::min<Duration>(2 * pause, 5ms)) {
+    const Kind answer = exchange.ask(Kind::park_relatives);
+    const Duration waited = Clock::now() - began;
+    const bool waits = (answer == Kind::under_way && waited < answer_patience) ||
+                       (answer == Kind::busy && waited < std::min(patience, busy_patience_max));
+    if (!waits) return obstacle_in_answer();
+    std::this_thread::sleep_for(pause);
+  }
+}
+
+SavedRelatives save_relatives(int shard) {
+  exchange.file = shard;
+  if (exchange.ask(Kind::save_relatives) != Kind::go_on) return {obstacle_in_answer()};
+  exchange.note_endowment();
+  return {.offset = exchange.briefing.end, .shared = exchange.briefing.inodes.all()};
+}
+
+void release_relatives() { exchange.ask(Kind::release_relatives); }
+
+void release_restored_relatives(int passed) {
+  const Descriptor relatives(passed);
+  ::send(relatives.get(), "", 1, MSG_NOSIGNAL);
+}
+
+}  // namespace tocsin::snapshot::family

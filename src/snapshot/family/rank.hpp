@@ -1,0 +1,35 @@
+// What a rank does for its relatives. Nothing here allocates, so its own threads may be parked.
+#pragma once
+
+#include <cstddef>
+
+#include "base/time.hpp"
+#include "snapshot/image/image.hpp"
+
+namespace tocsin::snapshot::family {
+
+// What a restored rank is given, as indices into `image::Saved::passed`.
+enum PassedDescriptor : std::size_t {
+  passed_channel,
+  passed_checkpoint_channel,
+  passed_regions,
+  passed_relatives,
+  passed_count
+};
+
+// Call it when the rank is parked, and release_relatives() afterwards, even if there is an
+// obstacle. It waits up to `patience` for one that is busy.
+[[nodiscard]] image::MaybeObstacle park_relatives(Duration patience);
+
+struct SavedRelatives {
+  image::MaybeObstacle obstacle;
+  std::uint64_t offset = 0;              // Where the rank's own image goes.
+  std::span<const image::Inode> shared;  // For its `image::Exclusions`.
+};
+[[nodiscard]] SavedRelatives save_relatives(int shard);
+
+void release_relatives();
+// In a restored rank, instead of that. It takes the descriptor `passed_relatives`.
+void release_restored_relatives(int passed);
+
+}  // namespace tocsin::snapshot::family

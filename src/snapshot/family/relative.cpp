@@ -1,0 +1,111 @@
+#include "snapshot/family/relative.hpp"
+
+#include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/parking.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/start.hpp"
+#include "snapshot/image/unblocked_call.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+using Kind = Exchange::Kind;
+
+Exchange exchange;
+image::SignalAction previous_action;
+
+bool is_nonblocking(const Holding& holding) {
+  const image::ShortText path("/proc/{}/fdinfo/{}", holding.pid, holding.number);
+  return (image::read_field(path.c_str(), "flags:", 8).value_or(0) & O_NONBLOCK) != 0;
+}
+
+// Status flags belong to the open file description, so a change shows in every descriptor that
+// shares it. kcmp(2) would say the same, but containers often forbid it.
+void find_shared_descriptions(Briefing& briefing) {
+  const std::span<Holding> holdings = briefing.holdings.all();
+  const std::span<const image::Inode> inodes = briefing.inodes.all();
+  for (std::size_t own = 0; own < holdings.size(); ++own) {
+    if (holdings[own].pid != image::start.pid || holdings[own].description >= 0) continue;
+    holdings[own].description = static_cast<int>(own);
+    const int flags = ::fcntl(holdings[own].number, F_GETFL);
+    for (std::size_t other = 0; other < holdings.size(); ++other) {
+      if (holdings[other].description >= 0 || inodes[other] != inodes[own]) continue;
+      const bool before = is_nonblocking(holdings[other]);
+      ::fcntl(holdings[own].number, F_SETFL, flags ^ O_NONBLOCK);
+      if (is_nonblocking(holdings[other]) != before)
+        holdings[other].description = static_cast<int>(own);
+      ::fcntl(holdings[own].number, F_SETFL, flags);
+    }
+  }
+}
+
+Kind report(const image::Obstacle& obstacle) {
+  exchange.set_text(obstacle.text);
+  return exchange.ask(obstacle.may_pass ? Kind::postponed : Kind::refused);
+}
+
+// A script must not see its program fail in a restore: it would go on, and tidy up.
+void await_rank(std::span<const int> passed) {
+  const Descriptor gate(passed[passed_gate]);
+  char byte = 0;
+  image::system_call(SYS_write, Descriptor(passed[passed_report]).get(), &byte, 1);
+  if (TEMP_FAILURE_RETRY(::recv(gate.get(), &byte, 1, MSG_PEEK)) == 1) return;
+  image::system_call(SYS_tkill, image::real_pid(), SIGKILL);
+}
+
+void save() {
+  Briefing& briefing = exchange.briefing;
+  exchange.note_endowment();
+  find_shared_descriptions(briefing);
+  const int shard = ::open(briefing.file.data(), O_WRONLY | O_CLOEXEC);
+  if (shard < 0) return void(report(image::cannot("open ", briefing.file.data())));
+
+  // The channel is the rank's. A relative has it only because it was inherited.
+  struct stat status {};
+  const int channel = briefing.endowment.channel;
+  const bool has_channel = ::fstat(channel, &status) == 0 &&
+                           image::start.inherited_as({status.st_dev, status.st_ino}, -1) == channel;
+  const image::Saved saved = image::save(
+      shard, {.descriptors = {&channel, has_channel ? 1U : 0U}, .shared = briefing.inodes.all()},
+      briefing.end);
+  ::close(shard);
+  switch (saved.kind) {
+    case image::Saved::Kind::written:
+      briefing.end = saved.size;
+      exchange.ask(Kind::saved);
+      return;
+    case image::Saved::Kind::refused:
+      report(saved.obstacle);
+      return;
+    case image::Saved::Kind::restored:
+      return await_rank(saved.passed);
+  }
+}
+
+void on_park_signal(int, siginfo_t* info, void* context) {
+  image::set_action(image::park_signal, previous_action);
+  const int saved_errno = errno;
+  auto& interrupted = *static_cast<ucontext_t*>(context);
+  image::InterruptedCall call(*info, interrupted, 0);
+  image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
+  const image::MaybeObstacle obstacle = image::park_threads();
+  if ((obstacle ? report(*obstacle) : exchange.ask(Kind::parked)) == Kind::save) save();
+  image::resume();
+  errno = saved_errno;
+  if (call.is_abandoned()) image::abandon_unblocked_call(interrupted);
+  call.finish();
+}
+
+}  // namespace
+
+void arm() {
+  previous_action = image::action_of(image::park_signal);
+  image::handle_park_signal(on_park_signal);
+}
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,161 @@
+#include "snapshot/family/restoring/assignment.hpp"
+
+#include <elf.h>
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/mman.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <cstdlib>
+
+#include "base/error.hpp"
+#include "base/mapping.hpp"
+#include "board/checkpoint_channel.hpp"
+#include "snapshot/family/library_path.hpp"
+#include "snapshot/family/restoring/restorer.hpp"
+#include "snapshot/image/image.hpp"
+#include "snapshot/image/mapped_files.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+// Holds the number of a memory file with an Assignment.
+constexpr const char* assignment_variable = "TOCSIN_ASSIGNMENT";
+
+void set_descriptor_flags(const Assignment& assignment, int flags) {
+  std::vector<int> all = assignment.passed;
+  all.insert(all.end(), {assignment.shard, assignment.orders, assignment.reports});
+  for (const Assignment::Opened& opened : assignment.opened) all.push_back(opened.descriptor);
+  for (const int descriptor : all) ::fcntl(descriptor, F_SETFD, flags);
+}
+
+// Empty if it has none, as when it is linked statically.
+std::string dynamic_linker_of(int executable) {
+  Elf64_Ehdr header{};
+  if (::pread(executable, &header, sizeof header, 0) != sizeof header) return "";
+  for (std::size_t index = 0; index < header.e_phnum; ++index) {
+    Elf64_Phdr segment{};
+    const auto offset = static_cast<off_t>(header.e_phoff + index * sizeof segment);
+    if (::pread(executable, &segment, sizeof segment, offset) != sizeof segment) break;
+    if (segment.p_type != PT_INTERP) continue;
+    std::string path(std::min<std::size_t>(segment.p_filesz, PATH_MAX), '\0');
+    std::ignore =
+        ::pread(executable, path.data(), path.size(), static_cast<off_t>(segment.p_offset));
+    return path;
+  }
+  return "";
+}
+
+// Empty if the file had been removed before it was saved.
+Descriptor open_executable(const Member& member, const image::Description& image) {
+  for (const image::MappedFile& file : image.mapped_files) {
+    if (image.text(file.path) != member.executable) continue;
+    return image::open_unchanged(member.executable, file.identity);
+  }
+  return {};
+}
+
+void execute_under_audit(int executable, const std::string& name) {
+  const Descriptor own(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
+  const std::string path = library_path();
+  const Descriptor library(::open(path.c_str(), O_RDONLY));
+  if (!library || dynamic_linker_of(executable) != dynamic_linker_of(own.get())) return;
+
+  // The first of two settings counts. If the library fails to load, the second variable keeps the
+  // linker from running the program.
+  std::string audit = fmt::format("LD_AUDIT=/proc/self/fd/{}", library.get());
+  std::string only_list = "LD_TRACE_LOADED_OBJECTS=1";
+  std::vector<char*> environment{audit.data(), only_list.data()};
+  for (char** variable = environ; *variable != nullptr; ++variable) {
+    if (!std::string_view(*variable).starts_with("LD_AUDIT=")) environment.push_back(*variable);
+  }
+  environment.push_back(nullptr);
+  const std::array<const char*, 2> arguments{name.c_str(), nullptr};
+  ::fexecve(executable, const_cast<char* const*>(arguments.data()), environment.data());
+}
+
+// If one dies instead, so does the rank, and the rollback begins again.
+void await_relatives(const Assignment& assignment) {
+  auto count = std::ranges::count_if(assignment.manifest.members,
+                                     [](const Member& member) { return !member.wait_status; });
+  for (char byte = 0; --count > 0;) {
+    if (TEMP_FAILURE_RETRY(::read(assignment.reports, &byte, 1)) != 1) ::raise(SIGKILL);
+  }
+}
+
+[[noreturn]] void become_image(const Assignment& assignment) {
+  const std::vector<Member>& members = assignment.manifest.members;
+  std::vector<image::NewPid> pids;
+  for (std::size_t index = 0; index < members.size(); ++index) {
+    if (index == assignment.member) continue;
+    pids.push_back(
+        {members[index].pid, assignment.pids[index], members[index].parent == assignment.member});
+  }
+  std::vector<std::pair<int, int>> opened;
+  opened.reserve(assignment.opened.size());
+  for (const auto& [number, descriptor] : assignment.opened) {
+    opened.emplace_back(number, ::fcntl(descriptor, F_DUPFD_CLOEXEC, 0));
+  }
+  image::restore(assignment.shard, members[assignment.member].offset, assignment.passed,
+                 {pids, opened});
+}
+
+}  // namespace
+
+void execute(const Assignment& assignment, const image::Description& image) {
+  constexpr std::string_view action = "hand a process its image";
+  const Bytes bytes = wire::encode(assignment);
+  const int file = checked(::memfd_create("tocsin-assignment", 0), action);
+  checked(::write(file, bytes.data(), bytes.size()), action);
+  ::setenv(assignment_variable, std::to_string(file).c_str(), 1);
+  set_descriptor_flags(assignment, 0);
+
+  const Member& member = assignment.manifest.members[assignment.member];
+  rlimit stack{};
+  ::getrlimit(RLIMIT_STACK, &stack);
+  stack.rlim_cur = std::min<rlim_t>(member.stack_limit, stack.rlim_max);
+  ::setrlimit(RLIMIT_STACK, &stack);
+
+  if (const Descriptor executable = open_executable(member, image)) {
+    execute_under_audit(executable.get(), member.name);
+  }
+  ::execl("/proc/self/exe", "tocsin", restorer_command, nullptr);
+  throw_system_error(action);
+}
+
+void take_assignment_if_any() {
+  const char* variable = std::getenv(assignment_variable);
+  if (variable == nullptr) return;
+  Descriptor file(std::atoi(variable));
+  const Mapping bytes = Mapping::read_only(file.get(), ::lseek(file.get(), 0, SEEK_END));
+  const Assignment assignment = wire::decode<Assignment>(bytes.bytes()).value();
+  file.reset();
+
+  // Only what the agent gave the family is to count as inherited.
+  set_descriptor_flags(assignment, FD_CLOEXEC);
+  const bool is_rank = assignment.member == assignment.manifest.rank;
+  try {
+    image::note_start();
+    if (is_rank) await_relatives(assignment);
+    become_image(assignment);
+  } catch (const Error&) {
+    const std::string& name = assignment.manifest.members[assignment.member].name;
+    report_failure(assignment.orders, is_rank ? "" : fmt::format("in its process `{}`, ", name));
+  }
+}
+
+void report_failure(int orders, const std::string& preface) {
+  using Kind = board::CheckpointMessage::Kind;
+  const board::CheckpointChannel channel{Descriptor(orders)};
+  try {
+    throw;
+  } catch (const image::HostMismatch& error) {
+    channel.send(board::CheckpointMessage::with_text(Kind::unfit, preface + error.what()));
+  } catch (const Error& error) {
+    channel.send(board::CheckpointMessage::with_text(Kind::refused, preface + error.what()));
+  }
+  while (true) ::pause();
+}
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,47 @@
+// The last step for each member of a family that is being restored: it becomes its image.
+#pragma once
+
+#include <string>
+#include <tuple>
+#include <vector>
+
+#include "snapshot/family/manifest.hpp"
+#include "snapshot/image/description.hpp"
+
+namespace tocsin::snapshot::family {
+
+// All numbers are of descriptors, unless they say otherwise.
+struct Assignment {
+  struct Opened {
+    int number = 0;  // In the image.
+    int descriptor = 0;
+    static auto fields(auto& self) { return std::tie(self.number, self.descriptor); }
+  };
+
+  Manifest manifest;
+  std::uint32_t member = 0;  // An index into the manifest.
+  std::vector<int> pids;     // The new pid of each member.
+  int shard = -1;
+  int orders = -1;   // The checkpoint channel, for reporting a failure.
+  int reports = -1;  // For the rank: gives a byte for each relative that has been restored.
+  std::vector<int> passed;
+  std::vector<Opened> opened;
+
+  static auto fields(auto& self) {
+    return std::tie(self.manifest, self.member, self.pids, self.shard, self.orders, self.reports,
+                    self.passed, self.opened);
+  }
+};
+
+// Executes the member's own executable, none of which runs. Only execve can set /proc/self/exe, and
+// leave as much room for the stack as its limit asks. Throws Error.
+[[noreturn]] void execute(const Assignment& assignment, const image::Description& image);
+
+// Does not return in a process that has come from `execute`.
+void take_assignment_if_any();
+
+// Tells the agent of the exception that is being handled, and waits to be killed. An exit would
+// count as one more fault.
+[[noreturn]] void report_failure(int orders, const std::string& preface = "");
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,239 @@
+#include "snapshot/family/tracing/family.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/ptrace.h>
+#include <sys/stat.h>
+
+#include <ranges>
+
+#include "base/error.hpp"
+#include "snapshot/family/tracing/remote.hpp"
+#include "snapshot/family/tracing/survey.hpp"
+#include "snapshot/image/signals.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+using Kind = Exchange::Kind;
+
+constexpr std::string_view container_text =
+    "runs in a container that a rollback could not make again; start mpiexec inside the container";
+
+// Unlike a process's signals to its own threads, it names a sender.
+void send_park_signal(pid_t process) {
+  siginfo_t info{};
+  info.si_signo = image::park_signal;
+  info.si_code = SI_QUEUE;
+  info.si_pid = ::getpid();
+  info.si_uid = image::park_signal_sender;
+  image::system_call(SYS_rt_tgsigqueueinfo, process, process, image::park_signal, &info);
+}
+
+bool is_our_park_signal(pid_t process) {
+  siginfo_t info{};
+  return ::ptrace(PTRACE_GETSIGINFO, process, nullptr, &info) == 0 &&
+         image::is_park_request(info) && info.si_pid == ::getpid();
+}
+
+}  // namespace
+
+Family::Saving::~Saving() { ::fchmod(shard.get(), S_IRUSR); }
+
+void Family::on_executed(pid_t process) {
+  if (!endowment_) endowment_ = survey_endowment(process);
+  // A signal that was pending is so still. One that was being handled has gone with its thread.
+  processes_.at(process) = {};
+}
+
+void Family::on_ended(pid_t process) {
+  const bool was_parked =
+      processes_.at(process).caller || processes_.at(process).stage == Process::Stage::saving;
+  processes_.erase(process);
+  if (process == rank_) return release();
+  if (!was_parked) return;
+  hindrance_ = {Kind::postponed, "has lost a process during a checkpoint"};
+  if (saving_) end_saving(hindrance_);
+}
+
+void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
+  const Caller caller{thread, address};
+  const std::optional<Exchange> exchange = read_remote<Exchange>(thread, address);
+  switch (exchange ? exchange->kind : Kind::go_on) {
+    case Kind::park_relatives:
+      rank_ = process;
+      return answer(caller, park());
+    case Kind::save_relatives:
+      return begin_saving(caller, exchange->file);
+    case Kind::release_relatives:
+      release();
+      return answer(caller, std::nullopt);
+    case Kind::parked:
+    case Kind::saved:
+    case Kind::postponed:
+    case Kind::refused:
+      return on_report(process, caller, *exchange);
+    default:
+      ::ptrace(PTRACE_CONT, thread, nullptr, nullptr);
+  }
+}
+
+std::optional<Family::Hindrance> Family::park() {
+  if (hindrance_) return hindrance_;
+  if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
+  std::optional<Hindrance> found;
+  for (auto& [pid, process] : processes_) {
+    if (pid == rank_ || process.stage == Process::Stage::parked) continue;
+    if (process.is_stopped) return hindrance_in(pid, Kind::postponed, "is stopped");
+    if (process.stage == Process::Stage::running) {
+      if (is_in_container(pid)) return hindrance_in(pid, Kind::refused, container_text);
+      process.stage = Process::Stage::signalled;
+      send_park_signal(pid);
+    }
+    if (process.was_busy && !process.injection) {
+      found = hindrance_in(pid, Kind::busy, "computes, and can be saved only while it waits");
+    } else if (!found) {
+      found = Hindrance{Kind::under_way,
+                        fmt::format("has a process (pid {}) that does not answer a signal", pid)};
+    }
+  }
+  return found;
+}
+
+std::optional<int> Family::on_signal(pid_t pid, int signal) {
+  Process& process = processes_.at(pid);
+  Injection::Step step{};
+  if (process.injection && signal == SIGSEGV) {
+    step = process.injection->advance();
+  } else if (signal != image::park_signal || !is_our_park_signal(pid) ||
+             std::exchange(process.is_armed, false)) {
+    return signal;
+  } else if (process.injection) {
+    return 0;
+  } else if (rank_ == 0 || !Injection::is_safe(pid)) {
+    process.stage = Process::Stage::running;
+    process.was_busy = rank_ != 0;
+    return 0;
+  } else {
+    process.was_busy = false;
+    step = process.injection.emplace(pid).begin();
+  }
+  if (step == Injection::Step::calling) return std::nullopt;
+  const bool blocks_signal = process.injection->blocks_park_signal();
+  process.injection.reset();
+  if (step == Injection::Step::armed) {
+    if (!blocks_signal) return image::park_signal;
+    // Only its call, such as sigsuspend, had let the signal in. That call is now made again.
+    process.is_armed = true;
+    send_park_signal(pid);
+    return 0;
+  }
+
+  process.stage = Process::Stage::running;
+  if (rank_ != 0) {
+    hindrance_ = hindrance_in(pid, Kind::refused,
+                              "cannot load libtocsin-family.so, and so cannot be saved; use a "
+                              "program that is linked dynamically with this host's C library");
+  }
+  return 0;
+}
+
+void Family::on_report(pid_t pid, Caller caller, const Exchange& report) {
+  Process& process = processes_.at(pid);
+  if (rank_ == 0) {
+    process.stage = Process::Stage::running;
+    return answer(caller, std::nullopt);
+  }
+  const bool was_saving = process.stage == Process::Stage::saving;
+  process.stage = was_saving ? Process::Stage::saved : Process::Stage::parked;
+  process.caller = caller;
+  if (report.kind == Kind::postponed || report.kind == Kind::refused) {
+    hindrance_ = hindrance_in(pid, report.kind, report.text());
+  }
+  if (!was_saving || !saving_) return;
+  if (hindrance_) return end_saving(hindrance_);
+  saving_->briefing = report.briefing;
+  save_next();
+}
+
+void Family::begin_saving(Caller rank, int file) {
+  // A relative that has been killed since it was parked may have left an orphan that is not.
+  if (const std::optional<Hindrance> hindrance = park()) return answer(rank, hindrance);
+  Saving& saving = saving_.emplace();
+  saving.rank = rank;
+  try {
+    const std::string path = fmt::format("/proc/{}/fd/{}", rank_, file);
+    ::chmod(path.c_str(), S_IRUSR | S_IWUSR);
+    saving.shard.reset(checked(::open(path.c_str(), O_WRONLY | O_CLOEXEC), "open " + path));
+    const auto pids = processes_ | std::views::keys;
+    saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
+    saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
+                       .end = Manifest::first_offset};
+    path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
+    survey_holdings(saving.manifest, saving.briefing);
+  } catch (const Error& error) {
+    return end_saving(Hindrance{Kind::postponed, error.what()});
+  }
+  save_next();
+}
+
+void Family::save_next() {
+  auto& [rank, shard, manifest, briefing] = *saving_;
+  briefing.end = image::round_up_to_page(briefing.end);
+  for (Member& member : manifest.members) {
+    if (member.pid == rank_ || member.wait_status || member.offset != 0) continue;
+    member.offset = briefing.end;
+    Process& process = processes_.at(member.pid);
+    process.stage = Process::Stage::saving;
+    return answer(*std::exchange(process.caller, {}), {.kind = Kind::save, .briefing = briefing});
+  }
+  try {
+    manifest.shared = shared_descriptors(manifest, briefing);
+    briefing.end = manifest.write(shard.get(), briefing.end);
+  } catch (const Error& error) {
+    return end_saving(Hindrance{Kind::postponed, error.what()});
+  }
+  answer(rank, {.kind = Kind::go_on, .briefing = briefing});
+  saving_.reset();
+}
+
+void Family::end_saving(const std::optional<Hindrance>& hindrance) {
+  answer(saving_->rank, hindrance);
+  saving_.reset();
+}
+
+void Family::release() {
+  rank_ = 0;
+  hindrance_.reset();
+  saving_.reset();
+  for (Process& process : processes_ | std::views::values) {
+    process.was_busy = false;
+    if (!process.caller) continue;
+    process.stage = Process::Stage::running;
+    answer(*std::exchange(process.caller, {}), std::nullopt);
+  }
+}
+
+// A wrapper stays for as long as the program does. Any other process may yet end.
+Family::Hindrance Family::hindrance_in(pid_t process, Kind kind, std::string_view text) const {
+  pid_t ancestor = rank_;
+  while (ancestor != process && processes_.contains(ancestor)) ancestor = parent_of(ancestor);
+  const bool is_wrapper = ancestor == process;
+  return {
+      kind == Kind::refused && !is_wrapper ? Kind::postponed : kind,
+      fmt::format("has a {} (pid {}, {}) that {}", is_wrapper ? "wrapper" : "background process",
+                  process, name_of(process), text)};
+}
+
+void Family::answer(Caller caller, const Exchange& exchange) {
+  write_remote(caller.thread, caller.address, &exchange, sizeof exchange);
+  ::ptrace(PTRACE_CONT, caller.thread, nullptr, nullptr);
+}
+
+void Family::answer(Caller caller, const std::optional<Hindrance>& hindrance) {
+  Exchange exchange{.kind = hindrance ? hindrance->kind : Kind::go_on};
+  if (hindrance) exchange.set_text(hindrance->text);
+  answer(caller, exchange);
+}
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/descriptor.hpp"
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/family/manifest.hpp"
+#include "snapshot/family/tracing/injection.hpp"
+
+namespace tocsin::snapshot::family {
+
+// The tracer's record of one family. It parks and saves the relatives when the rank asks.
+class Family {
+ public:
+  explicit Family(pid_t first) : first_(first) { add(first); }
+
+  void add(pid_t process) { processes_.try_emplace(process); }
+  void on_executed(pid_t process);
+  void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
+  void on_ended(pid_t process);
+
+  // `thread` is stopped in an exchange, whose struct is at `address`.
+  void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
+  // See Families::on_signal.
+  [[nodiscard]] std::optional<int> on_signal(pid_t process, int signal);
+
+ private:
+  // A thread that waits for an answer.
+  struct Caller {
+    pid_t thread = 0;
+    std::uint64_t address = 0;
+  };
+  struct Process {
+    enum class Stage : std::uint8_t { running, signalled, parked, saving, saved };
+
+    Stage stage = Stage::running;
+    bool is_stopped = false;
+    bool was_busy = false;
+    bool is_armed = false;  // And has yet to get the signal.
+    std::optional<Injection> injection;
+    std::optional<Caller> caller;
+  };
+  struct Hindrance {
+    Exchange::Kind kind;
+    std::string text;
+  };
+  // The relatives write their images in turn, each after the last.
+  struct Saving {
+    // The store lets nobody open a shard for writing. This lifts that for as long as it lasts.
+    ~Saving();
+
+    Caller rank;
+    Descriptor shard;
+    Manifest manifest;
+    Briefing briefing;
+  };
+
+  [[nodiscard]] std::optional<Hindrance> park();
+  void begin_saving(Caller rank, int file);
+  void save_next();
+  void on_report(pid_t pid, Caller caller, const Exchange& report);
+  void end_saving(const std::optional<Hindrance>& hindrance);
+  void release();
+  // `text` follows the name of the process.
+  [[nodiscard]] Hindrance hindrance_in(pid_t process, Exchange::Kind kind,
+                                       std::string_view text) const;
+  static void answer(Caller caller, const Exchange& exchange);
+  static void answer(Caller caller, const std::optional<Hindrance>& hindrance);
+
+  pid_t first_;     // The agent's child.
+  pid_t rank_ = 0;  // From its first request to park until it releases the others.
+  std::optional<Endowment> endowment_;
+  std::map<pid_t, Process> processes_;
+  std::optional<Hindrance> hindrance_;  // That a relative has met since then.
+  std::optional<Saving> saving_;
+};
+
+}  // namespace tocsin::snapshot::family

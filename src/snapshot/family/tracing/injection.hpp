@@ -1,0 +1,51 @@
+#pragma once
+
+#include <sys/user.h>
+
+#include <csignal>
+#include <cstdint>
+#include <vector>
+
+namespace tocsin::snapshot::family {
+
+// Readies a process for the park signal that its main thread is stopped for. As a debugger would,
+// it has that thread call dlopen, unless the library is loaded, and then the library's `arm`. Each
+// call returns to address zero, which stops the thread with SIGSEGV.
+//
+// LD_PRELOAD would load the library into every command of a script, and a script may clear it.
+class Injection {
+ public:
+  enum class Step : std::uint8_t {
+    calling,  // The thread has been continued.
+    // After these the thread is as it was, and still stopped.
+    armed,
+    failed,
+  };
+
+  // Whether the thread waits in a system call, and so is inside neither malloc nor the linker.
+  [[nodiscard]] static bool is_safe(pid_t thread);
+
+  explicit Injection(pid_t thread) : thread_(thread) {}
+
+  [[nodiscard]] Step begin();
+  // Call it when the thread stops for SIGSEGV.
+  [[nodiscard]] Step advance();
+  // Once it has finished.
+  [[nodiscard]] bool blocks_park_signal() const;
+
+ private:
+  [[nodiscard]] Step load_library();
+  [[nodiscard]] Step call(std::uint64_t function, std::uint64_t first = 0,
+                          std::uint64_t second = 0);
+  [[nodiscard]] Step finish(Step outcome);
+
+  pid_t thread_;
+  user_regs_struct registers_{};
+  std::vector<std::byte> vector_registers_;
+  siginfo_t signal_{};
+  std::uint64_t blocked_ = 0;
+  std::uint64_t stack_ = 0;  // The lowest address in use.
+  bool is_arming_ = false;
+};
+
+}  // namespace tocsin::snapshot::family

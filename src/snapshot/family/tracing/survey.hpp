@@ -1,0 +1,31 @@
+// What /proc tells of a family.
+#pragma once
+
+#include <string>
+#include <vector>
+
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/family/manifest.hpp"
+
+namespace tocsin::snapshot::family {
+
+// Call it when the agent's child has executed the job's command.
+[[nodiscard]] Endowment survey_endowment(pid_t first);
+
+[[nodiscard]] std::string name_of(pid_t process);
+// Zero if it is gone.
+[[nodiscard]] pid_t parent_of(pid_t process);
+// Whether it has other mounts, another root or other pids than this process.
+[[nodiscard]] bool is_in_container(pid_t process);
+
+// The rest are for a family that is parked, and throw Error with words that follow "rank N ".
+
+// Lists `processes`, and their children that have ended. `first` is the agent's child.
+[[nodiscard]] Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank);
+// Fills in the holdings of `briefing`.
+void survey_holdings(const Manifest& manifest, Briefing& briefing);
+// Once the relatives have found which of those share a description.
+[[nodiscard]] std::vector<SharedDescriptor> shared_descriptors(const Manifest& manifest,
+                                                               const Briefing& briefing);
+
+}  // namespace tocsin::snapshot::family
