@@ -107,20 +107,33 @@ class TracerProcess {
       }
       requests_.pop_front();
       if (work.rest) {
-        worker_ = std::jthread([this, work]() mutable { complete(work); });
+        start_worker(work);
       } else {
         send(work.answer);
       }
     }
   }
 
-  // Runs on the worker.
-  void complete(NodeFiles::Work& work) {
+  void start_worker(NodeFiles::Work& work) {
+    try {
+      worker_ = std::jthread([this, work]() mutable { complete(work); });
+    } catch (const std::system_error&) {  // The user is at `ulimit -u`, so the ranks have to wait.
+      run_rest(work);
+      send(work.answer);
+    }
+  }
+
+  static void run_rest(NodeFiles::Work& work) {
     try {
       work.rest();
     } catch (const Error& error) {
       work.answer.error = error.what();
     }
+  }
+
+  // Runs on the worker.
+  void complete(NodeFiles::Work& work) {
+    run_rest(work);
     loop_.post([this, answer = work.answer] {
       worker_.join();
       send(answer);

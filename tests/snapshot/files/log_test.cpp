@@ -63,6 +63,17 @@ TEST_F(UndoLog, DamageToACommittedRecordIsAnError) {
   EXPECT_THROW(std::ignore = names(), Error);
 }
 
+TEST_F(UndoLog, DamageToAnyByteOfACommittedHeaderIsAnError) {
+  const std::uint64_t first_end = append("first");
+  writer_.commit();
+  append("second");
+  for (std::uint64_t offset = 0; offset < first_end; ++offset) {
+    spoil_byte(offset);
+    EXPECT_THROW(std::ignore = names(), Error) << offset;
+    spoil_byte(offset);
+  }
+}
+
 TEST_F(UndoLog, ARetractedCommitLeavesNothing) {
   append("first");
   writer_.commit();

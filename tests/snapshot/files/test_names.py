@@ -157,3 +157,21 @@ def test_a_removed_folder_comes_back_with_its_extended_attributes(new_cluster, f
     cluster[0].shell("rmdir batch")
     cluster.roll_back(0)
     assert os.getxattr(folder / "batch", "user.origin") == b"buoy 7"
+
+
+@pytest.mark.parametrize("linked", ["before the cut", "after the cut"])
+@pytest.mark.parametrize("then", ["", "rm restart.old"])
+def test_a_file_that_still_has_a_name_gets_no_further_link(new_cluster, folder, linked, then):
+    (folder / "restart").write_text("day 1")
+    cluster = new_cluster(2)
+    if linked == "before the cut":
+        cluster[0].shell("ln restart restart.old")
+    cluster.cut(1)
+    before = tree(folder, times=True)
+    if linked == "after the cut":
+        cluster[0].shell("ln restart restart.old")
+    cluster[1].shell("echo day 2 > new; mv new restart")
+    assert (folder / "restart.old").stat().st_nlink == 1
+    cluster[0].shell(then)
+    cluster.roll_back(1)
+    assert tree(folder, times=True) == before

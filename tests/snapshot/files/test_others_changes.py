@@ -245,3 +245,15 @@ def test_a_folder_that_has_been_in_an_ignored_one_goes_back(new_cluster, folder)
                      "mv scratch/run .; echo last >> run/log")
     cluster.roll_back(0)
     assert set(tree(folder)) == {"scratch"}
+
+
+def test_a_file_is_not_replaced_under_another_writer(new_cluster, folder):
+    with (folder / "log").open("a") as theirs:
+        cluster = new_cluster(2)
+        cluster[1].shell("echo ours >> log")
+        cluster[1].kill()
+        cluster.evict(cluster[1], may_wake=True)
+        with pytest.raises(Refused, match=f"{folder}/log has to be replaced .* process {os.getpid()} "):
+            cluster.roll_back(0)
+        theirs.write("theirs")
+    assert (folder / "log").read_text() == "ours\ntheirs"

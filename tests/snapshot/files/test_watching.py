@@ -5,7 +5,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import processes
+from harness import SANITIZED, processes
 from nodes import JOURNAL, Refused, tree, wait_until
 
 UNCHECKED_FPRINTF = r"""
@@ -229,3 +229,13 @@ def test_records_are_bounded_by_the_file_and_go_with_their_version(new_cluster, 
         cluster.cut(version)
         cluster.all("forget", version=version)
         assert journal_size() < 1000
+
+
+def test_a_tracer_that_can_start_no_thread_goes_on(new_cluster):
+    if SANITIZED:
+        pytest.skip("a sanitizer needs more address space")
+    cluster = new_cluster(enter=["prlimit", "--stack=1073741824"])  # That is also the size of a thread's.
+    pages = int(processes.read(cluster[0].tracer, "statm").split()[0])
+    subprocess.run(["prlimit", f"--pid={cluster[0].tracer}", f"--as={pages * 4096 + 2**26}"], check=True)
+    cluster.cut(1)
+    cluster[0].shell("echo > out")

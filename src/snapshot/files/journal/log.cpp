@@ -12,6 +12,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 struct FrameHeader {
+  std::uint64_t offset = 0;  // Its own, by which it is found again after damage.
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;
 };
@@ -31,7 +32,7 @@ void LogWriter::append(std::uint64_t time, std::uint64_t call, Entry entry) {
   Bytes frame(sizeof(FrameHeader));
   wire::Writer(frame).put(Record{time, call, committed_, std::move(entry)});
   const ByteView record = ByteView(frame).subspan(sizeof(FrameHeader));
-  const FrameHeader header{record.size(), checksum(record)};
+  const FrameHeader header{size_, record.size(), checksum(record)};
   std::memcpy(frame.data(), &header, sizeof header);
   write_at(file_.get(), size_, frame, path_);
   size_ += frame.size();
@@ -52,24 +53,31 @@ LogReader::LogReader(std::string path) : path_(std::move(path)), file_(open_file
 }
 
 void LogReader::for_each(const std::function<void(Record, std::uint64_t)>& visit) const {
-  std::optional<std::uint64_t> torn_at;
-  std::uint64_t offset = 0;
-  while (std::optional<Frame> frame = frame_at(offset)) {
-    if (!frame->record) {
-      torn_at = torn_at.value_or(offset);
-    } else if (!torn_at) {
-      visit(std::move(*frame->record), offset);
-    } else if (frame->record->committed > *torn_at) {
-      throw_damaged();
+  std::uint64_t torn_at = 0;
+  while (std::optional<Frame> frame = frame_at(torn_at)) {
+    visit(std::move(frame->record), torn_at);
+    torn_at = frame->end;
+  }
+  // The damage may be in a header, so later frames are searched for at every byte.
+  constexpr std::size_t overlap = sizeof(FrameHeader::offset) - 1;
+  for (std::uint64_t start = torn_at + 1;; start += old_bytes_max) {
+    const Bytes block = read_at(file_.get(), start, old_bytes_max + overlap, path_);
+    for (std::size_t index = 0; index + overlap < block.size(); ++index) {
+      std::uint64_t offset = 0;
+      std::memcpy(&offset, &block[index], sizeof offset);
+      if (offset != start + index) continue;
+      const std::optional<Frame> frame = frame_at(offset);
+      // A node that has only been fenced may have completed the torn record meanwhile.
+      if (frame && frame->record.committed > torn_at && !frame_at(torn_at)) throw_damaged();
     }
-    offset = frame->end;
+    if (block.size() <= old_bytes_max) return;
   }
 }
 
 Record LogReader::record_at(std::uint64_t offset) const {
   std::optional<Frame> frame = frame_at(offset);
-  if (!frame || !frame->record) throw_damaged();
-  return std::move(*frame->record);
+  if (!frame) throw_damaged();
+  return std::move(frame->record);
 }
 
 std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const {
@@ -77,12 +85,14 @@ std::optional<LogReader::Frame> LogReader::frame_at(std::uint64_t offset) const 
   const Bytes front = read_at(file_.get(), offset, sizeof header, path_);
   if (front.size() < sizeof header) return std::nullopt;
   std::memcpy(&header, front.data(), sizeof header);
-  if (header.size == 0 || header.size > record_size_max) return std::nullopt;
-
+  if (header.offset != offset || header.size == 0 || header.size > record_size_max) {
+    return std::nullopt;
+  }
   const Bytes bytes = read_at(file_.get(), offset + sizeof header, header.size, path_);
-  const bool is_whole = checksum(bytes) == header.checksum;
-  return Frame{is_whole ? wire::decode<Record>(bytes) : std::nullopt,
-               offset + sizeof header + header.size};
+  if (checksum(bytes) != header.checksum) return std::nullopt;
+  std::optional<Record> record = wire::decode<Record>(bytes);
+  if (!record) return std::nullopt;
+  return Frame{std::move(*record), offset + sizeof header + header.size};
 }
 
 void LogReader::throw_damaged() const {

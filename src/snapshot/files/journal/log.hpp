@@ -1,4 +1,5 @@
-// A log is a file of records that one process appends to. Each has a size and a checksum in front.
+// A log is a file of records that one process appends to. Each has its offset, its size and a
+// checksum in front.
 #pragma once
 
 #include <functional>
@@ -43,10 +44,11 @@ class LogReader {
 
  private:
   struct Frame {
-    std::optional<Record> record;  // Empty if it is damaged.
+    Record record;
     std::uint64_t end = 0;
   };
 
+  // Empty if there is no whole one.
   [[nodiscard]] std::optional<Frame> frame_at(std::uint64_t offset) const;
   [[noreturn]] void throw_damaged() const;
 

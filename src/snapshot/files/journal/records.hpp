@@ -142,8 +142,8 @@ struct Created {
 struct Removed {
   std::string path;
   Attributes attributes;
-  // A hard link to the file, in the journal. Without one the file is made anew, and the records
-  // before this one fill it.
+  // Another name of the file, or else a hard link in the journal. Without one the file is made
+  // anew, and the records before this one fill it.
   std::optional<std::string> kept;
   std::string target;  // Of a symbolic link.
   Sighting seen;

@@ -9,8 +9,9 @@ namespace {
 
 using Claim = NameLocks::Claim;
 
-bool leads_to_others(const Status& status) {
-  return status.is_folder() || status.is_symbolic_link();
+// The record of its removal depends on other names too, or other records on this one.
+bool involves_others(const Status& status) {
+  return status.is_folder() || status.is_symbolic_link() || status.links > 1;
 }
 
 Status require(const std::string& path) {
@@ -28,7 +29,7 @@ Claim claim_new(const std::string& path, int error_if_taken, Journals& journals)
 Claim claim_existing(const std::string& file, bool removes, Journals& journals) {
   if (journals.is_ignored(file)) return {};  // So is any descriptor.
   const Status status = require(file);
-  return {journals.journal_for(file), {file}, removes && leads_to_others(status)};
+  return {journals.journal_for(file), {file}, removes && involves_others(status)};
 }
 
 Claim claim_opened(const change::Open& open, Journals& journals) {
@@ -47,7 +48,7 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
   const Journal* journal = journals.journal_for(rename.to);
   return {journal != nullptr ? journal : journals.journal_for(rename.path),
           {rename.path, rename.to},
-          leads_to_others(moved) || (replaced && leads_to_others(*replaced))};
+          involves_others(moved) || (replaced && involves_others(*replaced))};
 }
 
 }  // namespace

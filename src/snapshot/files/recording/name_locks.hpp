@@ -11,9 +11,9 @@ namespace tocsin::snapshot::files {
 // A record of a call by path is true only if nobody changes those names between the look at them
 // and the call's return. So a node locks them against the job's other nodes for that long.
 //
-//   A call on files          Creates a lock file for each path, and then must find no total lock.
-//   One that removes or      Changes what other paths mean. It creates the total lock, and keeps
-//   renames a folder or link that until it finds no other.
+// Most calls create a lock file for each path, and must then find no total lock. One that removes
+// or renames a folder, a symbolic link or a file with several names involves other paths too. It
+// creates the total lock, and keeps that until it finds no other.
 //
 // Each side writes before it reads, as in Dekker's algorithm. Exclusive creation works on every
 // shared file system, and flock does not. Nothing here blocks: the caller tries again later. The

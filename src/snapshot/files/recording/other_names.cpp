@@ -11,7 +11,8 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::size_t entries_searched_max = 1 << 20;
-constexpr ino_t unknown_inode = 0xffff'ffff;  // As FUSE lists it.
+constexpr std::size_t entries_beside_max = 1 << 12;  // This search may come with every removal.
+constexpr ino_t unknown_inode = 0xffff'ffff;         // As FUSE lists it.
 constexpr std::size_t names_noted_max = 1 << 14;
 
 // Empty for a file that was searched for in vain.
@@ -42,6 +43,11 @@ class Searcher {
     return std::nullopt;
   }
 
+  std::optional<std::string> search_beside(const std::string& path) {
+    budget_ = entries_beside_max;
+    return search_in(parent_of(path), path);
+  }
+
  private:
   std::optional<std::string> search_in(const std::string& folder, const std::string& searched) {
     const std::optional<Status> status = status_of(folder);
@@ -53,7 +59,8 @@ class Searcher {
       if (name == "." || name == ".." || name.starts_with(journal_prefix)) continue;
       std::string path = join(folder, name);
       const bool may_be_it = entry->d_ino == id_.inode || entry->d_ino == unknown_inode;
-      if (may_be_it && !is_hidden_until_closed(path) && !is_kept(path) && leads_to(path, id_)) {
+      if (may_be_it && path != searched && !is_hidden_until_closed(path) && !is_kept(path) &&
+          leads_to(path, id_)) {
         return path;
       }
       const bool may_be_folder = entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN;
@@ -113,6 +120,14 @@ std::optional<std::string> find_other_name(FileId id, const std::string& old_pat
   std::optional<std::string> found = Searcher(id).search_around(last);
   note_other_name(id, found.value_or(""));
   return found;
+}
+
+std::optional<std::string> find_twin(FileId id, const std::string& path) {
+  const auto noted = noted_names().find(id);
+  if (noted != noted_names().end() && noted->second != path && leads_to(noted->second, id)) {
+    return noted->second;
+  }
+  return Searcher(id).search_beside(path);
 }
 
 void note_other_name(FileId id, const std::string& path) {

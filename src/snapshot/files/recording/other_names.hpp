@@ -17,6 +17,8 @@ namespace tocsin::snapshot::files {
 enum class Search { unless_tried, again };
 [[nodiscard]] std::optional<std::string> find_other_name(FileId id, const std::string& old_path,
                                                          Search search);
+// Another name of the file at `path`: one that this node has linked, or one in the same folder.
+[[nodiscard]] std::optional<std::string> find_twin(FileId id, const std::string& path);
 // Spares the search, for a link that this node has made.
 void note_other_name(FileId id, const std::string& path);
 

@@ -187,7 +187,11 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
     removed.target = *text;
   }
   if (keep == Keep::a_link && !status.is_folder() && !contents_.is_new(status.id)) {
-    removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
+    // A program would notice one more link on a file that it still has: gzip then refuses it.
+    if (status.is_regular() && status.links > 1) removed.kept = find_twin(status.id, path);
+    if (!removed.kept || journals_.is_ignored(*removed.kept)) {
+      removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
+    }
   }
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);

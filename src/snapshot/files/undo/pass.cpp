@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
+#include "snapshot/files/undo/other_writers.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
@@ -171,6 +172,7 @@ Descriptor Pass::hold(const Step& step, const std::string& path) const {
 }
 
 void Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
+  check_no_other_writer(path);
   const Place place(path);
   const Place copy(temporary_beside(path));
   progress_->append(0, 0, Copying{copy.name()});
@@ -180,6 +182,17 @@ void Pass::replace(const Step& step, const std::string& path, std::uint64_t size
   log_restoring(id);
   by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
   unsynced_.insert(parent_of(path));
+}
+
+// Such a process would go on writing to the original, which no longer has a name.
+void Pass::check_no_other_writer(const std::string& path) {
+  if (!other_writers_) other_writers_ = find_other_writers();
+  const auto writer = other_writers_->find(path);
+  if (writer == other_writers_->end()) return;
+  throw Error(fmt::format(
+      "{} has to be replaced by a copy, and process {} outside the job has it open for writing\n"
+      "  If that file need not go back with the job, name it with --protect-ignore.",
+      path, writer->second));
 }
 
 bool Pass::is_copy(const std::string& path) const {

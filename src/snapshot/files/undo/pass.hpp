@@ -39,6 +39,7 @@ class Pass {
   void free_lock(const History::Step& step, const std::string& path);
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
   void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
+  void check_no_other_writer(const std::string& path);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
   void log_restoring(FileId id);
@@ -54,6 +55,7 @@ class Pass {
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.
   std::set<std::string> unsynced_;
   std::set<FileId> copies_;
+  std::optional<std::map<std::string, pid_t>> other_writers_;
   std::set<FileId> restoring_;
   Instant restoring_committed_;
   // The writers of interrupted undos, while this one is in the run of steps that they were in.

@@ -1,0 +1,17 @@
+# The journal's extra link made `gzip` refuse a file
+
+**Showed.** With no fault, `ln restart restart.old; mv new restart; gzip restart.old` left the file uncompressed.
+
+**Cause.** Every removed name was kept by a link in the journal, even if the file had another name.
+
+**Fix.** If this node has made the other name, or it is in the same folder, the record names that, and an undo links from there. Such a call takes the total
+lock, so the other name cannot go meanwhile.
+
+**Test.** `test_a_file_that_still_has_a_name_gets_no_further_link`, in `tests/snapshot/files/test_names.py`.
+
+**Cost.** Speed: the removal of a file with hard links lists up to 4,096 entries of its folder. If somebody else removes the other name, a rollback ends the
+job.
+
+**Left.** A name in another folder that this node has not made may be somebody's backup, and is not relied on. Such a file still gets the extra link.
+
+Reproducers: kept-link-makes-gzip-refuse

@@ -1,0 +1,15 @@
+# A file was replaced by a copy under another program's descriptor
+
+**Showed.** Another program had a log open that a frozen node had written. Its lines after the rollback went to a file with no name.
+
+**Cause.** The undo replaces such a file to fence the node, and that fences every writer.
+
+**Fix.** Before it replaces a file, the undo looks in `/proc` for a process outside the job that has it open for writing. Then it ends the job, naming both.
+
+**Test.** `test_a_file_is_not_replaced_under_another_writer`, in `tests/snapshot/files/test_others_changes.py`.
+
+**Cost.** Availability: such a job ends, unless the file is named with `--protect-ignore`.
+
+**Left.** A writer on another host, of another user, or in another protected job is not seen.
+
+Reproducers: replaced-file-loses-others-later-writes
