@@ -12,6 +12,8 @@ from harness import SANITIZED
 SCALAPACK = Path("/usr/lib", sysconfig.get_config_var("MULTIARCH"), "scalapack/mpich-tests")
 QUICK_TESTERS = ["xdlu", "xdllt", "xdqr", "xzinv"]
 TESTERS = sorted({*QUICK_TESTERS, *(path.name for path in SCALAPACK.glob("x[sdcz]*"))})
+# With OpenBLAS a tester's ranks may round differently, take different branches and hang, under any MPI.
+REFERENCE_LIBRARIES = f"{SCALAPACK.parents[1]}/blas:{SCALAPACK.parents[1]}/lapack"
 OPENCOARRAYS = next(SCALAPACK.parents[1].glob("open-coarrays/mpich/bin/OpenCoarrays-*-tests"), None)
 
 pytestmark = pytest.mark.skipif(SANITIZED, reason="the sanitizer's runtime is not in these programs")
@@ -26,7 +28,7 @@ def pytest_generate_tests(metafunc):
 def run_tester(job, tester):
     for data in tester.parent.glob("*.dat"):
         shutil.copy(data, job.folder)
-    job.start(tester, ranks=4, nodes=2, env={"OPENBLAS_NUM_THREADS": "1"})
+    job.start(tester, ranks=4, nodes=2, env={"LD_LIBRARY_PATH": REFERENCE_LIBRARIES})
     return job.wait()
 
 
