@@ -66,5 +66,7 @@ int main(int count, char** arguments) {
     const int source = rank == 1 || rank == 2 ? rank + 1 : 1;
     MPI_Recv(&value, 1, MPI_INT, source, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
+  // A death that no survivor hears of would fail the job.
+  if (way == "idle") MPIX_Comm_agree(MPI_COMM_WORLD, &value);
   MPI_Finalize();
 }

@@ -95,6 +95,12 @@ class Team {
                 microseconds());
   }
 
+  // A rank may have been killed after its last vote. If nobody heard of that, the job would fail.
+  void hear_of_last_deaths() const {
+    int flag = 1;
+    MPIX_Comm_agree(communicator_, &flag);
+  }
+
  private:
   static constexpr int steps_per_round = 4;
   static constexpr int all_is_well = 1;
@@ -218,5 +224,6 @@ int main(int count, char** arguments) {
   }
   if (held_rank >= 0) require_untouched(idle, held_rank);
   team.report("done");
+  team.hear_of_last_deaths();
   MPI_Finalize();
 }
