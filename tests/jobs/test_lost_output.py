@@ -96,3 +96,18 @@ def test_a_job_that_resumes_keeps_its_earlier_copy(job, marks):
     assert job.launchers[1].returncode == 0
     assert (job.folder / "logs/node-0.out").read_text().count("line 0 of") == 1
     assert "energy = 42\n" in (job.folder / "logs/node-0.out").read_text()
+
+
+@pytest.mark.parametrize("flags", [[], pytest.param(["--protect"], marks=protected)], ids=["plain", "protected"])
+@pytest.mark.parametrize("script", [
+    "exec > >(text=$(cat); sleep 2; echo $text >results); sleep 1000 & exec echo result",
+    "mkfifo pipe; (exec 3<pipe; text=$(cat <&3); sleep 2; echo $text >results) & exec echo result >pipe",
+], ids=["substituted", "named"])
+def test_a_filter_that_a_wrapper_has_left_is_waited_for(run, script, flags):
+    job = run("bash", "-c", script, flags=flags)
+    assert job.status == 0 and (job.folder / "results").read_text() == "result\n"
+
+
+def test_one_that_never_ends_is_killed_and_fails_the_job(run):
+    job = run("bash", "-c", "exec true > >(exec sleep 1000)", flags=["--outage-timeout", "5s"])
+    assert job.status == 1 and "sleep (pid" in job.stderr

@@ -18,9 +18,6 @@
 namespace tocsin::agent {
 namespace {
 
-// How long processes that a rank left behind, such as a `tee`, get to finish.
-constexpr Duration leftover_grace = 500ms;
-constexpr Duration sweep_interval = 20ms;
 // How long the wait for a rank that died while starting is kept for its replacement to continue.
 constexpr Duration replacement_grace = 3s;
 
@@ -58,7 +55,8 @@ LocalProcesses::StartFailure failure_from(const std::string& error) {
 LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                                const protocol::Placement& placement, std::uint16_t attempt,
                                Process::Observer& observer, FailureHandler on_start_failure,
-                               InputFeed::Handlers input_handlers)
+                               InputFeed::Handlers input_handlers,
+                               Leftovers::Handler on_filters_killed)
     : context_(context),
       resources_(resources),
       program_(program),
@@ -80,7 +78,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
             on_start_failure_({"the file system that holds the program does not answer"});
           }),
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
-      sweeper_(context.loop, [this] { sweep(); }) {}
+      leftovers_(context, std::move(on_filters_killed)) {}
 
 void LocalProcesses::start_ranks() { start_first_processes(false, {}); }
 
@@ -416,22 +414,15 @@ void LocalProcesses::remove_exited() {
       if (process.stage() != ExitRecord::Stage::finalized) input_feed_.reset();
     }
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
-      leftover_groups_.push_back(process.take_group());
+      leftovers_.add_group(process.take_group());
     }
   }
   std::erase_if(processes_, [](const auto& entry) { return entry.second.is_gone(); });
   if (!processes_.empty()) {
-    sweeper_.stop();
-  } else if (!sweeper_.running() && has_children()) {
-    sweeper_.start(terminated_ ? sweep_interval : leftover_grace);
+    leftovers_.stop_sweeping();
+  } else {
+    leftovers_.begin_sweeping(input_feed_ ? input_feed_->reading_end() : -1);
   }
-}
-
-void LocalProcesses::sweep() {
-  if (!processes_.empty() || !has_children()) return;
-  leftover_groups_.clear();
-  kill_children();
-  sweeper_.start(sweep_interval);
 }
 
 Process* LocalProcesses::find(ProcessId process) {
@@ -462,7 +453,7 @@ void LocalProcesses::terminate() {
     if (start.on_done) start.on_done(std::nullopt, "the job is ending");
   }
   for (auto& [slot, process] : processes_) process.terminate();
-  leftover_groups_.clear();
+  leftovers_.abandon();
 }
 
 bool LocalProcesses::all_finalizing_or_ended() const {

@@ -7,6 +7,7 @@
 #include <unordered_map>
 
 #include "agent/children/input_feed.hpp"
+#include "agent/children/leftovers.hpp"
 #include "agent/children/process.hpp"
 #include "agent/children/program.hpp"
 #include "agent/code/hung_mount_detector.hpp"
@@ -33,7 +34,7 @@ class LocalProcesses {
   LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                  const protocol::Placement& placement, std::uint16_t attempt,
                  Process::Observer& observer, FailureHandler on_start_failure,
-                 InputFeed::Handlers input_handlers);
+                 InputFeed::Handlers input_handlers, Leftovers::Handler on_filters_killed);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
   // responsive.
@@ -116,7 +117,6 @@ class LocalProcesses {
   [[nodiscard]] const cpu_set_t* take_share(ProcessId process);
   void update_oversubscribed();
   void keep_interrupted_starts();
-  void sweep();
 
   const AgentContext& context_;
   Resources& resources_;
@@ -152,8 +152,7 @@ class LocalProcesses {
   bool released_ = false;
   bool terminated_ = false;
 
-  std::vector<KillGuard> leftover_groups_;
-  Timer sweeper_;
+  Leftovers leftovers_;
 };
 
 }  // namespace tocsin::agent

@@ -1,7 +1,9 @@
 #include "agent/children/process_table.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -125,6 +127,40 @@ void close_all_and_exit(int status) {
   std::fflush(nullptr);
   close_descriptors(0);
   ::_exit(status);
+}
+
+std::vector<ino_t> pipes_read_by(pid_t pid) {
+  std::vector<pid_t> numbers = list_ids(fmt::format("/proc/{}/fd", pid));
+  numbers.push_back(STDIN_FILENO);
+  std::vector<ino_t> pipes;
+  for (const int number : numbers) {
+    const std::string path = fmt::format("/proc/{}/fd/{}", pid, number);
+    struct stat link {};
+    struct statx file {};
+    std::error_code ignored;
+    // The link's own mode tells how it was opened. Another file may be on a server that is silent.
+    if (::lstat(path.c_str(), &link) == 0 && (link.st_mode & S_IWUSR) == 0 &&
+        ::statx(AT_FDCWD, path.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO, &file) == 0 &&
+        S_ISFIFO(file.stx_mode) &&
+        (number == STDIN_FILENO || std::filesystem::read_symlink(path, ignored).is_absolute())) {
+      pipes.push_back(file.stx_ino);
+    }
+  }
+  return pipes;
+}
+
+bool is_any_descendant_busy() {
+  return std::ranges::any_of(list_ids("/proc"), [](pid_t pid) {
+    const char state = read_status(pid).state;
+    return (state == 'R' || state == 'D') && has_memory(pid) &&
+           could_wait_for(P_PID, child_above(pid));
+  });
+}
+
+std::string name_of_process(pid_t pid) {
+  std::string name;
+  std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
+  return fmt::format("{} (pid {})", name, pid);
 }
 
 pid_t child_above(pid_t pid) {

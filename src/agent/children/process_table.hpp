@@ -50,6 +50,12 @@ std::vector<pid_t> end_children();
 // and would otherwise keep its ports and pipes open too.
 [[noreturn]] void close_all_and_exit(int status);
 
+// The inodes of the pipe on its standard input, and of any named pipes that it has open to read.
+[[nodiscard]] std::vector<ino_t> pipes_read_by(pid_t pid);
+// Whether any descendant of ours is running, or waiting for a disk.
+[[nodiscard]] bool is_any_descendant_busy();
+[[nodiscard]] std::string name_of_process(pid_t pid);
+
 // The child of ours that `pid` is or descends from, or 0 if there is none.
 [[nodiscard]] pid_t child_above(pid_t pid);
 

@@ -62,6 +62,14 @@ void FailureAttribution::on_missing_input() {
                        context_.describe(context_.settings.self))});
 }
 
+void FailureAttribution::on_filter_killed(const std::string& name) {
+  const std::string text = fmt::format(
+      "{}, which a rank on {} left reading a pipe, was killed since it stayed idle for "
+      "--outage-timeout\nWhat it had read may be lost.",
+      name, context_.describe(context_.settings.self));
+  publish(key_of(Topic::bad_exit), make_report(wall_clock_ns(), 1, text));
+}
+
 void FailureAttribution::abort(const board::Abort& request) {
   FailureReport report = make_report(wall_clock_ns(), static_cast<std::uint8_t>(request.status),
                                      request.reason.substr(0, 4096));

@@ -45,6 +45,7 @@ class FailureAttribution {
   void on_empty_input() { publish(key_of(Topic::empty_input), {}); }
   [[nodiscard]] bool is_input_empty() const { return known(Topic::empty_input) != nullptr; }
   void on_missing_input();
+  void on_filter_killed(const std::string& name);
   void abort(const board::Abort& request);
   // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
   void interrupt();
