@@ -12,6 +12,7 @@ include(cmake/targets.cmake)
 # Each layer uses only those before it.
 add_subdirectory(src/base)
 add_subdirectory(src/audit)
+add_subdirectory(src/preload)
 add_subdirectory(src/protocol)
 add_subdirectory(src/board)
 add_subdirectory(src/snapshot/image)

@@ -58,6 +58,6 @@ function(tocsin_relink target)
   endif()
 endfunction()
 
-foreach(target IN ITEMS mpi mpifort open_mpi tocsin tocsin-audit tocsin-family flood)
+foreach(target IN ITEMS mpi mpifort open_mpi tocsin tocsin-audit tocsin-family tocsin-preload flood)
   tocsin_relink(${target})
 endforeach()

@@ -40,17 +40,28 @@ void open_standard_streams() {
   }
 }
 
+// Takes the variable out of the job's own settings, which override those of this process.
+std::string take_value(std::vector<std::string>& environment, const std::string& name) {
+  const char* inherited = std::getenv(name.c_str());
+  std::string value = inherited != nullptr ? inherited : "";
+  std::erase_if(environment, [&](const std::string& setting) {
+    const bool is_it = setting.starts_with(name + '=');
+    if (is_it) value = setting.substr(name.size() + 1);
+    return is_it;
+  });
+  return value;
+}
+
 // A program that was built against MPICH, or a copy of this build, then finds this libmpi.
 void put_our_library_first(std::vector<std::string>& environment) {
-  constexpr std::string_view prefix = "LD_LIBRARY_PATH=";
-  const char* inherited = std::getenv("LD_LIBRARY_PATH");
-  std::string others = inherited != nullptr ? inherited : "";
-  std::erase_if(environment, [&](const std::string& setting) {
-    if (setting.starts_with(prefix)) others = setting.substr(prefix.size());
-    return setting.starts_with(prefix);
-  });
-  environment.push_back(fmt::format("{}{}{}{}", prefix, (installation_folder() / "lib").string(),
-                                    others.empty() ? "" : ":", others));
+  const std::string folder = installation_folder() / "lib";
+  const std::string folders = take_value(environment, "LD_LIBRARY_PATH");
+  environment.push_back(
+      fmt::format("LD_LIBRARY_PATH={}{}{}", folder, folders.empty() ? "" : ":", folders));
+  if (folder.find(' ') != std::string::npos) return;  // LD_PRELOAD has no way to quote a blank.
+  const std::string preloaded = take_value(environment, "LD_PRELOAD");
+  environment.push_back(fmt::format("LD_PRELOAD={}{}{}/libtocsin-preload.so", preloaded,
+                                    preloaded.empty() ? "" : ":", folder));
 }
 
 std::string audit_library() { return installation_folder() / "lib" / "libtocsin-audit.so"; }

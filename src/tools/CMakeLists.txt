@@ -6,7 +6,7 @@ include(report/page.cmake)
 
 add_executable(tocsin main.cpp)
 target_link_libraries(tocsin PRIVATE tocsin_tools)
-add_dependencies(tocsin tocsin-audit tocsin-family)
+add_dependencies(tocsin tocsin-audit tocsin-family tocsin-preload)
 configure_file(${ISAL_LIBRARY} ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/tocsin/libisal.so.2 COPYONLY)
 set_target_properties(tocsin PROPERTIES BUILD_RPATH "$ORIGIN/../lib/tocsin")
 file(MAKE_DIRECTORY ${CMAKE_RUNTIME_OUTPUT_DIRECTORY})

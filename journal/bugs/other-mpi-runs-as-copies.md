@@ -1,0 +1,23 @@
+# A program that found another MPI ran as many jobs of one rank
+
+**Showed.** With MPICH's or Open MPI's folder in `DT_RPATH`, or after `module load` in a wrapper, `-n 4` ran four jobs of one
+rank, with a wrong sum and status 0.
+
+**Cause.** `mpiexec` relied on being first in `LD_LIBRARY_PATH`, which both of those outrank.
+
+**Fix.** `mpiexec` preloads a small library with no MPI in it (`src/preload`). In a process that has loaded another MPI under one
+of our names, or whose search path now leads to one, it executes the process again before `main`, with ours in that place. At exit
+it fails a rank that has initialised some other MPI all the same. Preloading libmpi itself would put it into every wrapper and
+tool, and mix the two binary interfaces. An audit library that was always on would take static TLS from the program, and slow
+every call on older C libraries.
+
+**Test.** tests/jobs/test_other_libraries.py.
+
+**Cost.** Every process of a job loads one more small library. Where it steps in, the constructors of the program's libraries run
+twice. A container that does not see Tocsin's folder gets a warning from the dynamic linker.
+
+**Left.** A program with another MPI linked in statically, a wrapper that clears or replaces `LD_PRELOAD`, and an installation
+with a blank in its path are not covered.
+A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127.
+
+Reproducers: other-mpi-runs-as-copies

@@ -1,0 +1,17 @@
+add_library(tocsin-preload MODULE preload.cpp)
+# It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.
+target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions)
+target_link_options(tocsin-preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
+target_link_libraries(tocsin-preload PRIVATE ${CMAKE_DL_LIBS})
+
+# Empty libraries, one for each name under which ours are only links.
+set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/tocsin/names)
+file(MAKE_DIRECTORY ${folder})
+foreach(name IN ITEMS libmpich.so.12 libmpichfort.so.12 libmpi_cxx.so.40 libmpi_mpifh.so.40
+                      libmpi_usempi_ignore_tkr.so.40)
+  add_custom_command(OUTPUT ${folder}/${name} COMMAND ${CMAKE_C_COMPILER} -shared -nostdlib
+                     -Wl,-soname,${name} -o ${folder}/${name} -x c /dev/null)
+  list(APPEND stand_ins ${folder}/${name})
+endforeach()
+add_custom_target(tocsin-stand-ins DEPENDS ${stand_ins})
+add_dependencies(tocsin-preload tocsin-stand-ins)

@@ -1,0 +1,63 @@
+"""A program whose search path leads to another MPI still runs as one job."""
+
+import shutil
+import subprocess
+import sysconfig
+
+import pytest
+from harness import SANITIZED
+
+SYSTEM = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
+RPATH = f"-Wl,--disable-new-dtags,-rpath,{SYSTEM}"
+MODULE_LOAD = ["sh", "-c", f'LD_LIBRARY_PATH={SYSTEM}:$LD_LIBRARY_PATH "$@"', "wrapper"]
+IN_FORTRAN = """
+include 'mpif.h'
+call MPI_Init(ierror)
+call MPI_Comm_size(MPI_COMM_WORLD, n, ierror)
+print '(i0)', n
+call MPI_Finalize(ierror)
+end
+"""
+IN_C = """
+#include <mpi.h>
+#include <stdio.h>
+int main(int size) { MPI_Init(0, 0), MPI_Comm_size(MPI_COMM_WORLD, &size), printf("%d\\n", size), MPI_Finalize(); }
+"""
+BY_NAME = """
+import ctypes, sys
+mpi, size = ctypes.CDLL(sys.argv[1]), ctypes.c_int()
+mpi.MPI_Init(None, None), mpi.MPI_Comm_size(0x44000000, ctypes.byref(size)), mpi.MPI_Finalize()
+print(size.value)
+"""
+
+pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.openmpi") or not shutil.which("mpicc.mpich"),
+                                reason="needs MPICH and Open MPI, and no sanitizer")
+
+
+@pytest.mark.parametrize("compiler, way", [
+    ("mpicc.mpich", "rpath"), ("mpifort.mpich", "rpath"), ("mpicc.openmpi", "rpath"),
+    ("mpifort.mpich", "module"), ("mpifort.openmpi", "module")])
+def test_it_is_linked(run, tmp_path, compiler, way):
+    flags, wrapper = ([RPATH], []) if way == "rpath" else ([], MODULE_LOAD)
+    source, text = ("program.c", IN_C) if compiler.startswith("mpicc") else ("program.f90", IN_FORTRAN)
+    (tmp_path / source).write_text(text)
+    subprocess.run([compiler, source, *flags, "-o", "program"], cwd=tmp_path, check=True)
+    job = run(*wrapper, tmp_path / "program", ranks=4, nodes=2)
+    assert (job.status, job.stdout) == (0, "4\n" * 4)
+    job = run(*wrapper, "sh", "-c", f"exec {tmp_path}/program", ranks=4, flags=["--protect"])
+    assert (job.status, job.stdout) == (0, "4\n" * 4)
+
+
+def test_it_is_opened_later(run):
+    job = run(*MODULE_LOAD, "/usr/bin/python3", "-c", BY_NAME, "libmpich.so.12", ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_one_that_is_opened_by_its_path_fails_the_job(run):
+    job = run("/usr/bin/python3", "-c", BY_NAME, f"{SYSTEM}/libmpich.so.12", ranks=2)
+    assert job.status == 127 and "has run alone, on another MPI" in job.stderr
+
+
+def test_a_program_with_address_sanitizer_still_starts(run, tmp_path):
+    subprocess.run(["cc", "-fsanitize=address", "-x", "c", "-", "-o", tmp_path / "checked"], input=b"int main() {}", check=True)
+    assert run(tmp_path / "checked").status == 0
