@@ -15,4 +15,4 @@ file(CREATE_LINK tocsin-fort.pc ${PROJECT_BINARY_DIR}/lib/pkgconfig/mpi-fort.pc 
 
 install(DIRECTORY ${PROJECT_BINARY_DIR}/bin ${PROJECT_BINARY_DIR}/include ${PROJECT_BINARY_DIR}/lib
         DESTINATION . USE_SOURCE_PERMISSIONS PATTERN tocsin-sim EXCLUDE
-        PATTERN history-client EXCLUDE PATTERN ordinary-client EXCLUDE)
+        PATTERN *-client EXCLUDE)
