@@ -1,6 +1,6 @@
 ! Repair and checkpoints, as described in include/tocsin/recovery.h. Communicators are integers
-! here: with mpi_f08, pass comm%MPI_VAL. Protected memory must be contiguous and have the TARGET
-! attribute.
+! here: with mpi_f08, pass comm%MPI_VAL. Protected memory must have the TARGET attribute. A section
+! with gaps is refused.
 module tocsin_recovery
   use, intrinsic :: iso_c_binding
   implicit none
@@ -44,13 +44,10 @@ module tocsin_recovery
     type(c_ptr) function error_text() bind(C, name='tocsin_error_text')
       import
     end function
-    integer(c_int) function tocsin_protect(id, data, size) bind(C)
+    integer(c_int) function tocsin_protect(id, data, size) bind(C, name='tocsin_protect_array')
       import
       integer(c_int64_t), value :: id
-      type(*), dimension(*), target :: data
-      !GCC$ attributes no_arg_check :: data
-      !DEC$ attributes no_arg_check :: data
-      !DIR$ ignore_tkr data
+      type(*), dimension(..), target :: data
       integer(c_size_t), value :: size
     end function
     integer(c_int) function tocsin_unprotect_all() bind(C)

@@ -245,7 +245,8 @@ int tocsin_recover(MPI_Comm* comm, int error) {
 
 int tocsin_protect(int64_t id, void* data, size_t size) {
   return enter(__func__, [&] {
-    require(data != nullptr || size == 0, "data is null");
+    require(data != nullptr || size == 0,
+            "data is null, or a Fortran array section with gaps. Protect the whole array");
     state().checkpoints.blocks()[id] = {static_cast<std::byte*>(data), size};
   });
 }
