@@ -109,13 +109,7 @@ These come from reading alone. None was reproduced or mended.
 
 | Suspected | Effect |
 |---|---|
-| Without a folder there is no search, so `Settle` still calls such a whole version lost. | An error where the job could go on |
-| With a folder, a rebuild that ends just after the search has failed still makes the version whole. Nothing retracts a committed version that the job has gone back past. | The second bug, in a far narrower window |
-| `Settle` counts the rebuilds that failed on its own node, which other nodes do not know of. With a damaged shard beyond repair, only some nodes fall back on the disk. | The nodes disagree, and the job ends |
-| The root takes the highest `loaded_layout` of all reports, but waits only for the nodes that read the present flush. A slow node that read only the last one still reports that one's layout. | A flush that needs its parity is passed over as lost |
-| The shards of a flush that could not be completed stay in memory, until a rollback or a newer confirmation. | Room for a third version |
 | A node's refusal of a version lasts as long as the version, even if memory becomes free. | It is no heir for that version |
-| With a shard that cannot be rebuilt and no rank dead, no flush begins and none fails. | A wait for the disk does not end |
 | A rank that cannot map its buffer fails `tocsin_checkpoint` alone, after the ranks have agreed to go on. | The others wait until it revokes or gives up |
 
 ## Not tried

@@ -5,6 +5,40 @@
 #include "store/server.hpp"
 
 namespace tocsin::agent {
+namespace {
+
+constexpr Duration spill_check_interval = 1s;
+
+}  // namespace
+
+// A thread that is stuck in the disk could not be joined. The process is about to exit.
+CheckpointServerHost::~CheckpointServerHost() {
+  if (awaits_answer_ && silence_ >= context_.settings.outage_timeout)
+    std::ignore = server_.release();
+}
+
+// The server works on spilled buffers through mappings, so it cannot leave that to another thread.
+// While it is stuck no checkpoint of the job is confirmed.
+void CheckpointServerHost::check_spill_disk() {
+  spill_timer_.start(spill_check_interval);
+  const std::string folder = server_->spill_folder();
+  if (folder.empty()) return;
+  if (!awaits_answer_.exchange(true)) {
+    silence_ = {};
+    spill_wait_.reset();
+    return server_->submit(store::GetStatus{},
+                           [this](const store::Reply&) { awaits_answer_ = false; });
+  }
+  silence_ += spill_check_interval;
+  if (!spill_wait_) {
+    spill_wait_ = context_.waits.add(WaitKind::disk, "the disk, to keep checkpoints in " + folder,
+                                     Clock::now() - silence_);
+  }
+  if (silence_ >= context_.settings.outage_timeout) {
+    leave_(Error("the disk of its spill folder " + folder +
+                 " has not answered within --outage-timeout"));
+  }
+}
 
 void CheckpointServerHost::on_eviction(NodeId node) {
   evicted_.push_back(node);
@@ -45,6 +79,7 @@ store::ServerInterface& CheckpointServerHost::server() {
     server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
                                   settings.checkpoint_room, user);
     for (const NodeId node : evicted_) server_->on_eviction(node);
+    spill_timer_.start(spill_check_interval);
   }
   return *server_;
 }

@@ -15,8 +15,8 @@ namespace tocsin::agent {
 // checkpoints pays nothing for it.
 class CheckpointServerHost final : store::AgentInterface {
  public:
-  // `leave` is called on the agent's thread if the server fails, and `stop_job` if another job
-  // holds its folder.
+  // `leave` is called on the agent's thread if the server fails or its spill disk stalls for good,
+  // and `stop_job` if another job holds its folder.
   CheckpointServerHost(const AgentContext& context, ConnectionManager& connections,
                        std::function<void(const Error&)> leave,
                        std::function<void(const std::string&)> stop_job)
@@ -24,6 +24,9 @@ class CheckpointServerHost final : store::AgentInterface {
         connections_(connections),
         leave_(std::move(leave)),
         stop_job_(std::move(stop_job)) {}
+  CheckpointServerHost(const CheckpointServerHost&) = delete;
+  CheckpointServerHost& operator=(const CheckpointServerHost&) = delete;
+  ~CheckpointServerHost();
 
   // Starts the server on first use.
   store::ServerInterface& server();
@@ -40,6 +43,7 @@ class CheckpointServerHost final : store::AgentInterface {
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
 
  private:
+  void check_spill_disk();
   void dial_server(NodeId node) override;
   void on_link_stalled(NodeId node, Instant since) override;
   [[nodiscard]] Instant traffic_held_until() const override { return traffic_held_until_; }
@@ -54,6 +58,12 @@ class CheckpointServerHost final : store::AgentInterface {
   std::function<void(const std::string&)> stop_job_;
   std::atomic<Instant> traffic_held_until_;
   std::vector<NodeId> evicted_;  // In the order of the views.
+
+  Timer spill_timer_{context_.loop, [this] { check_spill_disk(); }};
+  std::atomic<bool> awaits_answer_ = false;
+  Duration silence_{};  // Counted in checks, so that a pause of the whole node adds nothing.
+  WaitRegistry::Registration spill_wait_;
+
   std::unique_ptr<store::ServerInterface> server_;
 };
 

@@ -61,7 +61,7 @@ struct BufferPool::State {
   std::unique_ptr<Buffer> reuse(std::uint64_t size);
   std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
-  [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity) const;
+  [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
 
@@ -69,6 +69,7 @@ struct BufferPool::State {
   std::mutex mutex;
   std::multimap<std::uint64_t, Free> free;  // By capacity.
   std::atomic<std::uint64_t> memory_used = 0;
+  std::string spill_folder;
 };
 
 BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
@@ -91,6 +92,11 @@ void BufferPool::age() const {
   state_->free_older_than(age_max - 1);
   const std::lock_guard lock(state_->mutex);
   for (auto& [capacity, entry] : state_->free) ++entry.age;
+}
+
+std::string BufferPool::spill_folder() const {
+  const std::lock_guard lock(state_->mutex);
+  return state_->spill_folder;
 }
 
 bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
@@ -171,10 +177,14 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
   return buffer;
 }
 
-Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) const {
+Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
   const std::string folder =
       settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
   if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
+  {
+    const std::lock_guard lock(mutex);
+    spill_folder = folder;
+  }
   Descriptor file(::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
   if (!file || !allocate(file.get(), 0, capacity)) {
     throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
@@ -197,9 +207,9 @@ bool BufferPool::State::free_older_than(int age) {
 
 void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {
   const std::uint64_t capacity = buffer->bytes().size();
-  const std::lock_guard lock(mutex);
   // The old contents of a buffer on disk would be read in, only to be overwritten.
   if (buffer->is_on_disk()) return;
+  const std::lock_guard lock(mutex);
   if (buffer->is_reusable()) {
     free.emplace(capacity, Free{std::move(buffer)});
   } else {

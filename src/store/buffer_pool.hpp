@@ -35,6 +35,8 @@ class BufferPool {
   // Frees the unused buffers. If there are none, moves one of `finished`, to which nobody writes
   // any more, to disk. Returns false if it can do neither.
   bool give_memory_back(std::span<const BufferPointer> finished) const;
+  // Empty until a buffer has had to go to disk.
+  [[nodiscard]] std::string spill_folder() const;
 
  private:
   struct State;

@@ -25,6 +25,10 @@ void Fetcher::start(const ShardKey& key, const std::vector<NodeId>& holders,
   const auto on_end = [this, key](Transfer::Outcome outcome, std::string reason) {
     if (outcome == Transfer::Outcome::no_room) context_.holdings.refuse(key.version, reason);
     if (outcome != Transfer::Outcome::arrived) failures_[key] = {outcome, std::move(reason)};
+    if (outcome == Transfer::Outcome::lost &&
+        key.version == context_.watermarks().committed.version()) {
+      context_.commit.merge({.damaged = context_.watermarks().committed.id});
+    }
     context_.note_change();
     transfers_.erase(key);
   };

@@ -10,15 +10,14 @@
 namespace tocsin::store {
 namespace {
 
-std::string describe_loss(const Version& version, std::uint64_t shards, std::string_view where) {
-  return fmt::format("checkpoint {} is lost: {} of its {} shards have no good copy {}",
-                     version.label, shards, version.shard_count, where);
-}
-
-std::string failure_of(const SearchResult& result) {
+std::string failure_of(const Watermarks& watermarks) {
+  const SearchResult& result = watermarks.search_result;
   if (!result.lost || !result.failure.empty()) return result.failure;
   if (result.is_void) return describe_void(result.lost);
-  return describe_loss(result.lost, result.lost_shards, "in the memory of a live node, or on disk");
+  return fmt::format(
+      "checkpoint {} is lost: {} of its {} shards have no good copy in the memory of a live node{}",
+      result.lost.label, result.lost_shards, result.lost.shard_count,
+      watermarks.folder.empty() ? "" : ", or on disk");
 }
 
 }  // namespace
@@ -206,22 +205,22 @@ std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const 
                       "checkpoint {} is lost, and the job has gone back past it", version.label),
                   .version = version}};
   }
-  const ShardRanges lost = lost_shards();
-  if (version == watermarks.committed.version() && lost.empty()) return Reply{{.version = version}};
-  if (watermarks.folder.empty()) {
-    return Reply{
-        {.failure_text = describe_loss(version, count_of(lost), "in the memory of a live node"),
-         .version = version}};
+  // All nodes must answer alike, so what only this one has seen does not count. The root knows
+  // whether the shards were rebuilt in time, or can be read from disk.
+  const Layout& committed = watermarks.committed;
+  if (version == committed.version() && (!version || committed.id != watermarks.damaged) &&
+      ParitySets(committed).can_restore(std::bind_front(&View::is_live, &context_.view))) {
+    return Reply{{.version = version}};
   }
   context_.commit.merge({.reload_requested = request.next});
   if (watermarks.reload_begun < request.next || watermarks.is_searching()) return std::nullopt;
-  return Reply{{.failure_text = failure_of(watermarks.search_result), .version = version}};
+  return Reply{{.failure_text = failure_of(watermarks), .version = version}};
 }
 
 std::optional<Reply> RequestHandler::answer_load(const LoadFromDisk& request) const {
   const SearchResult& result = context_.watermarks().search_result;
   if (result.search < request.search) return std::nullopt;
-  return Reply{{.failure_text = failure_of(result), .version = result.version}};
+  return Reply{{.failure_text = failure_of(context_.watermarks()), .version = result.version}};
 }
 
 std::optional<Reply> RequestHandler::answer_fetch(const Fetch& request) const {

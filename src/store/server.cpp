@@ -48,6 +48,7 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] Inventory inventory() const override;
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
   [[nodiscard]] bool is_fully_redundant() const override;
+  [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 
  private:

@@ -51,12 +51,12 @@ def finish_with_no_step_twice(job, ranks):
 
 
 def check_turns(job, count):
-    """Between any two departures, a version was confirmed on the nodes that remained."""
+    """Between any two departures, a new version was confirmed on the nodes that remained."""
     left = {}
     for event in job.events("eviction"):
         left[event["subject"]] = min(event["time_ns"], left.get(event["subject"], event["time_ns"]))
     times = sorted(left.values())
-    confirmed = [event["time_ns"] for event in job.events("checkpoint") if event["state"] in ("in_memory", "copied_afresh")]
+    confirmed = [event["time_ns"] for event in job.events("checkpoint") if event["state"] == "in_memory"]
     assert len(times) == count
     assert all(any(one < time < other for time in confirmed) for one, other in zip(times, times[1:]))
 

@@ -200,3 +200,18 @@ def test_a_new_job_does_not_guess_what_a_stalled_disk_holds(new_job, run, stall_
     stall_listing.end()
     assert latest_restore(patient)[0]["version"] == 20
     assert patient.wait() == 0
+
+
+def test_a_node_whose_spill_disk_stalls_is_named_and_left_out(job, loop_disk):
+    job.plan(*checkpoints(words=100_000), ranks=4, nodes=4, flags=["--outage-timeout", "15s"])
+    for node in range(3):
+        job.start_node(node)
+    job.start_node(3, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", loop_disk.path])
+    wait_for_checkpoint(job)
+    loop_disk.freeze()
+    job.wait_for_output(f"has waited .* for the disk, to keep checkpoints in {loop_disk.path}")
+    wait_until_running_without(job, 3)
+    wait_for_checkpoint(job)
+    loop_disk.thaw()
+    (job.folder / "stop").touch()
+    assert job.wait() == 0

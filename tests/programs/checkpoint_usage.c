@@ -22,6 +22,7 @@ static void restores_at_once(void) {
   check(tocsin_protect(rank, memory, bytes));
   check(tocsin_restore(comm, &version));
   for (int64_t step = 1; step <= 4; ++step) {
+    memset(memory, (int)step, bytes);
     check(tocsin_checkpoint(comm, step));
     if (rank == size - 1 && step % 2) check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
     check(tocsin_restore(comm, &version));

@@ -2,6 +2,7 @@
 #include <gmock/gmock.h>
 
 #include <fstream>
+#include <future>
 #include <random>
 #include <thread>
 
@@ -212,6 +213,52 @@ TEST_P(CheckpointServerTest, ACorruptShardIsRebuiltEvenBesideALostNode) {
   }
   others.evict(0);
   EXPECT_TRUE(has_all(others, 5, version(1, 6)));
+}
+
+TEST_P(CheckpointServerTest, ADamagedShardBeyondRepairIsKnownToEveryNodeThatSettles) {
+  ServerCluster servers(6, "");
+  const auto files = save(servers, version(1, 6));
+  ASSERT_EQ(servers.await(0, version(1, 6), memory), confirmed);
+  for (off_t offset = 0; offset < static_cast<off_t>(size_of(0)); offset += 4096) {
+    damage(files[0].get(), offset);
+  }
+  servers.crash(4);
+  servers.evict(2);
+  servers.evict(4);
+  ASSERT_FALSE(servers.fetch(0, {version(1, 6), 0}, true));
+  for (const std::size_t node : {5, 3, 1, 0}) {
+    EXPECT_THAT(servers.ask(node, Settle{2000}).response.failure_text,
+                HasSubstr("checkpoint 1 is lost"));
+  }
+}
+
+// The second node finds its damage, and drops the shard, while it takes part in the first's
+// rebuild.
+TEST_P(CheckpointServerTest, TwoDamagedShardsAreRebuiltAtOnce) {
+  std::mt19937 random(1);
+  for (std::uint32_t trial = 0; trial < 12; ++trial) {
+    ServerCluster servers(5, "");
+    const auto key = [](std::uint32_t shard) { return ShardKey{version(1, 5), shard}; };
+    std::vector<Descriptor> files;
+    for (std::uint32_t shard = 0; shard < 5; ++shard) {
+      files.push_back(servers.keep(shard, key(shard), 2 * size_of(0)));
+    }
+    ASSERT_EQ(servers.await(0, version(1, 5), memory), confirmed);
+    const std::uint32_t other = 1 + trial % 4;
+    for (const std::uint32_t shard : {0U, other}) {
+      for (off_t offset = 0; offset < static_cast<off_t>(size_of(0) / 4); offset += 4096) {
+        damage(files[shard].get(), offset);
+      }
+    }
+    const auto is_rebuilt = [&](std::uint32_t shard) {
+      return servers.fetch(shard, key(shard), true) ==
+             ServerCluster::contents_of(key(shard), 2 * size_of(0));
+    };
+    auto first = std::async(std::launch::async, is_rebuilt, 0);
+    std::this_thread::sleep_for(random() % 6000 * 1us);
+    EXPECT_TRUE(is_rebuilt(other));
+    EXPECT_TRUE(first.get());
+  }
 }
 
 TEST_P(CheckpointServerTest, AReaderCannotWriteAndItsBufferIsNotReused) {

@@ -131,6 +131,12 @@ void FlushCoordinator::begin_flush(RootStep& step) {
         watermarks.flush_requested == version) {
       watermarks.merge({.flush_failure = {{version}, watermarks.memory_failure.reason}});
     }
+    const DecisionId& adoption = watermarks.adoption.id;
+    if (step.job.failed_adoption == adoption && adoption.version == version &&
+        adoption.view == step.view.number() && !watermarks.is_searching() &&
+        watermarks.flush_requested == version && !is_complete(step.job, version)) {
+      watermarks.merge({.flush_failure = {{version}, "one of its shards cannot be rebuilt"}});
+    }
     return;
   }
   const Stamp begun = std::max(

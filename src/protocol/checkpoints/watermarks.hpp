@@ -139,6 +139,7 @@ struct Watermarks {
   DecisionId in_memory;
   VersionFailure memory_failure;  // Too few nodes have room for its parity.
   Adoption adoption;
+  DecisionId damaged;  // Some node could neither fetch nor rebuild a shard of that layout.
   Rollback rollback;
   // Every node knew of that rollback. Its abandoned versions may be dropped.
   Stamp rollback_settled = 0;
@@ -168,11 +169,12 @@ struct Watermarks {
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
     return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
-                    self.memory_failure, self.adoption, self.rollback, self.rollback_settled,
-                    self.claim_requested, self.claim_granted, self.folder, self.flush_requested,
-                    self.last, self.flushing, self.written, self.on_disk, self.degraded,
-                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
-                    self.reload_requested, self.reload_begun, self.history, self.history_settled);
+                    self.memory_failure, self.adoption, self.damaged, self.rollback,
+                    self.rollback_settled, self.claim_requested, self.claim_granted, self.folder,
+                    self.flush_requested, self.last, self.flushing, self.written, self.on_disk,
+                    self.degraded, self.flush_failure, self.search, self.loading,
+                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
+                    self.history, self.history_settled);
   }
 
   // Such a version is not to be committed.

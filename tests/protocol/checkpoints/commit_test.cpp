@@ -71,6 +71,16 @@ TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWhoseRedundancyCann
   EXPECT_EQ(watermarks().state_of(version, StorageLevel::memory), VersionState::confirmed);
 }
 
+TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWithAShardThatCannotBeRebuilt) {
+  commit();
+  view_.evict(NodeId{1});
+  commit_.merge({.folder = "checkpoints", .flush_requested = version});
+  step(1s, {});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::open);
+  step(2s, {Progress{.failed_adoption = watermarks().adoption.id}});
+  EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::failed);
+}
+
 // This happens if a node is lost after shards were rebuilt, but before they have new parity.
 TEST_F(CommitProtocolOfThree, ASearchFindsAVersionThatIsWholeInMemoryAndOnNoDisk) {
   commit();
