@@ -39,4 +39,4 @@ A job that has none of the disks of the run that went back does not learn of the
 ## The simulator
 
 Its model had no files, and a disk that was emptied never came back. It now keeps the versions to which the files can still be taken, and hosts
-leave and return with their old disks. `planted_bugs.py` has the old behaviour as one of its bugs.
+leave and return with their old disks. `planted_bugs.py` shows that it now fails if branches void nothing.

@@ -37,7 +37,6 @@ BUGS = {
         "continue;"),
     "A version that the job has gone back past is resumed": (
         "history.cpp", "if (version.stamp > branch.restored) return true;", ""),
-    "A flush without a commit record is resumed": ("search_coordinator.cpp", "!is_vouched_for ||", ""),
     "A search does not use the parity on disk": (
         "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
 }

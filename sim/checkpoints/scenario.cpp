@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <span>
 
 #include "protocol/checkpoints/memory_coordinator.hpp"
 #include "sim/checkpoints/promise_checker.hpp"
@@ -24,8 +25,19 @@ struct Site {
   Version on_disk;  // The newest that a job has confirmed there.
   // The versions that the program's files can still be taken back to.
   std::set<Version> undoable;
-  std::map<std::size_t, ModelDisk> disks_away;  // Of hosts for which another stands in.
+  std::map<std::size_t, ModelDisk> disks_away;
+  std::vector<std::size_t> disks_changed;  // Since the last flush that was confirmed.
 };
+
+Version newest_recorded(std::span<const ModelDisk> disks) {
+  Version newest;
+  for (const ModelDisk& disk : disks) {
+    for (const auto& [flush, folder] : disk.folders) {
+      if (folder.is_committed) newest = std::max(newest, flush.version);
+    }
+  }
+  return newest;
+}
 
 // Plays the program, the membership and the faults of one job.
 class Job {
@@ -41,6 +53,7 @@ class Job {
   void lose(ModelStore& victim);
   void undo_files(const Version& version);
   void resume_from_disk();
+  void run_into_a_flush();
   void change_disks();
   void roll_back();
   void save(bool awaits_disk);
@@ -194,6 +207,7 @@ void Job::run(bool loses_power) {
     std::exchange(is_interrupted_, false) ? roll_back() : save(random_.chance(0.2));
   }
   has_faults_ = false;
+  if (loses_power && random_.chance(0.4)) run_into_a_flush();
   if (!loses_power) {
     if (std::exchange(is_interrupted_, false)) roll_back();
     // A node that is short of memory can fail one version, but not two in a row.
@@ -211,17 +225,33 @@ void Job::run(bool loses_power) {
   change_disks();
 }
 
-// A host may be down and have a stand-in with an empty disk, or come back with its old one, if the
-// newest flush had enough disks.
+// The power fails just as the first disk gets a new commit record, which the others then lack.
+void Job::run_into_a_flush() {
+  const Version known = newest_recorded(site_.disks);
+  const Instant limit = world_.scheduler.now() + hang_limit;
+  while (newest_recorded(site_.disks) == known && world_.scheduler.step(limit))
+    checker_.check(random_);
+}
+
+// A host may be down and have a stand-in with an empty disk, or come back with its old one.
 void Job::change_disks() {
-  const bool is_whole = site_.on_disk == checker_.confirmed_on_disk() && site_.on_disk;
-  for (auto count = random_.below(std::min<std::size_t>(3, live().size()));
-       count > 0 && is_whole && !site_.is_shared; --count) {
-    const bool returns = !site_.disks_away.empty() && random_.chance(0.5);
-    const std::size_t host =
-        returns ? site_.disks_away.begin()->first : random_.below(site_.node_count);
+  std::vector<std::size_t>& changed = site_.disks_changed;
+  const auto swap_disk = [this](std::size_t host) {
     std::swap(site_.disks[host], site_.disks_away[host]);
-    if (returns) site_.disks_away.erase(host);
+  };
+  if (!checker_.confirmed_on_disk()) {
+    // The last flush was made with the disks as they were before, so those may return.
+    if (random_.chance(0.7)) std::ranges::for_each(std::exchange(changed, {}), swap_disk);
+  } else if (!site_.is_shared) {
+    changed.clear();
+    for (auto count = random_.below(std::min<std::size_t>(3, live().size())); count > 0; --count) {
+      const auto newest = std::ranges::max_element(site_.disks, {}, [](const ModelDisk& disk) {
+        return newest_recorded({&disk, 1});
+      });
+      const std::size_t host =
+          random_.chance(0.5) ? newest - site_.disks.begin() : random_.below(site_.node_count);
+      swap_disk(changed.emplace_back(host));
+    }
   }
   if (site_.is_shared) site_.node_count = random_.between(1, node_count_max);
 }
