@@ -22,7 +22,9 @@ that it sees. The undo records have the same stamps, so those on an old disk com
 If the disks hold only void versions, the job refuses to start. It cannot tell whether the run that voided them began afresh on purpose.
 
 Before a node writes a flush, it removes what is void, and what earlier jobs or its own last flush left unfinished. A first version removed every
-older flush without a record. The simulator showed that a fenced root then removes the one that the survivors are writing.
+older flush without a record. The simulator showed that a fenced root then removes the one that the survivors are writing. It also showed that a lost root
+could add a commit record to a flush that the survivors then removed, which made an intact older version unusable. So the record now waits until
+every node knows that the flush is written.
 
 ## What lost
 

@@ -171,8 +171,8 @@ void ModelStore::flush() {
       if (flush_.flush == flush) flush_ = {flush, FlushStage::written, {self_}};
     });
   }
-  if (known.written != applied_.written && known.written == flush_.flush) {
-    later([this, flush = known.written] {
+  if (known.written_settled != applied_.written_settled && known.written_settled == flush_.flush) {
+    later([this, flush = known.written_settled] {
       if (disk_.folders.contains(flush)) disk_.folders[flush].is_committed = true;
       if (flush_.flush == flush) flush_.stage = FlushStage::recorded;
     });

@@ -37,6 +37,8 @@ BUGS = {
         "continue;"),
     "A version that the job has gone back past is resumed": (
         "history.cpp", "if (version.stamp > branch.restored) return true;", ""),
+    "A flush gets its commit record before every node knows that it is written": (
+        "flush_coordinator.cpp", "= step.job.written}", "= step.watermarks.written}"),
     "A search does not use the parity on disk": (
         "search_coordinator.cpp", "order(step, flush, true, std::move(seats));", "return Outcome::failed;"),
 }

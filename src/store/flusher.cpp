@@ -38,7 +38,7 @@ void Flusher::advance() {
       layout.view == context_.view.number()) {
     begin(watermarks.flushing);
   }
-  if (const Flush flush = watermarks.written;
+  if (const Flush flush = watermarks.written_settled;
       flush == progress_.flush && flush > watermarks.on_disk && record_task_ == 0) {
     record_task_ = disk_.run(
         "write a checkpoint to",

@@ -19,6 +19,7 @@ CommitProtocol::Effects CommitProtocol::step(Instant now, Stamp time_of_day, Pro
 
   own.committed = watermarks_.committed.id;
   own.rollback = watermarks_.rollback.next;
+  own.written = watermarks_.written;
   Progress progress = subtree(std::move(own));
   if (const auto parent = view_.parent(self_)) {
     Report report{view_.number(), watermarks_, std::move(progress)};

@@ -42,9 +42,9 @@ class CommitProtocol {
   void merge(const Watermarks& watermarks) { watermarks_.merge(watermarks); }
   void on_report(NodeId from, Report report);
 
-  // Call it after any change to the watermarks, the reports, the view or `own`, whose `committed`
-  // and `rollback` it fills in itself. Messages must arrive in order, but all except the newest to
-  // each node may be left out.
+  // Call it after any change to the watermarks, the reports, the view or `own`, whose `committed`,
+  // `rollback` and `written` it fills in itself. Messages must arrive in order, but all except the
+  // newest to each node may be left out.
   [[nodiscard]] Effects step(Instant now, Stamp time_of_day, Progress own);
 
  private:

@@ -30,6 +30,7 @@ std::string name_disks(const std::vector<SlowDisk>& disks) {
 void FlushCoordinator::step(RootStep& step) {
   const std::vector<SlowDisk>& slow_disks = step.job.flush.slow_disks;
   if (std::exchange(slow_disks_, slow_disks) != slow_disks) slow_disks_since_ = step.now;
+  step.watermarks.merge({.written_settled = step.job.written});
   if (began_) continue_flush(step);
   if (!began_) begin_flush(step);
 }

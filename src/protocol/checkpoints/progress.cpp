@@ -53,6 +53,7 @@ void Progress::add(const Progress& other) {
   encoded = std::min(encoded, other.encoded);
   committed = std::min(committed, other.committed);
   rollback = std::min(rollback, other.rollback);
+  written = std::min(written, other.written);
   failed_adoption = std::max(failed_adoption, other.failed_adoption);
   flush.add(other.flush);
   concatenate(disks, other.disks);

@@ -119,6 +119,7 @@ struct Progress {
   DecisionId encoded;          // The newest layout whose parity is complete; the minimum.
   DecisionId committed;        // The minimum over the nodes.
   Stamp rollback = 0;          // The minimum over the nodes.
+  Flush written;               // The minimum over the nodes.
   DecisionId failed_adoption;  // One whose heir could not rebuild a shard; the maximum.
   FlushProgress flush;
   std::vector<DiskReport> disks;  // Only during a search.
@@ -131,7 +132,8 @@ struct Progress {
   friend bool operator==(const Progress&, const Progress&) = default;
   static auto fields(auto& self) {
     return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
-                    self.failed_adoption, self.flush, self.disks, self.loaded_layout, self.work);
+                    self.written, self.failed_adoption, self.flush, self.disks, self.loaded_layout,
+                    self.work);
   }
 };
 

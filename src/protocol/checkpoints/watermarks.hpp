@@ -150,7 +150,9 @@ struct Watermarks {
   Version flush_requested;  // A rank is waiting for it to reach the disk.
   Version last;             // The program has finished, and this is its last.
   StartedFlush flushing;
-  Flush written;  // Enough of it was on disk. Nodes may add the commit record.
+  Flush written;  // Enough of it was on disk.
+  // Every node knew that, so none will remove it as unfinished. Nodes may add the commit record.
+  Flush written_settled;
   Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
   VersionFailure degraded;       // It is on disk, but without the files of some nodes.
   VersionFailure flush_failure;  // The root has aborted that flush.
@@ -171,10 +173,10 @@ struct Watermarks {
     return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
                     self.memory_failure, self.adoption, self.damaged, self.rollback,
                     self.rollback_settled, self.claim_requested, self.claim_granted, self.folder,
-                    self.flush_requested, self.last, self.flushing, self.written, self.on_disk,
-                    self.degraded, self.flush_failure, self.search, self.loading,
-                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
-                    self.history, self.history_settled);
+                    self.flush_requested, self.last, self.flushing, self.written,
+                    self.written_settled, self.on_disk, self.degraded, self.flush_failure,
+                    self.search, self.loading, self.search_result, self.resumed,
+                    self.reload_requested, self.reload_begun, self.history, self.history_settled);
   }
 
   // Such a version is not to be committed.
