@@ -78,6 +78,7 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 - **Found by reading:** a wrapper's background process could write during the undo, into a log that the undo then removed, and all later records of that node
   would have been lost. Changes are now held until the undo is over. And a durable journal did not sync its clock, so after a loss of power
   the next job's records could have come before the old ones.
+- **Also by reading:** old records were taken away before the mark that says so was made. The mark now comes first, and is synced.
 
 ## Tests
 

@@ -13,6 +13,4 @@ can write to the file. The tracer refuses System V's operations by name.
 
 **Cost** A protected job that uses System V semaphores or queues now ends at the first use.
 
-**Left** `unlinked-file-is-no-longer-shared`: an unlinked file that ranks share only across hosts still becomes a copy for each.
-
 Reproducers: mapping-of-unlinked-file-restored-wrongly, system-v-objects-not-rolled-back

@@ -1,11 +1,12 @@
 """An open file comes back as itself, whatever has become of the name that it was opened by."""
 
 import contextlib
+import os
 
 import pytest
 from harness import program
 from harness.shared_folder import Mount
-from protecting import await_rollback, kill_rank, needs_images, tocsin
+from protecting import await_fresh_checkpoint, await_rollback, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -65,3 +66,28 @@ def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
             job.start_node(node, prefix=mount.enter(job.folder))
         roll_back_and_finish(job)
     assert {path.name: path.read_text() for path in server.iterdir()} == {"log.1": "two\nthree\n", "log": "new\n"}
+
+
+def start_hosts_apart(job, *steps):
+    """Neither sees the other's processes, and each has a disk of its own at `own`."""
+    if os.geteuid() != 0:
+        pytest.skip("namespaces need root")
+    (job.folder / "own").mkdir()
+    job.plan(STEPS, *steps, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "200ms"])
+    for node in range(2):
+        job.start_node(node, prefix=["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
+                                     'mount -t tmpfs disk own && "$@"', "host"])
+
+
+def test_an_unlinked_file_that_hosts_share_is_named(job):
+    start_hosts_apart(job, "0>scratch", "1>scratch", "0:rm scratch", "@a")
+    assert job.wait() == 1
+    assert f"ranks on different nodes share {job.folder}/scratch" in job.stderr
+
+
+def test_unlinked_files_of_one_name_on_different_disks_are_saved(job):
+    start_hosts_apart(job, "0>own/scratch", "1>own/scratch", "0:rm own/scratch", "1:rm own/scratch", "@a")
+    job.wait_for_output("^at a")
+    await_fresh_checkpoint(job)
+    (job.folder / "a").touch()
+    assert job.wait() == 0

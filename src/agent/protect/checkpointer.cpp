@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "agent/protect/host_vote.hpp"
+#include "agent/protect/shared_nameless_file.hpp"
 #include "agent/protect/stamps.hpp"
 
 namespace tocsin::agent {
@@ -156,7 +157,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
     note(*obstacle);
   } else if (!snapshot_->is_complete() && !is_past_finalize()) {
     note({true, "the program keeps spawning processes"});
-  } else {
+  } else if (!shares_nameless_file_) {
     obstacles_.clear();
   }
   const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
@@ -167,13 +168,23 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
 
 void Checkpointer::on_saving_decided(const Decision& decision) {
   pause_ = Clock::now() - parked_at_;
-  const bool all_saved = (decision.flags & has_saved) != 0;
-  halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
-  if (!halts_) snapshot_->resume();
   for (const Bytes& note : decision.notes) {
-    if (auto outputs = wire::decode<HostOutputs>(note))
+    if (auto outputs = wire::decode<HostFiles>(note))
       roster_.outputs.push_back(std::move(*outputs));
   }
+  const std::optional<std::string> shared = find_shared_nameless_file(roster_.outputs);
+  shares_nameless_file_ = shared.has_value();
+  if (shared) {
+    note({true,
+          "ranks on different nodes share " + *shared +
+              ", and a file without a name cannot be shared again after a rollback; have the "
+              "program remove it only when it is done",
+          stamp_});
+  }
+  const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
+  if (all_saved) obstacles_.clear();
+  halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
+  if (!halts_) snapshot_->resume();
   all_saved ? on_all_saved() : postpone();
 }
 

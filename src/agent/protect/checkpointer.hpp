@@ -80,6 +80,7 @@ class Checkpointer {
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;
   Roster roster_;
+  bool shares_nameless_file_ = false;  // At the last try. Only all hosts together can tell.
   Timer timer_;
 
   Instant parked_at_;

@@ -101,10 +101,11 @@ void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller
   });
 }
 
-void FileRollback::expect(const std::vector<HostOutputs>& outputs,
+void FileRollback::expect(const std::vector<HostFiles>& outputs,
                           const protocol::Placement& placement) {
   refresh_ = {};
-  for (const HostOutputs& host : outputs) {
+  for (const HostFiles& host : outputs) {
+    if (host.states.empty()) continue;
     const bool runs_here = std::ranges::any_of(placement.blocks(), [&](const auto& block) {
       return block.host == context_.settings.self &&
              std::ranges::count(host.logical_nodes, block.node) > 0;

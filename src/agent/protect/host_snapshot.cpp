@@ -106,7 +106,9 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
   }
   flush_output();
   services_.files.cut({stamp}, lifetime_, [this](const snapshot::files::Answer& answer) {
-    output_states_ = answer.outputs;
+    files_ = {.job = services_.context.settings.job,
+              .states = answer.outputs,
+              .nameless = answer.nameless};
     count_down_or_fail(answer.error);
   });
 }
@@ -210,11 +212,12 @@ bool HostSnapshot::is_complete() const {
 
 std::vector<Bytes> HostSnapshot::notes() const {
   const AgentSettings& settings = services_.context.settings;
-  HostOutputs outputs{.job = settings.job, .states = output_states_};
+  HostFiles outputs = files_;
   for (const protocol::Placement::Block& block : placement().blocks()) {
     if (block.host == settings.self) outputs.logical_nodes.push_back(block.node);
   }
-  if (outputs.states.empty() || outputs.logical_nodes.empty()) return {};
+  if ((outputs.states.empty() && outputs.nameless.empty()) || outputs.logical_nodes.empty())
+    return {};
   return {wire::encode(outputs)};
 }
 

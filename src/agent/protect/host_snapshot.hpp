@@ -40,7 +40,7 @@ class HostSnapshot {
   // False if a process has been spawned, here or from here, since this object was made.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] std::uint64_t bytes() const;
-  // Once it has saved: a HostOutputs for the roster, or nothing.
+  // Once it has saved: a HostFiles for the roster, or nothing.
   [[nodiscard]] std::vector<Bytes> notes() const;
 
  private:
@@ -68,7 +68,7 @@ class HostSnapshot {
   std::uint64_t spawn_request_count_ = services_.attempt.spawner().request_count();
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, RegionLayout> layouts_;  // By logical node.
-  Bytes output_states_;
+  HostFiles files_;
   bool has_resumed_ = false;
   WaitRegistry::Registration output_wait_;  // Held until the flush is answered.
   std::function<void()> after_flush_;

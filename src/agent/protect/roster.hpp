@@ -8,24 +8,28 @@
 
 #include "base/wire.hpp"
 #include "protocol/recovery/placement.hpp"
+#include "snapshot/files/messages.hpp"
 
 namespace tocsin::agent {
 
-// How one host left its files (snapshot/files/recording/output_states.hpp).
-struct HostOutputs {
+// How one host left its files.
+struct HostFiles {
   JobId job{};
   std::vector<NodeId> logical_nodes;  // Those that it ran.
-  Bytes states;
+  Bytes states;                       // See snapshot/files/recording/output_states.hpp.
+  std::vector<snapshot::files::NamelessFile> nameless;
 
-  static auto fields(auto& self) { return std::tie(self.job, self.logical_nodes, self.states); }
+  static auto fields(auto& self) {
+    return std::tie(self.job, self.logical_nodes, self.states, self.nameless);
+  }
 };
 
 // Says which processes a checkpoint holds, and is itself one of its shards. The world's ranks come
 // first, each under its own number, then the roster, and then the processes that were spawned.
 struct Roster {
   std::uint32_t rank_count = 0;
-  std::vector<ProcessId> spawned;    // Logical ids, sorted.
-  std::vector<HostOutputs> outputs;  // Only with a --checkpoint-dir.
+  std::vector<ProcessId> spawned;  // Logical ids, sorted.
+  std::vector<HostFiles> outputs;  // Of the hosts that have anything to say.
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {

@@ -127,15 +127,26 @@ struct Finish {};
 using Request =
     std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish>;
 
+// An open file that has been unlinked.
+struct NamelessFile {
+  std::uint64_t key = 0;  // The same on every host that has that file open.
+  bool is_written = false;
+  std::string path;  // That it had, if it is written.
+
+  static auto fields(auto& self) { return std::tie(self.key, self.is_written, self.path); }
+};
+
 struct Answer {
   std::string error;  // Empty on success. Otherwise the job cannot go on, and this says why.
   std::vector<std::string> warnings;
   Bytes manifest;  // Where this node has written.
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<ListEntry> entries;
+  std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
 
   static auto fields(auto& self) {
-    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries);
+    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
+                    self.nameless);
   }
 };
 

@@ -31,6 +31,7 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
 
 NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report)
     : job_(settings.job),
+      has_other_hosts_(settings.host_count > 1),
       journals_(settings, report),
       inputs_(journals_),
       outputs_(journals_, settings),
@@ -65,7 +66,9 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
-                     .outputs = save_outputs()}};
+                     .outputs = save_outputs(),
+                     .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
+                                                  : std::vector<NamelessFile>()}};
 }
 
 Bytes NodeFiles::save_outputs() {

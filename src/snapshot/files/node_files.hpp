@@ -2,6 +2,7 @@
 
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/tracing/nameless_files.hpp"
 #include "snapshot/files/tracing/tracer.hpp"
 
 namespace tocsin::snapshot::files {
@@ -43,6 +44,8 @@ class NodeFiles {
                   const std::set<FileId>& locked);
 
   JobId job_;
+  bool has_other_hosts_;
+  NamelessFiles nameless_;
   Journals journals_;
   Inputs inputs_;
   Outputs outputs_;

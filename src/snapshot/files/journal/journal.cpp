@@ -162,15 +162,20 @@ std::vector<std::string> Journal::versions(std::uint64_t first) const {
 std::vector<std::string> Journal::forget_before(std::uint64_t version) const {
   check_fence();
   const std::vector<std::string> names = list_folder(path());
+  const auto is_older = [&](const std::string& name) {
+    return number_after("", name).value_or(version) < version;
+  };
+  if (std::ranges::none_of(names, is_older)) return {};
+  // First the mark, or a crash could leave a version that seems to have nothing to undo.
+  open_file(folder_.path(fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
+  if (durable_) sync_path(path());
   std::vector<std::string> folders;
   for (const std::string& name : names) {
-    if (number_after("", name).value_or(version) >= version) continue;
+    if (!is_older(name)) continue;
     // Of the nodes that share the journal, one succeeds.
     std::string renamed = folder_.path("removed." + name);
     if (::rename(folder_.path(name).c_str(), renamed.c_str()) == 0) folders.push_back(renamed);
   }
-  if (folders.empty()) return folders;
-  open_file(folder_.path(fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
   // Only the clock's length matters, so its blocks can be freed, where the file system allows.
   const Descriptor clock(::open(folder_.path("clock").c_str(), O_WRONLY | O_CLOEXEC));
   ::fallocate(clock.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, time_);
