@@ -9,6 +9,8 @@ on one host's disk also took the records of shared files on the same device.
 **Fix.** Unless all hosts share one home, the home holds only the list. The first change on a file system waits until the neighbours have the journal
 in their own lists (`JournalExchange`), and they flood it on. A job that resumes spreads its lists again. [The
 design](../undo-log.md#finding-the-journals).
+A disk from a discarded job lists that job's journal. So hosts take the first by name of all that they know for a file system, and a journal that is
+gone is missed only if it can have records after the checkpoint.
 
 **Test.** `test_a_lost_hosts_first_change_is_undone` and `test_files_go_back_though_their_writer_has_lost_its_checkpoint_folder` in
 `tests/jobs/test_protect_resuming.py`.

@@ -7,7 +7,7 @@ import signal
 import pytest
 from harness import processes, program
 from harness.power import PoweredDisk
-from protecting import await_rollback, needs_images, tocsin
+from protecting import await_rollback, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
@@ -101,6 +101,30 @@ def test_files_go_back_though_their_writer_has_lost_its_checkpoint_folder(next_r
     (job.folder / "b").touch()
     assert start().wait() == 0
     assert (disk.view / "log").read_text() == "once\n"
+
+
+@pytest.mark.parametrize("is_tidied", [False, True])
+def test_the_journal_on_a_discarded_jobs_disk_does_no_harm(next_run, disk, is_tidied):
+    def start(folders):
+        job = next_run()
+        (job.folder / "a").unlink(missing_ok=True)
+        turns = [f"{rank}:echo {rank} >> {disk.folder}/log" for rank in (0, 2, 0, 2)]
+        return start_hosts(job, *turns, "@a", *turns, "@b", flags=ON_DEMAND, prefix=disk.enter(job.folder),
+                           own_flags=lambda node: own_folder(folders[node]))
+
+    stop_at(start("pqc"), "a")
+    (disk.view / "log").write_text("")
+    if is_tidied:
+        shutil.rmtree(*disk.view.glob(".tocsin-undo-*"))
+    stop_at(start("abx"), "a")
+
+    job = start("abc")
+    job.wait_for_output("resuming from")
+    go_on(job, "a", to="b")
+    kill_rank(job, 1)
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+    assert (disk.view / "log").read_text().split() == ["0", "2"] * 4
 
 
 def test_a_job_does_not_resume_without_its_undo_records(next_run, disk):

@@ -115,8 +115,10 @@ void FileRollback::expect(const std::vector<HostFiles>& outputs,
   }
 }
 
-void FileRollback::undo(const protocol::Plan& plan, const Lifetime& caller, Handler done) {
-  files::Undo undo{.version = plan.version, .round = plan.generation, .lost = lost_};
+void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
+                        Handler done) {
+  files::Undo undo{
+      .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   // A program that starts afresh needs nothing that it wrote before.
   if (plan.version == 0) hosts_.clear();
   for (const protocol::Placement::Block& block : plan.placement.blocks()) {

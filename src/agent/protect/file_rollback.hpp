@@ -37,7 +37,7 @@ class FileRollback {
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
   // Of the version that is being restored. `refresh` checks them.
   void expect(const std::vector<HostFiles>& outputs, const protocol::Placement& placement);
-  void undo(const protocol::Plan& plan, const Lifetime& caller, Handler done);
+  void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, Handler done);
 
   [[nodiscard]] JournalExchange& journals() { return journals_; }

@@ -89,7 +89,8 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
-  if (phase == Phase::undo) return files_.undo(plan, current_->lifetime, finishing(done));
+  if (phase == Phase::undo)
+    return files_.undo(plan, settled_.job, current_->lifetime, finishing(done));
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
                    current_->restore ? current_->restore->restore(done) : done({});
                  }));

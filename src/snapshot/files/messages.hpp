@@ -78,9 +78,10 @@ struct Undo {
   std::uint64_t round = 0;       // The same on every node, and new for each undo of a job.
   std::vector<LostHost> lost;    // Every host that the job has lost so far.
   std::vector<Bytes> manifests;  // Of the hosts whose ranks now run here.
+  JobId saver{};                 // Of the version.
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.round, self.lost, self.manifests);
+    return std::tie(self.version, self.round, self.lost, self.manifests, self.saver);
   }
 };
 

@@ -138,7 +138,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
-  journals_.open_listed();
+  journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {
     undo(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_));
   }

@@ -163,7 +163,7 @@ Journal& Journals::choose_for(const std::string& path, const std::string& folder
   }
   Journal& journal = find_or_make(root, highest, disk);
   if (shares_home_ == true && &journal == home_) return journal;
-  const std::vector<ListEntry> entries = listing().note_use(root, journal.folder(), path);
+  const std::vector<ListEntry> entries = listing().note_use(journal.folder(), job_, version_, path);
   if (shares_home_ == false) {
     unknown_.insert(journal.folder());
     on_new_({journal.folder(), entries});
@@ -177,30 +177,46 @@ Journal& Journals::find_or_make(const std::string& root, const std::string& high
   if (!home_serves && highest.empty()) return *home_;
   const std::string agreed =
       listing().agree(root, home_serves ? home_->folder() : journal_in(highest, job_, naming_key_));
+  // Hosts whose lists are from different jobs must still choose alike, and by now they have told
+  // each other of every journal.
+  if (shares_home_ == false && agreed != home_->folder()) {
+    for (const std::string& folder : listing().journals()) {
+      Journal* journal = status_of(folder) && disk_of(folder) == disk ? open(folder) : nullptr;
+      if (journal != nullptr) return *journal;
+    }
+    return make_in(highest);
+  }
   // Another host may have a disk of its own at the same place, with other folders on it.
-  const std::optional<Status> holder = cached_status_of(parent_of(agreed));
-  if (holder && holder->id.device == disk.device) {
-    if (Journal* journal = open_unless_removed(agreed)) return *journal;
+  const std::optional<Disk> holder = disk_of(parent_of(agreed));
+  if (holder && holder->device == disk.device) {
+    if (Journal* journal = open_unless_removed(agreed, job_, UINT64_MAX)) return *journal;
     const bool can_write = ::access(parent_of(agreed).c_str(), W_OK) == 0;
     if (Journal* journal = can_write ? make(agreed) : nullptr) return *journal;
   }
   return home_serves ? *home_ : make_in(highest);
 }
 
-Journal* Journals::open_unless_removed(const std::string& folder) {
-  // The look at its status is for a cache that remembers that there was no such folder.
-  const auto find = [&] {
-    return by_folder_.contains(folder) || status_of(folder) ? open(folder) : nullptr;
-  };
-  if (Journal* journal = find()) return journal;
-  const std::optional<std::string> loss = listing().find_loss(folder);
+// The look at its status is for a cache that remembers that there was no such folder.
+Journal* Journals::open_afresh(const std::string& folder) {
+  return by_folder_.contains(folder) || status_of(folder) ? open(folder) : nullptr;
+}
+
+Journal* Journals::open_unless_removed(const std::string& folder, JobId saver,
+                                       std::uint64_t version) {
+  if (Journal* journal = open_afresh(folder)) return journal;
+  const std::optional<std::string> loss = listing().find_loss(folder, saver, version);
   if (!loss || is_ignored(folder)) return nullptr;
-  if (Journal* journal = find()) return journal;  // Another node has made it just now.
+  if (Journal* journal = open_afresh(folder)) return journal;  // Another node has made it just now.
   throw Error(*loss);
 }
 
 void Journals::open_listed() {
-  for (const std::string& folder : listing().journals()) open_unless_removed(folder);
+  for (const std::string& folder : listing().journals()) open_afresh(folder);
+}
+
+void Journals::open_for_undo(JobId saver, std::uint64_t version) {
+  for (const std::string& folder : listing().journals())
+    open_unless_removed(folder, saver, version);
 }
 
 void Journals::start_logs(std::uint64_t version) {

@@ -39,8 +39,10 @@ class Journals {
 
   // Null if this host sees no journal of this user there.
   Journal* open(const std::string& folder);
-  // Opens those in the home journal's list that this host can see. Throws if one has been removed.
+  // Opens those in the home journal's list that this host can see.
   void open_listed();
+  // The same, but throws if one that matters to `version`, which `saver` saved, has been removed.
+  void open_for_undo(JobId saver, std::uint64_t version);
   void start_logs(std::uint64_t version);
   // Fences this node. The last to leave removes the journals, unless they are durable.
   void leave();
@@ -58,7 +60,8 @@ class Journals {
   Journal& adopt(JournalFolder folder);
   // Null if something else has that name.
   Journal* make(const std::string& folder);
-  Journal* open_unless_removed(const std::string& folder);
+  Journal* open_afresh(const std::string& folder);
+  Journal* open_unless_removed(const std::string& folder, JobId saver, std::uint64_t version);
   Journal& make_in(const std::string& parent);
   Journal& open_home(const Settings& settings);
   Journal& choose_for(const std::string& path, const std::string& folder, const Disk& disk);

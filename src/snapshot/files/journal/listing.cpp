@@ -5,6 +5,8 @@
 #include <sys/statvfs.h>
 #include <sys/utsname.h>
 
+#include <algorithm>
+
 #include "base/checksum.hpp"
 
 namespace tocsin::snapshot::files {
@@ -35,8 +37,8 @@ std::string place_of(const std::string& folder) {
                              status.stx_btime.tv_sec, status.stx_btime.tv_nsec));
 }
 
-std::string use_entry_for(const std::string& journal) {
-  return fmt::format("{}{}.{}", use_entry, hash_of(journal), place_of(parent_of(journal)));
+std::string prefix_of_uses(const std::string& journal) {
+  return fmt::format("{}{}.{}.", use_entry, hash_of(journal), place_of(parent_of(journal)));
 }
 
 // The entry of `folder` that is `path` or holds it. If there is none, the folder itself.
@@ -55,11 +57,12 @@ std::string Listing::agree(const std::string& root, const std::string& journal) 
   return listed == itself ? home_.folder() : *listed;
 }
 
-std::vector<ListEntry> Listing::note_use(const std::string& root, const std::string& journal,
-                                         const std::string& path) const {
-  std::vector<ListEntry> made{{entry_for(journal), journal},
-                              {entry_for(root), journal},
-                              {use_entry_for(journal), first_step(parent_of(journal), path)}};
+std::vector<ListEntry> Listing::note_use(const std::string& journal, JobId job,
+                                         std::uint64_t version, const std::string& path) const {
+  std::vector<ListEntry> made{
+      {entry_for(journal), journal},
+      {fmt::format("{}{}.{}", prefix_of_uses(journal), job_name(job), version),
+       first_step(parent_of(journal), path)}};
   add(made);
   return made;
 }
@@ -101,11 +104,17 @@ std::set<std::string> Listing::journals() const {
   return found;
 }
 
-std::optional<std::string> Listing::find_loss(const std::string& journal) const {
-  const std::optional<std::string> first_change = read(use_entry_for(journal));
-  if (!first_change) return std::nullopt;
-  // Many sites empty a host's /tmp and /dev/shm between two allocations.
-  if (!is_networked(parent_of(journal)) && !status_of(*first_change)) return std::nullopt;
+std::optional<std::string> Listing::find_loss(const std::string& journal, JobId saver,
+                                              std::uint64_t version) const {
+  const std::string prefix = prefix_of_uses(journal);
+  const auto matters = [&](const ListEntry& use) {
+    const bool is_recent =
+        use.name.starts_with(prefix + job_name(saver)) ||
+        std::strtoull(&use.name[use.name.rfind('.') + 1], nullptr, 10) >= version;
+    // Many sites empty a host's /tmp and /dev/shm between two allocations.
+    return is_recent && (is_networked(parent_of(journal)) || status_of(use.target));
+  };
+  if (std::ranges::none_of(entries(prefix), matters)) return std::nullopt;
   return fmt::format(
       "{} has been removed or replaced, and without it the job's files beside it "
       "cannot go back\n"

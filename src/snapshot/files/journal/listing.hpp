@@ -2,8 +2,9 @@
 // that whole or finds that another node was first.
 //
 //   other.KEY         Leads to a journal. KEY is a hash of its path, or of its file system's root.
-//   used.KEY.PLACE    That journal has been made, on the disk that PLACE identifies, and may have
-//                     records. It leads to the first thing beside it that the job changed.
+//   used.KEY.PLACE.JOB.VERSION
+//                     That job has used that journal from that version on, on the disk that PLACE
+//                     identifies. It leads to the first thing beside it that the job changed.
 #pragma once
 
 #include "snapshot/files/journal/journal.hpp"
@@ -19,16 +20,18 @@ class Listing {
   // Returns the journal that was proposed first for the file system at `root`.
   [[nodiscard]] std::string agree(const std::string& root, const std::string& journal) const;
   // Before `journal` gets its first record, of the file at `path`. Returns its entries.
-  std::vector<ListEntry> note_use(const std::string& root, const std::string& journal,
+  std::vector<ListEntry> note_use(const std::string& journal, JobId job, std::uint64_t version,
                                   const std::string& path) const;
   // Adds those of another host's list.
   void add(const std::vector<ListEntry>& entries) const;
 
   [[nodiscard]] std::vector<ListEntry> entries() const;
   [[nodiscard]] std::set<std::string> journals() const;
-  // For a journal that this host does not find. That is harmless if it was on another host's own
-  // disk, or went together with its files. Otherwise this gives a message.
-  [[nodiscard]] std::optional<std::string> find_loss(const std::string& journal) const;
+  // For a journal that this host does not find. That is harmless if it has no records after
+  // `version`, which `saver` saved, or was on another host's own disk, or went together with its
+  // files. Otherwise this gives a message.
+  [[nodiscard]] std::optional<std::string> find_loss(const std::string& journal, JobId saver,
+                                                     std::uint64_t version) const;
 
  private:
   [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
