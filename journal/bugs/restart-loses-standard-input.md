@@ -12,9 +12,12 @@ pipe stays open and gets one newline as bait (`agent/children/input_feed.hpp`): 
 one that does stops the job before any checkpoint or exit can count. A host that was started by itself trusts an empty input only
 if the first host has said that its own is empty. The agent asks the pipe whether it has ended, as the image does.
 
+An attack on the first fix found that the agent now ate the input of a `while read` loop around `mpiexec`. So without `--protect` it
+only peeks at a stream, until rank 0 has read some of it.
+
 **Test.** tests/jobs/test_lost_input.py.
 
-**Cost.** Piped input passes through the agent in every job, which reads up to 128 KiB ahead of rank 0. With `--max-restarts` all
+**Cost.** Piped input passes through the agent in every job, which reads up to 128 KiB ahead of a rank 0 that reads at all. The first bytes may be followed by a pause of 100 ms. With `--max-restarts` all
 of it stays in memory on every host; otherwise 1 MiB at most. A launcher sends that much to every host.
 
 **Left.** Hosts that are started one by one with inputs that differ, and are not empty, are compared only by the length that has

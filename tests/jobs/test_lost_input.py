@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from harness import SANITIZED, program
+from harness import SANITIZED, program, tool
 
 SUMS = program("sums_input")
 PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
@@ -48,6 +48,11 @@ def test_a_replacement_for_rank_0_reads_it_from_the_start(job):
     job.wait_for_output("^restored.* recoveries=1", count=2)
     (job.folder / "stop").touch()
     assert job.wait() == 0 and job.records("input") == [{"lines": 1000}] * 2
+
+
+def test_a_job_that_reads_none_leaves_it_to_a_loop_around_mpiexec(job):
+    job.launch("sh", "-c", f"seq 3 | while read case; do {tool('mpiexec')} -n 2 sh -c 'sleep 0.1; echo $0' $case; done")
+    assert job.wait() == 0 and job.stdout.split() == list("112233")
 
 
 @protected

@@ -9,7 +9,7 @@
 namespace tocsin::agent {
 namespace {
 
-constexpr Duration bait_interval = 100ms;
+constexpr Duration poll_interval = 100ms;
 
 std::size_t unread_size(int pipe) {
   int size = 0;
@@ -31,6 +31,7 @@ InputFeed::InputFeed(EventLoop& loop, const InputSpool& spool, Handlers handlers
       handlers_(std::move(handlers)),
       reading_(make_pipe().reading),
       lacks_start_(spool.kind() == InputSpool::Kind::stream && !spool.is_whole()),
+      offer_timer_(loop, [this] { feed(); }),
       bait_timer_(loop, [this] { on_end(); }) {
   seek(0);
 }
@@ -59,6 +60,7 @@ void InputFeed::seek(std::uint64_t position) {
 // One block at a time, so that endless input neither holds up the loop nor is read far ahead.
 void InputFeed::feed() {
   if (lacks_start_ || spool_.kind() != InputSpool::Kind::stream) return on_end();
+  if (spool_.is_untouched() && unread_size(reading_end()) == fed_) return offer();
   const bool is_open = fed_ < spool_.size() || spool_.fill();
   if (fed_ < spool_.size()) {
     fed_ += spool_.copy(fed_, writing_.get());
@@ -66,11 +68,27 @@ void InputFeed::feed() {
     source_.reset();
     writing_.set_events(EPOLLOUT);
   } else if (is_open) {
-    writing_.set_events(0);
-    if (!source_) source_ = {loop_, spool_.source(), EPOLLIN, [this](std::uint32_t) { feed(); }};
+    await_source();
   } else {
     on_end();
   }
+}
+
+// A pipe does not tell its writer of every read, so this looks from time to time.
+void InputFeed::offer() {
+  pollfd source{.fd = spool_.source(), .events = POLLIN};
+  const bool is_ready = ::poll(&source, 1, 0) > 0;
+  if (fed_ == 0) fed_ = spool_.peek(writing_.get());
+  writing_.set_events(0);
+  if (fed_ == 0 && is_ready) return on_end();
+  if (fed_ == 0) return await_source();
+  source_.reset();
+  offer_timer_.start(std::exchange(offer_interval_, std::min(2 * offer_interval_, poll_interval)));
+}
+
+void InputFeed::await_source() {
+  writing_.set_events(0);
+  if (!source_) source_ = {loop_, spool_.source(), EPOLLIN, [this](std::uint32_t) { feed(); }};
 }
 
 void InputFeed::on_end() {
@@ -84,7 +102,7 @@ void InputFeed::on_end() {
     return writing_.reset();
   }
   writing_.set_events(0);
-  bait_timer_.start(bait_interval);
+  bait_timer_.start(poll_interval);
   check_bait();
   if (!has_bait_ && unread_size(reading_end()) == 0)
     has_bait_ = ::write(writing_.get(), "\n", 1) == 1;

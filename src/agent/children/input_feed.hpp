@@ -37,6 +37,8 @@ class InputFeed {
 
  private:
   void feed();
+  void offer();
+  void await_source();
   void on_end();
 
   EventLoop& loop_;
@@ -48,7 +50,9 @@ class InputFeed {
   std::uint64_t fed_ = 0;
   bool lacks_start_;
   bool has_bait_ = false;
-  Timer bait_timer_;  // Runs while the rest is missing.
+  Duration offer_interval_ = 1ms;
+  Timer offer_timer_;  // Runs until the rank has read some of the first bytes.
+  Timer bait_timer_;   // Runs while the rest is missing.
 };
 
 }  // namespace tocsin::agent

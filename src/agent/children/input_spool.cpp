@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 
 namespace tocsin::agent {
@@ -49,6 +50,17 @@ Descriptor InputSpool::reopen() const {
   if (!input) input.reset(checked(::fcntl(source(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
   if (kind_ == Kind::file) ::lseek(input.get(), first_offset_, SEEK_SET);
   return input;
+}
+
+std::size_t InputSpool::peek(int pipe) const {
+  std::array<char, block_size> block;
+  ssize_t size = ::recv(source(), block.data(), block.size(), MSG_PEEK | MSG_DONTWAIT);
+  if (size > 0) {
+    size = ::write(pipe, block.data(), size);
+  } else if (size < 0 && errno == ENOTSOCK) {
+    size = ::tee(source(), pipe, block_size, SPLICE_F_NONBLOCK);
+  }
+  return std::max<ssize_t>(size, 0);
 }
 
 bool InputSpool::fill() const {

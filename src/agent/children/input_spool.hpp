@@ -25,6 +25,9 @@ class InputSpool {
 
   struct Settings {
     bool keeps_all = true;
+    // Nothing is taken from a stream until rank 0 reads it, since a loop around mpiexec may be
+    // reading it too. A checkpoint, though, should hold a short input whole.
+    bool is_lazy = false;
     // This machine was started by itself, and is not the first. Its input may not be the job's.
     bool may_be_other = false;
     // Becomes readable before the stream is closed, if that is not the end of the job's input.
@@ -47,6 +50,9 @@ class InputSpool {
 
   // The rest is for a stream, and never blocks.
 
+  [[nodiscard]] bool is_untouched() const { return settings_.is_lazy && size() == 0; }
+  // Copies what has arrived into the pipe, and leaves it in the stream. Returns its size.
+  [[nodiscard]] std::size_t peek(int pipe) const;
   // Keeps what has arrived. Returns false once the stream has ended.
   bool fill() const;
   [[nodiscard]] std::uint64_t size() const;
