@@ -75,15 +75,13 @@ The saved state came later, and has [a file of its own](saved-acceptor-state.md)
   its own failure to receive, evicts a healthy node 1. Use three nodes.
 - **Losing most nodes at once, without proof, ends the job**, even if the survivors hold every checkpoint. Losing
   them a few at a time does not, since each view has its own majority.
-- **A minority takes a minute to give up.** Its lease stops being renewed once a ballot has gone 1.5 s
-  without a majority, so its ranks are held from about 8 s after the cut. Until then they may still
-  talk among themselves and write files. A node that is cut off alone is held after 3.4 s.
+- **A minority takes a minute to give up.** Its processes are [stopped](leases.md) meanwhile.
 - **Time.** For a silent node, the ring detector, which asks nobody, was 0.23 s faster at 512 nodes.
   The commit is a small part of that; most is the wait for a sparse heartbeat to be missed.
 
 ## The lease
 
-A frozen node's ranks may thaw before its agent has learnt that it is evicted. The lease makes their
-MPI calls wait until a neighbor has echoed a fresh heartbeat. It is a courtesy, not a safeguard: if
+A frozen node's ranks may thaw before its agent has learnt that it is evicted. The lease [stops them](leases.md)
+until most neighbors have echoed a fresh heartbeat. The protocols do not rest on it: if
 a clock stops with its machine, the lease runs on, and the survivors are still protected because
 each drops whatever an evicted node sends. After a harmless pause it costs one round trip.

@@ -92,11 +92,13 @@ struct Resources {
   // Sees each datagram first, and returns true if it belongs to the bootstrap protocol.
   std::function<bool(int socket, const SocketAddress& sender, ByteView datagram)> answer_bootstrap;
 
-  // These two are set if the agent's parent is a supervisor. The pipe closes when the supervisor
-  // dies, and the node then leaves the job. The function stores the Paxos acceptor state where it
-  // will outlive the agent (see protocol::Effects), and must not block.
+  // These are set if the agent's parent is a supervisor. The pipe closes when the supervisor
+  // dies, and the node then leaves the job. The first function stores the Paxos acceptor state
+  // where it will outlive the agent (see protocol::Effects). The second tells the supervisor how
+  // long the node's processes may run. Neither may block.
   Descriptor supervisor;
   std::function<void(ByteView saved_state)> save_acceptor_state;
+  std::function<void(Instant until)> publish_lease;
 
   // A program that was run without a launcher, and started this agent: it is rank 0.
   struct Singleton {

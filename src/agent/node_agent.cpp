@@ -229,7 +229,10 @@ void NodeAgent::act_on(const protocol::Event& event) {
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
           [&](const protocol::ViewChanged& change) { on_view(change); },
-          [&](const protocol::LeaseExtended& lease) { job_.on_lease(lease.until); },
+          [&](const protocol::LeaseExtended& lease) {
+            job_.on_lease(lease.until);
+            if (resources_.publish_lease) resources_.publish_lease(lease.until);
+          },
           [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
           [&](const protocol::TcpTestWanted& wanted) { tcp_tester_.test(wanted.node); },
           [&](const protocol::TrafficHeld& held) { hold_traffic(held.until); },

@@ -9,6 +9,7 @@
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/fatal_signals.hpp"
+#include "board/lease_watchdog.hpp"
 #include "board/real_pid.hpp"
 #include "board/singleton_agent.hpp"
 #include "board/wakeups.hpp"
@@ -62,6 +63,10 @@ AgentClient& AgentClient::attach() {
     client->send(Attached{getpid()});
     announce_fatal_signals(client->channel_.descriptor());
     client->report_loaded_code();
+    // A lone node cannot be evicted, and what a protected rank writes after its eviction is undone.
+    const StartupInfo& job = client->startup_info_;
+    if (job.node_count > 1 && !job.is_protected)
+      start_lease_watchdog(client->board_, *client->slot_);
     return client;
   }();
   return *agent_client;

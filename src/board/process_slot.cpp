@@ -9,6 +9,8 @@ void ProcessSlot::reset() {
   doorbell.finish();
   wakeup_pending = false;
   priority_boosted = false;
+  may_stop_itself = false;
+  has_stopped_itself = false;
   liveness_lock.reset();
   wait.erase();
   network_call.erase();

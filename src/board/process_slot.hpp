@@ -27,6 +27,9 @@ class ProcessSlot {
   BlockedCallRecord network_call;
   // The value of `reply_count` when the process last emptied its channel.
   std::atomic<std::uint64_t> replies_read;
+  // See lease_watchdog.hpp. The agent allows that only to a process that it could continue.
+  std::atomic<bool> may_stop_itself;
+  std::atomic<bool> has_stopped_itself;
 
   // Prepares the slot for a new process.
   void reset();

@@ -438,6 +438,11 @@ void LocalProcesses::await_woken_ranks() {
   });
 }
 
+void LocalProcesses::on_lease(Instant until) {
+  board_->set_lease(until);
+  for (auto& [slot, process] : processes_) process.on_lease();
+}
+
 void LocalProcesses::drain() {
   for (auto& [slot, process] : processes_) process.drain();
 }

@@ -71,6 +71,7 @@ class LocalProcesses {
 
   // See `board::wakeups::await_woken`.
   void await_woken_ranks();
+  void on_lease(Instant until);
   void drain();
   void release();
   void terminate();

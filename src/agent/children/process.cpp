@@ -43,8 +43,8 @@ Process::Process(const AgentContext& context, Observer& observer,
                      [this](std::uint32_t) { read(requests_per_turn); }),
       backlog_timer_(context.loop, [this] { flush_backlog(); }),
       exit_record_{.process = id, .rank = rank},
-      child_stall_(context, [this] { on_stalled(); }),
-      wrapped_program_stall_(context, [this] { on_stalled(); }),
+      child_stall_(context, *board_, [this] { on_stalled(); }),
+      wrapped_program_stall_(context, *board_, [this] { on_stalled(); }),
       wrapper_grace_(context.loop,
                      [this] {
                        report_exit();
@@ -167,6 +167,15 @@ void Process::flush_backlog() {
 
 bool Process::is_congested() const { return channel_->has_backlog() && descriptors_are_scarce(); }
 
+void Process::on_lease() {
+  if (!slot_.has_stopped_itself) return;
+  if (!has_ended()) {
+    ::kill(pid(), SIGCONT);  // It continues its own group.
+  } else if (slot_.has_stopped_itself.exchange(false) && child_ != 0) {
+    ::kill(-child_, SIGCONT);
+  }
+}
+
 void Process::drain() { read(requests_per_drain); }
 
 void Process::read(std::size_t requests_max) {
@@ -213,6 +222,7 @@ void Process::on_attached(pid_t pid) {
   exit_watcher_.emplace(context_.loop,
                         std::shared_ptr<board::LivenessLock>(board_, &slot_.liveness_lock),
                         [this] { on_liveness_lock_released(); });
+  slot_.may_stop_itself = pid == child_;
   if (!is_restoring()) failure_behind_wrapper_.reset();
   on_program_found(pid);
 }
@@ -227,6 +237,7 @@ void Process::on_program_found(pid_t pid) {
   const bool is_descendant = child_above(pid) != 0;
   if (is_descendant || ::getpgid(pid) < 0) exit_record_.pid = pid;
   if (!is_descendant) return;
+  slot_.may_stop_itself = true;
   wrapped_program_ = KillGuard::to_process(pid);
   wrapped_program_stall_.watch(pid);
 }

@@ -72,6 +72,8 @@ class Process {
   [[nodiscard]] bool is_congested() const;
   // Runs `task` once the queued replies have been sent, unless the process ends first.
   void when_clear(std::function<void()> task) { deferred_.push_back(std::move(task)); }
+  // The node has a lease. Continues the process if it has stopped itself for want of one.
+  void on_lease();
   // Passes on every request that it has sent so far.
   void drain();
   // Lets its MPI_Finalize return, now or whenever it is called.

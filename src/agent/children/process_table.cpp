@@ -14,6 +14,7 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <iterator>
 
 #include "base/close_descriptors.hpp"
 #include "base/error.hpp"
@@ -117,7 +118,7 @@ std::vector<pid_t> end_children() {
 }
 
 bool is_uninterruptible(pid_t pid) {
-  return std::ranges::any_of(list_ids(fmt::format("/proc/{}/task", pid)),
+  return std::ranges::any_of(threads_of(pid),
                              [](pid_t thread) { return read_status(thread).state == 'D'; });
 }
 
@@ -161,6 +162,15 @@ std::string name_of_process(pid_t pid) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
   return fmt::format("{} (pid {})", name, pid);
+}
+
+std::vector<pid_t> threads_of(pid_t process) {
+  return list_ids(fmt::format("/proc/{}/task", process));
+}
+
+std::vector<pid_t> children_of_thread(pid_t thread) {
+  std::ifstream file(fmt::format("/proc/{0}/task/{0}/children", thread));
+  return {std::istream_iterator<pid_t>(file), {}};
 }
 
 pid_t child_above(pid_t pid) {

@@ -56,6 +56,9 @@ std::vector<pid_t> end_children();
 [[nodiscard]] bool is_any_descendant_busy();
 [[nodiscard]] std::string name_of_process(pid_t pid);
 
+[[nodiscard]] std::vector<pid_t> threads_of(pid_t process);
+// Empty on a kernel without CONFIG_PROC_CHILDREN.
+[[nodiscard]] std::vector<pid_t> children_of_thread(pid_t thread);
 // The child of ours that `pid` is or descends from, or 0 if there is none.
 [[nodiscard]] pid_t child_above(pid_t pid);
 

@@ -6,8 +6,10 @@
 
 namespace tocsin::agent {
 
-StallDetector::StallDetector(const AgentContext& context, std::function<void()> on_stalled)
+StallDetector::StallDetector(const AgentContext& context, const board::Board& board,
+                             std::function<void()> on_stalled)
     : watcher_(context.watcher),
+      board_(board),
       timeout_(context.settings.stall_timeout),
       on_stalled_(std::move(on_stalled)),
       timer_(context.loop, [this] { poll(); }) {}
@@ -22,6 +24,7 @@ void StallDetector::poll() {
   const Duration interval = std::min<Duration>(1s, *timeout_ / 4);
   const std::optional<std::uint64_t> before =
       std::exchange(stop_signature_, stop_signature(pid_, watcher_));
+  if (board_.lease() < Clock::now()) stop_signature_.reset();
   // Counts polls rather than elapsed time, to spare a process that was stopped along with its
   // agent.
   stopped_for_ =

@@ -39,7 +39,7 @@ class Attempt final : Process::Observer {
   void on_revoked(ContextId group);
   void on_died(const Death& death);
   void on_eviction(const protocol::Eviction& eviction);
-  void on_lease(Instant until) { local_processes_.board().set_lease(until); }
+  void on_lease(Instant until) { local_processes_.on_lease(until); }
   void on_decided(const protocol::Decided& decided);
   void wake();
 

@@ -8,6 +8,7 @@
 
 #include "agent/agent.hpp"
 #include "base/mapping.hpp"
+#include "base/time.hpp"
 #include "base/wire.hpp"
 
 namespace tocsin::launch {
@@ -23,6 +24,10 @@ class SharedAgentState {
   // Empty if none was saved. Call it only after the agent has exited.
   [[nodiscard]] ByteView saved_state() const;
 
+  // Until then the node's processes may run. Instant::max() if there is no agent to keep a lease.
+  void set_lease(Instant until) { header_->lease = until; }
+  [[nodiscard]] Instant lease() const { return header_->lease; }
+
   // The agent's exit status carries less information, and may be delayed by a slow reader of its
   // output.
   void write_outcome(const agent::NodeExit& outcome);
@@ -30,6 +35,7 @@ class SharedAgentState {
 
  private:
   struct Header {
+    std::atomic<Instant> lease = Instant::max();
     std::atomic<std::size_t> outcome_size;
     std::atomic<std::size_t> current_page;
     std::array<std::size_t, 2> state_sizes;

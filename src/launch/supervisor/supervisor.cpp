@@ -7,6 +7,7 @@
 #include <csignal>
 #include <list>
 #include <map>
+#include <memory>
 
 #include "agent/children/process_table.hpp"
 #include "agent/signals.hpp"
@@ -14,6 +15,7 @@
 #include "base/pipe.hpp"
 #include "base/signal_name.hpp"
 #include "launch/messages.hpp"
+#include "launch/supervisor/lease_enforcer.hpp"
 #include "launch/supervisor/leave_proxy_runner.hpp"
 #include "launch/supervisor/shared_agent_state.hpp"
 
@@ -60,6 +62,7 @@ class Supervisor {
     agent::block_signals();
     for (SupervisedAgent& child : children_) start(child);
     gate_.writing.reset();
+    const std::unique_ptr<LeaseEnforcer> enforcer = enforce_leases();
 
     agent::OutputForwarder output;
     if (!pipes_.empty()) output.flush_through(std::move(next_flush_));
@@ -115,6 +118,15 @@ class Supervisor {
                         std::move(answering));
   }
 
+  // Null for a lone node, which cannot be evicted.
+  [[nodiscard]] std::unique_ptr<LeaseEnforcer> enforce_leases() const {
+    if (job_.nodes.size() == 1) return nullptr;
+    std::vector<LeaseEnforcer::Node> nodes;
+    nodes.reserve(agents_.size());
+    for (const auto& [pid, child] : agents_) nodes.push_back({pid, &child->shared_state});
+    return std::make_unique<LeaseEnforcer>(nodes, !job_.protect);
+  }
+
   int become(SupervisedAgent own, pid_t supervisor) {
     children_.clear();
     pipes_.clear();
@@ -127,6 +139,7 @@ class Supervisor {
     own.resources.supervisor = std::move(liveness_pipe_.reading);
     own.resources.save_acceptor_state =
         std::bind_front(&SharedAgentState::save_acceptor_state, &own.shared_state);
+    own.resources.publish_lease = std::bind_front(&SharedAgentState::set_lease, &own.shared_state);
     agent::OutputForwarder output;
     output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
@@ -187,8 +200,9 @@ class Supervisor {
     while (const std::optional<agent::ChildChange> change = agent::next_child_change()) {
       const auto found = agents_.find(change->pid);
       if (!change->exit || found == agents_.end()) continue;
-      const SupervisedAgent& child = *found->second;
+      SupervisedAgent& child = *found->second;
       agents_.erase(found);
+      child.shared_state.set_lease(Instant::max());  // Another process may get its pid.
       last_exit_ = *change->exit;
       if (!child.shared_state.outcome()) {
         has_orphans_ = true;
@@ -263,7 +277,7 @@ class Supervisor {
   Pipe gate_ = make_pipe();
   Pipe liveness_pipe_ = make_pipe();  // Closes when this process dies.
 
-  std::map<pid_t, const SupervisedAgent*> agents_;
+  std::map<pid_t, SupervisedAgent*> agents_;
   bool has_orphans_ = false;
   // Dead agents, whose leave notices are sent once every orphan is dead too.
   std::vector<const SupervisedAgent*> pending_leaves_;

@@ -21,11 +21,7 @@ Count milliseconds_in(Duration duration) {
 
 FailureDetector::FailureDetector(const Settings& settings, std::span<const NodeId> neighbors,
                                  Instant now)
-    : settings_(settings),
-      start_(now),
-      next_tick_(now),
-      last_running_(now),
-      last_heard_by_others_(now) {
+    : settings_(settings), start_(now), next_tick_(now), last_running_(now) {
   on_neighbors_changed(now, neighbors);
 }
 
@@ -67,7 +63,7 @@ void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& he
 
   const std::optional<Instant> echoed = echoed_by(now, heartbeat);
   if (!echoed) return;
-  last_heard_by_others_ = std::max(last_heard_by_others_, *echoed);
+  neighbor->heard_us = std::max(neighbor->heard_us, *echoed);
   // The neighbor has received none of our replies for `late_after`, which is the same evidence as
   // if our own probes had gone unanswered for that long.
   if (monitor.is_deaf(now)) return monitor.on_stale_echo(now - timing::late_after + congestion);
@@ -171,6 +167,19 @@ std::optional<std::pair<NodeId, Instant>> FailureDetector::oldest_suspect() cons
     }
   }
   return oldest;
+}
+
+Instant FailureDetector::last_heard_by_majority(Instant now) const {
+  std::vector<Instant> times{now};
+  std::pair lowest{settings_.self, now};
+  for (const Neighbor& neighbor : neighbors_) {
+    times.push_back(std::max(neighbor.heard_us, start_));
+    lowest = std::min(lowest, {neighbor.monitor.node(), times.back()});
+  }
+  std::ranges::sort(times, std::greater{});
+  const Instant by_most = times[times.size() / 2];
+  const Instant by_half = times[(times.size() - 1) / 2];
+  return std::max(by_most, std::min(by_half, lowest.second));
 }
 
 std::vector<NodeId> FailureDetector::late(Instant now) const {

@@ -72,8 +72,9 @@ class FailureDetector {
   [[nodiscard]] std::vector<NodeId> late(Instant now) const;
   // This node has several neighbors and suspects them all, so the fault is probably its own.
   [[nodiscard]] bool is_isolated() const { return isolated_; }
-  // When the latest heartbeat that is known to have reached a neighbor was sent.
-  [[nodiscard]] Instant last_heard_by_others() const { return last_heard_by_others_; }
+  // The latest time since which a majority of this node and its neighbors is known to have heard
+  // from it. As in a ballot, a tie goes to the half with the lowest index.
+  [[nodiscard]] Instant last_heard_by_majority(Instant now) const;
 
  private:
   struct Neighbor {
@@ -83,6 +84,7 @@ class FailureDetector {
     bool wants_probe = false;
     bool lost_heartbeat = false;
     std::optional<Instant> silent_since;  // While it is suspected.
+    Instant heard_us;                     // When we sent the latest heartbeat that it has echoed.
   };
 
   [[nodiscard]] Neighbor* find(NodeId node);
@@ -103,7 +105,6 @@ class FailureDetector {
   int ticks_per_heartbeat_ = 1;
   Instant next_tick_;
   Instant last_running_;
-  Instant last_heard_by_others_;
   bool isolated_ = false;
   SuspicionReport suspicion_report_;
 };

@@ -138,7 +138,8 @@ void Membership::run_path_monitor(Instant now) {
 void Membership::extend_lease(Instant now) {
   if (consensus_.quorum_loss().lacks_quorum(now)) return;
   const Instant until =
-      (consensus_.is_majority_alone() ? now : detector_.last_heard_by_others()) + lease_length_;
+      (consensus_.is_majority_alone() ? now : detector_.last_heard_by_majority(now)) +
+      lease_length_;
   if (until <= now || until < lease_ + timing::tick) return;
   lease_ = until;
   host_.report(LeaseExtended{until});

@@ -27,10 +27,10 @@ using MembershipMessage = std::variant<Heartbeat, ProbeRequest, paxos::PaxosMess
 // consensus on views, installs the views that are committed, and extends the lease under which
 // local ranks run.
 //
-// The lease is counted from when we sent a heartbeat that a neighbor has echoed, so datagrams that
-// were queued while this node was frozen cannot renew it. Safety does not depend on the lease,
-// which only keeps a resumed rank from doing work that will be discarded. Survivors are protected
-// by fencing: every receiver drops what an evicted node sends.
+// The lease is counted from when we sent heartbeats that most neighbors have echoed. So datagrams
+// that were queued while this node was frozen cannot renew it, and nor can a few nodes that are cut
+// off together. It keeps an evicted node's processes from writing beside their successors. The
+// protocols do not depend on it: every receiver drops what an evicted node sends.
 class Membership {
  public:
   class Host {

@@ -80,6 +80,20 @@ TEST_P(Interruption, AWakingNodeSuspectsNobody) {
   expect_final_losses({});
 }
 
+TEST_P(Interruption, NodesThatAreCutOffTogetherLoseTheirLeasesBeforeTheyAreEvicted) {
+  if (size() < 4) GTEST_SKIP();
+  Nodes cut_off = some(size() <= 16 ? std::max<std::size_t>(size() / 4, 2) : size() / 16);
+  if (size() == 4) cut_off = {node_at(2), node_at(3)};
+  cluster.network().cut_off(cut_off);
+  cluster.observe([&](NodeId, const Event& event) {
+    if (!std::holds_alternative<ViewChanged>(event)) return;
+    for (const Eviction& eviction : std::get<ViewChanged>(event).evictions) {
+      ASSERT_LT(cluster.machine(eviction.node).lease_until(), cluster.now());
+    }
+  });
+  EXPECT_TRUE(survivors_evict(cut_off, 10s));
+}
+
 TEST_P(Interruption, AnIdleNodeSendsLittleAndKeepsItsLease) {
   std::vector<std::size_t> to_neighbors(size());
   std::size_t to_others = 0;

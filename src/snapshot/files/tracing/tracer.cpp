@@ -6,6 +6,7 @@
 
 #include <algorithm>
 
+#include "base/unseen_stop.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
@@ -22,7 +23,6 @@ constexpr long options = PTRACE_O_TRACESECCOMP | PTRACE_O_TRACESYSGOOD | PTRACE_
                          PTRACE_O_EXITKILL;
 constexpr int call_returned = SIGTRAP | 0x80;
 constexpr int stops_per_poll = 64;
-constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
 
 // These fail only if the thread has been killed, which `poll` then learns.
 void resume(pid_t thread, long signal = 0) { ::ptrace(PTRACE_CONT, thread, nullptr, signal); }
@@ -220,18 +220,15 @@ void Tracer::on_signal(pid_t thread, int received) {
   if (!passed_on) return;
   const int signal = *passed_on;
   const bool is_told_to_end = signal == SIGTERM && is_from_outside(thread);
-  const bool is_dropped =
-      signal == 0 || (is_told_to_end && drops_sigterm_) || image::is_disarmed(thread);
+  const bool is_dropped = signal == 0 || (is_told_to_end && drops_sigterm_) ||
+                          image::is_disarmed(thread) ||
+                          (signal == SIGCONT && is_unseen_continue(thread));
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   image::on_signal_stop(thread, is_dropped ? 0 : signal);
-  std::optional<user_regs_struct> registers = registers_of(thread);
   attempt(thread, [&] {
     if (is_told_to_end && !is_dropped) told_to_end_.insert(process_of(thread));
-    if (registers && static_cast<long>(registers->orig_rax) >= 0 &&
-        static_cast<long>(registers->rax) == -EINTR && (is_dropped || is_ignored(thread, signal))) {
-      registers->rax = restart_unless_handled;
-      ::ptrace(PTRACE_SETREGS, thread, nullptr, &*registers);
-    }
+    if (has_interrupted_call(thread) && (is_dropped || is_ignored(thread, signal)))
+      restart_interrupted_call(thread);
     resume(thread, is_dropped ? 0 : signal);
   });
 }
@@ -246,6 +243,7 @@ bool Tracer::is_from_outside(pid_t thread) const {
 // A new thread or process also begins with this kind of stop.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   if (stopped) image::on_signal_stop(thread, 0);
+  if (stopped) restart_interrupted_call(thread);
   const pid_t group = ::getpgid(thread);
   ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {

@@ -1,0 +1,27 @@
+# Stopping a node whose lease has lapsed
+
+Survivors drop whatever an evicted node sends. A file system does not, so the node's own processes must stop before their successors start, inside MPI or
+outside it. They cannot wait to hear of the eviction. The lease runs for 3.4 s from the heartbeats that most neighbors have echoed, and no suspicion times out in under 3.8 s.
+
+The node may not have been evicted after all, and then the program must go on as if nothing had happened.
+
+| Who stops them, and how | What is wrong with it |
+|---|---|
+| The agent | It may be the thing that is frozen |
+| A signal whose handler waits | It reaches one thread, ends every sleep with `EINTR`, and misses wrappers and children |
+| `SIGSTOP` | `epoll_wait` and `sigtimedwait` fail with `EINTR`, handlers of `SIGCONT` run, and parents are told |
+| A cgroup's freezer | It needs a delegated cgroup |
+| **The supervisor, by ptrace** | Debuggers and the tracer of `--protect` are in the way. It may be frozen along with the agent |
+| **A thread in the rank, by `SIGSTOP` to its group** | It shows, as above, and misses what has left the group |
+
+The last two ship. The supervisor (`launch/supervisor/lease_enforcer.hpp`) stops every thread below the agent, and has calls that failed with `EINTR` start again. What it cannot
+trace gets `SIGSTOP`; under `--protect` the tracer then restarts those calls, and drops the `SIGCONT`. The rank's thread (`board/lease_watchdog.hpp`) acts 200 ms later, if it still runs.
+A stop for want of a lease does not count towards `--stall-timeout`.
+
+## Limits
+
+- A write that the kernel has already taken, as into a network file system's cache, still lands. Under `--protect`, [that is made harmless](../docs/protected-files.md).
+- When a whole node thaws, a rank may run for a moment before either of the two does. So may one whose node is evicted for a bad port, until the news arrives.
+- A clock that stops with its machine extends the lease. With a `--pause-tolerance` under 1.2 s, the shortest lease of 2 s outlasts the suspicions.
+- In a large job, a node that is cut off with most of its neighbors keeps its lease until a ballot has failed, about 8 s after the cut.
+- A protected rank has no such thread. A blocked write to a pipe or a socket may return short.

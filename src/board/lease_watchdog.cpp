@@ -1,0 +1,54 @@
+#include "board/lease_watchdog.hpp"
+
+#include <pthread.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/detached_thread.hpp"
+#include "base/thread_id.hpp"
+
+namespace tocsin::board {
+namespace {
+
+// The supervisor's turn. It is half of the time from the lease's end to the earliest eviction.
+constexpr Duration grace = 200ms;
+constexpr Duration interval_min = 10ms;
+constexpr Duration interval_max = 1s;
+
+std::atomic<bool> has_main_thread_ended;
+
+// A program may end with pthread_exit, and the watchdog must not keep it alive.
+void notice_end_of_main_thread() {
+  pthread_key_t key{};
+  if (thread_id() != ::getpid()) return;
+  if (::pthread_key_create(&key, [](void*) { has_main_thread_ended = true; }) != 0) return;
+  ::pthread_setspecific(key, &has_main_thread_ended);
+}
+
+void watch(const Board& board, ProcessSlot& slot) {
+  ::pthread_setname_np(::pthread_self(), "tocsin-lease");
+  const auto time_left = [&] { return board.lease() + grace - Clock::now(); };
+  while (!has_main_thread_ended) {
+    if (time_left() < 0s && slot.may_stop_itself) {
+      slot.has_stopped_itself = true;
+      ::kill(0, SIGSTOP);
+      // That signal may have gone to a thread which is held up in the kernel.
+      while (time_left() < 0s) ::raise(SIGSTOP);
+      ::kill(0, SIGCONT);
+      slot.has_stopped_itself = false;
+    }
+    std::this_thread::sleep_for(std::clamp(time_left(), interval_min, interval_max));
+  }
+}
+
+}  // namespace
+
+void start_lease_watchdog(const Board& board, ProcessSlot& slot) {
+  notice_end_of_main_thread();
+  start_detached_thread([&board, &slot] { watch(board, slot); });
+}
+
+}  // namespace tocsin::board

@@ -1,0 +1,14 @@
+#pragma once
+
+#include "board/board.hpp"
+
+namespace tocsin::board {
+
+// Starts a thread that stops this process and its group if they still run when the lease has
+// lapsed. The agent continues them once it has a lease again.
+//
+// It acts only if the supervisor has not (launch/supervisor/lease_enforcer.hpp): when that is
+// frozen along with the agent, or when a whole node thaws and the rank runs first.
+void start_lease_watchdog(const Board& board, ProcessSlot& slot);
+
+}  // namespace tocsin::board

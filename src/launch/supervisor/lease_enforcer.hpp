@@ -1,0 +1,56 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <map>
+#include <optional>
+#include <set>
+#include <stop_token>
+#include <thread>
+#include <vector>
+
+#include "base/time.hpp"
+#include "launch/supervisor/shared_agent_state.hpp"
+
+namespace tocsin::launch {
+
+// Stops all processes below an agent while its lease has lapsed: ranks, wrappers and whatever they
+// have started. The node may have been evicted by then, and their successors may be running. It is
+// a thread of the supervisor, so that it works while the agent is frozen.
+//
+// Threads are held by ptrace. Unlike SIGSTOP, that sends no signal to them or to their parents, and
+// nobody's SIGCONT undoes it. A process that cannot be traced gets SIGSTOP. Under --protect that is
+// every process, and the tracer hides the stop.
+//
+// If the supervisor is frozen too, ranks stop themselves (board/lease_watchdog.hpp).
+class LeaseEnforcer {
+ public:
+  struct Node {
+    pid_t agent = 0;
+    const SharedAgentState* state = nullptr;
+  };
+
+  LeaseEnforcer(const std::vector<Node>& nodes, bool may_trace);
+
+ private:
+  struct Hold {
+    Node node;
+    Instant next_search = Instant::min();
+    std::set<pid_t> traced;        // Threads.
+    std::vector<pid_t> signalled;  // Processes, parents first.
+  };
+
+  void run(const std::stop_token& stop);
+  // Returns whether it found anything that was not stopped yet.
+  bool stop_descendants(Hold& hold) const;
+  [[nodiscard]] bool trace_threads(Hold& hold, pid_t process) const;
+  void collect_stops();
+  void release(Hold& hold);
+
+  std::vector<Hold> holds_;
+  bool may_trace_;
+  std::map<pid_t, int> intercepted_;  // For each thread that has stopped, the signal it was to get.
+  std::jthread thread_;
+};
+
+}  // namespace tocsin::launch

@@ -1,0 +1,72 @@
+"""While a node's lease has lapsed its processes do nothing, inside MPI or outside, and do not notice."""
+
+import signal
+import time
+
+import pytest
+from harness import FENCED_STATUS, processes, program
+
+# Its background loop is no MPI program, and is not in the rank's process group.
+WRAPPER = """setsid sh -c "while [ ! -e stop ]; do echo >>ticks.script$TOCSIN_RANK.$TOCSIN_ATTEMPT; sleep 0.01; done" &
+"$0"; wait"""
+
+
+def size(job, name):
+    path = job.folder / f"ticks.{name}"
+    return path.stat().st_size if path.exists() else 0
+
+
+def stays_still(job, *names):
+    before = [size(job, name) for name in names]
+    time.sleep(0.5)
+    return [size(job, name) for name in names] == before
+
+
+@pytest.mark.parametrize("frozen", ["nothing", "agent", "agent and mpiexec"])
+def test_nodes_that_are_cut_off_write_nothing_beside_their_successors(job, new_network, frozen):
+    network = new_network(5)
+    job.start_nodes("sh", "-c", WRAPPER, program("ticker"), ranks=5, nodes=5, network=network,
+                    flags=["--max-restarts", 1])
+    job.wait_for_output("^running", count=5)
+    stopped = [job.agent_pid(4)] * ("agent" in frozen) + [job.launchers[4].pid] * ("mpiexec" in frozen)
+    processes.send(stopped, signal.SIGSTOP)
+    network.partition([0, 1, 2], [3, 4])
+
+    job.wait_for_output("^running", count=10)
+    # A rank that has to stop itself reaches only its own process group.
+    writers = ["3.0", "4.0", "script3.0"] + ["script4.0"] * ("mpiexec" not in frozen)
+    job.wait_until(lambda: stays_still(job, *writers), "the old processes to stand still", limit=1)
+
+    processes.send(stopped, signal.SIGCONT)
+    network.heal()
+    assert [job.wait_for_exit(job.launchers[node]) for node in (3, 4)] == [FENCED_STATUS] * 2
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("flags", [[], ["--protect"]], ids=["plain", "protected"])
+def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
+    network = new_network(3)
+    job.start_nodes(program("ticker"), ranks=3, nodes=3, network=network,
+                    flags=["--stall-timeout", "2s", "--pause-tolerance", "2s", *flags])
+    job.wait_for_output("^running", count=3)
+    network.isolate(0, 1, 2)
+    job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=30)
+    time.sleep(3)
+    network.heal()
+    job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert job.stdout == "running\n" * 3 and job.events("eviction") == []
+
+
+def test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws(job):
+    job.start_nodes("sh", "-c", '"$0"; exit $?', program("ticker"), ranks=3, nodes=3)
+    job.wait_for_output("^running", count=3)
+    frozen = [job.agent_pid(2), job.launchers[2].pid]
+    processes.send(frozen, signal.SIGSTOP)
+    job.wait_until(lambda: stays_still(job, "2.0"), "the rank to stop", limit=20)
+    processes.send(frozen, signal.SIGCONT)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert job.events("eviction") == []
