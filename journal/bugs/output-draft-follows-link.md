@@ -1,15 +1,14 @@
-# `-o` wrote through a planted link
+# Another user could redirect `-o`, or keep `--stop` out
 
-**Showed.** A link named `FILE.PID.draft` made `tocsin report` overwrite the file behind it.
+**Showed.** A link named `FILE.PID.draft` made `tocsin report` overwrite the file behind it. A stream of connections to the job's abstract socket kept `tocsin status` and `--stop` from finding it.
 
-**Cause.** The draft's name could be guessed, and it was opened without `O_EXCL`.
+**Cause.** The draft's name could be guessed, and it was opened without `O_EXCL`. The agent took one stranger's connection each millisecond from a long queue, and the tool gave up when that was full.
 
 **Fix.** The draft has a random name, and is made anew. `FILE` itself is written through only if it is a link or a device of the user's or of root's; another user's is replaced.
+The socket's queue is short and is emptied whole, and the tool waits for room in it.
 
-**Test.** In `tests/jobs/test_shared_places.py`: `test_a_report_is_not_written_through_another_users_link`.
+**Test.** In `tests/jobs/test_shared_places.py`: `test_a_report_is_not_written_through_another_users_link` and `test_a_full_queue_does_not_hide_a_job`.
 
 **Cost.** None.
 
-**Left.** Another user of a node can still keep `tocsin status` from finding a job, by flooding its socket (`another-user-blocks-stop`).
-
-Reproducers: output-draft-follows-link
+Reproducers: output-draft-follows-link, another-user-blocks-stop

@@ -21,7 +21,8 @@ struct ProtectSettings {
   std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
-  std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
+  std::vector<std::string> case_marks;  // To leave there once the job has formed.
+  std::optional<Duration> time_limit;   // What is left of the allocation when the agent starts.
 };
 
 }  // namespace tocsin::agent

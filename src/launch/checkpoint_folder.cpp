@@ -6,9 +6,9 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "base/checksum.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
+#include "launch/case_marks.hpp"
 #include "launch/files.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "store/files.hpp"
@@ -21,7 +21,6 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* job_record = ".tocsin-job";
-constexpr std::string_view working_folder_prefix = ".tocsin-wdir.";
 
 // The program is named as it was given, since that is what "the same command" means to the user.
 std::string describe(const RunOptions& options) {
@@ -31,13 +30,6 @@ std::string describe(const RunOptions& options) {
   for (const std::string& variable : options.job.environment) text += " -x " + shell_word(variable);
   for (const std::string& word : options.job.command) text += " " + shell_word(word);
   return text + "\n";
-}
-
-// Images hold absolute paths, so a job that resumed in a copy would write to the original.
-std::string mark_of_working_folder(const std::string& name) {
-  std::error_code ignored;
-  const std::string path = fs::canonical(name.empty() ? "." : name, ignored);
-  return fmt::format("{}{:016x}", working_folder_prefix, checksum(std::as_bytes(std::span(path))));
 }
 
 std::size_t count_names(const std::string& folder, std::string_view prefix) {
@@ -70,9 +62,12 @@ class CheckedFolder {
   [[nodiscard]] fs::path route() const { return fmt::format("/proc/self/fd/{}", get()); }
   [[nodiscard]] bool has(const std::string& name) const { return is_present(route() / name); }
 
-  [[nodiscard]] bool is_for_this_working_folder() const {
-    return has(mark_of_working_folder(options_.working_folder)) ||
-           count_names(route(), working_folder_prefix) == 0;
+  // Empty if the folder's case is this one.
+  [[nodiscard]] std::string difference() const {
+    for (const CaseMark& mark : case_marks(options_)) {
+      if (!has(mark.name) && count_names(route(), mark.kind) > 0) return mark.difference;
+    }
+    return "";
   }
 
  private:
@@ -104,8 +99,8 @@ class CheckedFolder {
     if (theirs == describe(options_)) return;
     throw Error(
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
-                    "  It holds    {}  and this is {}  Name another folder, or remove that one.",
-                    name_, theirs, describe(options_)));
+                    "  It holds    {}  and this is {}  To start afresh, {}.",
+                    name_, theirs, describe(options_), how_to_start_afresh));
   }
 
   const RunOptions& options_;
@@ -138,7 +133,7 @@ void write_record(const CheckedFolder& folder, const RunOptions& options, std::s
 bool has_finished(const RunOptions& options) {
   if (!has_checkpoint_folder(options.job)) return false;
   const CheckedFolder folder(options);
-  return folder.has(agent::finished_mark) && folder.is_for_this_working_folder();
+  return folder.has(agent::finished_mark) && folder.difference().empty();
 }
 
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
@@ -155,23 +150,25 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   const auto stale_locks = store::await_vacancy(folder.get(), std::nullopt);
   if (!stale_locks)
     throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
-  if (!folder.is_for_this_working_folder()) {
-    throw Error(
-        fmt::format("the --checkpoint-dir {} belongs to another job, which ran in another working "
-                    "folder and would go on writing there\n"
-                    "  Run it where it ran before, or name another --checkpoint-dir.",
-                    name));
+  if (const std::string difference = folder.difference(); !difference.empty()) {
+    throw Error(fmt::format(
+        "the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.", name,
+        difference, how_to_start_afresh));
   }
   if (folder.has(agent::finished_mark)) throw Error("the job in " + name + " has already finished");
   for (const std::string& lock : *stale_locks) ::unlinkat(folder.get(), lock.c_str(), 0);
 
+  for (const CaseMark& mark : case_marks(options))
+    options.job.protect->case_marks.push_back(mark.name);
   options.job.protect->checked_folder = folder.route();
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
 }
 
-void note_working_folder(const agent::ProtectSettings& settings) {
-  if (!leave_mark(settings.checked_folder, mark_of_working_folder("")))
-    throw_system_error("write to " + settings.folder);
+void leave_case_marks(const agent::ProtectSettings& settings) {
+  for (const std::string& mark : settings.case_marks) {
+    if (!leave_mark(settings.checked_folder, mark))
+      throw_system_error("write to " + settings.folder);
+  }
 }
 
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {

@@ -1,7 +1,7 @@
 // The folder of --checkpoint-dir, which passes a protected job from one run to the next:
 //
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
-//   .tocsin-wdir.HASH   One for each working folder of the first run. A run in another is refused.
+//   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
@@ -16,6 +16,10 @@
 
 namespace tocsin::launch {
 
+// The folder may hold the user's files too, so the advice is not to remove it.
+inline constexpr std::string_view how_to_start_afresh =
+    "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
+
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);
 
@@ -23,8 +27,8 @@ namespace tocsin::launch {
 // the working folder. The nodes lock it once their job has an id.
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);
 
-// Call it in the working folder.
-void note_working_folder(const agent::ProtectSettings& settings);
+// Call it once the job has formed, so that all its hosts have made their checks.
+void leave_case_marks(const agent::ProtectSettings& settings);
 
 // Frees the space of a finished job's checkpoints.
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings);

@@ -172,7 +172,8 @@ std::vector<Flag> flags_for(Given& given) {
      text_into(options.output_folder)},
     {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",
      [&](Words values) {
-       if (values[0].find('=') != std::string::npos) job.environment.push_back(values[0]);
+       const bool has_value = values[0].find('=') != std::string::npos;
+       (has_value ? job.environment : options.passed_variables).push_back(values[0]);
      }},
     {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
      [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},

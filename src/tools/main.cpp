@@ -5,6 +5,7 @@
 #include <climits>
 
 #include "base/error.hpp"
+#include "launch/case_marks.hpp"
 #include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
 #include "launch/remote/launch.hpp"
@@ -51,11 +52,12 @@ int run(std::string_view command, launch::Words words) {
   launch::RunOptions options =
       launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
   if (!options.answer.empty()) return show(options.answer);
+  if (has_checkpoint_folder(options.job)) options.input_checksum = launch::identify_input();
   if (launch::has_finished(options)) {
-    fmt::print(stderr, "{}",
-               launch::as_message(fmt::format(
-                   "the job in {} has already finished\n  Remove that folder to run it again.",
-                   options.job.protect->folder)));
+    fmt::print(
+        stderr, "{}",
+        launch::as_message(fmt::format("the job in {} has already finished\n  To run it again, {}.",
+                                       options.job.protect->folder, launch::how_to_start_afresh)));
     return EXIT_SUCCESS;
   }
   return launch::needs_other_hosts(options) ? launch::launch_job(std::move(options), words)

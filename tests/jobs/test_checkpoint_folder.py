@@ -5,10 +5,11 @@ import shutil
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 import recovering
-from harness import tool
+from harness import HANG_LIMIT, tool
 from protecting import ORDINARY, check_files, finish, needs_images, tocsin
 from recovering import checkpoints, confirmed, wait_for_checkpoint
 
@@ -76,6 +77,16 @@ def test_another_case_is_neither_resumed_nor_called_finished(job, new_job, flags
         assert other.wait() == 1 and "belongs to another job" in other.stderr
         (job.folder / "events.jsonl").touch()
         assert start(["-x", "CASE=one"]).wait() == 0
+
+
+@needs_images
+@pytest.mark.parametrize("start", ["CASE=$0 exec \"$@\"", "echo $0 >input && exec \"$@\" <input"], ids=["-x", "input"])
+def test_a_case_may_differ_outside_the_command_line(job, start):
+    def run_case(case):
+        return job.wait_for_exit(job.launch("sh", "-c", start, case, tool("mpiexec"), *on_disk("saved"), "-x", "CASE", "true"))
+
+    assert [run_case(case) for case in ("one", "two", "one")] == [0, 1, 0]
+    assert job.stderr.count("belongs to another job") == job.stderr.count("already finished") == 1
 
 
 @needs_images
@@ -187,6 +198,17 @@ def test_an_evicted_node_keeps_no_later_job_out(job, new_job):
     job.kill_nodes(1, 2)
     later = new_job().start(ORDINARY, "files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
     later.wait_for_output("resuming from checkpoint")
+
+
+def test_of_programs_that_start_together_one_gets_the_folder(new_job, tmp_path):
+    jobs = [new_job().start(*checkpoints(folder=tmp_path / "saved", wait=2), ranks=2, nodes=2) for _ in range(3)]
+    deadline = time.monotonic() + HANG_LIMIT
+    while len(left := [job for job in jobs if job.running()]) > 1:
+        assert time.monotonic() < deadline
+        time.sleep(0.05)
+    (winner,) = left
+    wait_for_checkpoint(winner, "on_disk")
+    assert not [job for job in jobs if job is not winner and confirmed(job, "on_disk")]
 
 
 def test_a_node_whose_lock_was_taken_touches_no_checkpoint(job, run, tmp_path):

@@ -1,10 +1,14 @@
 """The tools act only on the job and the file that they were told of."""
 
 import os
+import re
+import socket
 import subprocess
+import time
+from pathlib import Path
 
 import pytest
-from harness import HANG_LIMIT, tool
+from harness import HANG_LIMIT, processes, tool
 
 
 def test_a_command_for_one_job_is_not_given_to_another(job):
@@ -29,3 +33,20 @@ def test_a_report_is_not_written_through_another_users_link(run, name):
     subprocess.run(["sh", "-c", script, tool("tocsin")], cwd=job.folder, check=True)
     assert (job.folder / "thesis").read_text() == "precious"
     assert "<html" in (job.folder / "report.html").read_text()
+
+
+def test_a_full_queue_does_not_hide_a_job(job):
+    """Any user can fill the queue of the job's socket. Here the agent is paused meanwhile."""
+    job.start("sleep", 1000)
+    identity = job.wait_until(lambda: job.events("start") and job.events("agent_start"), "the job to form")[0]["job"]
+    (name,) = set(re.findall(rf" @(tocsin\.\d+\.{identity}\S+)", Path("/proc/net/unix").read_text()))
+    job.freeze_nodes(0)
+    job.wait_until(lambda: processes.state(job.agent_pid(0)) == "T", "the agent to stop")
+    while True:
+        with socket.socket(socket.AF_UNIX, socket.SOCK_SEQPACKET | socket.SOCK_NONBLOCK) as caller:
+            if caller.connect_ex("\0" + name):
+                break
+    asking = job.launch(tool("tocsin"), "status", "--job", identity, "--timeout", f"{HANG_LIMIT}s")
+    time.sleep(1)
+    job.thaw_nodes(0)
+    assert job.wait_for_exit(asking) == 0

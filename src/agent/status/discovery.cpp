@@ -1,5 +1,6 @@
 #include "agent/status/discovery.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <poll.h>
 #include <sodium.h>
@@ -15,6 +16,8 @@ namespace tocsin::agent::status {
 namespace {
 
 constexpr std::size_t discovery_info_size_max = 1 << 16;
+// Any user can connect. A short queue that is emptied whole keeps the owner's turn near.
+constexpr int queue_length = 32;
 
 // The full name continues with JOB.RANDOM, so that no other process can bind it first.
 std::string name_prefix() { return fmt::format("tocsin.{}.", ::geteuid()); }
@@ -56,15 +59,17 @@ DiscoveryServer::DiscoveryServer(EventLoop& loop, const AgentSettings& settings)
                              static_cast<std::uint64_t>(settings.job), randombytes_random()));
   Descriptor socket = make_socket();
   if (::bind(socket.get(), address.get(), address.length) < 0) return;
-  if (::listen(socket.get(), SOMAXCONN) < 0) return;
+  if (::listen(socket.get(), queue_length) < 0) return;
   socket_ = IoWatcher(loop, std::move(socket), EPOLLIN, [this](std::uint32_t) { serve(); });
 }
 
 void DiscoveryServer::serve() {
-  const Descriptor caller(::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
-  if (caller && same_user_peer_pid(caller.get())) {
-    ::send(caller.get(), discovery_info_.data(), discovery_info_.size(), MSG_NOSIGNAL);
-    return;
+  for (int taken = 0; taken < queue_length; ++taken) {
+    const Descriptor caller(
+        ::accept4(socket_.get(), nullptr, nullptr, SOCK_NONBLOCK | SOCK_CLOEXEC));
+    if (!caller) break;
+    if (same_user_peer_pid(caller.get()))
+      ::send(caller.get(), discovery_info_.data(), discovery_info_.size(), MSG_NOSIGNAL);
   }
   // Pause, so that neither another user's connections nor a lack of descriptors can make this
   // thread spin.
@@ -89,12 +94,16 @@ std::optional<DiscoveryInfo> fetch_discovery_info(const std::string& socket_name
                                                   Duration timeout) {
   const SocketAddress address = address_of(socket_name);
   const Descriptor socket = make_socket();
+  // A blocking call waits for room in the queue, which another user may be filling.
+  const timeval limit{.tv_sec = timeout / 1s, .tv_usec = timeout % 1s / 1us};
+  ::setsockopt(socket.get(), SOL_SOCKET, SO_SNDTIMEO, &limit, sizeof limit);
+  ::fcntl(socket.get(), F_SETFL, 0);
   if (::connect(socket.get(), address.get(), address.length) < 0) return std::nullopt;
   if (!same_user_peer_pid(socket.get())) return std::nullopt;
   pollfd readable{.fd = socket.get(), .events = POLLIN};
   ::poll(&readable, 1, static_cast<int>(timeout / 1ms));
   Bytes info(discovery_info_size_max);
-  const ssize_t size = ::recv(socket.get(), info.data(), info.size(), 0);
+  const ssize_t size = ::recv(socket.get(), info.data(), info.size(), MSG_DONTWAIT);
   return size > 0 ? wire::decode<DiscoveryInfo>(ByteView(info).first(size)) : std::nullopt;
 }
 

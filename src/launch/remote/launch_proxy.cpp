@@ -45,6 +45,7 @@ class LaunchProxy {
     enter_folder(job_spec.folder, options_.working_folder);
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
+    options_.input_checksum = job_spec.input_checksum;
     if (job_spec.seconds_left) options_.job.protect->time_limit = *job_spec.seconds_left * 1s;
   }
 

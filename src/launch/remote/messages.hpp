@@ -37,15 +37,16 @@ struct JobSpec {
   std::uint32_t rank_count = 0;
   std::string folder;
   std::vector<std::string> environment;
-  std::string checkpoint_folder;              // Absolute, as the launcher resolved it.
+  std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
+  std::optional<std::uint64_t> input_checksum;
   std::optional<std::uint32_t> seconds_left;  // Of the allocation.
   bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment, self.checkpoint_folder, self.seconds_left, self.through_slurm,
-                    self.is_check_only);
+                    self.environment, self.checkpoint_folder, self.input_checksum,
+                    self.seconds_left, self.through_slurm, self.is_check_only);
   }
 };
 

@@ -36,6 +36,7 @@ JobSpec make_job_spec(const RunOptions& options) {
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
+          .input_checksum = options.input_checksum,
           .through_slurm = options.through_slurm};
 }
 
