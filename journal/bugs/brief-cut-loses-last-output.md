@@ -9,6 +9,6 @@ it is named, and status 0 becomes 1 unless there is an `--output-dir`. One host'
 
 **Test.** In `tests/jobs/test_launcher_links.py`: `test_the_last_output_is_awaited_through_a_cut` and `test_output_that_never_comes_fails_the_job`.
 
-**Cost.** A host that dies between its last vote and its last report holds `mpiexec` for `--outage-timeout`, or for 15 s if the job was saved. `Ended` has two more fields.
+**Cost.** A host that dies between its last vote and its last report holds `mpiexec` for `--outage-timeout`, or for 15 s if the job has failed or was saved. `Ended` has two more fields.
 
 Reproducers: brief-cut-loses-last-output

@@ -48,13 +48,22 @@ class FolderLock::Shared {
     } while (await_retry());
   }
 
+  // This thread shares the process's descriptors, so it can also reach the agent with a refusal.
   void renew() {
-    use_private_file_table();
+    bool has_refused = false;
+    const auto must_refuse = [&] { return stage_ == Stage::refused && !has_refused; };
     for (bool is_last = false; !is_last;) {
       std::unique_lock lock(mutex_);
       changed_.wait_for(lock, lock_renewal_interval,
-                        [this] { return is_released_ || !obsolete_.empty(); });
+                        [&] { return is_released_ || !obsolete_.empty() || must_refuse(); });
       is_last = is_released_;
+      if (must_refuse() && !is_last) {
+        has_refused = true;
+        user_.on_refusal(
+            fmt::format("the checkpoint folder {} is held by a job that is running\n"
+                        "  Give each job a folder of its own.",
+                        path_));
+      }
       std::vector<std::string> obsolete = std::exchange(obsolete_, {});
       const bool is_held = stage_ == Stage::held;
       lock.unlock();
@@ -88,7 +97,6 @@ class FolderLock::Shared {
   OpenFolder open(FolderUse use, const std::function<void()>& on_wait) {
     for (bool may_retry = use == FolderUse::write;; may_retry = false) {
       const auto [stage, problem, owner] = await_outcome(use, on_wait);
-      if (stage == Stage::refused) throw Error(problem);
       OpenFolder folder{open_route(), owner};
       if (!folder.handle && errno != ENOENT && stage != Stage::failed)
         throw_system_error("open " + path_);
@@ -139,8 +147,7 @@ class FolderLock::Shared {
           if (!enter(Stage::looking)) throw Error("the job is over");
         });
       }
-      if (!stale) return refuse();
-      if (!enter(Stage::making)) return {};
+      if (!enter(stale ? Stage::making : Stage::refused) || !stale) return {};
 
       const OpenFolder folder = open_folder(route_, FolderUse::write);
       const int handle = folder.handle.get();
@@ -159,22 +166,12 @@ class FolderLock::Shared {
     }
   }
 
-  Descriptor refuse() {
-    const std::string text = fmt::format(
-        "the checkpoint folder {} is held by a job that is running\n"
-        "  Give each job a folder of its own.",
-        path_);
-    if (const std::lock_guard lock(mutex_); !is_released_) user_.on_refusal(text);
-    enter(Stage::refused, text);
-    return {};
-  }
-
   // Returns false once the lock is no longer wanted.
   bool enter(Stage stage, const std::string& problem = "", uid_t owner = ::geteuid()) {
     const std::lock_guard lock(mutex_);
     stage_ = stage;
     entered_ = Clock::now();
-    problem_ = stage == Stage::failed ? fmt::format("in {}: {}", path_, problem) : problem;
+    problem_ = fmt::format("in {}: {}", path_, problem);
     owner_ = owner;
     changed_.notify_all();
     return !is_released_;
@@ -189,14 +186,15 @@ class FolderLock::Shared {
   std::tuple<Stage, std::string, uid_t> await_outcome(FolderUse use,
                                                       const std::function<void()>& on_wait) {
     std::unique_lock lock(mutex_);
-    while (stage_ == Stage::looking || stage_ == Stage::making) {
+    // After a refusal the job is being stopped. An error here would only bury that message.
+    while (stage_ != Stage::held && stage_ != Stage::failed) {
       if (is_released_) throw Error("the job is over");
       const bool is_stalled = Clock::now() - entered_ > write_patience;
       const bool may_go_without = stage_ == Stage::making && use == FolderUse::read;
       if (may_go_without && is_stalled) break;
       const Instant seen = entered_;
       changed_.wait_for(lock, wait_notice_interval);
-      if (entered_ == seen && !may_go_without) continue;
+      if (entered_ == seen && !may_go_without && stage_ != Stage::refused) continue;
       lock.unlock();
       on_wait();
       lock.lock();

@@ -166,7 +166,7 @@ def test_a_second_program_that_names_the_folder_is_refused(job, run, tmp_path, i
         job.freeze_nodes(0, 1, 2)
     second = run(*checkpoints(folder=tmp_path / "saved", steps=10), ranks=3, nodes=3)
     assert second.status != 0 and "held by a job that is running" in second.stderr
-    assert not second.records("restored")
+    assert not second.records("restored") and len(second.stderr.splitlines()) == 2
 
 
 RENEWS = """

@@ -55,9 +55,9 @@ def test_slurms_variables_describe_all_the_nodes(new_site, job):
     assert sorted(job.stdout.splitlines()) == [f"h{host} {host} {host} 3 3 h[0-2]" for host in range(3)]
 
 
-def end_with_the_first_login_stopped(site, job, *flags):
+def end_with_the_first_login_stopped(site, job, *flags, status=0):
     """Returns the launcher, and the ssh that holds back rank 0's result."""
-    script = "echo waiting; until [ -e go ]; do sleep 0.05; done; echo result $TOCSIN_RANK"
+    script = f"echo waiting; until [ -e go ]; do sleep 0.05; done; echo result $TOCSIN_RANK; exit {status}"
     launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1,h2", *flags, "sh", "-c", script)
     job.wait_for_output("^waiting", count=3)
     (ssh,) = [pid for pid in pids_of(site, site.login, "ssh") if "\0h0\0" in processes.read(pid, "cmdline")]
@@ -78,6 +78,11 @@ def test_output_that_never_comes_fails_the_job(new_site, job, flags, status):
     launcher, ssh = end_with_the_first_login_stopped(new_site(3).start_sshd(), job, *flags)
     processes.send([ssh], signal.SIGKILL)
     assert job.wait_for_exit(launcher) == status and "contact with h0 was lost" in job.stderr
+
+
+def test_a_job_that_has_failed_says_that_output_is_missing(new_site, job):
+    launcher, _ = end_with_the_first_login_stopped(new_site(3).start_sshd(), job, status=7)
+    assert job.wait_for_exit(launcher) == 7 and "contact with h0 was lost" in job.stderr
 
 
 def test_no_login_shell_sees_anything_that_it_could_act_on(new_site, job):

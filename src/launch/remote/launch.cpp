@@ -92,12 +92,6 @@ std::string names_of(const ProxySet& proxies, const std::vector<HostIndex>& host
   return list_briefly(names);
 }
 
-// Such an end takes the vote of every node, so all were alive a moment ago.
-bool has_done_its_work(const ProxySet& proxies) {
-  const std::optional<agent::NodeExit>& outcome = proxies.outcome();
-  return outcome && (outcome->status == EXIT_SUCCESS || outcome->status == agent::saved_status);
-}
-
 // One host's word is not enough unless it is final: that host may be cut off from the rest.
 bool has_ended(const ProxySet& proxies, const RunOptions& options) {
   if (!proxies.outcome() || !proxies.outcome()->job_is_over) return false;
@@ -144,10 +138,10 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
     if (!has_ended(proxies, options)) continue;
     std::vector<HostIndex> awaited = unreported_hosts(proxies, options);
     std::erase_if(awaited, [&](HostIndex host) { return !proxies.is_connected(host); });
-    // A saved job has to be requeued before its allocation ends.
-    const bool is_saved = proxies.outcome().value().status == agent::saved_status;
-    const Duration patience = is_saved ? 3 * silence_max : job.outage_timeout;
-    if (awaited.empty() || !has_done_its_work(proxies) || silence > patience) return;
+    // Success takes the vote of every node, so all were alive a moment ago. A job that has failed
+    // may have a dead one, and one that is saved has to be requeued before its allocation ends.
+    const bool has_succeeded = proxies.outcome().value().status == EXIT_SUCCESS;
+    if (awaited.empty() || silence > (has_succeeded ? job.outage_timeout : 3 * silence_max)) return;
     if (silence > WaitRegistry::long_wait && !std::exchange(has_named_wait, true)) {
       proxies.print_message(
           fmt::format("the job has ended, and its last output is still awaited from {}",
@@ -219,7 +213,7 @@ int launch_job(RunOptions options, Words given) {
         "no host that can be reached saw the job end\n  If others are running it still, SIGINT to "
         "`tocsin` on any of them ends it.");
   } else if (const auto silent = hosts_with_gaps(proxies, options);
-             !silent.empty() && has_done_its_work(proxies)) {
+             !silent.empty() && !proxies.signal()) {
     const bool is_kept = !options.output_folder.empty();
     proxies.print_message(fmt::format(
         "contact with {} was lost, so output from there may be missing\n  {}",
