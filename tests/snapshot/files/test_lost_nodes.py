@@ -192,3 +192,14 @@ def test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn(new_node, folde
     second[0].shell(": > a")  # As a wrapper script would.
     second.roll_back(7)
     assert tree(folder, times=True) == before
+
+
+def test_a_nodes_last_rename_of_a_folder_has_happened_if_others_went_on_from_it(new_node, folder):
+    first = [new_node(folder, host, durable=True) for host in range(2)]
+    first[0].shell("mkdir draft; mv draft final")
+    first[1].shell("rmdir final; mkdir draft; echo > draft/part; mv draft final; echo > last")
+    first[1].shell("mv final done; mkdir draft; echo > very-last")
+    for node in first:
+        node.kill()
+    Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)
+    assert tree(folder) == {}

@@ -4,7 +4,7 @@ import random
 
 import operations
 import pytest
-from nodes import JOURNAL, tree, wait_until
+from nodes import JOURNAL, Cluster, tree, wait_until
 
 # What each rank's wrapper may do to the same files at once.
 SHARED_WORK = [
@@ -62,3 +62,26 @@ def test_random_operations_that_are_killed_anywhere(new_cluster, folder, rounds)
         await_records(folder, dice.randrange(1_000_000))
         cluster.roll_back(0)
         assert tree(folder, times=True) == before, f"seed {seed}"
+
+
+@pytest.mark.parametrize("work", SHARED_WORK)
+@pytest.mark.parametrize("lost", ["one node", "the job"])
+def test_nodes_that_are_lost_anywhere_are_not_somebody_else(new_node, folder, rounds, work, lost):
+    for name in "log", "out", "latest":
+        (folder / name).write_text(f"the old {name}\n")
+    before = tree(folder, times=True)
+    for job in range(1, rounds // 2, 2):
+        cluster = Cluster(new_node(folder, host, job=job, durable=lost == "the job") for host in range(3))
+        for node in cluster.nodes * 2:
+            node.start("/bin/sh", "-c", f"exec 2> /dev/null; while :; do {work}; done")
+        await_records(folder, 20_000)
+        for node in cluster.nodes[2 if lost == "one node" else 0:]:
+            node.kill()
+            cluster.evict(node, may_wake=False)
+        if lost == "the job":
+            cluster = Cluster([new_node(folder, 0, job=job + 1, durable=True)])
+        cluster.roll_back(0)
+        assert tree(folder, times=True) == before
+        cluster.all("finish")
+        for node in cluster.nodes:
+            node.close()

@@ -48,6 +48,7 @@ struct Open {
 struct Create {
   std::string path;
   int error_if_taken = EEXIST;
+  std::string source;  // Of a hard link, if it is given by a path.
 };
 
 struct Remove {

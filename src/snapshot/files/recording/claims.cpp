@@ -26,6 +26,14 @@ Claim claim_new(const std::string& path, int error_if_taken, Journals& journals)
   return {journals.journal_for(path), {path}};
 }
 
+Claim claim_created(const change::Create& create, Journals& journals) {
+  Claim claim = claim_new(create.path, create.error_if_taken, journals);
+  if (claim.journal != nullptr && !journals.is_ignored(create.source)) {
+    claim.paths.insert(create.source);
+  }
+  return claim;
+}
+
 Claim claim_existing(const std::string& file, bool removes, Journals& journals) {
   if (journals.is_ignored(file)) return {};  // So is any descriptor.
   const Status status = require(file);
@@ -59,7 +67,7 @@ Claim find_claim(const change::Change& change, Journals& journals) {
       Overloaded{
           [](const Write&) { return Claim(); },
           [&](const Open& open) { return claim_opened(open, journals); },
-          [&](const Create& made) { return claim_new(made.path, made.error_if_taken, journals); },
+          [&](const Create& made) { return claim_created(made, journals); },
           [&](const Remove& remove) { return claim_existing(remove.path, true, journals); },
           [&](const Rename& rename) { return claim_renamed(rename, journals); },
           [&](const auto& other) { return claim_existing(other.file, false, journals); },

@@ -148,7 +148,7 @@ Decoded link(const Tracee& t, bool at) {
   if (source && !source->starts_with("/proc/") && !look_up(*source)) {
     throw LookupError(*source, ENOENT);
   }
-  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep));
+  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep), EEXIST, source.value_or(""));
 }
 
 Decoded set_extended_attribute(const Tracee& t, const Path& file, std::size_t name_index = 1) {

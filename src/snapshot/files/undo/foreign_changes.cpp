@@ -85,8 +85,11 @@ class Audit {
   [[nodiscard]] bool is_same(const File& file, const Status& status) const {
     const Sighting now = sighting_of(status);
     if (now.type() != file.last.type()) return false;
-    const bool has_known_owner =
-        now.owner == file.last.owner || now.owner == history_.user || file.may_have_new_owner;
+    const bool has_known_owner = now.owner == file.last.owner || now.owner == history_.user ||
+                                 (file.has_new_attributes && history_.user == 0);
+    // An overlay's folders have no lasting numbers, and only a mode could be undone on the wrong
+    // one.
+    if (status.is_folder() && !file.has_new_attributes) return has_known_owner;
     return has_known_owner &&
            (now.inode == file.last.inode || file.is_untracked || history_.is_networked ||
             file.is_of_earlier_job || version_of(file.folder_of_logs) < newest_version_);

@@ -6,7 +6,7 @@
 #include <ranges>
 
 #include "base/overloaded.hpp"
-#include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -18,13 +18,41 @@ bool is_kept_link(std::string_view path, std::uint64_t inode) {
   return path.ends_with("/kept." + std::to_string(inode));
 }
 
-// A loss of power may have taken back the last call of each node, and so may an interrupted undo.
-std::vector<std::uint64_t> find_unsure_calls(const History& history) {
-  std::vector<std::uint64_t> calls(history.logs.size());
-  for (const Step& step : history.steps) {
-    if (step.call != 0 && (!history.interruptions.empty() || history.is_of_earlier_job(step))) {
-      calls[step.log] = step.call;
+using CallId = std::pair<std::size_t, std::uint64_t>;  // Its log, and its number there.
+
+bool is_at_or_under_any(std::string path, const std::set<std::string>& folders) {
+  for (; path.size() > 1 && path.starts_with('/'); path = parent_of(path)) {
+    if (folders.contains(path)) return true;
+  }
+  return false;
+}
+
+// A call with no end may not have run. A loss of power may have taken back the last call of each
+// node, and so may an interrupted undo. For each such call, this tells whether it seems to have
+// happened: the name that it takes away is vacant, or a later call has used that name.
+std::map<CallId, bool> find_unsure_calls(const History& history) {
+  std::map<CallId, bool> calls;
+  std::set<std::size_t> logs_seen;
+  std::set<std::string> used_later;
+  for (const Step& step : history.steps | std::views::reverse) {
+    if (step.call == 0) continue;
+    const bool is_last = logs_seen.insert(step.log).second;
+    if (step.outcome == Outcome::failed) continue;
+    const std::string path = path_of(step.entry);
+    const auto* renamed = std::get_if<Renamed>(&step.entry);
+    const bool takes = renamed != nullptr || std::holds_alternative<Removed>(step.entry);
+    const bool may_be_taken_back =
+        !history.interruptions.empty() || history.is_of_earlier_job(step);
+    if ((step.outcome == Outcome::unknown || (is_last && may_be_taken_back)) &&
+        !calls.contains({step.log, step.call})) {
+      calls[{step.log, step.call}] =
+          !takes || is_at_or_under_any(path, used_later) ||
+          (renamed != nullptr && renamed->ends_exchange
+               ? has_exchanged(*renamed) || used_later.contains(renamed->to)
+               : !reachable_status_of(path));
     }
+    if (takes || std::holds_alternative<Created>(step.entry)) used_later.insert(path);
+    if (renamed != nullptr) used_later.insert(renamed->to);
   }
   return calls;
 }
@@ -35,7 +63,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     : is_ignored_(std::move(is_ignored)),
       is_networked_(history.is_networked),
       can_change_owners_(history.user == 0) {
-  const std::vector<std::uint64_t> unsure_calls = find_unsure_calls(history);
+  const std::map<CallId, bool> unsure_calls = find_unsure_calls(history);
   for (Step& step : history.steps) {
     if (step.outcome == Outcome::failed) continue;
     std::string folder = parent_of(history.logs[step.log]);
@@ -43,8 +71,20 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     folder_of_logs_ = std::move(folder);
     is_of_earlier_job_ = history.is_of_earlier_job(step);
     if (leave_out(step)) continue;
-    replay(step, step.call == 0 ||
-                     (step.outcome == Outcome::succeeded && step.call != unsure_calls[step.log]));
+    const auto unsure = unsure_calls.find({step.log, step.call});
+    is_sure_ = unsure == unsure_calls.end();
+    is_sure_ || unsure->second ? replay(step) : doubt(step);
+  }
+}
+
+// For a call that seems not to have happened. An interrupted undo may have reversed only a part.
+void Lineage::doubt(const Step& step) {
+  if (const auto* removed = std::get_if<Removed>(&step.entry)) {
+    give(removed->path, {&meet(removed->path, removed->seen), false});
+  } else if (const auto* renamed = std::get_if<Renamed>(&step.entry)) {
+    for (const std::string& path : {renamed->path, renamed->to}) {
+      if (const auto name = names_.find(path); name != names_.end()) name->second.is_sure = false;
+    }
   }
 }
 
@@ -72,8 +112,7 @@ bool Lineage::leave_out(Step& step) {
   return true;
 }
 
-void Lineage::replay(Step& step, bool is_sure) {
-  is_sure_ = is_sure;
+void Lineage::replay(Step& step) {
   const auto follow_or_drop = [&](std::string& path, const Sighting& seen) {
     File* file = follow(path, seen);
     if (file == nullptr) step.outcome = Outcome::failed;
@@ -89,11 +128,12 @@ void Lineage::replay(Step& step, bool is_sure) {
                  },
                  [&](OldBytes& old) {
                    const File* file = follow_or_drop(old.path, step.seen);
-                   step.may_have_new_owner = file != nullptr && file->may_have_new_owner;
+                   step.may_have_new_owner =
+                       file != nullptr && file->has_new_attributes && can_change_owners_;
                  },
                  [&](OldAttributes& old) {
                    File* file = follow_or_drop(old.path, old.seen);
-                   if (file != nullptr) file->may_have_new_owner = can_change_owners_;
+                   if (file != nullptr) file->has_new_attributes = true;
                  },
                  [&](const Created& created) { on_created(created.path, step.made); },
                  [&](const Removed& removed) { on_removed(removed); },
@@ -122,9 +162,6 @@ void Lineage::on_removed(const Removed& removed) {
 void Lineage::on_renamed(const Renamed& renamed) {
   const bool is_folder = S_ISDIR(renamed.seen.mode);
   File& file = meet(renamed.path, renamed.seen);
-  if (!is_sure_ && is_folder && !reachable_status_of(renamed.to)) {
-    return give(renamed.path, {&file, false});
-  }
   std::map<std::string, Name> moved = take(renamed.path);
   take(renamed.to);
   moved[""].is_needed = file.is_old;
@@ -138,7 +175,7 @@ void Lineage::on_renamed(const Renamed& renamed) {
     }
   }
   if (is_ignored_(renamed.path)) names_.erase(renamed.path);
-  if (is_folder && is_sure_) moved_folders_[renamed.path] = renamed.to;
+  if (is_folder) moved_folders_[renamed.path] = renamed.to;
 }
 
 Lineage::File* Lineage::follow(std::string& path, const Sighting& seen) {
@@ -212,7 +249,7 @@ std::map<std::string, Lineage::Name> Lineage::take(const std::string& folder) {
     taken[path.substr(folder.size())] = name;
     if (name.file == nullptr) return;
     name.file->names.erase(path);
-    if (is_sure_) name.file->former_names.insert(path);
+    name.file->former_names.insert(path);
   };
   take_one(folder, std::exchange(names_[folder], {.is_sure = is_sure_}));
   for (auto below = names_.lower_bound(folder + '/');

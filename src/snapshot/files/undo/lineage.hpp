@@ -24,7 +24,7 @@ class Lineage {
     std::set<std::string> former_names;  // Those that it has lost in that version.
     bool is_old = true;                  // It was there before the history.
     bool is_of_earlier_job = false;      // So is `last`.
-    bool may_have_new_owner = false;
+    bool has_new_attributes = false;
     bool is_untracked = false;  // It has been in an ignored folder, where the job may change it.
   };
 
@@ -47,7 +47,8 @@ class Lineage {
 
  private:
   [[nodiscard]] bool leave_out(History::Step& step);
-  void replay(History::Step& step, bool is_sure);
+  void replay(History::Step& step);
+  void doubt(const History::Step& step);
   void on_created(const std::string& path, const std::optional<Sighting>& made);
   void on_removed(const Removed& removed);
   void on_renamed(const Renamed& renamed);

@@ -74,47 +74,24 @@ void Pass::undo(const Step& step) {
 }
 
 void Pass::undo_burst(const Step& step, const BurstStart& burst) {
-  for (const std::string& path : find(step, journal_.reach(burst.path), burst.inode)) {
-    undo_contents(step, path, burst.before.size, [&](int file) { reverse(burst, file); });
-  }
+  undo_contents(step, journal_.reach(burst.path), burst.before.size,
+                [&](int file) { reverse(burst, file); });
 }
 
 void Pass::undo_bytes(const Step& step) {
   const Record record = LogReader(history_.logs[step.log]).record_at(step.offset);
   const auto* old = std::get_if<OldBytes>(&record.entry);
   if (old == nullptr) throw Error(shown(history_.logs[step.log]) + " has changed");
-  for (const std::string& path : find(step, journal_.reach(path_of(step.entry)), old->inode)) {
-    undo_contents(step, path, UINT64_MAX, [&](int file) { reverse(*old, file); });
-  }
+  // The lineage may have corrected the step's path.
+  undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX,
+                [&](int file) { reverse(*old, file); });
 }
 
 void Pass::undo_rename(const Step& step, const Renamed& renamed) {
-  if (renamed.ends_exchange && step.outcome == History::Outcome::unknown) {
-    const std::optional<Status> status = Place(renamed.to).status();
-    if (!status || status->id.inode != renamed.seen.inode) return;
-  }
+  const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
+  if (is_unsure && !has_exchanged(renamed)) return;
   undo_by_path(renamed);
   unsynced_.insert(parent_of(renamed.to));
-}
-
-// Wrappers that run before an undo take no locks, so the order of their records may not be that of
-// their calls. Then a record's path can lead to no file, or to another. That matters only for files
-// that are to be kept, and their links in the journal tell them apart.
-std::vector<std::string> Pass::find(const Step& step, const std::string& path,
-                                    std::uint64_t inode) const {
-  const std::optional<Status> status = Place(path).status();
-  const bool is_regular = status && status->is_regular();
-  if (is_regular && status->id.inode == inode) return {path};
-
-  const std::string folder = parent_of(history_.logs[step.log]);
-  std::vector<std::string> paths{Journal::kept_path(folder, inode)};
-  // An undo gives some files new inodes. A wrapper may have removed one of those since an undo was
-  // interrupted, and only then can it be the record's file and yet be kept as another.
-  if (is_regular && (!history_.interruptions.empty() ||
-                     !status_of(Journal::kept_path(folder, status->id.inode)))) {
-    paths.push_back(path);
-  }
-  return paths;
 }
 
 void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_t size_needed,

@@ -32,8 +32,6 @@ class Pass {
   void undo_by_path(const Kind& record);
   void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
                      const std::function<void(int file)>& restore);
-  [[nodiscard]] std::vector<std::string> find(const History::Step& step, const std::string& path,
-                                              std::uint64_t inode) const;
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
   void free_lock(const History::Step& step, const std::string& path);

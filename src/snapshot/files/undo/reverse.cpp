@@ -156,6 +156,11 @@ void reverse(const Renamed& record) {
           fmt::format("rename {} back to {}", record.to, record.path));
 }
 
+bool has_exchanged(const Renamed& record) {
+  const std::optional<Status> status = reachable_status_of(record.to);
+  return status && status->id.inode == record.seen.inode;
+}
+
 Status make_copy(int handle, const Place& place, std::uint64_t size) {
   const Descriptor original = open_file(path_through(handle), O_RDONLY);
   const Status status = status_through(original.get(), place.name());
