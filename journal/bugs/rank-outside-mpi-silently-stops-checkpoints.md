@@ -10,4 +10,6 @@
 
 **Cost** None.
 
+**Left** A job that keeps spawning is told that it has no checkpoint, but may still go long without one: spawns are not held back for it.
+
 Reproducers: rank-outside-mpi-silently-stops-checkpoints, spawning-job-silently-takes-no-checkpoint

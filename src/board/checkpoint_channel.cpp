@@ -1,6 +1,7 @@
 #include "board/checkpoint_channel.hpp"
 
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <cerrno>
 #include <cstring>
@@ -26,6 +27,7 @@ std::string_view CheckpointMessage::text() const {
   return {characters.data(), ::strnlen(characters.data(), characters.size())};
 }
 
+// This and `receive` bypass the C library, whose functions may be interposed and take a lock.
 bool CheckpointChannel::send(const CheckpointMessage& message,
                              std::span<const int> descriptors) const {
   iovec data{const_cast<CheckpointMessage*>(&message), sizeof message};
@@ -41,7 +43,7 @@ bool CheckpointChannel::send(const CheckpointMessage& message,
                 .cmsg_type = SCM_RIGHTS};
     std::memcpy(CMSG_DATA(control), descriptors.data(), descriptors.size_bytes());
   }
-  if (::sendmsg(socket_.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0) return true;
+  if (::syscall(SYS_sendmsg, socket_.get(), &header, MSG_DONTWAIT | MSG_NOSIGNAL) >= 0) return true;
   if (errno == ETOOMANYREFS) return false;
   if (errno != EPIPE && errno != ECONNRESET) throw_system_error("coordinate a checkpoint");
   return true;
@@ -55,7 +57,8 @@ std::optional<CheckpointChannel::Received> CheckpointChannel::receive() const {
                 .msg_iovlen = 1,
                 .msg_control = space.bytes.data(),
                 .msg_controllen = space.bytes.size()};
-  const ssize_t size = TEMP_FAILURE_RETRY(::recvmsg(socket_.get(), &header, MSG_CMSG_CLOEXEC));
+  const ssize_t size =
+      TEMP_FAILURE_RETRY(::syscall(SYS_recvmsg, socket_.get(), &header, MSG_CMSG_CLOEXEC));
   if (size != sizeof received.message) return std::nullopt;
   if (const cmsghdr* control = CMSG_FIRSTHDR(&header)) {
     for (std::size_t index = 0; CMSG_LEN(index * sizeof(int)) < control->cmsg_len; ++index) {

@@ -130,3 +130,11 @@ def test_the_job_says_that_a_rank_outside_mpi_holds_up_its_checkpoints(job):
     job.start("sh", "-c", f"until test -e stop; do sleep 0.1; done; exec {PARKING} idle", flags=PROTECT)
     job.wait_for_output("a chance to take a checkpoint: a process has yet to finish MPI_Init")
     finish(job, 1)
+
+
+def test_a_checkpoint_does_not_wait_for_a_lock_that_an_io_profiler_holds(job):
+    job.start(program("profiled"), flags=ON_DEMAND)
+    for _ in range(3):
+        checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 1)

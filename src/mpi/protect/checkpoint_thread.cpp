@@ -14,6 +14,7 @@
 #include "messaging/engine/safe_point.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/raw.hpp"
 #include "transport/shared_memory/shared_region.hpp"
 
 namespace tocsin::mpi {
@@ -76,17 +77,18 @@ class Checkpoint {
   Descriptor park_and_save(Duration patience) {
     auto [order, files] = ask(park_all(patience));
     if (order.kind != Kind::save) return {};
+    std::optional<image::raw::File> file(files[0].release());
 
-    const family::SavedRelatives relatives = family::save_relatives(files[0].get());
+    const family::SavedRelatives relatives = family::save_relatives(file->get());
     if (relatives.obstacle) {
       ask(report_of(*relatives.obstacle));
       return {};
     }
     const image::Saved saved = image::save(
-        files[0].get(), {descriptors_, omitted_, as_private_, relatives.shared}, relatives.offset);
+        file->get(), {descriptors_, omitted_, as_private_, relatives.shared}, relatives.offset);
     switch (saved.kind) {
       case image::Saved::Kind::written:
-        files[0].reset();
+        file.reset();
         ask({Kind::saved, saved.size});
         return {};
       case image::Saved::Kind::refused:
@@ -119,10 +121,10 @@ class Checkpoint {
 
   CheckpointMessage share_regions(std::span<const int> passed) {
     board::restored_pid = image::real_pid();
-    const Descriptor orders(passed[family::passed_checkpoint_channel]);
-    ::dup3(orders.get(), orders_.descriptor(), O_CLOEXEC);
+    const image::raw::File orders(passed[family::passed_checkpoint_channel]);
+    image::raw::call<SYS_dup3>(orders.get(), orders_.descriptor(), O_CLOEXEC);
 
-    const Descriptor regions(passed[family::passed_regions]);
+    const image::raw::File regions(passed[family::passed_regions]);
     auto place = places_.begin();
     for (SharedRegion& region : SharedRegion::all()) {
       if (!region.share_again(regions.get(), *place++))

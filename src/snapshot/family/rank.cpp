@@ -4,8 +4,8 @@
 
 #include <thread>
 
-#include "base/descriptor.hpp"
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -50,8 +50,8 @@ SavedRelatives save_relatives(int shard) {
 void release_relatives() { exchange.ask(Kind::release_relatives); }
 
 void release_restored_relatives(int passed) {
-  const Descriptor relatives(passed);
-  ::send(relatives.get(), "", 1, MSG_NOSIGNAL);
+  const image::raw::File relatives(passed);
+  image::raw::send(relatives.get(), "", 1, MSG_NOSIGNAL);
 }
 
 }  // namespace tocsin::snapshot::family

@@ -1,4 +1,5 @@
 #include "snapshot/family/relative.hpp"
+#include "base/descriptor.hpp"
 
 #include <fcntl.h>
 #include <sys/socket.h>

@@ -4,6 +4,7 @@
 #include <sys/wait.h>
 
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -12,10 +13,10 @@ namespace {
 std::uint64_t find_child() {
   NumberReader threads("/proc/self/task");
   while (const auto thread = threads.next()) {
-    const Descriptor file(
-        ::open(ShortText("/proc/self/task/{}/children", *thread).c_str(), O_RDONLY | O_CLOEXEC));
+    const raw::File file(
+        raw::open(ShortText("/proc/self/task/{}/children", *thread).c_str(), O_RDONLY | O_CLOEXEC));
     std::array<char, 16> text{};
-    if (::read(file.get(), text.data(), text.size() - 1) <= 0) continue;
+    if (raw::read(file.get(), text.data(), text.size() - 1) <= 0) continue;
     std::string_view children = text.data();
     return take_number(children);
   }
@@ -26,7 +27,7 @@ std::uint64_t find_child() {
 
 MaybeObstacle check_for_children() {
   siginfo_t info{};
-  if (::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0) return std::nullopt;
+  if (raw::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0) return std::nullopt;
   const std::uint64_t child = find_child();
   LineReader name(ShortText("/proc/{}/comm", child).c_str());
   return passing(

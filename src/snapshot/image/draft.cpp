@@ -2,13 +2,15 @@
 
 #include <algorithm>
 
+#include "snapshot/image/raw.hpp"
+
 namespace tocsin::image {
 
 std::unique_ptr<Draft, Draft::Unmap> Draft::create() {
-  void* memory = ::mmap(nullptr, sizeof(Draft), PROT_READ | PROT_WRITE,
-                        MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* memory = raw::mmap(nullptr, sizeof(Draft), PROT_READ | PROT_WRITE,
+                           MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (memory == MAP_FAILED) return nullptr;
-  ::madvise(memory, sizeof(Draft), MADV_NOHUGEPAGE);
+  raw::madvise(memory, sizeof(Draft), MADV_NOHUGEPAGE);
   return std::unique_ptr<Draft, Unmap>(new (memory) Draft);
 }
 

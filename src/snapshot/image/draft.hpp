@@ -11,6 +11,7 @@
 
 #include "snapshot/image/format.hpp"
 #include "snapshot/image/inode.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 
@@ -18,7 +19,7 @@ namespace tocsin::image {
 class Draft {
  public:
   struct Unmap {
-    void operator()(Draft* draft) const { ::munmap(draft, sizeof(Draft)); }
+    void operator()(Draft* draft) const { raw::munmap(draft, sizeof(Draft)); }
   };
   // Null if there is no room.
   [[nodiscard]] static std::unique_ptr<Draft, Unmap> create();

@@ -7,6 +7,7 @@
 
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -54,7 +55,7 @@ itimerspec setting_of_timer(int timer) {
     if (is_set(setting.it_value)) return setting;
     const bool is_periodic = is_set(setting.it_interval);
     pollfd entry{.fd = timer, .events = POLLIN};
-    if (::poll(&entry, 1, is_periodic ? 200 : 5) <= 0 || !is_periodic) return setting;
+    if (raw::poll(&entry, 1, is_periodic ? 200 : 5) <= 0 || !is_periodic) return setting;
   }
 }
 

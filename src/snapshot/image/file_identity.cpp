@@ -9,6 +9,7 @@
 #include <string_view>
 #include <utility>
 
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -83,7 +84,7 @@ FileIdentity identify(int file, const struct stat& status) {
 
 bool is_same_file(const FileIdentity& saved, int file) {
   struct stat status {};
-  if (::fstat(file, &status) < 0) return false;
+  if (raw::fstat(file, &status) < 0) return false;
   const FileIdentity found = identify_cheaply(file, status);
   if (saved.size != found.size) return false;
   const bool has_same_time = saved.modified_ns == found.modified_ns;

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -47,9 +48,9 @@ bool Listing::read_ahead() {
   for (long count = 1; count > 0; size += count) {
     if (area.size() - size < read_size) {
       const std::size_t larger = 2 * (area.size() + read_size);
-      void* moved = area.empty() ? ::mmap(nullptr, larger, PROT_READ | PROT_WRITE,
-                                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
-                                 : ::mremap(area.data(), area.size(), larger, MREMAP_MAYMOVE);
+      void* moved = area.empty() ? raw::mmap(nullptr, larger, PROT_READ | PROT_WRITE,
+                                             MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+                                 : raw::mremap(area.data(), area.size(), larger, MREMAP_MAYMOVE);
       if (moved == MAP_FAILED) return false;
       area = {static_cast<std::byte*>(moved), larger};
     }
@@ -111,7 +112,7 @@ void drop_unused_listings() {
     if (find_served(listing.folder) == &listing) {
       listing_table[count++] = listing;
     } else if (!listing.area.empty()) {
-      ::munmap(listing.area.data(), listing.area.size());
+      raw::munmap(listing.area.data(), listing.area.size());
     }
   }
   listings = listings.first(count);

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
@@ -22,7 +23,7 @@ bool holds(int pid, Inode inode, std::string_view path) {
     const ShortText link("/proc/{}/fd/{}", pid, *number);
     struct stat status {};
     // The name comes first, since another file may be on a server that does not answer.
-    if (read_link(link.c_str(), target) == path && ::stat(link.c_str(), &status) == 0 &&
+    if (read_link(link.c_str(), target) == path && raw::stat(link.c_str(), &status) == 0 &&
         inode == Inode{status.st_dev, status.st_ino}) {
       return true;
     }

@@ -4,6 +4,8 @@
 
 #include <new>
 
+#include "snapshot/image/raw.hpp"
+
 namespace tocsin::image {
 namespace {
 
@@ -23,8 +25,8 @@ ParkStack* ParkStack::take(pid_t thread) {
     if (state == State::unused || (state == State::left && stack->owner_ == thread)) break;
   }
   if (stack == nullptr) {
-    void* memory = ::mmap(nullptr, stack_size, PROT_READ | PROT_WRITE,
-                          MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
+    void* memory = raw::mmap(nullptr, stack_size, PROT_READ | PROT_WRITE,
+                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_STACK, -1, 0);
     if (memory == MAP_FAILED) return nullptr;
     stack = new (static_cast<std::byte*>(memory) + stack_size - sizeof(ParkStack)) ParkStack;
     stack->next_ = all_stacks;

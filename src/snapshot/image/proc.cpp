@@ -8,6 +8,8 @@
 #include <charconv>
 #include <cstring>
 
+#include "snapshot/image/raw.hpp"
+
 namespace tocsin::image {
 namespace {
 
@@ -17,7 +19,7 @@ void skip_blanks(std::string_view& text) {
 
 }  // namespace
 
-LineReader::LineReader(const char* path) : file_(::open(path, O_RDONLY | O_CLOEXEC)) {}
+LineReader::LineReader(const char* path) : file_(raw::open(path, O_RDONLY | O_CLOEXEC)) {}
 
 std::optional<std::string_view> LineReader::next() {
   while (true) {
@@ -28,7 +30,7 @@ std::optional<std::string_view> LineReader::next() {
       return line;
     }
     const std::size_t kept = std::ranges::copy(unread_, buffer_.begin()).out - buffer_.begin();
-    const ssize_t size = ::read(file_.get(), buffer_.data() + kept, buffer_.size() - kept);
+    const ssize_t size = raw::read(file_.get(), buffer_.data() + kept, buffer_.size() - kept);
     failed_ = size < 0 || kept == buffer_.size();
     if (size <= 0) return std::nullopt;
     unread_ = {buffer_.data(), kept + size};
@@ -36,7 +38,7 @@ std::optional<std::string_view> LineReader::next() {
 }
 
 NumberReader::NumberReader(const char* path)
-    : folder_(::open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
+    : folder_(raw::open(path, O_RDONLY | O_DIRECTORY | O_CLOEXEC)) {}
 
 std::optional<int> NumberReader::next() {
   while (true) {
@@ -79,7 +81,7 @@ std::optional<std::uint64_t> read_field(const char* path, std::string_view key, 
 }
 
 std::string_view read_link(const char* path, std::span<char> buffer) {
-  const auto size = std::max<ssize_t>(::readlink(path, buffer.data(), buffer.size() - 1), 0);
+  const auto size = std::max<ssize_t>(raw::readlink(path, buffer.data(), buffer.size() - 1), 0);
   buffer[size] = '\0';
   return {buffer.data(), static_cast<std::size_t>(size)};
 }

@@ -10,7 +10,7 @@
 #include <span>
 #include <string_view>
 
-#include "base/descriptor.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 
@@ -37,7 +37,7 @@ class LineReader {
   [[nodiscard]] bool failed() const { return failed_; }
 
  private:
-  Descriptor file_;
+  raw::File file_;
   bool failed_ = false;
   std::span<char> unread_;
   std::array<char, 2 * PATH_MAX> buffer_;
@@ -53,7 +53,7 @@ class NumberReader {
   [[nodiscard]] int descriptor() const { return folder_.get(); }
 
  private:
-  Descriptor folder_;
+  raw::File folder_;
   bool failed_ = false;
   std::span<const char> unread_;
   alignas(8) std::array<char, 4096> buffer_;

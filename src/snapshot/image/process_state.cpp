@@ -8,6 +8,7 @@
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -51,8 +52,8 @@ MaybeObstacle ProcessState::save_layout() {
   std::array<std::uint64_t, 52> fields{};  // Numbered as in proc(5).
   for (std::size_t index = 4; index < fields.size(); ++index) fields[index] = take_number(line);
 
-  const Descriptor file(::open("/proc/self/auxv", O_RDONLY | O_CLOEXEC));
-  const ssize_t size = ::read(file.get(), auxiliary_vector_.data(), sizeof auxiliary_vector_);
+  const raw::File file(raw::open("/proc/self/auxv", O_RDONLY | O_CLOEXEC));
+  const ssize_t size = raw::read(file.get(), auxiliary_vector_.data(), sizeof auxiliary_vector_);
   layout_ = {.start_code = fields[26],
              .end_code = fields[27],
              .start_data = fields[45],

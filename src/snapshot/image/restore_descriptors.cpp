@@ -13,6 +13,7 @@
 
 #include <algorithm>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"

@@ -9,6 +9,7 @@
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/running_clock.hpp"
 #include "snapshot/image/save_descriptors.hpp"
 #include "snapshot/image/save_memory.hpp"
@@ -25,11 +26,11 @@ MaybeObstacle note_working_folder(Draft& draft) {
   std::string_view path = read_link("/proc/self/cwd", buffer);
   struct stat status {};
   NameQuery query;
-  const Descriptor folder(::open("/proc/self/cwd", O_PATH | O_CLOEXEC));
+  const raw::File folder(raw::open("/proc/self/cwd", O_PATH | O_CLOEXEC));
   const bool is_lost =
-      ::fstat(folder.get(), &status) == 0 &&
+      raw::fstat(folder.get(), &status) == 0 &&
       find_true_name(folder.get(), status, path, query) == NameQuery::Answer::unknown;
-  if (is_lost || (::stat(path.data(), &status) < 0 && errno == ENOENT)) {
+  if (is_lost || (raw::stat(path.data(), &status) < 0 && errno == ENOENT)) {
     return passing("works in {}, which has been removed; have the program leave it first", path);
   }
   draft.header.working_folder = draft.add_text(path);
@@ -67,7 +68,7 @@ Saved return_restored() {
   await_restored_threads();
   passed = departure.arrival->passed;
   const Range area = departure.arrival->script_area;
-  ::munmap(area.pointer(), area.size());
+  raw::munmap(area.pointer(), area.size());
   departure.arrival = nullptr;
   return {.kind = Saved::Kind::restored, .passed = {passed.data(), passed.size()}};
 }

@@ -12,6 +12,7 @@
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/true_name.hpp"
@@ -25,9 +26,9 @@ using Kind = OpenFile::Kind;
 // would say the same, but containers often forbid it.
 bool is_duplicate(const OpenFile& file, const OpenFile& earlier) {
   if (file.status_flags != earlier.status_flags) return false;
-  ::fcntl(earlier.number, F_SETFL, earlier.status_flags ^ O_NONBLOCK);
-  const bool has_changed = ::fcntl(file.number, F_GETFL) != file.status_flags;
-  ::fcntl(earlier.number, F_SETFL, earlier.status_flags);
+  raw::fcntl(earlier.number, F_SETFL, earlier.status_flags ^ O_NONBLOCK);
+  const bool has_changed = raw::fcntl(file.number, F_GETFL) != file.status_flags;
+  raw::fcntl(earlier.number, F_SETFL, earlier.status_flags);
   return has_changed;
 }
 
@@ -51,7 +52,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
                             std::string_view path) {
   const Inode inode{status.st_dev, status.st_ino};
   const int inherited_as = start.inherited_as(inode, file.number);
-  file.position = std::max<off_t>(::lseek(file.number, 0, SEEK_CUR), 0);
+  file.position = std::max<off_t>(raw::lseek(file.number, 0, SEEK_CUR), 0);
   NameQuery query;
   const NameQuery::Answer name = find_true_name(file.number, status, path, query);
   file.path = add_path(draft, path);
@@ -128,12 +129,12 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
     while (const auto number = numbers.next()) {
       if (*number == numbers.descriptor()) continue;
       struct stat status {};
-      if (::fstat(*number, &status) < 0) return cannot("examine an open file");
+      if (raw::fstat(*number, &status) < 0) return cannot("examine an open file");
       const bool is_excluded = *number == image_file || std::ranges::count(excluded, *number) > 0;
       draft.add(draft.open_inodes, is_excluded ? Inode{} : Inode{status.st_dev, status.st_ino});
       draft.add(draft.open_files, {.number = *number,
-                                   .status_flags = ::fcntl(*number, F_GETFL),
-                                   .descriptor_flags = ::fcntl(*number, F_GETFD)});
+                                   .status_flags = raw::fcntl(*number, F_GETFL),
+                                   .descriptor_flags = raw::fcntl(*number, F_GETFD)});
     }
     if (numbers.failed()) return cannot("list /proc/self/fd");
   }

@@ -10,6 +10,7 @@
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -139,7 +140,7 @@ class MemoryLister {
 
     const bool is_known = mapping_.inode == last_inode_ && name == last_path();
     struct stat status {};
-    if (!is_known && ::stat(name_.data(), &status) == 0 && !S_ISREG(status.st_mode)) {
+    if (!is_known && raw::stat(name_.data(), &status) == 0 && !S_ISREG(status.st_mode)) {
       return device_obstacle(name);
     }
     if (!is_known) {
@@ -178,7 +179,7 @@ class MemoryLister {
     if (open != draft_.open_inodes.end()) {
       return identify(draft_.open_files[open - draft_.open_inodes.begin()].number, status);
     }
-    return identify(Descriptor(::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), status);
+    return identify(raw::File(raw::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), status);
   }
 
   [[nodiscard]] bool is_open_for_writing() const {
@@ -192,9 +193,9 @@ class MemoryLister {
   // Pages with no access hold the file's bytes too. Those beyond its end cannot be read.
   MaybeObstacle add_copy_of_file(Range piece) {
     const std::uint32_t protection = mapping_.region.protection;
-    ::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection) | PROT_READ);
+    raw::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection) | PROT_READ);
     const std::uint64_t end = end_of_readable(piece);
-    ::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection));
+    raw::mprotect(piece.pointer(), piece.size(), static_cast<int>(protection));
     if (end > piece.start) {
       if (auto obstacle =
               add_region({.range = {piece.start, end}, .protection = protection}, Pages::all))
@@ -223,7 +224,7 @@ class MemoryLister {
     for (std::uint64_t page = whole.start; page < whole.end;) {
       const std::size_t count = std::min(entries_.size(), (whole.end - page) / page_size);
       const ssize_t size =
-          ::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
+          raw::pread(pagemap_.get(), entries_.data(), count * 8, page / page_size * 8);
       if (size <= 0) return cannot("read /proc/self/pagemap");
       for (const std::uint64_t entry : std::span(entries_).first(size / 8)) {
         const bool is_written =
@@ -259,7 +260,7 @@ class MemoryLister {
 
   Draft& draft_;
   const Exclusions& exclusions_;
-  Descriptor pagemap_{::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
+  raw::File pagemap_{raw::open("/proc/self/pagemap", O_RDONLY | O_CLOEXEC)};
   MapsLine mapping_;
   bool has_written_pages_ = false;
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.

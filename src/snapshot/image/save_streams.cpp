@@ -10,8 +10,8 @@
 
 #include <algorithm>
 
-#include "base/descriptor.hpp"
 #include "snapshot/image/host_services.hpp"
+#include "snapshot/image/raw.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
@@ -19,7 +19,7 @@ namespace {
 
 int unread_size(int stream) {
   int size = 0;
-  ::ioctl(stream, FIONREAD, &size);
+  raw::ioctl(stream, FIONREAD, &size);
   return size;
 }
 
@@ -27,13 +27,13 @@ template <typename Value>
 Value socket_option(int socket, int name) {
   Value value{};
   socklen_t size = sizeof value;
-  ::getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  raw::getsockopt(socket, SOL_SOCKET, name, &value, &size);
   return value;
 }
 
 bool has_hung_up(int stream) {
   pollfd entry{.fd = stream, .events = POLLRDHUP};
-  return ::poll(&entry, 1, 0) > 0;
+  return raw::poll(&entry, 1, 0) > 0;
 }
 
 // The lowest number under which the process has the pipe's other end, or -1.
@@ -53,8 +53,8 @@ bool is_of_own_pair(int socket) {
   sockaddr_storage address{};
   socklen_t own_size = sizeof address;
   socklen_t peer_size = sizeof address;
-  return ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &own_size) == 0 &&
-         ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
+  return raw::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &own_size) == 0 &&
+         raw::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &peer_size) == 0 &&
          address.ss_family == AF_UNIX && own_size + peer_size == 2 * sizeof(sa_family_t) &&
          socket_option<ucred>(socket, SO_PEERCRED).pid == start.pid;
 }
@@ -62,7 +62,7 @@ bool is_of_own_pair(int socket) {
 bool is_connected_to_host_service(int socket) {
   sockaddr_un peer{};
   socklen_t size = sizeof peer - 1;  // The path then ends in a null byte.
-  return ::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
+  return raw::getpeername(socket, reinterpret_cast<sockaddr*>(&peer), &size) == 0 &&
          peer.sun_family == AF_UNIX && is_socket_of_host_service(peer.sun_path);
 }
 
@@ -77,7 +77,7 @@ int find_other_socket(Draft& draft, int socket) {
     draft.add_object(is_candidate(index) ? unread_size(draft.open_files[index].number) : -1);
   }
   int found = -1;
-  if (!draft.overflowed && ::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) {
+  if (!draft.overflowed && raw::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) {
     for (std::size_t index = 0; index < draft.open_files.size() && found < 0; ++index) {
       int size = 0;
       std::memcpy(&size, &draft.blob[offset + index * sizeof size], sizeof size);
@@ -85,8 +85,8 @@ int find_other_socket(Draft& draft, int socket) {
       if (size < 0 || unread_size(candidate) == size) continue;
       found = candidate;
       const Slice bytes = draft.add_room(size + 1);
-      ::recv(found, draft.at(bytes), bytes.size, MSG_DONTWAIT);
-      if (bytes.size > 1) ::send(socket, draft.at(bytes), bytes.size - 1, MSG_DONTWAIT);
+      raw::recv(found, draft.at(bytes), bytes.size, MSG_DONTWAIT);
+      if (bytes.size > 1) raw::send(socket, draft.at(bytes), bytes.size - 1, MSG_DONTWAIT);
     }
   }
   draft.blob.resize(offset);
@@ -97,9 +97,9 @@ Obstacle socket_obstacle(int socket) {
   sockaddr_in address{};
   socklen_t size = sizeof address;
   const bool is_connected =
-      ::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
+      raw::getpeername(socket, reinterpret_cast<sockaddr*>(&address), &size) == 0;
   size = sizeof address;
-  if (!is_connected) ::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
+  if (!is_connected) raw::getsockname(socket, reinterpret_cast<sockaddr*>(&address), &size);
   constexpr std::string_view cure = "which cannot be saved; have the program close it, or use MPI";
   // Both families have the port in the same place.
   if (address.sin_family != AF_INET && address.sin_family != AF_INET6) {
@@ -114,7 +114,7 @@ Obstacle socket_obstacle(int socket) {
 bool can_be_inherited_again(const Draft& draft, std::size_t index) {
   const OpenFile& file = draft.open_files[index];
   const Inode inode = draft.open_inodes[index];
-  const bool is_pipe = ::fcntl(file.number, F_GETPIPE_SZ) > 0;
+  const bool is_pipe = raw::fcntl(file.number, F_GETPIPE_SZ) > 0;
   if (!is_pipe && socket_option<int>(file.number, SO_TYPE) == 0) return true;
   // Input that has ended is saved instead, and so needs nobody to feed it again.
   if (is_pipe && (file.status_flags & O_ACCMODE) == O_RDONLY && has_hung_up(file.number))
@@ -136,19 +136,19 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
         "use a file",
         file.number);
   }
-  const int capacity = ::fcntl(file.number, F_GETPIPE_SZ);
+  const int capacity = raw::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;
   const int size = unread_size(file.number);
   if ((file.status_flags & O_ACCMODE) != O_RDONLY || size == 0) return std::nullopt;
 
   std::array<int, 2> ends{};
-  if (::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return cannot("copy a pipe");
-  const Descriptor reader(ends[0]);
-  const Descriptor writer(ends[1]);
-  ::fcntl(writer.get(), F_SETPIPE_SZ, capacity);
+  if (raw::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return cannot("copy a pipe");
+  const raw::File reader(ends[0]);
+  const raw::File writer(ends[1]);
+  raw::fcntl(writer.get(), F_SETPIPE_SZ, capacity);
   file.details = draft.add_room(size);
-  if (::tee(file.number, writer.get(), size, SPLICE_F_NONBLOCK) != size ||
-      ::read(reader.get(), draft.at(file.details), file.details.size) != size) {
+  if (raw::tee(file.number, writer.get(), size, SPLICE_F_NONBLOCK) != size ||
+      raw::read(reader.get(), draft.at(file.details), file.details.size) != size) {
     return cannot("copy a pipe");
   }
   return std::nullopt;
@@ -162,7 +162,7 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   if (is_connected_to_host_service(file.number)) return std::nullopt;
   if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
   int unsent_size = 0;
-  ::ioctl(file.number, TIOCOUTQ, &unsent_size);
+  raw::ioctl(file.number, TIOCOUTQ, &unsent_size);
   const int size = unread_size(file.number);
   // Taking datagrams out and putting them back would lose their boundaries.
   if (type != SOCK_STREAM && (size > 0 || unsent_size > 0)) return socket_obstacle(file.number);
@@ -170,8 +170,8 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   file.other = find_other_socket(draft, file.number);
   if (file.other < 0) return socket_obstacle(file.number);
   file.details = draft.add_room(size);
-  if (size > 0 && ::recv(file.number, draft.at(file.details), file.details.size,
-                         MSG_PEEK | MSG_DONTWAIT) != size) {
+  if (size > 0 && raw::recv(file.number, draft.at(file.details), file.details.size,
+                            MSG_PEEK | MSG_DONTWAIT) != size) {
     return socket_obstacle(file.number);
   }
   return std::nullopt;

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -12,12 +13,12 @@ namespace {
 bool is_on_fuse(int descriptor) {
   constexpr long fuse_magic = 0x65735546;
   struct statfs disk {};
-  return ::fstatfs(descriptor, &disk) == 0 && disk.f_type == fuse_magic;
+  return raw::fstatfs(descriptor, &disk) == 0 && disk.f_type == fuse_magic;
 }
 
 bool leads_to(const char* path, const struct stat& status) {
   struct stat named {};
-  return ::stat(path, &named) == 0 && named.st_ino == status.st_ino;
+  return raw::stat(path, &named) == 0 && named.st_ino == status.st_ino;
 }
 
 }  // namespace
@@ -26,12 +27,13 @@ bool leads_to(const char* path, const struct stat& status) {
 // so it moves nothing, but leaves the answer in the cache. Another thread may overwrite that.
 int true_status(int descriptor, struct stat& status) {
   constexpr int tries_max = 3;
-  if (::fstat(descriptor, &status) < 0) return -1;
+  if (raw::fstat(descriptor, &status) < 0) return -1;
   if (!S_ISREG(status.st_mode) || !is_on_fuse(descriptor)) return 0;
   for (int tries = 0; tries < tries_max; ++tries) {
     struct statx cached {};
-    ::lseek(descriptor, -INT64_MAX, SEEK_END);
-    if (::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) < 0)
+    raw::lseek(descriptor, -INT64_MAX, SEEK_END);
+    if (raw::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BASIC_STATS, &cached) <
+        0)
       break;
     if (cached.stx_ino == status.st_ino) continue;
     status.st_ino = cached.stx_ino;
@@ -46,7 +48,7 @@ NameQuery::Answer find_true_name(int descriptor, const struct stat& status, std:
                                  NameQuery& query) {
   using enum NameQuery::Answer;
   query = {.descriptor = descriptor, .inode = status.st_ino, .links = status.st_nlink};
-  std::ignore = ::write(NameQuery::address, &query, sizeof query);
+  std::ignore = raw::write(NameQuery::address, &query, sizeof query);
   if (query.answer == found) path = query.path.data();
   if (query.answer != unchanged) return query.answer;
   return path.ends_with(deleted_suffix) && !leads_to(path.data(), status) ? nameless : unchanged;

@@ -5,6 +5,7 @@
 #include <sys/uio.h>
 
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -26,7 +27,7 @@ class Writer {
 
   void flush() {
     for (std::span<iovec> rest(pieces_.data(), pieces_.size()); !rest.empty() && error_ == 0;) {
-      std::size_t written = note(::pwritev(file_, rest.data(), rest.size(), size_));
+      std::size_t written = note(raw::pwritev(file_, rest.data(), rest.size(), size_));
       for (; !rest.empty() && written >= rest[0].iov_len; rest = rest.subspan(1)) {
         written -= rest[0].iov_len;
       }
@@ -39,11 +40,11 @@ class Writer {
   void copy_file(const OpenFile& source) {
     flush();
     // The program's own descriptor may be for writing only.
-    const Descriptor reader(
-        ::open(ShortText("/proc/self/fd/{}", source.number).c_str(), O_RDONLY | O_CLOEXEC));
-    ::lseek(file_, size_, SEEK_SET);
+    const raw::File reader(
+        raw::open(ShortText("/proc/self/fd/{}", source.number).c_str(), O_RDONLY | O_CLOEXEC));
+    raw::lseek(file_, size_, SEEK_SET);
     for (std::uint64_t rest = source.contents_size; rest > 0 && error_ == 0;) {
-      rest -= note(::sendfile(file_, reader.get(), nullptr, rest));
+      rest -= note(raw::sendfile(file_, reader.get(), nullptr, rest));
     }
   }
 
@@ -69,11 +70,11 @@ class Writer {
 void write_pages(Writer& writer, const Region& region, std::span<const Range> runs) {
   const bool is_hidden = !runs.empty() && (region.protection & PROT_READ) == 0;
   const auto protection = static_cast<int>(region.protection);
-  if (is_hidden) ::mprotect(region.range.pointer(), region.range.size(), protection | PROT_READ);
+  if (is_hidden) raw::mprotect(region.range.pointer(), region.range.size(), protection | PROT_READ);
   for (const Range& run : runs) writer.add(run.pointer(), run.size());
   if (!is_hidden) return;
   writer.flush();
-  ::mprotect(region.range.pointer(), region.range.size(), protection);
+  raw::mprotect(region.range.pointer(), region.range.size(), protection);
 }
 
 }  // namespace

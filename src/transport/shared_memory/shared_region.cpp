@@ -2,18 +2,20 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 namespace tocsin::transport {
 namespace {
 
+// A restore calls these while threads are parked, one of which may hold an I/O profiler's lock.
 std::uint64_t inode_of(int file) {
   struct stat status {};
-  return ::fstat(file, &status) == 0 ? status.st_ino : 0;
+  return ::syscall(SYS_fstat, file, &status) == 0 ? status.st_ino : 0;
 }
 
 bool write_at(int file, std::span<const std::byte> bytes, off_t offset) {
   while (!bytes.empty()) {
-    const ssize_t written = ::pwrite(file, bytes.data(), bytes.size(), offset);
+    const ssize_t written = ::syscall(SYS_pwrite64, file, bytes.data(), bytes.size(), offset);
     if (written <= 0) return false;
     bytes = bytes.subspan(written);
     offset += written;
@@ -39,7 +41,8 @@ bool SharedRegion::share_again(int file, board::RegionPlace place) {
   if (place.is_saved_here && !write_at(file, bytes(), offset)) return false;
   id_.inode = inode_of(file);
   id_.offset = place.offset;
-  return mapping_.share(file, offset);
+  return ::syscall(SYS_mmap, bytes().data(), bytes().size(), PROT_READ | PROT_WRITE,
+                   MAP_SHARED | MAP_FIXED, file, offset) != -1;
 }
 
 }  // namespace tocsin::transport

@@ -93,6 +93,22 @@ TEST_F(Threads, AThreadMayWaitForAParkedOneWithEverySignalBlocked) {
   EXPECT_TRUE(has_parked);
 }
 
+TEST_F(Threads, ACancellationDoesNotTakeEffectWhileTheThreadIsParked) {
+  std::atomic<int> stage = 0;
+  std::thread thread([&] {
+    set_blocked(set_of(SIGUSR1));
+    ::raise(SIGUSR1);  // The parked thread reads /proc in order to hold this.
+    for (stage = 1; stage == 1;) continue;
+    stage = 3;
+  });
+  while (stage == 0) std::this_thread::yield();
+  ::pthread_cancel(thread.native_handle());
+  EXPECT_EQ(checkpoint(), "");
+  stage = 2;
+  thread.join();
+  EXPECT_EQ(stage, 3);
+}
+
 TEST_F(Threads, LocksThatHoldAThreadIdCanBeUnlocked) {
   pthread_mutex_t recursive = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
   pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;

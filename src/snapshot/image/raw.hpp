@@ -1,0 +1,65 @@
+// The C library's functions, for code that runs while threads are parked. The library's own may be
+// interposed, as by an I/O profiler whose lock a parked thread holds, and many are points at which
+// a thread is cancelled. These set errno in the same way. Arguments that are left out are zero.
+#pragma once
+
+#include <sys/types.h>
+#include <unistd.h>
+
+#include "snapshot/image/system_call.hpp"
+
+namespace tocsin::image::raw {
+
+template <long number, typename Result = int>
+inline constexpr auto call = [](auto... values) {
+  const std::array<std::uint64_t, 6> all{as_argument(values)...};
+  const long result = ::syscall(number, all[0], all[1], all[2], all[3], all[4], all[5]);
+  return static_cast<Result>(result);
+};
+
+inline constexpr auto fcntl = call<SYS_fcntl>;
+inline constexpr auto fstat = call<SYS_fstat>;
+inline constexpr auto fstatfs = call<SYS_fstatfs>;
+inline constexpr auto getpeername = call<SYS_getpeername>;
+inline constexpr auto getsockname = call<SYS_getsockname>;
+inline constexpr auto getsockopt = call<SYS_getsockopt>;
+inline constexpr auto ioctl = call<SYS_ioctl>;
+inline constexpr auto lseek = call<SYS_lseek, off_t>;
+inline constexpr auto madvise = call<SYS_madvise>;
+inline constexpr auto mprotect = call<SYS_mprotect>;
+inline constexpr auto munmap = call<SYS_munmap>;
+inline constexpr auto open = call<SYS_open>;
+inline constexpr auto pipe2 = call<SYS_pipe2>;
+inline constexpr auto poll = call<SYS_poll>;
+inline constexpr auto pread = call<SYS_pread64, ssize_t>;
+inline constexpr auto pwritev = call<SYS_pwritev, ssize_t>;
+inline constexpr auto read = call<SYS_read, ssize_t>;
+inline constexpr auto readlink = call<SYS_readlink, ssize_t>;
+inline constexpr auto recv = call<SYS_recvfrom, ssize_t>;
+inline constexpr auto send = call<SYS_sendto, ssize_t>;
+inline constexpr auto sendfile = call<SYS_sendfile, ssize_t>;
+inline constexpr auto stat = call<SYS_stat>;
+inline constexpr auto statx = call<SYS_statx>;
+inline constexpr auto tee = call<SYS_tee, ssize_t>;
+inline constexpr auto waitid = call<SYS_waitid>;
+inline constexpr auto write = call<SYS_write, ssize_t>;
+
+void* mmap(auto... values) { return reinterpret_cast<void*>(call<SYS_mmap, long>(values...)); }
+void* mremap(auto... values) { return reinterpret_cast<void*>(call<SYS_mremap, long>(values...)); }
+
+// Owns a file descriptor, as Descriptor does.
+class File {
+ public:
+  explicit File(int number) : number_(number) {}
+  File(const File&) = delete;
+  ~File() {
+    if (number_ >= 0) call<SYS_close>(number_);
+  }
+
+  [[nodiscard]] int get() const { return number_; }
+
+ private:
+  int number_;
+};
+
+}  // namespace tocsin::image::raw
