@@ -35,6 +35,7 @@ enum class Use : std::uint8_t {
   takes_event,
   takes_path,
   starts_thread,
+  ends_thread,
   waits_until,
   sets_timer,
   returns_status,
@@ -82,6 +83,7 @@ constexpr auto rules = std::to_array<Rule>({
     unless_zero(SYS_open, Use::takes_path),
     unless_zero(SYS_openat, Use::takes_path, 1),
     unless_zero(SYS_set_robust_list, Use::starts_thread),
+    {Use::ends_thread, 0, {SYS_exit}},
     {Use::takes_clock, 0, {SYS_clock_gettime}},
     {Use::reads_usage, 0, {SYS_getrusage}},
     {Use::reads_usage, 0, {SYS_times}},
@@ -241,6 +243,9 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       return open_file(call, rule.index, blocked);
     case Use::starts_thread:
       avoid_old_ids();
+      break;
+    case Use::ends_thread:
+      put_real_id_in_robust_mutexes();
       break;
     case Use::returns_status:
       return get_status(call, rule.index);

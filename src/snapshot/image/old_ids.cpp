@@ -69,4 +69,24 @@ void avoid_old_ids() {
   if (real_thread_id(id) != id) id += (restore_count % 63 + 1) * id_limit;
 }
 
+void put_real_id_in_robust_mutexes() {
+  robust_list_head* head = nullptr;
+  std::size_t size = 0;
+  system_call(SYS_get_robust_list, 0, &head, &size);
+  if (head == nullptr) return;
+  const auto known = static_cast<std::uint32_t>(own_known_id());
+  const auto real = static_cast<std::uint32_t>(system_call(SYS_gettid));
+  // The lowest bit of a link marks a mutex that inherits priority.
+  const auto follow = [](const robust_list& entry) {
+    return reinterpret_cast<robust_list*>(as_argument(entry.next) & ~std::uint64_t{1});
+  };
+  robust_list* entry = follow(head->list);
+  for (int count = 0; entry != &head->list && count < ROBUST_LIST_LIMIT; ++count) {
+    auto& word =
+        *reinterpret_cast<std::atomic<std::uint32_t>*>(as_argument(entry) + head->futex_offset);
+    if ((word & FUTEX_TID_MASK) == known) word ^= known ^ real;
+    entry = follow(*entry);
+  }
+}
+
 }  // namespace tocsin::image

@@ -31,4 +31,8 @@ void add_old_id(const Thread& thread);
 // pass for the owner of that thread's locks, and so it is given another.
 void avoid_old_ids();
 
+// For a thread that is about to exit. The kernel marks its robust mutexes as abandoned only if they
+// hold its real id.
+void put_real_id_in_robust_mutexes();
+
 }  // namespace tocsin::image

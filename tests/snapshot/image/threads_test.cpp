@@ -109,6 +109,20 @@ TEST_F(Threads, ACancellationDoesNotTakeEffectWhileTheThreadIsParked) {
   EXPECT_EQ(stage, 3);
 }
 
+TEST_F(Threads, ARobustMutexTellsOfTheEndOfItsRestoredOwner) {
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setrobust(&attributes, PTHREAD_MUTEX_ROBUST);
+  pthread_mutex_t mutex;
+  ::pthread_mutex_init(&mutex, &attributes);
+  std::thread([&] {
+    ::pthread_mutex_lock(&mutex);
+    crash_and_restore();
+  }).join();
+  ASSERT_EQ(::pthread_mutex_trylock(&mutex), EOWNERDEAD);
+  ::pthread_mutex_unlock(&mutex);
+}
+
 TEST_F(Threads, LocksThatHoldAThreadIdCanBeUnlocked) {
   pthread_mutex_t recursive = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
   pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
