@@ -16,6 +16,7 @@ Dimensions dimensions_of(const ArrayDescriptor& array) {
 
 // The last extent of an assumed-size array is negative, and such an array has no gaps.
 bool has_gaps(const ArrayDescriptor& array) {
+  if (array.base == nullptr) return false;  // It is not allocated, so its bounds mean nothing.
   bool found = false;
   auto dense_stride = static_cast<std::ptrdiff_t>(array.element_size);
   for (const auto& [stride, lower, upper] : dimensions_of(array)) {
@@ -35,6 +36,20 @@ void each_element(const ArrayDescriptor& array, Dimensions dimensions, std::ptrd
   for (std::ptrdiff_t index = lower; index <= upper; ++index, at += stride * array.span) {
     each_element(array, dimensions.first(dimensions.size() - 1), at, visit);
   }
+}
+
+// Whether packing an item of the datatype, which has no gaps, leaves each byte in its place. Each
+// pass checks one byte of the bytes' own offsets.
+bool keeps_order(MPI_Datatype datatype, int size) {
+  std::vector<unsigned char> item(size);
+  std::vector<unsigned char> packed(size);
+  for (int shift = 0; shift < 32 && (size - 1) >> shift > 0; shift += 8) {
+    for (int offset = 0; offset < size; ++offset) item[offset] = offset >> shift;
+    int position = 0;
+    PMPI_Pack(item.data(), 1, datatype, packed.data(), size, &position, MPI_COMM_SELF);
+    if (packed != item) return false;
+  }
+  return true;
 }
 
 void refuse(const char* what) {
@@ -69,7 +84,13 @@ TypedSection::TypedSection(const ArrayDescriptor& array, int count, MPI_Datatype
   MPI_Aint extent = 0;
   PMPI_Type_size(datatype, &size);
   PMPI_Type_get_extent(datatype, &lower, &extent);
-  if (lower != 0 || extent != size) refuse("to a nonblocking call, with a datatype that has gaps");
+  MPI_Aint true_lower = 0;
+  MPI_Aint true_extent = 0;
+  PMPI_Type_get_true_extent(datatype, &true_lower, &true_extent);
+  if (lower != 0 || extent != size || true_lower != 0 || true_extent != size ||
+      !keeps_order(datatype, size)) {
+    refuse("to a nonblocking call, with a datatype that has gaps or reorders its items");
+  }
 
   std::vector<MPI_Aint> places;
   std::vector<int> lengths;

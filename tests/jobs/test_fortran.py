@@ -11,8 +11,8 @@ from harness.job import ROOT
 SOURCES = ROOT / "tests" / "fortran"
 
 
-def compiled(compiler, name, folder):
-    subprocess.run([compiler, SOURCES / name, "-o", "program"], cwd=folder, check=True)
+def compiled(compiler, name, folder, *flags):
+    subprocess.run([compiler, *flags, SOURCES / name, "-o", "program"], cwd=folder, check=True)
     return folder / "program"
 
 
@@ -43,6 +43,18 @@ def test_attributes_pass_between_fortran_and_c(run, tmp_path):
 def test_a_fortran_binary_of_mpichs_runs_as_it_is(run, tmp_path, name):
     job = run(compiled("mpifort.mpich", name, tmp_path), ranks=4, nodes=2)
     assert (job.status, job.stdout) == (0, "passed\n" * 4)
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_mpichs_f08_may_leave_an_ignored_buffer_unallocated(run, tmp_path):
+    job = run(compiled("mpifort.mpich", "odd_sections.f90", tmp_path, "-O0"), ranks=2)
+    assert (job.status, job.stdout) == (0, " 0 0 1 1\n")
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpifort.mpich"), reason="needs MPICH, and no sanitizer")
+def test_a_nonblocking_send_that_would_reorder_a_section_is_refused(run, tmp_path):
+    job = run(compiled("mpifort.mpich", "odd_sections.f90", tmp_path), "reversed")
+    assert job.status != 0 and "reorders its items" in job.stderr and job.stdout == ""
 
 
 def test_the_fortran_example_survives_a_crash(run):

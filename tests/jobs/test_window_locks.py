@@ -28,3 +28,7 @@ def test_a_dead_holders_lock_is_not_granted_before_its_death_is_reported(job, he
     job.wait_until(lambda: len(list(job.folder.glob("tried.*"))) == 3, "the others to try")
     os.kill(agent, signal.SIGCONT)
     assert job.wait() == 0 and len(job.records("passed")) == 3
+
+
+def test_a_rank_that_polls_a_shared_window_hears_of_a_death(run_scenario):
+    run_scenario("windows", "setter_of_a_flag_dies", ranks=2, nodes=1, deaths=1)

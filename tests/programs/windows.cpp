@@ -98,6 +98,16 @@ void holder_dies() {
   CHECK_EQ(win, MPI_WIN_NULL);
 }
 
+void setter_of_a_flag_dies() {
+  MPI_Win win = MPI_WIN_NULL;
+  allocate(MPI_COMM_WORLD, win);
+  CHECK_OK(MPI_Win_lock_all(MPI_MODE_NOCHECK, win));
+  synchronize();
+  die_if(world_rank == 0);
+  await_deaths(MPI_COMM_WORLD, 1);
+  CHECK_EQ(MPI_Win_sync(win), MPIX_ERR_PROC_FAILED);
+}
+
 enum LockKind { exclusive, shared, all };
 
 int lock(long kind, MPI_Win win) {
@@ -151,8 +161,8 @@ void holder_dies_unreported() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv,
-      {SCENARIO(loads_and_stores), SCENARIO(attributes_and_names), SCENARIO(holder_dies),
-       SCENARIO(locks_exclude_what_they_should), SCENARIO(holder_dies_unreported)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(loads_and_stores), SCENARIO(attributes_and_names),
+                       SCENARIO(holder_dies), SCENARIO(setter_of_a_flag_dies),
+                       SCENARIO(locks_exclude_what_they_should), SCENARIO(holder_dies_unreported)});
 }

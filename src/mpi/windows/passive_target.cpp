@@ -79,9 +79,10 @@ Result win_flush_local_all(Window& win) {
 }
 
 // A program may repeat this call until another rank's put arrives, which takes progress.
-void win_sync(Window& win) {
+Result win_sync(Window& win) {
   if (!win.is_mapped) win.comm->engine().poll();
   std::atomic_thread_fence(std::memory_order_seq_cst);
+  return outcome(*win.comm, win.memory->health());
 }
 
 }  // namespace tocsin::mpi
