@@ -10,6 +10,7 @@ done. A closed one that differs ends the job only if the job opens it to go on w
 journals identifies the folder that each was made in, so a removed one is told from one on another disk. The checkpoint stays usable after each
 refusal.
 An attack found that a rank on another node, or a rename, got past that doubt. Every host that shares the disk now has it, and knows the file by its inode.
+Another found a rewritten file to which the undo had given the old size and time, so the fingerprint is compared even when those are right.
 
 **Test.** The tests of refusals in `tests/jobs/test_protect_resuming.py`, and one that results may be moved away.
 

@@ -152,7 +152,8 @@ def test_a_job_does_not_resume_without_its_undo_records(next_run, disk):
     ["0>history", "0=one", "@a", "0=two"],
     ["0:echo one > history", "@a", "0:echo two >> history"],
 ], ids=["open", "closed"])
-@pytest.mark.parametrize("change", ["echo 1.0 > history", "rm history"])
+@pytest.mark.parametrize("change", [
+    "echo 1.0 > history", "rm history", "echo 1.0 > new; touch -r history new; mv new history"])
 def test_a_job_does_not_go_on_with_an_output_that_has_changed(next_run, steps, change):
     def start():
         return next_run().start(STEPS, *steps, flags=ON_DISK)

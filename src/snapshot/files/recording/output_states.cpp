@@ -24,7 +24,8 @@ constexpr std::uint64_t sample_count = 8;
 constexpr std::uint64_t sample_size = 8 << 10;
 constexpr std::uint64_t whole_size_max = sample_count * sample_size;
 
-// Of the file's first `size` bytes: all of them, or samples from the first to the last.
+// Of the file's first `size` bytes: all of them, or samples from the first to the last. Zero if it
+// cannot be read.
 std::uint64_t fingerprint_of(const std::string& path, std::uint64_t size) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   if (!file) return 0;
@@ -43,10 +44,13 @@ Difference compare(const OutputState& state) {
   const std::optional<Status> status = status_of(state.path);
   if (!status || !status->is_regular()) return Difference::gone;
   const std::uint64_t size = state.stamp.size;
-  if (status->stamp == state.stamp) return Difference::none;
-  if (status->stamp.size < size || fingerprint_of(state.path, size) != state.fingerprint) {
-    return Difference::contents;
-  }
+  if (status->stamp.size < size) return Difference::contents;
+  // The size and the time may be right only because an undo has set them.
+  const bool has_stamp = status->stamp == state.stamp;
+  const std::uint64_t fingerprint = fingerprint_of(state.path, size);
+  const bool is_unreadable = fingerprint == 0 || state.fingerprint == 0;
+  if (is_unreadable ? !has_stamp : fingerprint != state.fingerprint) return Difference::contents;
+  if (has_stamp) return Difference::none;
   if (status->stamp.size > size) return Difference::longer;
   return size <= whole_size_max ? Difference::none : Difference::time;
 }
@@ -168,11 +172,16 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
   std::multimap<std::string_view, const OutputState*> by_path;
   for (const OutputState& state : states) by_path.emplace(state.path, &state);
-  // Hosts that write one file each see it at their cut, and only the last sees all of the writes.
+  // Hosts that write one file each see it at their cut. Only the last sees all of the writes, and
+  // even its cache may have old bytes.
   const auto is_as_left = [&](const std::string& path) {
     const auto [first, last] = by_path.equal_range(path);
-    return std::any_of(first, last,
-                       [](const auto& each) { return compare(*each.second) == Difference::none; });
+    const bool has_many_writers = by_path.count(path) > 1;
+    return std::any_of(first, last, [&](const auto& each) {
+      const std::optional<Status> status = has_many_writers ? status_of(path) : std::nullopt;
+      return (status && status->stamp == each.second->stamp) ||
+             compare(*each.second) == Difference::none;
+    });
   };
 
   known_.clear();
