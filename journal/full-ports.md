@@ -19,7 +19,7 @@ Blame runs twice (`protocol/paths/blame.cpp`): on all the evidence, and then wit
 If only the first run accuses somebody, the proposer's next Prepare orders a hold. Ranks and checkpoint servers then write nothing.
 A sound port turns clean, and the proposer ends the hold. Otherwise it ends by itself after 5.7 s, and the last third of a window is the verdict.
 It never waits for the traffic to drain, which through a port that loses 30% could take minutes. A port that drops TCP or large packets loses no probes,
-and needs no hold. A lossy one is evicted about 6 s later than before: 13 to 14 s after it went bad, on real processes under a gather.
+and needs a hold only if it is [loaded](bugs/all-to-all-behind-default-queue-evicts.md). A lossy one is evicted about 6 s later than before: 13 to 14 s after it went bad, on real processes under a gather.
 
 ## Wrong guesses
 
@@ -35,6 +35,6 @@ and needs no hold. A lossy one is evicted about 6 s later than before: 13 to 14 
 
 ## Limits
 
-- Traffic from outside the job is not held back, so a port that it keeps overflowing is taken for a bad one.
-- What kernels already hold must drain within about 4 s. If a port's rate suddenly falls, send buffers that grew while it was fast may hold more.
+- A port that is bad, and that other traffic keeps loaded through every hold, stays until that traffic pauses or the outage timeout ends the job.
+- A port counts as loaded from 3 Mbit/s with three neighbors, and from 12 with sixteen. A slower one must drain within about 4 s of a hold.
 - A crash during a hold is repaired only after it.

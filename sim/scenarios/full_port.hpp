@@ -12,6 +12,8 @@ struct Overload {
   double loss = 0;
   Duration drain_time{};
   Duration length{};
+  PacketFilter filter;      // Which packets the queue drops.
+  bool obeys_holds = true;  // Traffic from a file server does not.
 };
 void fill_port(Cluster& cluster, NodeId node, const Overload& overload);
 

@@ -62,10 +62,11 @@ Inject flapping_port(double loss, Kind kind = Kind::all) {
   };
 }
 
-Inject full_ports(double overflow) {
+Inject full_ports(double overflow, Kind kind = Kind::all, bool obeys_holds = true) {
   return [=](Cluster& cluster, const Nodes& victims) {
     for (const NodeId node : victims) {
-      fill_port(cluster, node, {overflow, cluster.random().up_to(2s), fault_length});
+      fill_port(cluster, node,
+                {overflow, cluster.random().up_to(2s), fault_length, {kind}, obeys_holds});
     }
   };
 }
@@ -84,6 +85,16 @@ Inject full_and_bad_port(double loss, Kind kind = Kind::all) {
 void full_port_and_tolerated_loss(Cluster& cluster, const Nodes& victims) {
   full_ports(0.25)(cluster, victims);
   bad_ports(0.1)(cluster, victims);
+}
+
+// Every node reads from a file server, through ports that have room for it.
+Inject beside_file_traffic(const Inject& fault) {
+  return [=](Cluster& cluster, const Nodes& victims) {
+    for (const NodeId node : cluster.all_nodes()) {
+      fill_port(cluster, node, {.length = fault_length, .obeys_holds = false});
+    }
+    fault(cluster, victims);
+  };
 }
 
 // The bad pair is one that the ring does not use. It keeps every hold running to its full length.
@@ -166,6 +177,10 @@ std::span<const GrayFailure> gray_failures() {
       {"full-port-60", 1, nobody, full_ports(0.6)},
       {"full-port-loss-10", 1, nobody, full_port_and_tolerated_loss},
       {"full-port-unused-pair", 4, nobody, full_port_and_unused_bad_pair, 6},
+      {"full-port-spares-datagrams", 1, nobody, full_ports(0.9, Kind::tcp)},
+      {"full-port-file-server", 1, nobody, full_ports(0.4, Kind::all, false)},
+      {"full-port-file-server-tcp", 1, nobody, full_ports(0.9, Kind::tcp, false)},
+      {"pair-tcp-beside-files", 2, one_of_the_pair, beside_file_traffic(bad_pair(1, Kind::tcp))},
       {"full-ports", 2, nobody, full_ports(0.25)},
       {"full-port-loss-25", 1, the_victims, full_and_bad_port(0.25), 4},
       {"full-port-large", 1, the_victims, full_and_bad_port(1, Kind::large), 4},

@@ -205,8 +205,10 @@ void NodeAgent::refresh() {
   refresh_.start(refresh_interval);
   node_.set_inventory(checkpoint_server_.inventory());
   const Instant now = Clock::now();
+  const PortMeter::Traffic rates = port_meter_.rates(now);
+  node_.set_port_rate(now, rates.own_port);
   node_.set_workload(now, {.awaited = job_.attempt().awaited_hosts(now),
-                           .is_port_busy = port_meter_.is_busy(now),
+                           .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate,
                            .survives_evictions = job_.survives_evictions()});
   if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());

@@ -100,7 +100,7 @@ class NodeAgent {
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};
   bool was_signalled_ = false;
-  PortMeter port_meter_;
+  PortMeter port_meter_{context_.settings.nodes[index_of(context_.settings.self)].address};
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;
   std::vector<NodeId> evicted_;  // While the job ran.

@@ -110,6 +110,10 @@ class Node final : private Flood::NoticeSender,
   void report_stalled_link(Instant now, NodeId node, Instant since);
   // Call it a few times a second. The paths that ranks wait on are tested too.
   void set_workload(Instant now, const Workload& workload);
+  // What the node's port has received and sent in the last second, for anybody. Call it as often.
+  void set_port_rate(Instant now, std::uint64_t bytes_per_second) {
+    membership_.paths().set_port_rate(now, bytes_per_second);
+  }
   // Keep this up to date, so that the last copy of a checkpoint is not evicted for a bad path.
   void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));

@@ -65,8 +65,6 @@ std::uint64_t OutboundStream::bytes_held() const {
 
 void OutboundStream::adopt(Descriptor socket) {
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  set_option(socket.get(), IPPROTO_IP, IP_TOS, background_traffic);
-  set_option(socket.get(), IPPROTO_IPV6, IPV6_TCLASS, background_traffic);
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, check_interval / 1s);
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPINTVL, check_interval / 1s);
   shorten_retransmission_timeout(socket.get());
@@ -78,7 +76,18 @@ void OutboundStream::adopt(Descriptor socket) {
     read_acknowledgements();
     transmit();
   });
+  set_background(is_background_);
   transmit();
+}
+
+// Other traffic can starve the lowest priority for good. So a stream that stalls gives it up, until
+// it has delivered everything.
+void OutboundStream::set_background(bool is_background) {
+  is_background_ = is_background;
+  if (!socket_) return;
+  const int traffic_class = is_background ? background_traffic : 0;
+  set_option(socket_.get(), IPPROTO_IP, IP_TOS, traffic_class);
+  set_option(socket_.get(), IPPROTO_IPV6, IPV6_TCLASS, traffic_class);
 }
 
 void OutboundStream::fill_window() {
@@ -151,6 +160,7 @@ void OutboundStream::check_progress() {
     if (socket_ && trickle_.check(socket_.get(), now)) agent_.on_link_stalled(peer_, now);
     if (unanswered_checks_ >= checks_before_asking_again) dial();
   } else {
+    set_background(false);
     if (stalled_checks_ == 0) stalled_since_ = Clock::now() - check_interval;
     if (++stalled_checks_ >= checks_before_report) agent_.on_link_stalled(peer_, stalled_since_);
     if (socket_ && ++stalled_checks_since_dial_ >= checks_before_redial) dial();
@@ -159,7 +169,7 @@ void OutboundStream::check_progress() {
   // its reset was lost too, a keepalive probe finds that out.
   const bool is_waiting = !unacknowledged_.empty();
   if (socket_) set_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, is_waiting ? 1 : 0);
-  if (is_waiting) progress_timer_.start(check_interval);
+  is_waiting ? progress_timer_.start(check_interval) : set_background(true);
   if (!socket_) return;
   limit_unsent_bytes(socket_.get());
   transmit();

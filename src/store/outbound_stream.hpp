@@ -48,6 +48,7 @@ class OutboundStream {
     std::uint64_t end = 0;
   };
 
+  void set_background(bool is_background);
   void fill_window();
   void dial();
   void transmit();
@@ -62,6 +63,7 @@ class OutboundStream {
 
   IoWatcher socket_;
   bool is_dialling_ = false;
+  bool is_background_ = true;
   std::deque<Waiting> waiting_;
   std::deque<Frame> unacknowledged_;
   Partial<Acknowledgement> acknowledgement_;

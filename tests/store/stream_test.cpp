@@ -163,6 +163,23 @@ class StreamTest : public testing::Test, public AgentInterface {
   int stall_reports_ = 0;
 };
 
+TEST_F(StreamTest, GivesUpItsLowPriorityWhileItIsStalled) {
+  const auto traffic_class = [this] {
+    int value = -1;
+    socklen_t size = sizeof value;
+    ::getsockopt(dialled_.get(), IPPROTO_IP, IP_TOS, &value, &size);
+    return value;
+  };
+  drops_large_packets_ = true;
+  send_shard();
+  ASSERT_TRUE(run_until([&] { return dials_ == 2; }));
+  EXPECT_EQ(traffic_class(), 0);
+
+  drops_large_packets_ = false;
+  ASSERT_TRUE(shard_arrives_intact());
+  EXPECT_TRUE(run_until([&] { return traffic_class() > 0; }));
+}
+
 TEST_F(StreamTest, APathThatDropsLargePacketsIsReportedAndDialledAgainUntilOneWorks) {
   drops_large_packets_ = true;
   send_shard();

@@ -1,41 +1,79 @@
 #include "agent/network/port_meter.hpp"
 
+#include <ifaddrs.h>
+#include <netinet/in.h>
+
 #include <array>
+#include <cstring>
 #include <fstream>
 #include <sstream>
-#include <string>
 #include <utility>
-
-#include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::agent {
 namespace {
 
-// Received and sent by all interfaces but loopback. It is 0 if the kernel does not tell.
-std::uint64_t bytes_moved() {
-  std::ifstream table("/proc/net/dev");
-  std::uint64_t total = 0;
-  for (std::string line; std::getline(table, line);) {
-    const std::size_t colon = line.find(':');
-    if (colon == std::string::npos || line.substr(0, colon).ends_with(" lo")) continue;
-    std::istringstream counters(line.substr(colon + 1));
-    std::array<std::uint64_t, 9> columns{};  // Eight on receiving, and then the bytes sent.
-    for (std::uint64_t& column : columns) counters >> column;
-    total += columns.front() + columns.back();
+bool is_same_host(const sockaddr& one, const sockaddr& other) {
+  if (one.sa_family != other.sa_family) return false;
+  if (one.sa_family == AF_INET) {
+    return reinterpret_cast<const sockaddr_in&>(one).sin_addr.s_addr ==
+           reinterpret_cast<const sockaddr_in&>(other).sin_addr.s_addr;
   }
-  return total;
+  return std::memcmp(&reinterpret_cast<const sockaddr_in6&>(one).sin6_addr,
+                     &reinterpret_cast<const sockaddr_in6&>(other).sin6_addr,
+                     sizeof(in6_addr)) == 0;
+}
+
+// Empty if there is none, as behind NAT.
+std::string interface_with(const SocketAddress& address) {
+  const auto& v4 = reinterpret_cast<const sockaddr_in&>(address.storage);
+  if (v4.sin_family == AF_INET && ntohl(v4.sin_addr.s_addr) >> IN_CLASSA_NSHIFT == IN_LOOPBACKNET)
+    return "lo";
+  ifaddrs* all = nullptr;
+  if (address.length == 0 || ::getifaddrs(&all) != 0) return {};
+  std::string name;
+  for (const ifaddrs* each = all; each != nullptr; each = each->ifa_next) {
+    if (each->ifa_addr != nullptr && is_same_host(*each->ifa_addr, *address.get()))
+      name = each->ifa_name;
+  }
+  ::freeifaddrs(all);
+  return name.substr(0, name.find(':'));  // "eth0:1" is a label of eth0.
 }
 
 }  // namespace
 
-bool PortMeter::is_busy(Instant now) {
-  if (now < sampled_at_ + 1s) return is_busy_;
-  const std::uint64_t before = std::exchange(bytes_, bytes_moved());
+PortMeter::PortMeter(const SocketAddress& own_address)
+    : own_interface_(interface_with(own_address)) {}
+
+// Received and sent. Both counts are 0 if the kernel does not tell.
+PortMeter::Traffic PortMeter::bytes_moved() const {
+  std::ifstream table("/proc/net/dev");
+  Traffic total;
+  for (std::string line; std::getline(table, line);) {
+    const std::size_t colon = line.find(':');
+    if (colon == std::string::npos) continue;
+    const std::size_t begin = line.find_first_not_of(' ');
+    const std::string name = line.substr(begin, colon - begin);
+    if (name == "lo") continue;
+    std::istringstream counters(line.substr(colon + 1));
+    std::array<std::uint64_t, 9> columns{};  // Eight on receiving, and then the bytes sent.
+    for (std::uint64_t& column : columns) counters >> column;
+    const std::uint64_t bytes = columns.front() + columns.back();
+    total.machine += bytes;
+    if (own_interface_.empty() || name == own_interface_) total.own_port += bytes;
+  }
+  return total;
+}
+
+PortMeter::Traffic PortMeter::rates(Instant now) {
+  if (now < sampled_at_ + 1s) return rates_;
+  const Traffic before = std::exchange(bytes_, bytes_moved());
   const auto milliseconds =
       static_cast<std::uint64_t>((now - std::exchange(sampled_at_, now)) / 1ms);
-  is_busy_ =
-      before > 0 && bytes_ >= before + protocol::thresholds::busy_port_rate * milliseconds / 1000;
-  return is_busy_;
+  const auto rate = [milliseconds](std::uint64_t from, std::uint64_t to) {
+    return from > 0 && to > from ? (to - from) * 1000 / milliseconds : 0;
+  };
+  rates_ = {rate(before.machine, bytes_.machine), rate(before.own_port, bytes_.own_port)};
+  return rates_;
 }
 
 }  // namespace tocsin::agent

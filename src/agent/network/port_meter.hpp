@@ -1,21 +1,33 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
 
+#include "agent/network/address.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::agent {
 
-// Tells whether this machine's network interfaces are moving much data, whoever sends it.
+// Measures how much data this machine's network interfaces move, whoever sends it.
 class PortMeter {
  public:
-  // Over the latest second that has been measured. Call it a few times a second.
-  [[nodiscard]] bool is_busy(Instant now);
+  struct Traffic {
+    std::uint64_t machine = 0;   // Through all interfaces but loopback.
+    std::uint64_t own_port = 0;  // Through the one with the agent's address, or all if none has it.
+  };
+
+  explicit PortMeter(const SocketAddress& own_address);
+
+  // Bytes a second, over the latest second that has been measured. Call it a few times a second.
+  [[nodiscard]] Traffic rates(Instant now);
 
  private:
+  [[nodiscard]] Traffic bytes_moved() const;
+
+  std::string own_interface_;
   Instant sampled_at_;
-  std::uint64_t bytes_ = 0;
-  bool is_busy_ = false;
+  Traffic bytes_;
+  Traffic rates_;
 };
 
 }  // namespace tocsin::agent

@@ -17,7 +17,7 @@
 namespace tocsin::protocol {
 
 // The first byte of every datagram. Raise it whenever any message changes.
-inline constexpr std::uint8_t wire_version = 6;
+inline constexpr std::uint8_t wire_version = 7;
 
 // Leaves room for IPv6, UDP and a tunnel within an MTU of 1,500.
 inline constexpr std::size_t datagram_size_max = 1400;

@@ -125,6 +125,7 @@ void Membership::run_path_monitor(Instant now) {
 
   PathMonitor::Effects effects;
   if (paths_.advance(now, effects)) consensus_.set_path_reports(paths_.reports(now));
+  consensus_.set_port_load(paths_.load(now));
   for (const auto& [to, ping] : effects.pings) {
     if (ping.is_request) host_.expect_answer(now, to);
     host_.send_unreliably(to, ping);

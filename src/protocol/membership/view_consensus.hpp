@@ -46,6 +46,7 @@ class ViewConsensus {
   void on_suspicion_report(Instant now, const SuspicionReport& report, bool isolated);
 
   void set_path_reports(std::vector<PathReport> paths) { health_.paths = std::move(paths); }
+  void set_port_load(PortLoad load) { health_.load = load; }
   // A node that holds back its traffic needs a proposer, to end that as soon as possible.
   void set_holding(bool is_holding) { is_holding_ = is_holding; }
   void set_survives_evictions(bool survives) { health_.survives_evictions = survives; }

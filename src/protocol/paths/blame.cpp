@@ -208,11 +208,14 @@ Verdict place_blame(const HealthReports& reports, const std::vector<NodeId>& mem
   if (!accuses_somebody(edges)) return {};
 
   // A path that may be only full stays doubtful, but does not count as bad.
+  bool would_hold_help = false;
   for (Edge& edge : edges | std::views::filter(&Edge::may_be_only_full)) {
+    would_hold_help |=
+        edge.is_bad(thresholds::bad_port_loss) && edge.load != PortLoad::despite_hold;
     edge.state = std::min(edge.state, PathState::failing);
     edge.loss.sustained = 0;
   }
-  if (!accuses_somebody(edges)) return {.needs_hold = true};
+  if (!accuses_somebody(edges)) return {.needs_hold = would_hold_help};
   return {.evictions = blame(std::move(edges), job, may_evict)};
 }
 

@@ -30,7 +30,8 @@ namespace tocsin::protocol {
 using EvictionCheck = std::function<bool(const std::vector<Eviction>& chosen, NodeId node)>;
 struct Verdict {
   std::vector<Eviction> evictions;
-  // A node would be blamed, but for loss that the job's own traffic may explain (traffic_hold.hpp).
+  // A node would be blamed, but for trouble that the job's own traffic may explain
+  // (traffic_hold.hpp).
   bool needs_hold = false;
 };
 [[nodiscard]] Verdict place_blame(const HealthReports& reports, const std::vector<NodeId>& members,

@@ -31,6 +31,7 @@ enum class HoldPhase : std::uint8_t {
   none,  // There has been no hold, or the last one was ended early.
   holding,
   completed,  // The last hold ran its full length.
+  futile,     // It did, but this node's port stayed loaded, and so it proves nothing.
 };
 
 // Rounds are numbered by the sender's clock. An echo of a recent one proves a round trip.
@@ -96,17 +97,25 @@ struct PathReport {
   }
 };
 
+// Whether a node's port has lately carried more than the agents' own tests, whoever sent it.
+enum class PortLoad : std::uint8_t {
+  none,
+  loaded,
+  despite_hold,  // A recent hold was futile, and another one would be too.
+};
+
 // One node's input to the decision to evict a node whose heartbeats still arrive.
 struct HealthReport {
   std::vector<PathReport> paths;  // Empty unless some are being tested.
   checkpoints::Inventory inventory;
   bool survives_evictions = false;  // The job, as far as this node knows.
+  PortLoad load = PortLoad::none;
 
   [[nodiscard]] bool has_bad_path() const {
     return std::ranges::any_of(paths, &PathReport::is_bad);
   }
   static auto fields(auto& self) {
-    return std::tie(self.paths, self.inventory, self.survives_evictions);
+    return std::tie(self.paths, self.inventory, self.survives_evictions, self.load);
   }
 };
 

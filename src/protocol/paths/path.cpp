@@ -61,8 +61,8 @@ void Path::follow_hold(Instant now) {
     inbound_.on_traffic_held(now);
     const bool is_lossy = inbound_.last_third(now).percent() >= thresholds::bad_port_loss &&
                           !inbound_.has_clean_interval(now);
-    was_bad_in_hold_ = is_lossy || is_blocked(now);
-  } else if (!is_blocked(now) && loss(now).mean <= thresholds::good_loss_max) {
+    was_bad_in_hold_ = is_lossy || is_blocked(now) || is_stuck(now);
+  } else if (!is_blocked(now) && !is_stuck(now) && loss(now).mean <= thresholds::good_loss_max) {
     was_bad_in_hold_ = false;
   }
   // An end that has missed the order to stop completes its hold alone, which proves nothing.
@@ -144,6 +144,20 @@ bool Path::looks_bad(Instant now) const {
          corruption_.level(now) >= Corruption::frequent;
 }
 
+bool Path::is_doubtful(Instant now) const {
+  const PathReport current = report(now, {});
+  return current.state >= PathState::failing || current.loss.mean > thresholds::good_loss_max;
+}
+
+// A data link can be stuck for a reason that the tests do not show. That counts only for the time
+// in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
+bool Path::is_stuck(Instant now) const {
+  const Duration long_enough = std::max(window_, thresholds::stuck_link_min);
+  const Instant clean_since = std::max({tcp_working_since_, last_recovery_, last_loss_});
+  return loss(now).mean == 0 && link_stalled_for(now) >= long_enough &&
+         last_tcp_pass_ >= now - window_ / 2 && now - clean_since >= long_enough;
+}
+
 bool Path::is_blocked(Instant now) const {
   return is_answering(now) && tcp_failing_for(now) >= window_;
 }
@@ -155,18 +169,11 @@ PathReport Path::report(Instant now, NodeId peer) const {
 
   report.loss = loss(now);
   if (now - answering_since_ < window_) report.loss.sustained = 0;
-  // A data link can be stuck for a reason that the tests do not show. That counts only for the time
-  // in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
-  const Instant clean_since = std::max({tcp_working_since_, last_recovery_, last_loss_});
-  const bool is_stuck = report.loss.mean == 0 &&
-                        link_stalled_for(now) >= std::max(window_, thresholds::stuck_link_min) &&
-                        last_tcp_pass_ >= now - window_ / 2 &&
-                        now - clean_since >= std::max(window_, thresholds::stuck_link_min);
   const Duration failing_for = tcp_failing_for(now);
   const Corruption corruption = corruption_.level(now);
   report.corrupts = corruption == Corruption::lasting;
   report.was_bad_when_idle = was_bad_when_idle_;
-  if (failing_for >= window_ || is_stuck || report.corrupts) {
+  if (failing_for >= window_ || is_stuck(now) || report.corrupts) {
     report.state = PathState::broken;
   } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||
              corruption == Corruption::frequent) {

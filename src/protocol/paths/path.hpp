@@ -39,6 +39,8 @@ class Path {
   // Early estimates, used only to decide how much more to test. Both may be false.
   [[nodiscard]] bool looks_good(Instant now) const;
   [[nodiscard]] bool looks_bad(Instant now) const;
+  // It has lost over the tolerated share of probes, or has not worked for half a window.
+  [[nodiscard]] bool is_doubtful(Instant now) const;
   // No TCP test has passed for a whole window.
   [[nodiscard]] bool is_blocked(Instant now) const;
 
@@ -49,6 +51,7 @@ class Path {
  private:
   void follow_hold(Instant now);
   [[nodiscard]] LossRate loss(Instant now) const;
+  [[nodiscard]] bool is_stuck(Instant now) const;
   [[nodiscard]] bool is_testing_tcp(Instant now) const;
   [[nodiscard]] Duration tcp_failing_for(Instant now) const;
   [[nodiscard]] Duration link_stalled_for(Instant now) const;

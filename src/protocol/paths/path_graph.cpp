@@ -45,7 +45,12 @@ Edges merge_reports(const HealthReports& reports, const std::vector<NodeId>& mem
     }
   }
   Edges edges;
-  for (const auto& [ends, edge] : by_ends) edges.push_back(edge);
+  for (auto& [ends, edge] : by_ends) {
+    for (const NodeId end : {edge.low, edge.high}) {
+      if (reports.contains(end)) edge.load = std::max(edge.load, reports.at(end).load);
+    }
+    edges.push_back(edge);
+  }
   return edges;
 }
 

@@ -21,6 +21,7 @@ struct Edge {
   bool is_overdue = false;
   bool corrupts = false;
   bool was_bad_when_idle = false;
+  PortLoad load = PortLoad::none;  // At the end that has more.
 
   [[nodiscard]] bool touches(NodeId node) const { return low == node || high == node; }
   [[nodiscard]] bool is_good() const {
@@ -39,9 +40,10 @@ struct Edge {
   [[nodiscard]] bool is_usable() const {
     return state == PathState::working_throughout && loss.mean < thresholds::bad_pair_loss;
   }
-  // A queue that overflows drops probes too, and corrupts nothing.
+  // A queue that overflows corrupts nothing. It may spare the probes, which have priority in the
+  // sender's own queue, and it may be one that neither end can see.
   [[nodiscard]] bool may_be_only_full() const {
-    return loss.mean > 0 && !was_bad_when_idle && !corrupts;
+    return (loss.mean > 0 || load != PortLoad::none) && !was_bad_when_idle && !corrupts;
   }
   [[nodiscard]] bool stops_the_job() const { return is_in_use && is_bad(); }
 };

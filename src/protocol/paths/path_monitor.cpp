@@ -39,6 +39,11 @@ void PathMonitor::set_workload(Instant now, const Workload& workload) {
   if (workload.is_port_busy) last_busy_ = now;
 }
 
+void PathMonitor::set_port_rate(Instant now, std::uint64_t bytes_per_second) {
+  is_loaded_ = bytes_per_second >= thresholds::loaded_port_rate(tests_.size());
+  if (is_loaded_) last_loaded_ = now;
+}
+
 void PathMonitor::on_tcp_test_ended(Instant now, NodeId peer, bool is_intact) {
   if (!is_intact) suspect(now, peer);
   spot_tests_.erase(peer);
@@ -87,6 +92,19 @@ std::vector<PathReport> PathMonitor::reports(Instant now) const {
     if (test.is_active) reports.push_back(test.path.report(now, peer));
   }
   return reports;
+}
+
+PortLoad PathMonitor::load(Instant now) const {
+  if (last_loaded_ < now - window_) return PortLoad::none;
+  const bool was_futile =
+      hold_.phase(now) == HoldPhase::futile && now < hold_.until() + 2 * window_;
+  return was_futile ? PortLoad::despite_hold : PortLoad::loaded;
+}
+
+bool PathMonitor::are_most_paths_doubtful(Instant now) const {
+  const auto troubled = static_cast<std::size_t>(std::ranges::count_if(
+      tests_, [now](const auto& entry) { return entry.second.path.is_doubtful(now); }));
+  return 2 * troubled > tests_.size();
 }
 
 std::optional<NetworkWait> PathMonitor::longest_wait(Instant now) const {
@@ -158,6 +176,9 @@ void PathMonitor::run_round(Instant now, Effects& out) {
   std::erase_if(tests_, [now](const auto& entry) {
     return !entry.second.is_active && entry.second.last_request < now - thresholds::report_lifetime;
   });
+  if (hold_.phase(now) == HoldPhase::holding) {
+    hold_.observe(now, is_loaded_, are_most_paths_doubtful(now));
+  }
   for (auto& [peer, test] : tests_) probe(now, peer, test, hops, out);
 }
 

@@ -52,6 +52,7 @@ class PathMonitor {
   void on_link_stalled(Instant now, NodeId peer, Instant since);
   void on_corrupt_record(Instant now, NodeId peer) { suspect(now, peer); }
   void set_workload(Instant now, const Workload& workload);
+  void set_port_rate(Instant now, std::uint64_t bytes_per_second);
   void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
   void on_ping(Instant now, NodeId from, const PathPing& ping);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
@@ -63,6 +64,7 @@ class PathMonitor {
   [[nodiscard]] Instant next_deadline() const;
 
   [[nodiscard]] std::vector<PathReport> reports(Instant now) const;
+  [[nodiscard]] PortLoad load(Instant now) const;
   [[nodiscard]] TrafficHold& hold() { return hold_; }
   // The oldest call or stalled link that a path is holding up, going by fresh evidence.
   [[nodiscard]] std::optional<NetworkWait> longest_wait(Instant now) const;
@@ -90,6 +92,7 @@ class PathMonitor {
     return last_busy_ >= now - thresholds::busy_port_memory;
   }
   [[nodiscard]] bool holds_up_data(Instant now, NodeId peer) const;
+  [[nodiscard]] bool are_most_paths_doubtful(Instant now) const;
   void run_spot_tests(Instant now, Effects& out);
   void run_round(Instant now, Effects& out);
   void follow_stalled_links(Instant now, Effects& out);
@@ -112,6 +115,8 @@ class PathMonitor {
   TrafficHold hold_;
   std::map<NodeId, Instant> awaited_;  // See Workload.
   Instant last_busy_ = Instant::min();
+  bool is_loaded_ = false;
+  Instant last_loaded_ = Instant::min();
   Instant loss_test_allowed_;
   Instant next_background_test_;
   std::size_t background_tests_begun_;

@@ -106,6 +106,10 @@ inline constexpr std::size_t ports_per_view_max = 2;
 }
 // Time for the results of a hold to reach the proposer, and for the job to get on a little.
 inline constexpr Duration hold_gap_min = 2s;
+// A port that moves this many bytes a second carries more than the tests of that many paths.
+[[nodiscard]] inline std::uint64_t loaded_port_rate(std::size_t paths) {
+  return (128 + 80 * paths) << 10;
+}
 // A port that moves this many bytes a second is busy: twice what a survey's own tests add up to.
 inline constexpr std::uint64_t busy_port_rate = 2 << 20;
 // A port counts as busy for this long afterwards, which spans a hold and is less than a long wait.

@@ -72,5 +72,18 @@ TEST_P(SlowPorts, StillEvictASilentNodeAndNoOther) {
   EXPECT_EQ(sim::evicted_nodes(cluster), victim);
 }
 
+// The round trip to one node grows to 6 s, as a gather fills its queue, and stays there.
+TEST(DeepQueue, HeartbeatsThatWaitInItAreNotSilence) {
+  for (const std::size_t nodes : {2, 4, 16}) {
+    sim::Cluster cluster({.nodes = nodes, .seed = sim::test_seed()});
+    for (int step = 0; step < 24; ++step) {
+      cluster.run_for(250ms);
+      cluster.network().slow_down({node_at(1)}, 125ms);
+    }
+    cluster.run_for(60s);
+    EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty()) << nodes;
+  }
+}
+
 }  // namespace
 }  // namespace tocsin::protocol
