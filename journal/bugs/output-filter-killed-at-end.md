@@ -9,9 +9,12 @@ was 0, and there were no results.
 (`agent/children/leftovers.hpp`). The others are killed as before, which also ends the input of a filter that they held open. The
 wait is reported after 10 s. If nothing is busy for `--outage-timeout`, the filter is killed and the job fails, naming it.
 
+An attack on the first fix found that a monitor which had been started from a here-document passed for a filter. So a pipe that
+has no writer when the ranks are in `MPI_Finalize` does not count.
+
 **Test.** `test_a_filter_that_a_wrapper_has_left_is_waited_for` and the test after it, in tests/jobs/test_lost_output.py.
 
-**Cost.** A daemon that was started with a pipe on its input holds the job's end for `--outage-timeout`, and then fails it.
+**Cost.** A daemon that reads a pipe of the ranks' and never exits holds the job's end for `--outage-timeout`, and then fails it.
 
 **Left.** A background step that reads no pipe, and that the script does not wait for, is still killed with status 0. It cannot be
 told from a monitor.

@@ -111,3 +111,8 @@ def test_a_filter_that_a_wrapper_has_left_is_waited_for(run, script, flags):
 def test_one_that_never_ends_is_killed_and_fails_the_job(run):
     job = run("bash", "-c", "exec true > >(exec sleep 1000)", flags=["--outage-timeout", "5s"])
     assert job.status == 1 and "sleep (pid" in job.stderr
+
+
+def test_a_monitor_that_was_fed_by_a_pipe_is_no_filter(run):
+    script = 'echo fed | { cat >new; mv new fed; exec sleep 1000; } & until [ -e fed ]; do sleep 0.01; done; "$@"'
+    assert run("sh", "-c", script, "wrapper", program("rank_failure"), "wait", 0, "after_init", "never").status == 0

@@ -20,6 +20,8 @@ Leftovers::Leftovers(const AgentContext& context, Handler on_filters_killed)
       on_filters_killed_(std::move(on_filters_killed)),
       timer_(context.loop, [this] { sweep(); }) {}
 
+void Leftovers::on_finalizing() { ended_pipes_ = ended_inputs_below(::getpid()); }
+
 void Leftovers::begin_sweeping(int input) {
   if (!has_children()) return stop_sweeping();
   if (timer_.running()) return;
@@ -42,8 +44,9 @@ void Leftovers::abandon() {
 }
 
 bool Leftovers::is_filter(pid_t pid) const {
-  return std::ranges::any_of(
-      pipes_read_by(pid), [&](ino_t pipe) { return std::ranges::count(given_pipes_, pipe) == 0; });
+  return std::ranges::any_of(pipes_read_by(pid), [&](ino_t pipe) {
+    return std::ranges::count(given_pipes_, pipe) + std::ranges::count(ended_pipes_, pipe) == 0;
+  });
 }
 
 void Leftovers::sweep() {

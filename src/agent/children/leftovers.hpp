@@ -22,6 +22,9 @@ class Leftovers {
 
   // Keeps the process group of an ended process alive until then.
   void add_group(KillGuard group) { groups_.push_back(std::move(group)); }
+  // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the
+  // like.
+  void on_finalizing();
   // `input` is the pipe that feeds rank 0, or -1. It is not the job's own.
   void begin_sweeping(int input);
   void stop_sweeping();
@@ -35,6 +38,7 @@ class Leftovers {
   const AgentContext& context_;
   Handler on_filters_killed_;
   std::vector<KillGuard> groups_;
+  std::vector<ino_t> ended_pipes_;
   std::vector<ino_t> given_pipes_;
   bool is_abandoned_ = false;
   Instant last_busy_;

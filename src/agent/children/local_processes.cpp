@@ -449,6 +449,11 @@ void LocalProcesses::drain() {
 
 void LocalProcesses::release() {
   released_ = true;
+  if (std::ranges::any_of(processes_ | std::views::values, [](const Process& process) {
+        return !process.has_ended() && process.stage() == ExitRecord::Stage::finalizing;
+      })) {
+    leftovers_.on_finalizing();
+  }
   for (auto& [slot, process] : processes_) process.release();
 }
 

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <poll.h>
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -17,6 +18,7 @@
 #include <iterator>
 
 #include "base/close_descriptors.hpp"
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/time.hpp"
 #include "snapshot/files/watcher.hpp"
@@ -146,6 +148,23 @@ std::vector<ino_t> pipes_read_by(pid_t pid) {
         (number == STDIN_FILENO || std::filesystem::read_symlink(path, ignored).is_absolute())) {
       pipes.push_back(file.stx_ino);
     }
+  }
+  return pipes;
+}
+
+std::vector<ino_t> ended_inputs_below(pid_t pid) {
+  std::vector<ino_t> pipes;
+  std::ifstream children(fmt::format("/proc/{0}/task/{0}/children", pid));
+  for (pid_t child = 0; children >> child;) {
+    std::ranges::copy(ended_inputs_below(child), std::back_inserter(pipes));
+    const std::string path = fmt::format("/proc/{}/fd/0", child);
+    std::error_code ignored;
+    if (!std::filesystem::read_symlink(path, ignored).native().starts_with("pipe:")) continue;
+    const Descriptor input(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    pollfd entry{.fd = input.get()};
+    struct stat status {};
+    if (::poll(&entry, 1, 0) > 0 && ::fstat(input.get(), &status) == 0)
+      pipes.push_back(status.st_ino);
   }
   return pipes;
 }

@@ -52,6 +52,8 @@ std::vector<pid_t> end_children();
 
 // The inodes of the pipe on its standard input, and of any named pipes that it has open to read.
 [[nodiscard]] std::vector<ino_t> pipes_read_by(pid_t pid);
+// The inodes of the pipes that are some descendant's standard input, and have no writer left.
+[[nodiscard]] std::vector<ino_t> ended_inputs_below(pid_t pid);
 // Whether any descendant of ours is running, or waiting for a disk.
 [[nodiscard]] bool is_any_descendant_busy();
 [[nodiscard]] std::string name_of_process(pid_t pid);
