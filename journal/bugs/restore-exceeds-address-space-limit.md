@@ -17,5 +17,6 @@ permission is lent for an `open` (`snapshot/image/open_again.hpp`). A mapped fil
 rollback. Checking an image copies it.
 
 **Left** A restore still needs about 20 free descriptors under the hard limit. A mapped file over 1 GiB is known by its size and time.
+See `restore-needs-spare-descriptors` and `huge-mapped-file-is-known-by-its-time` in `tests/known_bugs/restoring`.
 
 Reproducers: restore-exceeds-address-space-limit, large-allocations-cannot-be-restored, restore-needs-twice-the-descriptors, read-only-output-cannot-be-reopened, equal-mapped-file-is-taken-for-another

@@ -16,6 +16,6 @@ signal's frame is on the thread's stack, the checkpoint is put off.
 rollback for a signal that was waiting. The tracer makes one more `ptrace` call for each signal.
 
 **Left** A handler that only sets a flag, on which the program kills itself later, cannot be told from a healthy one. The version before is
-not kept.
+not kept. See `tests/known_bugs/parking/deferred-death-is-saved`.
 
 Reproducers: signal-poisons-checkpoint, checkpoint-during-crash-handler

@@ -27,7 +27,7 @@ def test_allocations_that_together_exceed_the_hosts_memory_come_back(job):
 
 
 def test_a_rank_that_uses_nearly_all_of_its_descriptors_comes_back(job):
-    roll_back_once(job, "prlimit", "--nofile=256", RESTORING, "many_files")
+    roll_back_once(job, RESTORING, "many_files", under=["prlimit", "--nofile=256"])
 
 
 def test_an_open_file_whose_mode_forbids_writing_comes_back(job):
