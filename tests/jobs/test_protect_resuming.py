@@ -127,7 +127,8 @@ def test_the_journal_on_a_discarded_jobs_disk_does_no_harm(next_run, disk, is_ti
     assert (disk.view / "log").read_text().split() == ["0", "2"] * 4
 
 
-def test_a_job_does_not_resume_without_its_undo_records(next_run, disk):
+@pytest.mark.parametrize("stand_in", [None, [], ["name.of-another-job", "writer.another-0"]])
+def test_a_job_does_not_resume_without_its_undo_records(next_run, disk, stand_in):
     def start():
         job = next_run()
         return job.start(STEPS, "@a", f"0:echo once >> {disk.folder}/log", "@b", flags=ON_DISK, under=disk.enter(job.folder))
@@ -139,10 +140,15 @@ def test_a_job_does_not_resume_without_its_undo_records(next_run, disk):
     (job.folder / "b").touch()
     (journal,) = disk.view.glob(".tocsin-undo-*")
     journal.rename(disk.view / "aside")
+    if stand_in is not None:
+        journal.mkdir(0o700)
+        for name in stand_in:
+            (journal / name).touch()
     refused = start()
     assert refused.wait() == 1
     assert f"{disk.folder / journal.name} has been removed" in refused.stderr
 
+    shutil.rmtree(journal, ignore_errors=True)
     (disk.view / "aside").rename(journal)
     assert start().wait() == 0
     assert (disk.view / "log").read_text() == "once\n"

@@ -11,6 +11,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::array one_byte{std::byte{1}};
+constexpr std::string_view writer_prefix = "writer.";
 constexpr std::string_view oldest_prefix = "oldest.";
 
 std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_view name) {

@@ -14,6 +14,7 @@ namespace tocsin::snapshot::files {
 // outlives a node, or a loss of power, exactly when its file does, and every node that can change
 // the file can read the record. Its members throw Error.
 //
+//   name.NAME                Repeats the folder's own name.
 //   clock                    Its length is the time, by which all nodes' records are ordered.
 //   writer.WRITER            Empty until that node is fenced.
 //   home.WRITER              This is that node's home journal.

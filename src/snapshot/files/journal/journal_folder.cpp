@@ -5,7 +5,6 @@
 #include <algorithm>
 #include <array>
 #include <cstdlib>
-#include <functional>
 
 #include "base/error.hpp"
 
@@ -14,12 +13,12 @@ namespace {
 
 constexpr mode_t open_to_others = S_IRWXG | S_IRWXO;
 
-bool is_writer(std::string_view entry) { return entry.starts_with(writer_prefix); }
+constexpr std::string_view label_prefix = "name.";
 
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds =
-      std::to_array<std::string_view>({"claim", "clock", "home", "locks", "oldest", "other",
+      std::to_array<std::string_view>({"claim", "clock", "home", "locks", "name", "oldest", "other",
                                        "probe", "progress", "removed", "used", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
@@ -31,7 +30,7 @@ void remove_entry(const std::string& path) {
 
 }  // namespace
 
-std::optional<JournalFolder> JournalFolder::open(std::string name) {
+std::optional<JournalFolder> JournalFolder::open_private(std::string name) {
   Descriptor handle(::open(name.c_str(), O_PATH | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
   if (!handle) {
     constexpr std::array absent{ENOENT, ENOTDIR, ELOOP, EACCES, ESTALE};
@@ -39,15 +38,24 @@ std::optional<JournalFolder> JournalFolder::open(std::string name) {
     return std::nullopt;
   }
   JournalFolder folder(std::move(name), std::move(handle));
-  if (!folder.is_private() || !folder.is_empty_or_journal()) return std::nullopt;
+  if (!folder.is_private()) return std::nullopt;
   return folder;
+}
+
+std::optional<JournalFolder> JournalFolder::open(std::string name) {
+  std::optional<JournalFolder> folder = open_private(std::move(name));
+  return folder && folder->has_label() ? std::move(folder) : std::nullopt;
 }
 
 std::optional<JournalFolder> JournalFolder::make(std::string name) {
   if (::mkdir(name.c_str(), S_IRWXU) != 0 && errno != EEXIST) {
     throw_system_error("make the folder " + name);
   }
-  return open(std::move(name));
+  std::optional<JournalFolder> folder = open_private(std::move(name));
+  // In this order, since another node may be making it too.
+  if (!folder || (!folder->is_empty() && !folder->has_label())) return std::nullopt;
+  open_file(folder->path(folder->label()), O_RDONLY | O_CREAT).reset();
+  return folder;
 }
 
 bool JournalFolder::is_private() const {
@@ -69,12 +77,16 @@ bool JournalFolder::is_private() const {
          (is_closed || (made->attributes.mode & open_to_others) != 0);
 }
 
-// It is listed twice, since another node may be making its first files during the first listing.
-bool JournalFolder::is_empty_or_journal() const {
+bool JournalFolder::is_empty() const {
   const auto is_probe = [](std::string_view entry) { return entry.starts_with("probe."); };
-  return std::ranges::all_of(list_folder(path()), is_probe) ||
-         std::ranges::any_of(list_folder(path()), is_writer);
+  return std::ranges::all_of(list_folder(path()), is_probe);
 }
+
+std::string JournalFolder::label() const {
+  return std::string(label_prefix) + name_.substr(name_.rfind('/') + 1);
+}
+
+bool JournalFolder::has_label() const { return look_up(path(label())).has_value(); }
 
 std::string JournalFolder::reach(const std::string& named) const {
   return is_at_or_under(named, name_) ? path() + named.substr(name_.size()) : named;
@@ -87,7 +99,7 @@ std::string JournalFolder::name_of(const std::string& reached) const {
 void JournalFolder::remove() const {
   std::vector<std::string> entries = list_folder(path());
   // What is left by a removal that is cut short must still count as a journal.
-  std::ranges::partition(entries, std::not_fn(is_writer));
+  std::ranges::partition(entries, [this](const std::string& entry) { return entry != label(); });
   for (const std::string& entry : entries) {
     if (belongs_to_journal(entry)) remove_entry(path(entry));
   }

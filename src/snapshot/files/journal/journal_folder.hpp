@@ -11,9 +11,10 @@ namespace tocsin::snapshot::files {
 // only through the descriptor that was checked. Its members throw Error.
 class JournalFolder {
  public:
-  // Empty unless `name` is a folder of this user, closed to others, and either empty or a journal.
+  // Empty unless `name` is a folder of this user, closed to others, and the journal that was
+  // made under that name.
   [[nodiscard]] static std::optional<JournalFolder> open(std::string name);
-  // The same, after making the folder if nothing has that name.
+  // The same, but makes the journal if nothing, or only an empty folder, has that name.
   [[nodiscard]] static std::optional<JournalFolder> make(std::string name);
 
   // For messages, for records and for other nodes. Nothing is done by this name.
@@ -33,15 +34,16 @@ class JournalFolder {
   JournalFolder(std::string name, Descriptor handle)
       : name_(std::move(name)), handle_(std::move(handle)) {}
 
+  [[nodiscard]] static std::optional<JournalFolder> open_private(std::string name);
   [[nodiscard]] bool is_private() const;
-  [[nodiscard]] bool is_empty_or_journal() const;
+  [[nodiscard]] bool is_empty() const;
+  // A journal's first entry. It repeats the name, so another folder that is given it does not pass.
+  [[nodiscard]] std::string label() const;
+  [[nodiscard]] bool has_label() const;
 
   std::string name_;
   Descriptor handle_;
 };
-
-// Starts the name of the first file that a node makes in a journal.
-inline constexpr std::string_view writer_prefix = "writer.";
 
 // Removes a folder inside a journal with all that is in it, as far as it can.
 void remove_folder(const std::string& folder);
