@@ -27,7 +27,8 @@ so the script's `LD_LIBRARY_PATH` is not needed, and no constructor runs twice. 
   The restorer opens each once, before it forks.
 - **Pipes** come back with their unread bytes, so `model | tee log` is no longer refused.
 - **Pids.** Choosing them takes privilege, or a user namespace that many clusters turn off. So `wait4`, `waitid`, `kill`, `setpgid` and `getppid` are diverted, as `getpid` already was.
-  A child that had ended but was not reaped is forked again, and exits with its old status.
+  A child that had ended but was not reaped is forked again, and exits with its old status. If the kernel gives a new child the pid by which its parent knows an old one,
+  the tracer changes the result of that `fork`.
 
 ## Given up
 

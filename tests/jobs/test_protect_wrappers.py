@@ -26,11 +26,15 @@ def descendants(pid):
     return [pid, *(each for child in processes.children(pid) for each in descendants(child))]
 
 
-def program_of(job, rank=0):
+def named(job, name, rank=0):
     def found():
-        return [pid for pid in descendants(pid_of(job, rank)) if processes.read(pid, "comm").strip() == "ordinary"]
+        return [pid for pid in descendants(pid_of(job, rank)) if processes.read(pid, "comm").strip() == name]
 
-    return job.wait_until(found, "the program")[0]
+    return job.wait_until(found, name)[0]
+
+
+def program_of(job, rank=0):
+    return named(job, "ordinary", rank)
 
 
 def kill_program(job, rank=0, number=signal.SIGKILL):
@@ -103,7 +107,8 @@ sys.exit(ended.wait() != 7)"""
     ["bash", "-c", '"$@" >log & child=$!; while kill -0 $child 2>/dev/null; do sleep 0.05; done; wait $child', "bash"],
     ["sh", "-c", 'env -i TOCSIN_CHANNEL="$TOCSIN_CHANNEL" TOCSIN_PROTECT=1 timeout 1h flock lock "$@" >log; exit', "sh"],
     [sys.executable, "-c", PYTHON],
-], ids=["pipeline", "process_substitution", "command_substitution", "polling", "nested", "python"])
+    ["bash", "-c", '"$@" > >(cat >log); until grep -q passed log; do sleep 0.02; done', "bash"],
+], ids=["pipeline", "process_substitution", "command_substitution", "polling", "nested", "python", "inherited_child"])
 def test_the_processes_around_a_program_go_back_with_it(job, wrapper):
     job.start("sh", "-c", 'mkdir once && exec "$@"', "sh", *wrapper, *PROGRAM, flags=PROTECT)
     kill_twice(job)
@@ -118,6 +123,45 @@ def test_a_script_can_signal_and_wait_for_what_it_started_before(job):
     assert end(job) == 0
     beats = text(job, "beats").split()
     assert beats == [str(number + 1) for number in range(len(beats))] and text(job, "status") == "143\n"
+
+
+@pytest.mark.parametrize("number", [signal.SIGKILL, signal.SIGTERM], ids=["kill", "term"])
+@pytest.mark.parametrize("victim", ["cat", "sleep"])
+def test_a_kill_of_any_process_around_a_program_is_rolled_back(job, victim, number):
+    """One copies the program's output, and the other stands for a step that follows it."""
+    start(job, '"$@" | cat >log; [ -e hurry ] || sleep 1000 || exit 0; echo >done')
+    await_checkpoint(job)
+    if victim == "sleep":
+        (job.folder / "stop").touch()
+    pid = named(job, victim)
+    (job.folder / "hurry").touch()
+    await_rollback(job, lambda: os.kill(pid, number))
+    assert end(job) == 0 and (job.folder / "done").exists()
+    check_log(text(job, "log"))
+
+
+def test_a_script_may_kill_what_it_has_started(job):
+    start(job, 'sleep 1000 & helper=$!; "$@" >log; kill -9 $helper; wait $helper; timeout -s KILL 0.01 sleep 1000\n'
+               'for i in $(seq 20); do sleep 1000 & env kill $!; wait; done')
+    kill_twice(job)
+    assert end(job) == 0 and generation(job) == 2
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="choosing a pid needs root")
+@pytest.mark.parametrize("shell", ["sh", "bash"])
+def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
+    script = '''"$@" >log & child=$!
+        until [ -e killed ]; do
+            [ ! -e go ] || { echo >killed; kill -9 $child; wait; }
+            sleep 0.02
+        done
+        echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >new; exit 3'; echo $? $child >statuses
+        echo >stop; wait $child; echo $? >>statuses'''
+    job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=[*PROTECT, "--protect-ignore", "killed"],
+              under=["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"])
+    await_checkpoint(job)
+    assert end(job, "go") == 0 and generation(job) == 1
+    assert text(job, "statuses") == f"3 {text(job, 'new')}0\n"
 
 
 def test_a_step_in_the_background_runs_once(job):
@@ -240,6 +284,15 @@ open("results", "w")"""
     assert end(job, "write") == 0 and (job.folder / "results").exists()
 
 
+def test_a_signal_that_a_script_has_sent_is_still_waiting_after_a_rollback(job):
+    helper = ("import os, signal, time\nsignal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])\nos.mkdir('ready')\n"
+              "while not os.path.exists('stop'): time.sleep(0.02)\nsignal.pthread_sigmask(signal.SIG_SETMASK, [])")
+    start(job, f'{sys.executable} -c "{helper}" & until [ -e ready ]; do sleep 0.02; done\n'
+               'kill $!; "$@" >log; wait $!; echo $? >status')
+    kill_twice(job)
+    assert end(job) == 0 and text(job, "status") == "143\n"
+
+
 def test_a_wrapper_may_end_its_program_on_purpose(job):
     start(job, '"$@" >log & until [ -e enough ]; do sleep 0.02; done; kill $!; wait $!; exit 9')
     kill_twice(job)
@@ -266,11 +319,12 @@ def test_a_fault_behind_a_wrapper_begins_the_rollback_again(job, tmp_path, numbe
     assert generation(job) == 2
 
 
+@pytest.mark.parametrize("victim", ["sh", "timeout"])
 @pytest.mark.parametrize("flags", [[], PROTECT], ids=["unprotected", "protected"])
-def test_a_wrapper_that_stays_stopped_is_killed(job, flags):
-    start(job, '"$@"; exit', flags=[*flags, "--stall-timeout", "2s"])
+def test_a_wrapper_that_stays_stopped_is_killed(job, flags, victim):
+    start(job, 'timeout --foreground 1h "$@"; exit', flags=[*flags, "--stall-timeout", "2s"])
     job.wait_for_output("^running")
-    os.kill(pid_of(job, 0), signal.SIGSTOP)
+    os.kill(named(job, victim), signal.SIGSTOP)
     job.wait_until(lambda: job.events("death"), "the death")
     assert "stayed stopped" in job.events("death")[0]["cause"]
     assert end(job) == (0 if flags else 128 + signal.SIGKILL)

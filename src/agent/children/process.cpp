@@ -69,7 +69,7 @@ void Process::on_executed() {
 
 void Process::on_started(pid_t child, Descriptor own_end) {
   own_end_ = std::move(own_end);
-  exit_record_.pid = child_ = child;
+  exit_record_.pid = first_pid_ = child_ = child;
   group_ = KillGuard::to_group(child);
 }
 
@@ -86,6 +86,7 @@ void Process::on_child_reaped(ExitStatus status) {
   exit_wait_.reset();
   child_stall_.stop();
   wrapped_program_stall_.stop();
+  inner_wrapper_stalls_.clear();
   wrapper_grace_.stop();
   if (!exit_record_.status) exit_record_.status = status;
   if (context_.watcher != nullptr) {
@@ -111,30 +112,28 @@ void Process::on_child_reaped(ExitStatus status) {
 // A script may turn a kill into an error of its own, or an error into success. Under --protect that
 // decides whether the job is rolled back, and the tracer has seen how the program really ended.
 void Process::note_exit(const snapshot::files::Exit& exit) {
+  if (exit.first != first_pid_ || is_doomed_) return;
   const int status = exit.wait_status;
-  if (exit_record_.wrapped) {
-    if (exit.pid != exit_record_.pid) return;
-    // After MPI_Finalize, the script may yet fail, or forgive an error. A wrapper such as
-    // timeout(1) sends SIGTERM on purpose.
-    if (WIFEXITED(status) ? stage() == Stage::finalized
-                          : WTERMSIG(status) == SIGTERM && !exit.was_told_to_end) {
-      return;
-    }
-  } else if (stage() != Stage::started || is_restoring() || exit.first_group != exit_record_.pid ||
-             !WIFSIGNALED(status) || WTERMSIG(status) != SIGKILL) {
-    return;  // The program has not yet said which of the wrapper's descendants it is.
+  const int signal = WIFSIGNALED(status) ? WTERMSIG(status) : 0;
+  const bool is_program = exit_record_.wrapped && exit.pid == exit_record_.pid;
+  // A wrapper such as timeout(1) sends SIGTERM on purpose.
+  is_doomed_ = exit.is_fault || (is_program && signal != 0 && signal != SIGTERM);
+  // Until MPI_Init, any of the wrapper's descendants may be the program.
+  const bool may_be_program = stage() == Stage::started && !is_restoring();
+  if (is_doomed_ || (may_be_program && signal == SIGKILL)) {
+    failure_behind_wrapper_ = ExitStatus{.signal = signal};
+  } else if (is_program && signal == 0 && stage() != Stage::finalized) {
+    // After MPI_Finalize, the script may yet fail, or forgive an error.
+    failure_behind_wrapper_ = ExitStatus{.code = WEXITSTATUS(status)};
   }
-  failure_behind_wrapper_ = WIFEXITED(status) ? ExitStatus{.code = WEXITSTATUS(status)}
-                                              : ExitStatus{.signal = WTERMSIG(status)};
 }
 
 void Process::on_descendant_exit(const snapshot::files::Exit& exit) {
-  if (child_ == 0) return;
+  if (exit.first != child_) return;
   if (stage() == Stage::started) drain();
   note_exit(exit);
   // All that the script did from here on would be undone, but for such things as mail.
-  if (exit_record_.wrapped && failure_behind_wrapper_ && failure_behind_wrapper_->signal != 0)
-    kill();
+  if (is_doomed_ && !dumping_core_) kill();
 }
 
 void Process::send(const board::AgentReply& reply, std::span<const int> descriptors) {
@@ -223,7 +222,7 @@ void Process::on_attached(pid_t pid) {
                         std::shared_ptr<board::LivenessLock>(board_, &slot_.liveness_lock),
                         [this] { on_liveness_lock_released(); });
   slot_.may_stop_itself = pid == child_;
-  if (!is_restoring()) failure_behind_wrapper_.reset();
+  if (!is_restoring() && !is_doomed_) failure_behind_wrapper_.reset();
   on_program_found(pid);
 }
 
@@ -240,6 +239,10 @@ void Process::on_program_found(pid_t pid) {
   slot_.may_stop_itself = true;
   wrapped_program_ = KillGuard::to_process(pid);
   wrapped_program_stall_.watch(pid);
+  for (pid_t wrapper = parent_of(pid); wrapper > 1 && wrapper != child_ && wrapper != ::getpid();
+       wrapper = parent_of(wrapper)) {
+    inner_wrapper_stalls_.emplace_back(context_, *board_, [this] { on_stalled(); }).watch(wrapper);
+  }
 }
 
 void Process::on_liveness_lock_released() {

@@ -2,6 +2,7 @@
 
 #include <deque>
 #include <functional>
+#include <list>
 #include <memory>
 #include <optional>
 #include <span>
@@ -136,7 +137,9 @@ class Process {
   ExitRecord exit_record_;
   // How a wrapped program has ended, if that is a failure whatever its wrapper makes of it.
   std::optional<ExitStatus> failure_behind_wrapper_;
-  pid_t child_ = 0;  // Zero before it starts and after it is reaped.
+  bool is_doomed_ = false;  // That was a fault, of the program or of any process around it.
+  pid_t first_pid_ = 0;     // What `child_` is, or was.
+  pid_t child_ = 0;         // Zero before it starts and after it is reaped.
   Instant attached_at_;
   Instant killed_at_;
   bool has_reported_code_ = false;
@@ -153,6 +156,7 @@ class Process {
   std::optional<ExitWatcher> exit_watcher_;
   StallDetector child_stall_;
   StallDetector wrapped_program_stall_;
+  std::list<StallDetector> inner_wrapper_stalls_;
   Timer wrapper_grace_;
   Timer exit_grace_;
 };

@@ -192,6 +192,8 @@ std::vector<pid_t> children_of_thread(pid_t thread) {
   return {std::istream_iterator<pid_t>(file), {}};
 }
 
+pid_t parent_of(pid_t pid) { return read_status(pid).parent; }
+
 pid_t child_above(pid_t pid) {
   const pid_t self = ::getpid();
   while (pid > 1) {

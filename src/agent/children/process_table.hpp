@@ -61,6 +61,8 @@ std::vector<pid_t> end_children();
 [[nodiscard]] std::vector<pid_t> threads_of(pid_t process);
 // Empty on a kernel without CONFIG_PROC_CHILDREN.
 [[nodiscard]] std::vector<pid_t> children_of_thread(pid_t thread);
+// Zero if it is gone.
+[[nodiscard]] pid_t parent_of(pid_t pid);
 // The child of ours that `pid` is or descends from, or 0 if there is none.
 [[nodiscard]] pid_t child_above(pid_t pid);
 

@@ -21,8 +21,9 @@ Exchange::Kind Exchange::ask(Kind question) {
   return kind;
 }
 
-void Exchange::note_endowment() const {
+void Exchange::note_briefing() const {
   image::start.cores = briefing.endowment.cores;
+  image::start.relatives.assign(briefing.pids.all().begin(), briefing.pids.all().end());
   image::start.descriptors.clear();
   for (const auto& [number, inode] : briefing.endowment.descriptors.all()) {
     image::start.descriptors.push_back({number, inode});

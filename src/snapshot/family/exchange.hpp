@@ -59,6 +59,7 @@ struct Briefing {
   static constexpr std::size_t holdings_max = 512;
 
   Endowment endowment;
+  FixedList<pid_t, image::relatives_max> pids;
   FixedList<Holding, holdings_max> holdings;
   FixedList<image::Inode, holdings_max> inodes;  // Of each holding.
   std::array<char, 64> file{};                   // A path to the rank's shard.
@@ -88,8 +89,8 @@ struct Exchange {
   [[nodiscard]] std::string_view text() const;
   // Passes this to the tracer, and returns the kind of its answer.
   Kind ask(Kind question);
-  // Has the next image count as inherited what the briefing's endowment lists.
-  void note_endowment() const;
+  // Has the next image know the family's endowment and its pids.
+  void note_briefing() const;
 
   Kind kind = Kind::go_on;
   int file = -1;

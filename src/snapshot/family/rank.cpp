@@ -43,7 +43,7 @@ image::MaybeObstacle park_relatives(Duration patience) {
 SavedRelatives save_relatives(int shard) {
   exchange.file = shard;
   if (exchange.ask(Kind::save_relatives) != Kind::go_on) return {obstacle_in_answer()};
-  exchange.note_endowment();
+  exchange.note_briefing();
   return {.offset = exchange.briefing.end, .shared = exchange.briefing.inodes.all()};
 }
 

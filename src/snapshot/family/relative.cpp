@@ -61,7 +61,7 @@ void await_rank(std::span<const int> passed) {
 
 void save() {
   Briefing& briefing = exchange.briefing;
-  exchange.note_endowment();
+  exchange.note_briefing();
   find_shared_descriptions(briefing);
   const int shard = ::open(briefing.file.data(), O_WRONLY | O_CLOEXEC);
   if (shard < 0) return void(report(image::cannot("open ", briefing.file.data())));

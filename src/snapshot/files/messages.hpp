@@ -170,12 +170,12 @@ struct JobControl {
 // A process has ended. Its parent may be a wrapper script, which need not pass on how.
 struct Exit {
   int pid = 0;
-  int first_group = 0;  // The process group that it was born in.
+  int first = 0;  // The agent's child that it descends from.
   int wait_status = 0;
-  bool was_told_to_end = false;  // It has had a SIGTERM from outside the job.
+  bool is_fault = false;  // It has died of a signal that no process of the job has sent.
 
   static auto fields(auto& self) {
-    return std::tie(self.pid, self.first_group, self.wait_status, self.was_told_to_end);
+    return std::tie(self.pid, self.first, self.wait_status, self.is_fault);
   }
 };
 

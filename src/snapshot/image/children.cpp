@@ -3,32 +3,59 @@
 #include <fcntl.h>
 #include <sys/wait.h>
 
+#include <algorithm>
+#include <boost/container/static_vector.hpp>
+
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
 namespace {
 
-// Zero if the kernel does not list children.
-std::uint64_t find_child() {
+// By the ids that the process knows them by.
+[[gnu::init_priority(101)]] boost::container::static_vector<pid_t, relatives_max> first_children;
+
+// Calls `visit` with each child until it returns true. False if the kernel lists none.
+bool find_child(const auto& visit) {
+  bool has_any = false;
   NumberReader threads("/proc/self/task");
   while (const auto thread = threads.next()) {
     const raw::File file(
         raw::open(ShortText("/proc/self/task/{}/children", *thread).c_str(), O_RDONLY | O_CLOEXEC));
-    std::array<char, 16> text{};
+    std::array<char, 16 * relatives_max> text{};
     if (raw::read(file.get(), text.data(), text.size() - 1) <= 0) continue;
-    std::string_view children = text.data();
-    return take_number(children);
+    has_any = true;
+    for (std::string_view rest = text.data(); !rest.empty();) {
+      if (visit(static_cast<pid_t>(take_number(rest)))) return true;
+    }
   }
-  return 0;
+  return has_any;
+}
+
+bool has_children() {
+  siginfo_t info{};
+  return raw::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0;
 }
 
 }  // namespace
 
+void note_first_children() {
+  if (!has_children()) return;
+  find_child([](pid_t child) {
+    first_children.push_back(child);
+    return first_children.size() == first_children.capacity();
+  });
+}
+
 MaybeObstacle check_for_children() {
-  siginfo_t info{};
-  if (raw::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) < 0) return std::nullopt;
-  const std::uint64_t child = find_child();
+  if (!has_children()) return std::nullopt;
+  pid_t child = 0;
+  const bool is_listed = find_child([&](pid_t each) {
+    if (std::ranges::count(first_children, pid_aliases().known_child(each)) == 0) child = each;
+    return child != 0;
+  });
+  if (is_listed && child == 0) return std::nullopt;
   LineReader name(ShortText("/proc/{}/comm", child).c_str());
   return passing(
       "has a child process (pid {}, {}), which cannot be saved; have the program wait for it to "

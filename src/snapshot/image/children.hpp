@@ -4,8 +4,12 @@
 
 namespace tocsin::image {
 
-// A child is not part of an image, and a restored process could not wait for it. That goes for one
-// that has exited too, until the process has collected its status.
+// A script that ends in `exec program` leaves its children to the program. They are saved as its
+// relatives.
+void note_first_children();
+
+// Any other child is the program's own, and is waited for. That goes for one that has exited too,
+// until the process has collected its status.
 [[nodiscard]] MaybeObstacle check_for_children();
 
 }  // namespace tocsin::image

@@ -324,7 +324,8 @@ void divert_calls() {
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
                         "map its mailbox"));
   }
-  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(), real_pid()};
+  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(), real_pid(),
+              as_argument(&pid_aliases())};
 
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;

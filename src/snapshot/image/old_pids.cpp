@@ -12,6 +12,7 @@ namespace {
 
 using Alias = PidAliases::Alias;
 
+constexpr pid_t pid_limit = 1 << 22;  // The kernel's ids are below this.
 // Stands for a process that is gone, whose old id may be a stranger's on this host.
 constexpr pid_t unused_pid = 1 << 30;
 
@@ -40,6 +41,22 @@ pid_t PidAliases::known_id(pid_t real) const {
 pid_t PidAliases::known_child(pid_t real) const {
   const auto alias = std::ranges::find(table, real, &Alias::real);
   return alias != table.end() && is_child(*this, *alias) ? alias->known : real;
+}
+
+std::optional<std::size_t> PidAliases::rename_if_taken(pid_t child) {
+  const auto is_taken = [this](pid_t id) {
+    return std::ranges::any_of(table, [id](const Alias& alias) {
+      return alias.known == id && alias.is_child && alias.real != 0;
+    });
+  };
+  if (!is_taken(child)) return std::nullopt;
+  pid_t known = child;
+  while (is_taken(known)) known += pid_limit;
+  auto place = std::ranges::find(table, known, &Alias::known);
+  if (place == table.end()) place = std::ranges::find(table, 0, &Alias::real);
+  if (place == table.end()) return std::nullopt;
+  *place = {known, child, true};
+  return place - table.begin();
 }
 
 void renew_pids(NewPid own, std::span<const NewPid> relatives) {

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <cstddef>
+#include <optional>
 #include <span>
 
 namespace tocsin::image {
@@ -30,6 +31,10 @@ struct PidAliases {
   // The id under which the caller knows this process, or this child of its own.
   [[nodiscard]] pid_t known_id(pid_t real) const;
   [[nodiscard]] pid_t known_child(pid_t real) const;
+
+  // For a child that has just been forked. If the kernel has given it the id by which the process
+  // knows another child, this gives it one that no process has, and returns its place in the table.
+  [[nodiscard]] std::optional<std::size_t> rename_if_taken(pid_t child);
 
   // The first is the restored process's own.
   std::array<Alias, 2 * relatives_max> table{};

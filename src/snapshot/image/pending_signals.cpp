@@ -10,6 +10,7 @@
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/running_clock.hpp"
+#include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -18,6 +19,7 @@ struct Held {
   std::atomic<bool> is_used = false;
   pid_t target = whole_process;
   bool is_from_outside = false;
+  pid_t relative = 0;  // That has sent it, by the id that this process knows it by.
   unsigned restore_count = 0;
   siginfo_t info{};
 };
@@ -55,7 +57,10 @@ void hold_signals(pid_t target, SignalSet signals) {
     const bool names_sender = held.info.si_code == SI_USER || held.info.si_code == SI_TKILL;
     if (names_sender && held.info.si_pid == real_pid()) held.info.si_pid = ::getpid();
     held.target = target;
-    held.is_from_outside = is_from_outside(held.info);
+    const bool is_from_relative = names_sender && held.info.si_pid != ::getpid() &&
+                                  std::ranges::count(start.relatives, held.info.si_pid) > 0;
+    held.relative = is_from_relative ? pid_aliases().known_id(held.info.si_pid) : 0;
+    held.is_from_outside = !is_from_relative && is_from_outside(held.info);
     held.restore_count = running_clock::restore_count;
     held.is_used = true;
     ++held_count;
@@ -73,6 +78,7 @@ void requeue_signals(pid_t saved_id) {
       continue;
     }
     const bool is_restored = held.restore_count != running_clock::restore_count;
+    if (is_restored && held.relative != 0) held.info.si_pid = real_pid_of(held.relative);
     if (!is_restored || !held.is_from_outside || disarm(held.info)) {
       held.target == whole_process
           ? system_call(SYS_rt_sigqueueinfo, pid, held.info.si_signo, &held.info)

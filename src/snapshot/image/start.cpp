@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 
+#include "snapshot/image/children.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/system_call.hpp"
@@ -39,6 +40,7 @@ int Start::inherited_as(Inode inode, int preferred) const {
 
 void note_start() {
   start = Start::of_this_process();
+  note_first_children();
   locate_rseq();
 }
 

@@ -8,6 +8,7 @@
 
 #include "snapshot/image/draft.hpp"
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::image {
 
@@ -25,6 +26,7 @@ struct Start {
   [[nodiscard]] int inherited_as(Inode inode, int preferred) const;
 
   boost::container::static_vector<Inherited, 64> descriptors;
+  boost::container::static_vector<pid_t, relatives_max> relatives;  // As of the newest save.
   cpu_set_t cores{};
   Processor processor;
   Range vdso;  // Its code.

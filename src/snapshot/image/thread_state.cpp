@@ -62,6 +62,8 @@ void Thread::save() {
   system_call(SYS_sigaltstack, 0, &signal_stack);
   system_call(SYS_prctl, PR_GET_NAME, name.data());
   system_call(SYS_sched_getaffinity, 0, sizeof cores, &cores);
+  system_call(SYS_get_mempolicy, &memory_policy, memory_nodes.data(), 8 * sizeof memory_nodes, 0,
+              0);
   nice = 20 - static_cast<int>(system_call(SYS_getpriority, PRIO_PROCESS, 0));
   processor_time = ProcessorTime::of_thread();
 }
@@ -74,6 +76,9 @@ void Thread::restore(bool keeps_cores) {
   system_call(SYS_sigaltstack, &signal_stack, 0);
   system_call(SYS_prctl, PR_SET_NAME, name.data());
   if (keeps_cores) system_call(SYS_sched_setaffinity, 0, sizeof cores, &cores);
+  if (keeps_cores && memory_policy != 0) {
+    system_call(SYS_set_mempolicy, memory_policy, memory_nodes.data(), 8 * sizeof memory_nodes);
+  }
   system_call(SYS_setpriority, PRIO_PROCESS, 0, nice);
 }
 

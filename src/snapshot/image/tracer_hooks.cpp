@@ -11,6 +11,7 @@
 
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/interrupted_call.hpp"
+#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/park_stack.hpp"
 #include "snapshot/image/signals.hpp"
 
@@ -31,6 +32,16 @@ std::optional<Mailbox> read_mailbox(pid_t thread) {
     return std::nullopt;
   }
   return mailbox;
+}
+
+// Empty unless `thread` is of the restored process itself.
+std::optional<PidAliases> read_pid_aliases(pid_t thread, const std::optional<Mailbox>& mailbox) {
+  if (!mailbox || system_call(SYS_tgkill, mailbox->real_pid, thread, 0) < 0) return std::nullopt;
+  PidAliases aliases;
+  const iovec local{&aliases, sizeof aliases};
+  const iovec remote{reinterpret_cast<void*>(mailbox->pid_aliases), sizeof aliases};
+  if (::process_vm_readv(thread, &local, 1, &remote, 1, 0) != sizeof aliases) return std::nullopt;
+  return aliases;
 }
 
 // After any other stop, a sleep goes on as restart_syscall(2), which hides what it was. So its
@@ -88,6 +99,27 @@ void on_signal_stop(pid_t thread, int signal) {
     return;
   }
   ::ptrace(PTRACE_SETSIGINFO, thread, nullptr, &info);
+}
+
+bool on_fork_stop(pid_t thread, pid_t child) {
+  const std::optional<Mailbox> mailbox = read_mailbox(thread);
+  std::optional<PidAliases> aliases = read_pid_aliases(thread, mailbox);
+  const bool is_process = aliases && system_call(SYS_tgkill, child, child, 0) == 0;
+  const std::optional<std::size_t> place =
+      is_process ? aliases->rename_if_taken(child) : std::nullopt;
+  if (!place) return false;
+  constexpr std::size_t size = sizeof(PidAliases::Alias);
+  const iovec local{&aliases->table[*place], size};
+  const iovec remote{reinterpret_cast<void*>(mailbox->pid_aliases + *place * size), size};
+  return ::process_vm_writev(thread, &local, 1, &remote, 1, 0) == size;
+}
+
+void on_fork_returned(pid_t thread) {
+  const std::optional<PidAliases> aliases = read_pid_aliases(thread, read_mailbox(thread));
+  user_regs_struct registers{};
+  if (!aliases || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return;
+  registers.rax = aliases->known_id(static_cast<pid_t>(registers.rax));
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
 
 bool on_seccomp_stop(pid_t thread, std::uint64_t data) {

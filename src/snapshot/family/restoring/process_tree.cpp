@@ -19,7 +19,7 @@ constexpr std::string_view action = "start a process";
   if (WIFSIGNALED(wait_status)) {
     ::prctl(PR_SET_DUMPABLE, 0);
     ::signal(WTERMSIG(wait_status), SIG_DFL);
-    ::raise(WTERMSIG(wait_status));
+    ::kill(::getpid(), WTERMSIG(wait_status));
   }
   ::_exit(WEXITSTATUS(wait_status));
 }

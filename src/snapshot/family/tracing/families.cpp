@@ -1,6 +1,8 @@
 #include "snapshot/family/tracing/families.hpp"
 
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/proc.hpp"
@@ -17,20 +19,20 @@ pid_t status_field(pid_t thread, std::string_view key) {
 
 // The child may be a thread, or may have ended already.
 void Families::on_forked(pid_t thread, pid_t child) {
-  if (families_.contains(child) || status_field(child, "Tgid:") != child) return;
+  if (processes_.contains(child) || status_field(child, "Tgid:") != child) return;
   if (status_field(child, "TracerPid:") != 0) add(child, status_field(thread, "Tgid:"));
 }
 
 // The parent is still in its fork unless that has been reported.
 void Families::on_started(pid_t process) {
-  if (!families_.contains(process)) add(process, parent_of(process));
+  if (!processes_.contains(process)) add(process, parent_of(process));
 }
 
 void Families::add(pid_t process, pid_t parent) {
-  const auto family = families_.find(parent);
-  if (family == families_.end()) return;
-  families_[process] = family->second;
-  family->second->add(process);
+  const auto found = processes_.find(parent);
+  if (found == processes_.end()) return;
+  processes_[process] = {found->second.family};
+  found->second.family->add(process);
 }
 
 void Families::on_executed(pid_t process) {
@@ -41,11 +43,48 @@ void Families::on_stopped(pid_t process, bool stopped) {
   if (Family* family = find(process)) family->on_stopped(process, stopped);
 }
 
-void Families::on_ended(pid_t thread) {
-  if (const auto entry = families_.extract(thread)) entry.mapped()->on_ended(thread);
+bool Families::is_from_outside(pid_t thread, int signal) {
+  siginfo_t info{};
+  if (signal == 0 || ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 ||
+      info.si_code != SI_USER)
+    return false;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return !processes_.contains(info.si_pid);
+  const bool was_sent = (found->second.sent_by_job & image::set_of(signal)) != 0;
+  found->second.sent_by_job &= ~image::set_of(signal);
+  return !was_sent && !processes_.contains(info.si_pid);
+}
+
+void Families::on_signal_from_outside(pid_t thread, int signal) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found != processes_.end()) found->second.foreign_signals |= image::set_of(signal);
+}
+
+void Families::on_kill(pid_t thread, pid_t target, int signal) {
+  if (signal <= 0 || signal > image::signal_count) return;
+  const pid_t group = target == 0 ? ::getpgid(thread) : -target;
+  for (auto& [pid, process] : processes_) {
+    if (target > 0 ? pid != target : ::getpgid(pid) != group) continue;
+    process.sent_by_job |= image::set_of(signal);
+    process.foreign_signals &= ~image::set_of(signal);
+  }
+}
+
+std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status) {
+  const auto entry = processes_.extract(thread);
+  if (!entry) return std::nullopt;
+  const auto& [family, foreign_signals, sent_by_job] = entry.mapped();
+  const bool is_fault =
+      WIFSIGNALED(wait_status) && (foreign_signals & image::set_of(WTERMSIG(wait_status))) != 0;
+  family->on_ended(thread, is_fault);
+  if (thread == family->first()) return std::nullopt;
+  return Ending{family->first(), is_fault};
 }
 
 bool Families::on_call(pid_t thread, const user_regs_struct& registers) {
+  if (registers.orig_rax == SYS_kill) {
+    on_kill(thread, static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi));
+  }
   if (registers.orig_rax != SYS_write || static_cast<int>(registers.rdi) != exchange_descriptor ||
       registers.rdx != sizeof(Exchange)) {
     return false;
@@ -62,8 +101,8 @@ std::optional<int> Families::on_signal(pid_t thread, int signal) {
 }
 
 Family* Families::find(pid_t process) const {
-  const auto found = families_.find(process);
-  return found != families_.end() ? found->second.get() : nullptr;
+  const auto found = processes_.find(process);
+  return found != processes_.end() ? found->second.family.get() : nullptr;
 }
 
 }  // namespace tocsin::snapshot::family

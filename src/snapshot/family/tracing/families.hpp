@@ -6,6 +6,7 @@
 #include <memory>
 
 #include "snapshot/family/tracing/family.hpp"
+#include "snapshot/image/signals.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -13,13 +14,21 @@ namespace tocsin::snapshot::family {
 // in its family when it leaves its group or loses its parent. The tracer reports each event here.
 class Families {
  public:
-  void on_attached(pid_t first) { families_[first] = std::make_shared<Family>(first); }
+  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first)}; }
   // The two stops of a fork, which come in either order. The first is the parent's.
   void on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped);
-  void on_ended(pid_t thread);
+  // Call it once for each signal that `thread` stops for, and the second if that is passed on.
+  [[nodiscard]] bool is_from_outside(pid_t thread, int signal);
+  void on_signal_from_outside(pid_t thread, int signal);
+  struct Ending {
+    pid_t first = 0;        // Of its family.
+    bool is_fault = false;  // It has died of a signal that no process of the job has sent.
+  };
+  // Empty for a thread, and for the first of a family, whose end the agent sees for itself.
+  [[nodiscard]] std::optional<Ending> on_ended(pid_t thread, int wait_status);
 
   // For a seccomp stop. True if the call is an exchange. The thread is then continued from here.
   [[nodiscard]] bool on_call(pid_t thread, const user_regs_struct& registers);
@@ -29,9 +38,17 @@ class Families {
 
  private:
   void add(pid_t process, pid_t parent);
+  void on_kill(pid_t thread, pid_t target, int signal);
   [[nodiscard]] Family* find(pid_t process) const;
 
-  std::map<pid_t, std::shared_ptr<Family>> families_;  // Of each process.
+  struct Process {
+    std::shared_ptr<Family> family;
+    // The signals that would be faults if it died of them.
+    image::SignalSet foreign_signals = image::set_of(SIGKILL);
+    image::SignalSet sent_by_job = 0;  // And not yet delivered.
+  };
+
+  std::map<pid_t, Process> processes_;
 };
 
 }  // namespace tocsin::snapshot::family

@@ -46,7 +46,8 @@ void Family::on_executed(pid_t process) {
   processes_.at(process) = {};
 }
 
-void Family::on_ended(pid_t process) {
+void Family::on_ended(pid_t process, bool is_fault) {
+  is_doomed_ |= is_fault;
   const bool was_parked =
       processes_.at(process).caller || processes_.at(process).stage == Process::Stage::saving;
   processes_.erase(process);
@@ -79,6 +80,7 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
 }
 
 std::optional<Family::Hindrance> Family::park() {
+  if (is_doomed_) return Hindrance{Kind::postponed, "has lost a process"};
   if (hindrance_) return hindrance_;
   if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
   std::optional<Hindrance> found;
@@ -170,6 +172,7 @@ void Family::begin_saving(Caller rank, int file) {
     saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
                        .end = Manifest::first_offset};
     path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
+    for (const Member& member : saving.manifest.members) saving.briefing.pids.add(member.pid);
     survey_holdings(saving.manifest, saving.briefing);
   } catch (const Error& error) {
     return end_saving(Hindrance{Kind::postponed, error.what()});

@@ -19,7 +19,8 @@ class Family {
   void add(pid_t process) { processes_.try_emplace(process); }
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
-  void on_ended(pid_t process);
+  void on_ended(pid_t process, bool is_fault);
+  [[nodiscard]] pid_t first() const { return first_; }
 
   // `thread` is stopped in an exchange, whose struct is at `address`.
   void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
@@ -75,6 +76,7 @@ class Family {
   std::map<pid_t, Process> processes_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.
   std::optional<Saving> saving_;
+  bool is_doomed_ = false;  // A fault has taken one of it, and the agent will kill the rest.
 };
 
 }  // namespace tocsin::snapshot::family

@@ -2,6 +2,7 @@
 
 #include <dlfcn.h>
 #include <elf.h>
+#include <gnu/lib-names.h>
 #include <sys/ptrace.h>
 
 #include <algorithm>
@@ -60,11 +61,12 @@ std::uint64_t find_code(pid_t process, std::uint64_t own) {
   return 0;
 }
 
-// Before glibc 2.34, dlopen is in a library that most programs lack.
+// Before glibc 2.34, dlopen is in a library that most programs lack. A preloaded one will not do.
 std::uint64_t own_loader() {
-  void* internal = ::dlsym(RTLD_DEFAULT, "__libc_dlopen_mode");
+  static void* const c_library = ::dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD);
+  void* internal = ::dlsym(c_library, "__libc_dlopen_mode");
   return reinterpret_cast<std::uint64_t>(internal != nullptr ? internal
-                                                             : ::dlsym(RTLD_NEXT, "dlopen"));
+                                                             : ::dlsym(c_library, "dlopen"));
 }
 
 std::uint64_t find_arm(pid_t process) {

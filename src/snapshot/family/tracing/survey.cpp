@@ -159,12 +159,10 @@ Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
     members.push_back(describe(process, {}, false));
   }
   for (std::uint32_t index = 0; index < members.size(); ++index) {
-    if (members[index].pid == rank) {
-      manifest.rank = index;  // It has seen to it that it has no children.
-    } else if (!members[index].wait_status) {
-      for (const pid_t child : children_of(members[index].pid)) {
-        members.push_back(describe(child, index, !is_alive(child)));
-      }
+    if (members[index].pid == rank) manifest.rank = index;
+    if (members[index].wait_status) continue;
+    for (const pid_t child : children_of(members[index].pid)) {
+      members.push_back(describe(child, index, !is_alive(child)));
     }
   }
   if (members.size() > image::relatives_max) {

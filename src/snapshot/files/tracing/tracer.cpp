@@ -80,11 +80,9 @@ bool Tracer::poll() {
     if (WIFSTOPPED(status)) {
       on_stop(thread, WSTOPSIG(status), status >> 16);
     } else {
-      const bool was_told = told_to_end_.erase(thread) > 0;
-      if (const auto group = first_groups_.extract(thread)) {
-        handlers_.on_exit({thread, group.mapped(), status, was_told});
+      if (const auto ending = families_.on_ended(thread, status)) {
+        handlers_.on_exit({thread, ending->first, status, ending->is_fault});
       }
-      families_.on_ended(thread);
       on_gone(thread);
     }
   }
@@ -113,6 +111,10 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
     families_.on_executed(thread);
   } else if (const std::optional<unsigned long> child = event_data_of(thread)) {
     families_.on_forked(thread, static_cast<pid_t>(*child));
+    if (image::on_fork_stop(thread, static_cast<pid_t>(*child))) {
+      renaming_.insert(thread);
+      return resume_until_return(thread);
+    }
   }
   resume(thread);
 }
@@ -188,6 +190,7 @@ void Tracer::release_names(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
+  if (renaming_.erase(thread) > 0) image::on_fork_returned(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && registers->orig_rax == SYS_getdents64 &&
       !attempt(thread, [&] { hide_journals(thread, *registers); })) {
@@ -219,37 +222,28 @@ void Tracer::on_signal(pid_t thread, int received) {
   const std::optional<int> passed_on = families_.on_signal(thread, received);
   if (!passed_on) return;
   const int signal = *passed_on;
-  const bool is_told_to_end = signal == SIGTERM && is_from_outside(thread);
-  const bool is_dropped = signal == 0 || (is_told_to_end && drops_sigterm_) ||
+  const bool is_foreign = families_.is_from_outside(thread, signal);
+  const bool is_dropped = signal == 0 || (signal == SIGTERM && is_foreign && drops_sigterm_) ||
                           image::is_disarmed(thread) ||
                           (signal == SIGCONT && is_unseen_continue(thread));
+  if (is_foreign && !is_dropped) families_.on_signal_from_outside(thread, signal);
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   image::on_signal_stop(thread, is_dropped ? 0 : signal);
   attempt(thread, [&] {
-    if (is_told_to_end && !is_dropped) told_to_end_.insert(process_of(thread));
     if (has_interrupted_call(thread) && (is_dropped || is_ignored(thread, signal)))
       restart_interrupted_call(thread);
     resume(thread, is_dropped ? 0 : signal);
   });
 }
 
-// Of the signal that `thread` is stopped for.
-bool Tracer::is_from_outside(pid_t thread) const {
-  siginfo_t info{};
-  return ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) == 0 && info.si_code == SI_USER &&
-         !processes_.contains(info.si_pid);
-}
-
 // A new thread or process also begins with this kind of stop.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   if (stopped) image::on_signal_stop(thread, 0);
   if (stopped) restart_interrupted_call(thread);
-  const pid_t group = ::getpgid(thread);
   ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
     processes_.insert(thread);
-    first_groups_.emplace(thread, group);
     families_.on_started(thread);
     families_.on_stopped(thread, stopped);
     if (stopped ? stopped_.insert(thread).second : stopped_.erase(thread) > 0) {
@@ -262,6 +256,7 @@ void Tracer::on_gone(pid_t thread) {
   std::erase(waiting_, thread);
   processes_.erase(thread);
   fatal_deliveries_.on_gone(thread);
+  renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, std::nullopt);
   if (locks_.owner() == thread) release_names(thread);

@@ -59,7 +59,6 @@ class Tracer {
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
-  [[nodiscard]] bool is_from_outside(pid_t thread) const;
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, std::optional<long> result);
@@ -72,10 +71,9 @@ class Tracer {
   Handlers handlers_;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;
-  std::map<pid_t, pid_t> first_groups_;  // Of the processes that watched ones have started.
   image::FatalDeliveries fatal_deliveries_;
   family::Families families_;
-  std::set<pid_t> told_to_end_;  // By a SIGTERM from outside the job.
+  std::set<pid_t> renaming_;  // Threads in a fork whose result has to be changed.
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
