@@ -59,3 +59,11 @@ def test_only_a_journals_own_entries_are_removed(new_cluster, folder):
     (folder / JOURNAL / "patch.diff").write_text("precious")
     cluster.all("finish")
     assert os.listdir(folder / JOURNAL) == ["patch.diff"]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_lost_node_is_fenced_on_a_full_disk(new_node, folder):
+    fill = f'mount -t tmpfs -o size=64k full {folder} && cd {folder} && ! cat /dev/zero > filler 2> /dev/null && exec "$@"'
+    cluster = Cluster([new_node(folder, 0, durable=True, enter=["unshare", "--mount", "sh", "-c", fill, "node"])])
+    cluster.lost.append([1, True])
+    cluster.roll_back(0)

@@ -142,7 +142,7 @@ bool Journal::is_fenced(const std::string& writer) const {
 void Journal::fence(const std::string& writer) const {
   const std::string path = fence_path(writer);
   const Descriptor file = open_file(path, O_WRONLY | O_CREAT);
-  write_at(file.get(), 0, one_byte, path);
+  checked(::ftruncate(file.get(), 1), "write " + name_of(path));  // A full disk still takes a hole.
   if (networked_) sync_file(file.get(), path);
 }
 
