@@ -14,8 +14,9 @@ The node may not have been evicted after all, and then the program must go on as
 | **The supervisor, by ptrace** | Debuggers and the tracer of `--protect` are in the way. It may be frozen along with the agent |
 | **A thread in the rank, by `SIGSTOP` to its group** | It shows, as above, and misses what has left the group |
 
-The last two ship. The supervisor (`launch/supervisor/lease_enforcer.hpp`) stops every thread below the agent, and has calls that failed with `EINTR` start again. What it cannot
-trace gets `SIGSTOP`; under `--protect` the tracer then restarts those calls, and drops the `SIGCONT`. The rank's thread (`board/lease_watchdog.hpp`) acts 200 ms later, if it still runs.
+The last two ship. The supervisor (`launch/supervisor/lease_enforcer.hpp`) stops every thread below the agent. Afterwards it has calls that failed with `EINTR` start again, and
+writes that were cut short go on. What it cannot trace gets `SIGSTOP`. Under `--protect` it stops only the tracer, for which every call that changes a file waits.
+The rank's thread (`board/lease_watchdog.hpp`) acts 200 ms later, if it still runs.
 A stop for want of a lease does not count towards `--stall-timeout`.
 
 ## Limits
@@ -24,4 +25,5 @@ A stop for want of a lease does not count towards `--stall-timeout`.
 - When a whole node thaws, a rank may run for a moment before either of the two does. So may one whose node is evicted for a bad port, until the news arrives.
 - A clock that stops with its machine extends the lease. With a `--pause-tolerance` under 1.2 s, the shortest lease of 2 s outlasts the suspicions.
 - In a large job, a node that is cut off with most of its neighbors keeps its lease until a ballot has failed, about 8 s after the cut.
-- A protected rank has no such thread. A blocked write to a pipe or a socket may return short.
+- A protected rank has no such thread, and goes on computing, and writing through its mappings, until its next call to MPI or on a file.
+- A blocked `sendmsg`, or a `recv` with `MSG_WAITALL`, may return short. So may any write if the rank has to stop itself, and a wrapper with job control (`set -m`) then sees it stop.

@@ -9,6 +9,8 @@ beside its successor's. Another rank was in a long `MPI_File_write`, and wrote a
 
 **Test.** `test_leases.py`, with the agent and `mpiexec` running or frozen, and `Interruption.NodesThatAreCutOffTogetherLoseTheirLeasesBeforeTheyAreEvicted`.
 
+The first version of the stop cut blocked writes to pipes short, and an `mpiexec` that was frozen while it held ranks hung the job. Both are in that test.
+
 **Cost.** Ranks no longer compute through an outage, or through the last second or two of a tolerated cut. Each rank of an unprotected job on several nodes has one
 more thread, which wakes once a second. The board's layout changed.
 

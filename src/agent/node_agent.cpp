@@ -175,8 +175,17 @@ void NodeAgent::run_once() {
     flush();  // This iteration may be the last.
   }
   protocol_deadline_.start(node_.next_deadline());
+  publish_lease();
   status_server_.catch_up();
   job_.attempt().local_processes().await_woken_ranks();
+}
+
+void NodeAgent::publish_lease() {
+  if (!resources_.publish_lease) return;
+  LocalProcesses& processes = job_.attempt().local_processes();
+  // Processes that have been killed cannot end while their tracer is stopped.
+  const bool needs_tracer = watcher_ && processes.is_terminated();
+  resources_.publish_lease(needs_tracer ? Instant::max() : processes.board().lease());
 }
 
 void NodeAgent::flush() {
@@ -231,10 +240,7 @@ void NodeAgent::act_on(const protocol::Event& event) {
           [&](const protocol::Announced& update) { on_announced(update.announcement); },
           [&](const protocol::Received& received) { on_message(received.from, received.payload); },
           [&](const protocol::ViewChanged& change) { on_view(change); },
-          [&](const protocol::LeaseExtended& lease) {
-            job_.on_lease(lease.until);
-            if (resources_.publish_lease) resources_.publish_lease(lease.until);
-          },
+          [&](const protocol::LeaseExtended& lease) { job_.on_lease(lease.until); },
           [&](const protocol::ProbeWanted& wanted) { prober_.probe(wanted.node); },
           [&](const protocol::TcpTestWanted& wanted) { tcp_tester_.test(wanted.node); },
           [&](const protocol::TrafficHeld& held) { hold_traffic(held.until); },

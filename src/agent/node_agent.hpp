@@ -36,6 +36,7 @@ class NodeAgent {
   void close_log();
   void run_once();
   void flush();
+  void publish_lease();
   void refresh();
   void act_on(const protocol::Event& event);
   void on_datagram(const SocketAddress& sender, ByteView datagram);

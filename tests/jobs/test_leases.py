@@ -53,6 +53,7 @@ def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     network.isolate(0, 1, 2)
     job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=30)
     time.sleep(3)
+    job.launchers[2].send_signal(signal.SIGSTOP)  # It must not hold its ranks for ever.
     network.heal()
     job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
     (job.folder / "stop").touch()

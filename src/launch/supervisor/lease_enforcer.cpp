@@ -10,7 +10,7 @@
 #include <ranges>
 
 #include "agent/children/process_table.hpp"
-#include "base/unseen_stop.hpp"
+#include "base/interrupted_call.hpp"
 #include "board/priority.hpp"
 
 namespace tocsin::launch {
@@ -20,11 +20,12 @@ constexpr Duration idle_interval = 250ms;
 constexpr Duration holding_interval = 10ms;
 // The agent may start a process, and somebody may continue one that SIGSTOP holds.
 constexpr Duration search_interval = 250ms;
+constexpr int stopped_at_call = SIGTRAP | 0x80;
 
 }  // namespace
 
-LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool may_trace)
-    : may_trace_(may_trace) {
+LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected)
+    : is_protected_(is_protected) {
   for (const Node& node : nodes) holds_.push_back({node});
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
@@ -48,17 +49,24 @@ void LeaseEnforcer::run(const std::stop_token& stop) {
         hold.next_search = stop_descendants(hold) ? now : now + search_interval;
       }
     }
+    if (!completions_.empty()) next = std::min(next, now + holding_interval);
     stopping.wait_until(lock, stop, next, [] { return false; });
   }
 }
 
 bool LeaseEnforcer::stop_descendants(Hold& hold) const {
   const std::size_t before = hold.traced.size() + hold.signalled.size();
-  // This leaves out the tracer, which is the child of another of the agent's threads.
-  std::vector<pid_t> processes = agent::children_of_thread(hold.node.agent);
+  hold.node.state->set_held(true);
+  std::vector<pid_t> processes;
+  // The tracer is the child of a thread of its own, and all else descends from the main one.
+  for (const pid_t thread : agent::threads_of(hold.node.agent)) {
+    const bool is_main = thread == hold.node.agent;
+    if (is_main != is_protected_)
+      std::ranges::copy(agent::children_of_thread(thread), std::back_inserter(processes));
+  }
   for (std::size_t index = 0; index < processes.size(); ++index) {
     const pid_t process = processes[index];
-    if (!may_trace_ || !trace_threads(hold, process)) {
+    if (is_protected_ || !trace_threads(hold, process)) {
       if (std::ranges::count(hold.signalled, process) == 0) hold.signalled.push_back(process);
       ::kill(process, SIGSTOP);
     }
@@ -72,9 +80,13 @@ bool LeaseEnforcer::stop_descendants(Hold& hold) const {
 bool LeaseEnforcer::trace_threads(Hold& hold, pid_t process) const {
   return std::ranges::all_of(agent::threads_of(process), [&](pid_t thread) {
     if (intercepted_.contains(thread)) return true;
+    if (completions_.contains(thread)) {
+      hold.traced.insert(thread);  // It stops at the end of its call.
+      return true;
+    }
     // This fails if the thread is still traced from an earlier search, and then the next call
     // works.
-    ::ptrace(PTRACE_SEIZE, thread, nullptr, nullptr);
+    ::ptrace(PTRACE_SEIZE, thread, nullptr, long{PTRACE_O_TRACESYSGOOD});
     if (::ptrace(PTRACE_INTERRUPT, thread, nullptr, nullptr) != 0)
       return !agent::has_memory(thread);
     hold.traced.insert(thread);
@@ -86,31 +98,53 @@ bool LeaseEnforcer::trace_threads(Hold& hold, pid_t process) const {
 void LeaseEnforcer::collect_stops() {
   int status = 0;
   for (pid_t thread = 0; (thread = ::waitpid(-1, &status, WNOHANG | __WALL | __WNOTHREAD)) > 0;) {
-    if (!WIFSTOPPED(status)) {
-      intercepted_.erase(thread);
-      continue;
-    }
-    const bool is_for_signal = status >> 16 == 0;
-    const int signal = is_for_signal ? WSTOPSIG(status) : 0;
-    restart_interrupted_call(thread);
-    if (std::ranges::any_of(holds_,
-                            [=](const Hold& hold) { return hold.traced.contains(thread); })) {
-      intercepted_[thread] = signal;
+    if (WIFSTOPPED(status)) {
+      on_stop(thread, status);
     } else {
-      ::ptrace(PTRACE_DETACH, thread, nullptr, signal);  // It was in a long call until its release.
+      intercepted_.erase(thread);
+      completions_.erase(thread);
     }
+  }
+}
+
+void LeaseEnforcer::on_stop(pid_t thread, int status) {
+  const bool is_at_call = WSTOPSIG(status) == stopped_at_call;
+  const int signal = is_at_call || status >> 16 != 0 ? 0 : WSTOPSIG(status);
+  const bool is_held =
+      std::ranges::any_of(holds_, [=](const Hold& hold) { return hold.traced.contains(thread); });
+  if (const auto found = completions_.find(thread); found != completions_.end()) {
+    const WriteCompletion::Step step = found->second.on_stop(is_at_call);
+    if (step == WriteCompletion::Step::running) return;
+    completions_.erase(found);
+    if (step == WriteCompletion::Step::cut_short && !is_held) {
+      ::ptrace(PTRACE_DETACH, thread, nullptr, signal);
+      return;
+    }
+  }
+  restart_interrupted_call(thread);
+  if (is_held) {
+    intercepted_[thread] = signal;
+  } else {
+    let_go(thread, signal);
   }
 }
 
 void LeaseEnforcer::release(Hold& hold) {
   // Children first, so that no parent finds one stopped.
-  for (const pid_t process : hold.signalled | std::views::reverse) continue_unseen(process);
+  for (const pid_t process : hold.signalled | std::views::reverse) ::kill(process, SIGCONT);
   for (const pid_t thread : hold.traced) {
-    if (const auto stopped = intercepted_.extract(thread)) {
-      ::ptrace(PTRACE_DETACH, thread, nullptr, stopped.mapped());
-    }
+    if (const auto stopped = intercepted_.extract(thread)) let_go(thread, stopped.mapped());
   }
   hold = {hold.node};
+  hold.node.state->set_held(!completions_.empty());
+}
+
+void LeaseEnforcer::let_go(pid_t thread, int signal) {
+  if (const auto completion = signal == 0 ? WriteCompletion::begin(thread) : std::nullopt) {
+    completions_.emplace(thread, *completion);
+  } else {
+    ::ptrace(PTRACE_DETACH, thread, nullptr, signal);
+  }
 }
 
 }  // namespace tocsin::launch

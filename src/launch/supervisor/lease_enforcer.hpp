@@ -11,6 +11,7 @@
 
 #include "base/time.hpp"
 #include "launch/supervisor/shared_agent_state.hpp"
+#include "launch/supervisor/write_completion.hpp"
 
 namespace tocsin::launch {
 
@@ -19,18 +20,18 @@ namespace tocsin::launch {
 // a thread of the supervisor, so that it works while the agent is frozen.
 //
 // Threads are held by ptrace. Unlike SIGSTOP, that sends no signal to them or to their parents, and
-// nobody's SIGCONT undoes it. A process that cannot be traced gets SIGSTOP. Under --protect that is
-// every process, and the tracer hides the stop.
+// nobody's SIGCONT undoes it. A process that cannot be traced gets SIGSTOP. Under --protect, every
+// call that changes a file waits for the tracer, so only that is stopped.
 //
 // If the supervisor is frozen too, ranks stop themselves (board/lease_watchdog.hpp).
 class LeaseEnforcer {
  public:
   struct Node {
     pid_t agent = 0;
-    const SharedAgentState* state = nullptr;
+    SharedAgentState* state = nullptr;
   };
 
-  LeaseEnforcer(const std::vector<Node>& nodes, bool may_trace);
+  LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected);
 
  private:
   struct Hold {
@@ -45,11 +46,14 @@ class LeaseEnforcer {
   bool stop_descendants(Hold& hold) const;
   [[nodiscard]] bool trace_threads(Hold& hold, pid_t process) const;
   void collect_stops();
+  void on_stop(pid_t thread, int status);
   void release(Hold& hold);
+  void let_go(pid_t thread, int signal);
 
   std::vector<Hold> holds_;
-  bool may_trace_;
+  bool is_protected_;
   std::map<pid_t, int> intercepted_;  // For each thread that has stopped, the signal it was to get.
+  std::map<pid_t, WriteCompletion> completions_;
   std::jthread thread_;
 };
 

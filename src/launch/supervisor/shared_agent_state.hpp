@@ -27,6 +27,9 @@ class SharedAgentState {
   // Until then the node's processes may run. Instant::max() if there is no agent to keep a lease.
   void set_lease(Instant until) { header_->lease = until; }
   [[nodiscard]] Instant lease() const { return header_->lease; }
+  // Whether the supervisor has stopped them. This is the one thing that it writes for the agent.
+  void set_held(bool is_held) { header_->is_held = is_held; }
+  [[nodiscard]] bool is_held() const { return header_->is_held; }
 
   // The agent's exit status carries less information, and may be delayed by a slow reader of its
   // output.
@@ -36,6 +39,7 @@ class SharedAgentState {
  private:
   struct Header {
     std::atomic<Instant> lease = Instant::max();
+    std::atomic<bool> is_held;
     std::atomic<std::size_t> outcome_size;
     std::atomic<std::size_t> current_page;
     std::array<std::size_t, 2> state_sizes;

@@ -124,7 +124,7 @@ class Supervisor {
     std::vector<LeaseEnforcer::Node> nodes;
     nodes.reserve(agents_.size());
     for (const auto& [pid, child] : agents_) nodes.push_back({pid, &child->shared_state});
-    return std::make_unique<LeaseEnforcer>(nodes, !job_.protect);
+    return std::make_unique<LeaseEnforcer>(nodes, job_.protect.has_value());
   }
 
   int become(SupervisedAgent own, pid_t supervisor) {
@@ -139,7 +139,12 @@ class Supervisor {
     own.resources.supervisor = std::move(liveness_pipe_.reading);
     own.resources.save_acceptor_state =
         std::bind_front(&SharedAgentState::save_acceptor_state, &own.shared_state);
-    own.resources.publish_lease = std::bind_front(&SharedAgentState::set_lease, &own.shared_state);
+    own.resources.publish_lease = [&state = own.shared_state, supervisor](Instant until) {
+      if (until == state.lease()) return;
+      state.set_lease(until);
+      // Only the supervisor can end its hold, so it must not stay stopped itself.
+      if (state.is_held() && ::getppid() == supervisor) ::kill(supervisor, SIGCONT);
+    };
     agent::OutputForwarder output;
     output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);

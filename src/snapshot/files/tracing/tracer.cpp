@@ -6,7 +6,7 @@
 
 #include <algorithm>
 
-#include "base/unseen_stop.hpp"
+#include "base/interrupted_call.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
@@ -224,8 +224,7 @@ void Tracer::on_signal(pid_t thread, int received) {
   const int signal = *passed_on;
   const bool is_foreign = families_.is_from_outside(thread, signal);
   const bool is_dropped = signal == 0 || (signal == SIGTERM && is_foreign && drops_sigterm_) ||
-                          image::is_disarmed(thread) ||
-                          (signal == SIGCONT && is_unseen_continue(thread));
+                          image::is_disarmed(thread);
   if (is_foreign && !is_dropped) families_.on_signal_from_outside(thread, signal);
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   image::on_signal_stop(thread, is_dropped ? 0 : signal);
@@ -239,7 +238,6 @@ void Tracer::on_signal(pid_t thread, int received) {
 // A new thread or process also begins with this kind of stop.
 void Tracer::on_job_control(pid_t thread, bool stopped) {
   if (stopped) image::on_signal_stop(thread, 0);
-  if (stopped) restart_interrupted_call(thread);
   ::ptrace(stopped ? PTRACE_LISTEN : PTRACE_CONT, thread, nullptr, nullptr);
   attempt(thread, [&] {
     if (process_of(thread) != thread) return;
