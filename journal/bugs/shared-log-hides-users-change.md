@@ -11,6 +11,4 @@ somebody else's bytes.
 
 **Cost.** Format: a burst's end has two more numbers.
 
-**Left.** `mapped-file-hides-users-change`: a store through a mapping leaves the same traces as somebody else's write in place.
-
 Reproducers: shared-log-hides-users-change

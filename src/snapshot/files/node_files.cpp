@@ -59,7 +59,7 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 }
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
-  const std::multimap<std::uint64_t, Descriptor> mapped = contents().end_all();
+  const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
   const std::set<FileId> locked = recorder_.take_locked();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
@@ -91,7 +91,8 @@ Bytes NodeFiles::save_outputs() {
 
 // What a process has open, mapped or locked, it keeps in the new version with no call that is
 // trapped.
-void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped,
+void NodeFiles::carry_over(pid_t process,
+                           const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                            const std::set<FileId>& locked) {
   for (const std::string& descriptor : descriptors_of(process)) {
     if (const std::optional<std::string> path = read_link(descriptor)) inputs_.on_opened(*path);
@@ -103,8 +104,9 @@ void NodeFiles::carry_over(pid_t process, const std::multimap<std::uint64_t, Des
   }
   if (mapped.empty()) return;
   const std::set<std::uint64_t> inodes = inodes_mapped_shared(process);
-  for (const auto& [inode, handle] : mapped) {
-    if (inodes.contains(inode)) contents().before_mapping(path_through(handle.get()));
+  for (const auto& [inode, file] : mapped) {
+    if (!inodes.contains(inode)) continue;
+    contents().before_mapping({path_through(file.handle.get()), file.is_writable});
   }
 }
 

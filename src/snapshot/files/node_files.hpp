@@ -40,7 +40,7 @@ class NodeFiles {
   Work on(const Finish& finish);
 
   [[nodiscard]] Bytes save_outputs();
-  void carry_over(pid_t process, const std::multimap<std::uint64_t, Descriptor>& mapped,
+  void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
 
   JobId job_;

@@ -257,3 +257,18 @@ def test_a_file_is_not_replaced_under_another_writer(new_cluster, folder):
             cluster.roll_back(0)
         theirs.write("theirs")
     assert (folder / "log").read_text() == "ours\ntheirs"
+
+
+@pytest.mark.parametrize("is_made_writable", [False, True])
+def test_a_change_to_a_file_that_the_job_has_mapped_to_read(new_cluster, folder, is_made_writable):
+    (folder / "settings").write_text("old\n")
+    cluster = new_cluster()
+    worker = cluster[0].worker()
+    worker("libc.mmap.restype = ctypes.c_void_p;"
+           "at = libc.mmap(None, 4096, 1, 1, os.open('settings', os.O_RDWR), ctypes.c_long(0))")
+    cluster.cut(1)
+    overwrite(folder / "settings")
+    if is_made_writable:
+        worker("libc.mprotect(ctypes.c_void_p(at), 4096, 3); ctypes.memset(at, 7, 2)")
+    cluster.roll_back(1)
+    assert (folder / "settings").read_text() == "THE\n"

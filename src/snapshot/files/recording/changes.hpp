@@ -29,9 +29,16 @@ struct Truncate {
   bool grows_freely = false;  // Other contents take the place of what is cut off.
 };
 
-// A shared mapping, through which the process may write at any time.
+// A shared mapping, through which the process may write at any time once it is writable.
 struct Map {
   std::string file;
+  bool is_writable = true;
+};
+
+// Makes some memory writable.
+struct Unprotect {
+  // Whether any of it is a shared mapping. It takes a read of /proc.
+  std::function<bool()> is_shared;
 };
 
 // An exclusive lock, on the whole file or a part.
@@ -75,7 +82,7 @@ struct SetExtendedAttribute {
   std::string name;
 };
 
-using Change = std::variant<Write, Truncate, Map, Lock, Open, Create, Remove, Rename, SetAttributes,
-                            SetTimes, SetExtendedAttribute>;
+using Change = std::variant<Write, Truncate, Map, Unprotect, Lock, Open, Create, Remove, Rename,
+                            SetAttributes, SetTimes, SetExtendedAttribute>;
 
 }  // namespace tocsin::snapshot::files::change

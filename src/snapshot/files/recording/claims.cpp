@@ -66,6 +66,7 @@ Claim find_claim(const change::Change& change, Journals& journals) {
   return std::visit(
       Overloaded{
           [](const Write&) { return Claim(); },
+          [](const Unprotect&) { return Claim(); },
           [&](const Open& open) { return claim_opened(open, journals); },
           [&](const Create& made) { return claim_created(made, journals); },
           [&](const Remove& remove) { return claim_existing(remove.path, true, journals); },

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <ranges>
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -98,13 +99,29 @@ void Contents::update_mark(const File& file, FileId id) {
                              .is_networked = file.journal->is_networked()});
 }
 
-void Contents::before_mapping(const std::string& file) {
+void Contents::before_mapping(const change::Map& map) {
+  if (!map.is_writable && mapped_read_only_.size() < bursts_max) {
+    std::optional<Target> target = find_target(map.file, journals_);
+    if (target && target->status.is_regular()) {
+      mapped_read_only_.try_emplace(target->status.id, std::move(target->handle));
+    }
+    return;
+  }
   FileId id;
-  File* state = continue_burst(file, id);
+  File* state = continue_burst(map.file, id);
   if (state == nullptr) return;
   save(*state, {0, state->first_size});
   state->is_mapped = true;
   update_mark(*state, id);
+}
+
+// /proc's inode numbers are not those of `stat` on every file system, so all such files count.
+void Contents::before_unprotecting(const change::Unprotect& unprotect) {
+  if (mapped_read_only_.empty() || !unprotect.is_shared()) return;
+  for (const Descriptor& handle : mapped_read_only_ | std::views::values) {
+    before_mapping({path_through(handle.get())});
+  }
+  mapped_read_only_.clear();
 }
 
 void Contents::before_removal(const std::string& file) {
@@ -232,12 +249,15 @@ void Contents::end_idle_bursts(Instant now) {
   }
 }
 
-std::multimap<std::uint64_t, Descriptor> Contents::end_all() {
-  std::multimap<std::uint64_t, Descriptor> mapped;
+std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
+  std::multimap<std::uint64_t, Mapped> mapped;
+  for (auto& [id, handle] : std::exchange(mapped_read_only_, {})) {
+    mapped.emplace(id.inode, Mapped{std::move(handle), false});
+  }
   for (const FileId id : std::set(bursting_)) {
     const File& file = files_.at(id);
     if (file.is_mapped)
-      mapped.emplace(id.inode, open_file(path_through(file.handle.get()), O_PATH));
+      mapped.emplace(id.inode, Mapped{open_file(path_through(file.handle.get()), O_PATH)});
     end_burst(id);
   }
   files_.clear();

@@ -22,6 +22,11 @@ class Contents {
   // `on_burst` gets the path of each file at which a burst starts.
   Contents(Journals& journals, std::function<void(Journal&, const std::string& path)> on_burst);
 
+  struct Mapped {
+    Descriptor handle;
+    bool is_writable = true;
+  };
+
   struct Writing {
     FileId id;
     Growth growth;           // At most.
@@ -33,8 +38,10 @@ class Contents {
   [[nodiscard]] std::optional<Writing> before_write(const change::Write& write);
   [[nodiscard]] std::optional<Writing> before_truncation(const change::Truncate& truncate);
   void after_write(const Writing& writing, std::optional<long> result);
-  // Saves the whole file, whose burst then lasts until `end_all`.
-  void before_mapping(const std::string& file);
+  // Saves the whole file, whose burst then lasts until `end_all`. For a mapping that is read-only
+  // that is put off until some shared mapping is made writable, so that any change is another's.
+  void before_mapping(const change::Map& map);
+  void before_unprotecting(const change::Unprotect& unprotect);
   // Saves the whole file, which is about to be removed and cannot be kept.
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
@@ -48,7 +55,7 @@ class Contents {
   void end_idle_bursts(Instant now);
   // Also forgets what has been saved. No write may be under way. Returns a handle of each file that
   // has been mapped, by its inode.
-  std::multimap<std::uint64_t, Descriptor> end_all();
+  std::multimap<std::uint64_t, Mapped> end_all();
 
  private:
   struct File {
@@ -89,6 +96,7 @@ class Contents {
   std::set<FileId> own_output_;  // What mpiexec's output is redirected to. It is not rolled back.
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
+  std::map<FileId, Descriptor> mapped_read_only_;
 };
 
 }  // namespace tocsin::snapshot::files

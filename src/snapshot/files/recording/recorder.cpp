@@ -44,7 +44,8 @@ Recorder::Recorder(Journals& journals, std::function<void(Journal&, const std::s
     : journals_(journals), on_change_(std::move(on_change)), contents_(journals, on_change_) {}
 
 bool Recorder::must_wait(const change::Change& change) const {
-  return is_in_call_by_path_ && !std::holds_alternative<change::Write>(change);
+  return is_in_call_by_path_ && !std::holds_alternative<change::Write>(change) &&
+         !std::holds_alternative<change::Unprotect>(change);
 }
 
 Recorder::Call Recorder::before(const change::Change& change) {
@@ -125,7 +126,11 @@ void Recorder::record(const change::Truncate& truncate, Call& call) {
   if (call.written) start_call_if_by_path(truncate.file, call);
 }
 
-void Recorder::record(const change::Map& map, Call&) { contents_.before_mapping(map.file); }
+void Recorder::record(const change::Map& map, Call&) { contents_.before_mapping(map); }
+
+void Recorder::record(const change::Unprotect& unprotect, Call&) {
+  contents_.before_unprotecting(unprotect);
+}
 
 void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock.file); }
 

@@ -52,6 +52,7 @@ class Recorder {
   void record(const change::Write& write, Call& call);
   void record(const change::Truncate& truncate, Call& call);
   void record(const change::Map& map, Call& call);
+  void record(const change::Unprotect& unprotect, Call& call);
   void record(const change::Lock& lock, Call& call);
   void record(const change::Open& open, Call& call);
   void record(const change::Create& create, Call& call);

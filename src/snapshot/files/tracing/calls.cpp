@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/aio_abi.h>
 #include <sys/file.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -97,7 +98,11 @@ Decoded allocate(const Tracee& t) {
 // A mapping that is read-only counts too, since mprotect can change that.
 Decoded map(const Tracee& t) {
   if ((t.position_of(t.integer(4)).flags & O_ACCMODE) != O_RDWR) return std::nullopt;
-  return Map{t.descriptor(t.integer(4))};
+  return Map{t.descriptor(t.integer(4)), (t.integer(2) & PROT_WRITE) != 0};
+}
+
+Decoded unprotect(const Tracee& t) {
+  return Unprotect{[=] { return t.has_shared_mapping(t.argument(0), t.argument(1)); }};
 }
 
 Decoded lock_whole(const Tracee& t) {
@@ -197,6 +202,7 @@ Decoded refuse_queue(const Tracee&) {
 constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_write, DECODE(write_to(t, t.integer(0), t.argument(2))), unless_marked},
     {SYS_mmap, map, mapping_is_shared},
+    {SYS_mprotect, unprotect, makes_writable},
     {SYS_pwrite64, DECODE(write_to(t, t.integer(0), t.argument(2), t.argument(3)))},
     {SYS_writev, DECODE(write_pieces(t))},
     {SYS_pwritev, DECODE(write_pieces(t, t.argument(3)))},
@@ -206,6 +212,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},
     {SYS_ioctl, DECODE(make<Truncate>(descriptor(t), 0UL, true)), file_is_cloned},
+    {SYS_pkey_mprotect, unprotect, makes_writable},
     {SYS_flock, lock_whole},
     {SYS_fcntl, lock_part, lock_is_set},
     {SYS_ftruncate, DECODE(make<Truncate>(descriptor(t), t.argument(1)))},

@@ -10,7 +10,14 @@ namespace tocsin::snapshot::files {
 
 struct WatchedCall {
   // Which of its uses the filter traps.
-  enum class When { always, unless_marked, mapping_is_shared, file_is_cloned, lock_is_set };
+  enum class When {
+    always,
+    unless_marked,
+    mapping_is_shared,
+    makes_writable,
+    file_is_cloned,
+    lock_is_set
+  };
   // Empty if the call changes nothing. Throws Error if its change could not be undone.
   using Decoder = std::optional<change::Change> (*)(const Tracee&);
 

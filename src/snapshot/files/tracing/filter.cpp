@@ -48,6 +48,9 @@ Code verdict(WatchedCall::When when) {
     case WatchedCall::When::mapping_is_shared:
       return {load_argument(3), BPF_STMT(BPF_ALU | BPF_AND | BPF_K, MAP_SHARED | MAP_ANONYMOUS),
               if_equal(MAP_SHARED, 1, 0), allow, trap};
+    case WatchedCall::When::makes_writable:
+      return {load_argument(2), BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, PROT_WRITE, 1, 0), allow,
+              trap};
     case WatchedCall::When::file_is_cloned:
       return {load_argument(1), if_equal(FICLONE, 2, 0), if_equal(FICLONERANGE, 1, 0), allow, trap};
     case WatchedCall::When::lock_is_set:

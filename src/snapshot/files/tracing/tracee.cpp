@@ -6,6 +6,7 @@
 
 #include <climits>
 #include <filesystem>
+#include <fstream>
 
 #include "base/error.hpp"
 #include "snapshot/files/file_system.hpp"
@@ -140,6 +141,19 @@ Tracee::Position Tracee::position_of(int number) const {
   const std::string text = read_proc(thread_, fmt::format("fdinfo/{}", number));
   return {std::strtoull(field_of(text, "pos").c_str(), nullptr, 10),
           static_cast<int>(std::strtol(field_of(text, "flags").c_str(), nullptr, 8))};
+}
+
+bool Tracee::has_shared_mapping(std::uint64_t address, std::uint64_t size) const {
+  std::ifstream maps(fmt::format("/proc/{}/maps", thread_));
+  if (!maps) return true;
+  for (std::string line; std::getline(maps, line);) {
+    char* rest = nullptr;
+    const std::uint64_t start = std::strtoull(line.c_str(), &rest, 16);
+    const std::uint64_t end = std::strtoull(rest + 1, &rest, 16);
+    const bool is_shared = std::string_view(rest).substr(0, std::size(" rwx")).ends_with('s');
+    if (is_shared && end > address && (start <= address || start - address < size)) return true;
+  }
+  return false;
 }
 
 std::string proc_field(pid_t thread, std::string_view file, std::string_view name) {

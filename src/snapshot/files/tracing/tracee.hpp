@@ -42,6 +42,7 @@ class Tracee {
   [[nodiscard]] std::optional<std::string> resolve(int folder, std::string path,
                                                    LastLink last) const;
   [[nodiscard]] Position position_of(int number) const;
+  [[nodiscard]] bool has_shared_mapping(std::uint64_t address, std::uint64_t size) const;
 
  private:
   [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
