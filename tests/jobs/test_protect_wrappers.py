@@ -251,7 +251,7 @@ def test_a_wrappers_log_survives_a_silent_node(job):
 
 
 def test_a_rollback_that_fails_leaves_the_files_as_the_fault_did(job):
-    start(job, 'rm -f restart; echo ours >>notes; "$@" >log; rm notes', flags=ON_DEMAND)
+    start(job, 'rm -f restart; echo ours >>notes; : >log; "$@" >>log; rm notes', flags=ON_DEMAND)
     job.wait_until(lambda: "step" in processes.text_of(job.folder / "log"), "the program")
     (job.folder / "restart").write_text("ten days of work\n")
     save(job)

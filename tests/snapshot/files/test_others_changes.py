@@ -272,3 +272,13 @@ def test_a_change_to_a_file_that_the_job_has_mapped_to_read(new_cluster, folder,
         worker("libc.mprotect(ctypes.c_void_p(at), 4096, 3); ctypes.memset(at, 7, 2)")
     cluster.roll_back(1)
     assert (folder / "settings").read_text() == "THE\n"
+
+
+@pytest.mark.parametrize("change", ["echo new > out", "echo new and longer > new; mv new out"])
+def test_a_file_that_is_written_anew_at_once_after_a_crash(new_node, folder, change):
+    (folder / "out").write_text("old contents\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell("echo ours >> out")
+    first.kill()
+    subprocess.run(change, shell=True, cwd=folder, check=True)
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")

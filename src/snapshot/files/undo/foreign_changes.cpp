@@ -101,8 +101,14 @@ class Audit {
     const bool has_same_inode = status.id.inode == file.last.inode;
     if (file.bursts.empty()) return has_same_inode || status.stamp == file.last.stamp;
     if (!is_continued_ && status.stamp.size > size_max(file)) return false;
+    // The job saves bytes before it cuts them off.
+    const std::uint64_t first_size = burst_of(*file.bursts.front()).before.size;
+    if (file.is_old && status.stamp.size < std::min(first_size, file.first_saved)) return false;
     return std::ranges::any_of(file.bursts | std::views::reverse, [&](const Step* step) {
       const BurstEnd* end = end_of(*step);
+      if (end == nullptr && !has_same_inode && !history_.is_networked && !is_continued_) {
+        return step->mark && status.stamp == step->mark->so_far.after;
+      }
       if (end == nullptr) return may_have_left(*step, status.stamp);
       const std::int64_t time_ns = status.stamp.modified_ns;
       return status.stamp == end->after || (is_continued_ && end->times.contains(time_ns)) ||

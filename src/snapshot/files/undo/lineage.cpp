@@ -127,7 +127,8 @@ void Lineage::replay(Step& step) {
                    name.is_needed = name.is_needed || file->is_old;
                  },
                  [&](OldBytes& old) {
-                   const File* file = follow_or_drop(old.path, step.seen);
+                   File* file = follow_or_drop(old.path, step.seen);
+                   if (file != nullptr) file->first_saved = std::min(file->first_saved, old.offset);
                    step.may_have_new_owner =
                        file != nullptr && file->has_new_attributes && can_change_owners_;
                  },

@@ -21,9 +21,10 @@ class Lineage {
     std::string folder_of_logs;  // In which `last` was recorded.
     std::vector<const History::Step*> bursts;
     std::set<std::string> names;
-    std::set<std::string> former_names;  // Those that it has lost in that version.
-    bool is_old = true;                  // It was there before the history.
-    bool is_of_earlier_job = false;      // So is `last`.
+    std::set<std::string> former_names;      // Those that it has lost in that version.
+    std::uint64_t first_saved = UINT64_MAX;  // The offset of the first of its old bytes.
+    bool is_old = true;                      // It was there before the history.
+    bool is_of_earlier_job = false;          // So is `last`.
     bool has_new_attributes = false;
     bool is_untracked = false;  // It has been in an ignored folder, where the job may change it.
   };
