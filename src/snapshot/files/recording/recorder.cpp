@@ -74,8 +74,11 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
   call.journal->append(CallEnd{failed, made}, call.number);
-  // After a loss of power no call is still under way, so only other hosts need this at once.
-  if (call.journal->is_networked()) call.journal->commit();
+  // After a loss of power no call is still under way, so only other hosts need this at once. But a
+  // failure has to be known, since later calls on the same names would suggest that it succeeded.
+  if (call.journal->is_networked() || (failed && call.journal->is_synchronous())) {
+    call.journal->commit();
+  }
 }
 
 std::optional<Sighting> Recorder::after_creation(const Call& call) {
