@@ -286,6 +286,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     wait_reporter_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::unconfirmed_output) {
     output_flusher_.on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::stopped_alone) {
+    stopped_alone_.insert(node_at(announcement.key.subject));
   } else if (topic_of(announcement) == Topic::exclusion) {
     host_health_.on_announced(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
@@ -350,7 +352,7 @@ void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
 
 void NodeAgent::conclude(const JobResult& result) {
   if (is_over()) return;
-  shutdown_.emplace(context_, result);
+  shutdown_.emplace(context_, result, stopped_alone_);
   // Without a launcher, the shell has seen the program's status already.
   const bool is_unseen = !resources_.singleton || job_.attempt().local_processes().is_terminated();
   // If the chosen reporter voted and then died, the next live node prints instead.

@@ -104,7 +104,8 @@ class NodeAgent {
   PortMeter port_meter_{context_.settings.nodes[index_of(context_.settings.self)].address};
   NetworkWaitTracker network_wait_{context_};
   Timer refresh_;
-  std::vector<NodeId> evicted_;  // While the job ran.
+  std::set<NodeId> stopped_alone_;  // Those that have ended their part without an agreement.
+  std::vector<NodeId> evicted_;     // While the job ran.
   bool protocols_stopped_ = false;
   bool out_of_time_ = false;
 };

@@ -26,6 +26,7 @@ enum class Topic : std::uint8_t {
   told_of_death,       // job/death_ledger.hpp
   residents,           // job/death_ledger.hpp
   unconfirmed_output,  // output/flusher.hpp
+  stopped_alone,       // job/shutdown_handshake.hpp
   exclusion,           // job/host_health.hpp
   wait_line,           // waits/wait_arbiter.hpp
   loaded_code,         // code/code_registry.hpp

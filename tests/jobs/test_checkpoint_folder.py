@@ -148,6 +148,17 @@ def test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others(job, new_
 
 
 @needs_images
+def test_a_majority_that_stops_without_a_frozen_node_removes_the_undo_records(job):
+    """With few links, no node's neighbors are a majority."""
+    job.start(ORDINARY, "files", ranks=9, nodes=9, flags=[*ON_DEMAND, "--overlay-degree", 2])
+    job.wait_for_output("^running", count=9)
+    job.freeze_nodes(1)
+    job.launchers[0].send_signal(signal.SIGINT)
+    job.wait()
+    assert not list(job.folder.glob(".tocsin*"))
+
+
+@needs_images
 def test_the_folder_stays_held_when_the_first_host_is_lost(job, new_job):
     job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, flags=on_disk("saved"))
     job.wait_for_output("^running", count=3)

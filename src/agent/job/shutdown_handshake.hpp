@@ -15,7 +15,9 @@ namespace tocsin::agent {
 // ends when the neighbor's port closes, or a second after the pause tolerance.
 class ShutdownHandshake {
  public:
-  ShutdownHandshake(const AgentContext& context, JobResult job_result);
+  // The caller keeps in `announced` the nodes that have announced Topic::stopped_alone.
+  ShutdownHandshake(const AgentContext& context, JobResult job_result,
+                    const std::set<NodeId>& announced);
 
   // `node` knows the result, or its agent has exited.
   void mark_informed(NodeId node) { informed_.insert(node); }
@@ -34,6 +36,7 @@ class ShutdownHandshake {
  private:
   const AgentContext& context_;
   JobResult job_result_;
+  const std::set<NodeId>& announced_;
   std::set<NodeId> told_;
   std::set<NodeId> informed_;
   std::set<NodeId> stopped_;
