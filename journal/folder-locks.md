@@ -19,6 +19,7 @@ the folder and looks for its own file in it. Without that it removes nothing, an
 still held by other nodes of its job. A node that is paused between this look and its write can still add a part to its own flush, which harms no other.
 
 **Stalled disks.** The lock is taken and renewed on threads of their own, so a frozen disk can still be read, and an exit still lets go of `flock`.
+A renewal that is held up is reported like any wait for the disk.
 
 **What it cannot tell.** With a disk in each machine, a folder has one lock, so a suspended job looks like one frozen node. After 8 s a new job takes the folder, as it
 would from a job that was killed. The old job's flushes then fail, and say why.

@@ -11,4 +11,6 @@
 
 **Cost.** Each node touches one file every 2 s. After a crash, a job on other machines waits 8 s. Under `recovery.h` the folder is made at the start, not at the first flush.
 
+**Left.** With a disk in each machine, a suspended job cannot be told from one frozen node, and loses its folders to a second job after 8 s.
+
 Reproducers: two-jobs-one-folder, second-job-enters-held-folder

@@ -6,6 +6,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
 
 namespace tocsin::launch {
@@ -37,6 +38,12 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
       options.working_folder.empty() ? "." : options.working_folder, ignored);
   std::vector marks{make_mark("wdir", checksum_of(folder),
                               "ran in another working folder, and would go on writing there")};
+  // A bare name means another program after `module load`.
+  const std::string& program = options.job.command.front();
+  if (const auto found = agent::search_path(program); found && program.find('/') == program.npos) {
+    marks.push_back(make_mark("program", checksum_of(std::filesystem::canonical(*found, ignored)),
+                              "found another " + program + " in its PATH"));
+  }
   for (const std::string& name : options.passed_variables) {
     if (describes_the_site(name)) continue;
     const char* value = std::getenv(name.c_str());

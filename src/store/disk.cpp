@@ -24,6 +24,7 @@ void Disk::use_folder(const std::string& folder, bool is_local) {
   if ((is_local && !std::exchange(is_named_locally_, true)) || folder_.empty())
     folder_ = resolve_folder(folder);
   locks_.try_emplace(folder_, folder_, user_, context_.self, node_count_);
+  if (!health_timer_.running()) health_timer_.start(timeouts_.slow / health_checks_per_timeout);
   context_.commit.merge({.folder = folder});
 }
 
@@ -67,16 +68,25 @@ Disk::TaskId Disk::run(std::string_view purpose, Task task, Completion done) {
   return thread_.submit(fmt::format("the disk, to {} {}", purpose, folder_), std::move(guarded));
 }
 
+// A stall that holds up both the lock and a task is one wait, named after the first to meet it.
+void Disk::register_wait(std::optional<DiskThread::Running> oldest) {
+  const std::optional<Instant> locking =
+      has_folder() ? locks_.at(folder_).busy_since() : std::nullopt;
+  if (locking && (!oldest || *locking < oldest->began))
+    oldest = {.purpose = "the disk, to hold its lock in " + folder_, .began = *locking};
+  if (!oldest) return wait_.reset();
+  if (std::exchange(awaited_since_, oldest->began) != oldest->began)
+    wait_ = context_.agent.waits().add(WaitKind::disk, oldest->purpose, oldest->began);
+}
+
 void Disk::check_health() {
   const auto running = thread_.running();
   if (std::exchange(slow_, std::nullopt)) context_.note_change();
   outage_.clear();
-  if (!running) return wait_.reset();
   health_timer_.start(timeouts_.slow / health_checks_per_timeout);
+  register_wait(running);
+  if (!running) return;
 
-  if (std::exchange(awaited_task_, running->id) != running->id) {
-    wait_ = context_.agent.waits().add(WaitKind::disk, running->purpose, running->began);
-  }
   const Instant now = Clock::now();
   if (now - running->began < timeouts_.slow) return;
   const Duration stalled_for = now - running->progressed;

@@ -52,6 +52,7 @@ class Disk {
 
  private:
   void check_health();
+  void register_wait(std::optional<DiskThread::Running> oldest);
 
   const ServerContext& context_;
   DiskTimeouts timeouts_;
@@ -65,7 +66,7 @@ class Disk {
   Timer health_timer_{context_.loop, [this] { check_health(); }};
   std::optional<SlowDisk> slow_;
   std::string outage_;
-  TaskId awaited_task_ = 0;
+  Instant awaited_since_;
   WaitRegistry::Registration wait_;
 
   DiskThread thread_{context_.loop, "checkpoint-disk"};

@@ -66,12 +66,21 @@ class FolderLock::Shared {
       }
       std::vector<std::string> obsolete = std::exchange(obsolete_, {});
       const bool is_held = stage_ == Stage::held;
+      renewing_since_ = Clock::now();
       lock.unlock();
       if (is_last && is_held) obsolete.push_back(name_);
       const Descriptor folder = open_route();
       for (const std::string& name : obsolete) ::unlinkat(folder.get(), name.c_str(), 0);
       if (is_held) ::utimensat(folder.get(), name_.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
+      lock.lock();
+      renewing_since_.reset();
     }
+  }
+
+  std::optional<Instant> busy_since() {
+    const std::lock_guard lock(mutex_);
+    // The first moments are a reader's wait.
+    return stage_ == Stage::making ? entered_ + write_patience : renewing_since_;
   }
 
   void on_thread_done() {
@@ -185,11 +194,13 @@ class FolderLock::Shared {
 
   std::tuple<Stage, std::string, uid_t> await_outcome(FolderUse use,
                                                       const std::function<void()>& on_wait) {
+    // Only a protected job changes files because of what it reads, so it has more reason to wait.
+    const Duration patience = user_.checked_folder.empty() ? write_patience / 3 : write_patience;
     std::unique_lock lock(mutex_);
     // After a refusal the job is being stopped. An error here would only bury that message.
     while (stage_ != Stage::held && stage_ != Stage::failed) {
       if (is_released_) throw Error("the job is over");
-      const bool is_stalled = Clock::now() - entered_ > write_patience;
+      const bool is_stalled = Clock::now() - entered_ > patience;
       const bool may_go_without = stage_ == Stage::making && use == FolderUse::read;
       if (may_go_without && is_stalled) break;
       const Instant seen = entered_;
@@ -212,6 +223,7 @@ class FolderLock::Shared {
   std::condition_variable changed_;
   Stage stage_ = Stage::looking;
   Instant entered_ = Clock::now();
+  std::optional<Instant> renewing_since_;
   std::string problem_;
   uid_t owner_ = ::geteuid();
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
@@ -240,6 +252,8 @@ FolderLock::~FolderLock() {
 }
 
 void FolderLock::on_eviction(NodeId node) { shared_->on_eviction(node); }
+
+std::optional<Instant> FolderLock::busy_since() const { return shared_->busy_since(); }
 
 FolderLock::Opener FolderLock::opener() const { return std::bind_front(&Shared::open, shared_); }
 

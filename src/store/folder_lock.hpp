@@ -2,10 +2,12 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <string>
 #include <thread>
 #include <vector>
 
+#include "base/time.hpp"
 #include "store/folder.hpp"
 #include "store/settings.hpp"
 
@@ -24,6 +26,9 @@ class FolderLock {
 
   // Removes that node's lock. It then keeps no later job out, and can remove no checkpoint.
   void on_eviction(NodeId node);
+
+  // When the making or the renewal that is under way began, if any.
+  [[nodiscard]] std::optional<Instant> busy_since() const;
 
   // Opens the folder only while this node may use it so. The result may outlive this object. It
   // blocks, and calls `on_wait` as long as it is not the disk that it waits for.

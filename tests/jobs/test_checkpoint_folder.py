@@ -80,7 +80,9 @@ def test_another_case_is_neither_resumed_nor_called_finished(job, new_job, flags
 
 
 @needs_images
-@pytest.mark.parametrize("start", ["CASE=$0 exec \"$@\"", "echo $0 >input && exec \"$@\" <input"], ids=["-x", "input"])
+@pytest.mark.parametrize("start", ["CASE=$0 exec \"$@\"", "echo $0 >input && exec \"$@\" <input",
+                                   "mkdir -p $0 && cp /bin/true $0 && PATH=$PWD/$0:$PATH exec \"$@\""],
+                         ids=["-x", "input", "PATH"])
 def test_a_case_may_differ_outside_the_command_line(job, start):
     def run_case(case):
         return job.wait_for_exit(job.launch("sh", "-c", start, case, tool("mpiexec"), *on_disk("saved"), "-x", "CASE", "true"))

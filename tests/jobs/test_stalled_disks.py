@@ -85,6 +85,14 @@ def test_versions_reach_the_other_disks_and_the_job_exits(job, run, loop_disk, t
     assert resumed.status == 0 and restored_versions(resumed) == {last}
 
 
+def test_a_stall_between_flushes_is_reported(job, loop_disk):
+    """The node cannot renew its lock, and so might lose the folder."""
+    job.start(*checkpoints(folder=loop_disk.path / "saved", last=10, wait=2))
+    job.wait_until(lambda: confirmed(job, "on_disk"), "the only checkpoint")
+    loop_disk.freeze()
+    job.wait_for_output("has waited 1. s for the disk")
+
+
 def test_a_stall_that_many_nodes_share_is_logged_by_each_and_printed_by_a_few(job, loop_disk):
     nodes = 24
     loop_disk.freeze()  # Before the first write, so that every node has a write pending.
