@@ -10,5 +10,6 @@
 
 **Cost** Each process around a rank adds an image to the checkpoint, and its saving to the pause. Every checkpoint takes three exchanges with the tracer for each rank, and every restore one more `execve`.
 The format of a shard and of the roster has changed. A wrapper that is linked statically or starts a container is refused, and a background process that computes, or cannot be saved, puts checkpoints off.
+After a rollback, each `stat` by a script or its commands stops for the tracer.
 
 Reproducers: failed-rollback-destroys-outputs, wrapper-left-in-removed-folder, wrapper-decides-on-later-files

@@ -164,6 +164,33 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
     assert text(job, "statuses") == f"3 {text(job, 'new')}0\n"
 
 
+def test_a_wrapper_knows_its_child_in_sigchld(job):
+    supervisor = """import signal, subprocess, sys
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+child = subprocess.Popen(sys.argv[1:])
+sys.exit(signal.sigwaitinfo([signal.SIGCHLD]).si_pid != child.pid or child.wait())"""
+    job.start(sys.executable, "-c", supervisor, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    finish(job, 1)
+
+
+def test_commands_find_a_process_by_its_old_pid(job):
+    start(job, 'sleep 1000 & helper=$!; "$@" >log & child=$!\n'
+               'while [ -d /proc/$child ] && [ ! -e stop ]; do sleep 0.02; done; [ -e stop ] || exit 5\n'
+               'wait $child; cat /proc/$helper/comm >name; env kill $helper; wait $helper; echo $? >status')
+    kill_twice(job)
+    assert end(job) == 0 and (text(job, "name"), text(job, "status")) == ("sleep\n", "143\n")
+
+
+@pytest.mark.parametrize("follow", ["-f", "-F"])
+def test_a_script_may_follow_its_log(job, follow):
+    start(job, f'mkdir logs; : >logs/log; tail -n +1 {follow} logs/log >copy & "$@" >>logs/log\n'
+               'until cmp -s logs/log copy; do sleep 0.02; done; kill $!')
+    kill_twice(job)
+    assert end(job) == 0
+    check_log(text(job, "copy"))
+
+
 def test_a_step_in_the_background_runs_once(job):
     start(job, '(until [ -e go ]; do sleep 0.02; done; echo converted >>steps) & "$@" >log || exit; wait')
     (job.folder / "go").touch()

@@ -9,7 +9,6 @@
 
 #include "base/unwatched.hpp"
 #include "snapshot/image/start.hpp"
-#include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
@@ -89,7 +88,7 @@ void allow_marked_usage(Program& program) {
 
 }  // namespace
 
-void install_call_filter(std::span<const CallPattern> patterns) {
+void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data) {
   Program program;
   program.load(offsetof(seccomp_data, arch));
   program.allow_unless(BPF_JEQ, AUDIT_ARCH_X86_64);
@@ -107,7 +106,7 @@ void install_call_filter(std::span<const CallPattern> patterns) {
       program.load(offsetof(seccomp_data, instruction_pointer));
       program.allow_if_equal(as_argument(tocsin_system_call_return));
       program.allow_if_equal(as_argument(tocsin_unblocked_call_return));
-      program.decide(SECCOMP_RET_TRACE | divert_flag);
+      program.decide(SECCOMP_RET_TRACE | data);
     });
   }
   program.decide(SECCOMP_RET_ALLOW);

@@ -22,6 +22,7 @@ struct CallPattern {
 // Stops the calls that match for the tracer, unless they come from system_call() or
 // call_unblocked(), or are the vDSO's or the library's own readings of the time. The filter applies
 // to the calling thread, and to all that it starts.
-void install_call_filter(std::span<const CallPattern> patterns);
+// `data` is what the tracer is shown at each stop.
+void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data);
 
 }  // namespace tocsin::image

@@ -15,6 +15,7 @@
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
@@ -335,7 +336,7 @@ void divert_calls() {
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!is_about_time(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }
-  install_call_filter({patterns.data(), count});
+  install_call_filter({patterns.data(), count}, divert_flag);
 }
 
 }  // namespace tocsin::image

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <sys/eventfd.h>
+#include <sys/ioctl.h>
+#include <sys/stat.h>
 #include <sys/timerfd.h>
 
 #include "snapshot/image/devices.hpp"
@@ -59,6 +61,52 @@ itimerspec setting_of_timer(int timer) {
   }
 }
 
+// The kernel names only the inode that is watched. `tail -f` has that file open.
+bool find_watched(const Draft& draft, ino_t inode, OpenFile::Watch& watch) {
+  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
+    watch.number = draft.open_files[index].number;
+    std::array<char, PATH_MAX> buffer;
+    const std::string_view path =
+        read_link(ShortText("/proc/self/fd/{}", watch.number).c_str(), buffer);
+    if (!path.starts_with('/') || path.ends_with(deleted_suffix) ||
+        draft.open_inodes[index] == Inode{})
+      continue;
+    if (draft.open_inodes[index].number == inode) return true;
+    buffer[std::max<std::size_t>(path.rfind('/'), 1)] = '\0';
+    struct stat folder {};
+    if (::stat(buffer.data(), &folder) != 0 || folder.st_ino != inode) continue;
+    watch.is_of_folder = 1;
+    return true;
+  }
+  return false;
+}
+
+// Its lines are such as "inotify wd:1 ino:9e7e sdev:800013 mask:2 ...".
+MaybeObstacle describe_watches(Draft& draft, OpenFile& file, std::string_view name) {
+  const auto take_field = [](std::string_view& line) {
+    line.remove_prefix(line.find(':') + 1);
+    return take_number(line, 16);
+  };
+  const std::size_t offset = draft.blob.size();
+  LineReader lines(fdinfo_path(file).c_str());
+  while (auto line = lines.next()) {
+    if (take_word(*line) != "inotify") continue;
+    OpenFile::Watch watch{.id = static_cast<int>(take_field(*line))};
+    const ino_t inode = take_field(*line);
+    take_field(*line);
+    watch.mask = take_field(*line);
+    if (!find_watched(draft, inode, watch)) return device_obstacle(name);
+    draft.add_object(watch);
+  }
+  file.kind = OpenFile::Kind::watches;
+  file.details = draft.since(offset);
+  if (file.details.size == 0) return device_obstacle(name);
+  int unread_size = 0;
+  ::ioctl(file.number, FIONREAD, &unread_size);
+  if (unread_size == 0) return std::nullopt;
+  return passing("has events of inotify that it has yet to read");
+}
+
 MaybeObstacle describe_epoll(Draft& draft, OpenFile& file) {
   const std::size_t offset = draft.blob.size();
   LineReader lines(fdinfo_path(file).c_str());
@@ -95,6 +143,7 @@ MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file, std::string_v
   const ShortText path = fdinfo_path(file);
   std::optional<std::uint64_t> value;
   if (name.ends_with("[eventpoll]")) return describe_epoll(draft, file);
+  if (name == "anon_inode:inotify") return describe_watches(draft, file, name);
   if (name.ends_with("[eventfd]")) {
     file.kind = OpenFile::Kind::event;
     value = read_field(path.c_str(), "eventfd-count:", 16);

@@ -102,6 +102,14 @@ struct OpenFile {
     timer,        // The clock; the expirations not yet read; a struct itimerspec.
     signals,      // Nothing; the mask.
     epoll,        // Nothing; nothing; an array of Interest.
+    watches,      // Of inotify. Nothing; nothing; an array of Watch.
+  };
+  // On the file that the image has open under `number`, or on that file's folder.
+  struct Watch {
+    std::int32_t id = 0;
+    std::uint32_t mask = 0;
+    std::int32_t number = 0;
+    std::uint32_t is_of_folder = 0;
   };
   // An entry of an epoll set.
   struct Interest {

@@ -13,8 +13,6 @@ namespace {
 using Alias = PidAliases::Alias;
 
 constexpr pid_t pid_limit = 1 << 22;  // The kernel's ids are below this.
-// Stands for a process that is gone, whose old id may be a stranger's on this host.
-constexpr pid_t unused_pid = 1 << 30;
 
 PidAliases aliases;
 

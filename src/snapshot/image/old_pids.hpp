@@ -14,6 +14,9 @@ namespace tocsin::image {
 
 inline constexpr std::size_t relatives_max = 64;
 
+// Stands for a process that is gone, whose old id may be a stranger's on this host.
+inline constexpr pid_t unused_pid = 1 << 30;
+
 // The kernel's id for a process, when it was saved and now.
 struct NewPid {
   pid_t saved = 0;

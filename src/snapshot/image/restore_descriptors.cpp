@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
+#include <sys/inotify.h>
 #include <sys/ioctl.h>
 #include <sys/sendfile.h>
 #include <sys/socket.h>
@@ -12,6 +13,7 @@
 #include <sys/timerfd.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
@@ -152,6 +154,8 @@ void DescriptorTable::open(const OpenFile& file) {
                   "create a signalfd");
     case Kind::epoll:
       return hold(file.number, ::epoll_create1(0), "create an epoll set");
+    case Kind::watches:
+      return open_watches(file);
   }
 }
 
@@ -233,6 +237,29 @@ void DescriptorTable::open_timer(const OpenFile& file) {
   checked(::timerfd_settime(timer, 0, image_.array<itimerspec>(file.details).data(), nullptr),
           "set a timerfd");
   if (file.position > 0) checked(::ioctl(timer, set_timer_ticks, &file.position), "set a timerfd");
+}
+
+void DescriptorTable::open_watches(const OpenFile& file) {
+  hold(file.number, ::inotify_init1(IN_NONBLOCK), "create an inotify instance");
+  const int instance = held_[file.number];
+  auto watches = image_.array<OpenFile::Watch>(file.details);
+  std::ranges::sort(watches, {}, &OpenFile::Watch::id);
+  for (const OpenFile::Watch& watch : watches) {
+    const OpenFile* watched = image_.find_open_file(watch.number);
+    while (watched != nullptr && watched->kind == Kind::duplicate)
+      watched = image_.find_open_file(watched->other);
+    std::string path = watched != nullptr ? image_.text(watched->path) : "";
+    if (watch.is_of_folder != 0) path = std::filesystem::path(path).parent_path();
+    // The kernel numbers watches in rising order.
+    const std::string action = fmt::format("watch {} again", path);
+    for (int id = 0; (id = checked(::inotify_add_watch(instance, path.c_str(), watch.mask),
+                                   action)) < watch.id;) {
+      ::inotify_rm_watch(instance, id);
+    }
+  }
+  std::array<std::byte, page_size> removals;
+  while (::read(instance, removals.data(), removals.size()) > 0) {
+  }
 }
 
 void DescriptorTable::install() {

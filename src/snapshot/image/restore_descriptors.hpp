@@ -41,6 +41,7 @@ class DescriptorTable {
   void open_unlinked(const OpenFile& file);
   void open_pair(const OpenFile& file);
   void open_timer(const OpenFile& file);
+  void open_watches(const OpenFile& file);
   void register_interests(const OpenFile& file) const;
 
   const Description& image_;

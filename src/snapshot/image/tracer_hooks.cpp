@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 #include <sys/user.h>
 
+#include <array>
 #include <bit>
 #include <cerrno>
 #include <optional>
@@ -11,7 +12,6 @@
 
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/interrupted_call.hpp"
-#include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/park_stack.hpp"
 #include "snapshot/image/signals.hpp"
 
@@ -90,6 +90,10 @@ void on_signal_stop(pid_t thread, int signal) {
   if (is_park_request(info)) {
     info.si_errno = std::bit_cast<int>(interruption);
     switch_stack(thread, as_argument(info.si_value.sival_ptr));
+  } else if (signal == SIGCHLD) {
+    const std::optional<PidAliases> aliases = pid_aliases_of(thread);
+    if (!aliases) return;
+    info.si_pid = aliases->known_id(info.si_pid);
   } else if (info.si_code == SI_TKILL || info.si_code == SI_USER) {
     // The C library ignores a cancellation whose sender is not getpid().
     const auto mailbox = read_mailbox(thread);
@@ -99,6 +103,10 @@ void on_signal_stop(pid_t thread, int signal) {
     return;
   }
   ::ptrace(PTRACE_SETSIGINFO, thread, nullptr, &info);
+}
+
+std::optional<PidAliases> pid_aliases_of(pid_t thread) {
+  return read_pid_aliases(thread, read_mailbox(thread));
 }
 
 bool on_fork_stop(pid_t thread, pid_t child) {
@@ -114,10 +122,20 @@ bool on_fork_stop(pid_t thread, pid_t child) {
   return ::process_vm_writev(thread, &local, 1, &remote, 1, 0) == size;
 }
 
-void on_fork_returned(pid_t thread) {
-  const std::optional<PidAliases> aliases = read_pid_aliases(thread, read_mailbox(thread));
+void on_child_returned(pid_t thread) {
+  const std::optional<PidAliases> aliases = pid_aliases_of(thread);
   user_regs_struct registers{};
   if (!aliases || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return;
+  if (registers.orig_rax == SYS_rt_sigtimedwait) {
+    if (registers.rax != SIGCHLD || registers.rsi == 0) return;
+    // The sender's uid is the other half of the word.
+    const std::uint64_t place = registers.rsi + offsetof(siginfo_t, si_pid);
+    auto ids =
+        std::bit_cast<std::array<pid_t, 2>>(::ptrace(PTRACE_PEEKDATA, thread, place, nullptr));
+    ids[0] = aliases->known_id(ids[0]);
+    ::ptrace(PTRACE_POKEDATA, thread, place, std::bit_cast<long>(ids));
+    return;
+  }
   registers.rax = aliases->known_id(static_cast<pid_t>(registers.rax));
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }

@@ -5,16 +5,23 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <optional>
+
+#include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::image {
 
 // Call it when `thread` is about to be given `signal`, and with 0 when it joins a group stop.
 void on_signal_stop(pid_t thread, int signal);
 
+// Empty unless `thread` is of a process that has been restored, and not of a fork of one.
+[[nodiscard]] std::optional<PidAliases> pid_aliases_of(pid_t thread);
+
 // Call it when `thread` has forked `child`. True means that the thread must stop again as that call
-// returns, for the second function. See PidAliases::rename_if_taken.
+// returns, for the next function. See PidAliases::rename_if_taken.
 [[nodiscard]] bool on_fork_stop(pid_t thread, pid_t child);
-void on_fork_returned(pid_t thread);
+// Call it as such a fork returns, or a sigtimedwait. It gives the child in the result its old id.
+void on_child_returned(pid_t thread);
 
 // Set in the data of the seccomp stops that a restored process asks for. See diversion.hpp.
 inline constexpr std::uint32_t divert_flag = 0x8000;

@@ -9,6 +9,7 @@
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/messages.hpp"
+#include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/family/restoring/assignment.hpp"
 #include "snapshot/family/restoring/process_tree.hpp"
@@ -62,6 +63,7 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
     assignment.reports = reports.reading.get();
     assignment.passed = {channel, orders.descriptor(), regions, gate_keeper.get()};
   } else {
+    trap_named_pids();
     assignment.passed = {reports.writing.get(), gate.get()};
   }
   execute(assignment, images[place.member]);

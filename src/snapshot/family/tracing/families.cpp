@@ -4,6 +4,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/proc.hpp"
 
@@ -81,7 +82,12 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
   return Ending{family->first(), is_fault};
 }
 
-bool Families::on_call(pid_t thread, const user_regs_struct& registers) {
+bool Families::on_call(pid_t thread, user_regs_struct& registers) {
+  translate_named_pid(thread, registers, [&](pid_t known) {
+    const Family* family = find(status_field(thread, "Tgid:"));
+    // An id that some process of the job has now is taken to be real.
+    return family != nullptr && !processes_.contains(known) ? family->real_pid_of(known) : known;
+  });
   if (registers.orig_rax == SYS_kill) {
     on_kill(thread, static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi));
   }

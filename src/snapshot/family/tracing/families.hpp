@@ -30,8 +30,9 @@ class Families {
   // Empty for a thread, and for the first of a family, whose end the agent sees for itself.
   [[nodiscard]] std::optional<Ending> on_ended(pid_t thread, int wait_status);
 
-  // For a seccomp stop. True if the call is an exchange. The thread is then continued from here.
-  [[nodiscard]] bool on_call(pid_t thread, const user_regs_struct& registers);
+  // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
+  // is then continued from here.
+  [[nodiscard]] bool on_call(pid_t thread, user_regs_struct& registers);
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
   // been continued from here.
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);

@@ -11,6 +11,7 @@
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/signals.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -55,6 +56,18 @@ void Family::on_ended(pid_t process, bool is_fault) {
   if (!was_parked) return;
   hindrance_ = {Kind::postponed, "has lost a process during a checkpoint"};
   if (saving_) end_saving(hindrance_);
+}
+
+// Each restored member has the ids of all.
+pid_t Family::real_pid_of(pid_t known) const {
+  for (const pid_t pid : processes_ | std::views::keys) {
+    const std::optional<image::PidAliases> aliases = image::pid_aliases_of(pid);
+    if (!aliases) continue;
+    const auto alias = std::ranges::find(aliases->table, known, &image::PidAliases::Alias::known);
+    if (alias == aliases->table.end()) break;
+    return alias->real != 0 ? alias->real : image::unused_pid;
+  }
+  return known;
 }
 
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {

@@ -22,6 +22,9 @@ class Family {
   void on_ended(pid_t process, bool is_fault);
   [[nodiscard]] pid_t first() const { return first_; }
 
+  // The kernel's id for the process that a restored member knows by this one.
+  [[nodiscard]] pid_t real_pid_of(pid_t known) const;
+
   // `thread` is stopped in an exchange, whose struct is at `address`.
   void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
   // See Families::on_signal.

@@ -122,10 +122,13 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 void Tracer::on_trap(pid_t thread) {
   const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
-  const std::optional<user_regs_struct> registers = registers_of(thread);
-  if (!data || !registers) return;
+  std::optional<user_regs_struct> registers = registers_of(thread);
+  if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
-  if (families_.on_call(thread, r)) return;
+  if (r.orig_rax == SYS_rt_sigtimedwait) {
+    renaming_.insert(thread);
+    return resume_until_return(thread);
+  }
   attempt(thread, [&] {
     if (*data == foreign_call) throw Error("it is a 32-bit program");
     const std::span<const WatchedCall> calls = watched_calls();
@@ -190,7 +193,7 @@ void Tracer::release_names(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
-  if (renaming_.erase(thread) > 0) image::on_fork_returned(thread);
+  if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && registers->orig_rax == SYS_getdents64 &&
       !attempt(thread, [&] { hide_journals(thread, *registers); })) {

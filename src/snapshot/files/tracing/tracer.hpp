@@ -73,7 +73,7 @@ class Tracer {
   std::set<pid_t> processes_;
   image::FatalDeliveries fatal_deliveries_;
   family::Families families_;
-  std::set<pid_t> renaming_;  // Threads in a fork whose result has to be changed.
+  std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
