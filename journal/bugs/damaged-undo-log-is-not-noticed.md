@@ -12,5 +12,6 @@ one had been committed.
 **Cost.** Format: eight more bytes for each record.
 
 **Left.** Damage to a log's last commit, with nothing whole after it, looks like a torn write.
+See `wiped-end-of-undo-log-is-not-noticed`.
 
 Reproducers: damaged-undo-log-is-not-noticed

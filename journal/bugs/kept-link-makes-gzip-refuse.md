@@ -13,5 +13,6 @@ lock, so the other name cannot go meanwhile.
 job.
 
 **Left.** A name in another folder that this node has not made may be somebody's backup, and is not relied on. Such a file still gets the extra link.
+See `link-in-another-folder-makes-gzip-refuse`.
 
 Reproducers: kept-link-makes-gzip-refuse

@@ -13,5 +13,6 @@ longer copied at each checkpoint.
 
 **Left.** While a file is mapped for writing, the job's stores and somebody else's write in place leave the same traces. Nothing short of a fault on every store
 could tell them apart.
+See `edit-of-file-mapped-for-writing-is-undone`.
 
 Reproducers: mapped-file-hides-users-change

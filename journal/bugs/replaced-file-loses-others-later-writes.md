@@ -11,5 +11,6 @@
 **Cost.** Availability: such a job ends, unless the file is named with `--protect-ignore`.
 
 **Left.** A writer on another host, of another user, or in another protected job is not seen.
+See `file-is-replaced-under-another-job`.
 
 Reproducers: replaced-file-loses-others-later-writes

@@ -18,5 +18,6 @@ log.
 
 **Left.** A change that adds no bytes is missed if its node was lost inside a write to that file; also within a second of the last write of a job that crashed,
 or a minute on a file server. There, bytes that are appended in that time are missed too if the node was writing too fast for exact grants.
+See `edit-just-after-a-crash-is-undone`.
 
 Reproducers: resume-undoes-users-change, lost-nodes-file-hides-users-change, interrupted-undo-hides-users-change
