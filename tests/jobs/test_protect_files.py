@@ -4,13 +4,14 @@ import contextlib
 import os
 import signal
 import subprocess
+import sys
 from pathlib import Path
 
 import pytest
 from harness import program, tool
 from harness.shared_folder import Mount
-from protecting import (ORDINARY, PROTECT, await_checkpoint, await_rollback, check_files, finish, kill_after_checkpoints,
-                        kill_nodes, kill_rank, needs_images, pid_of)
+from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files, finish,
+                        kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of)
 
 pytestmark = needs_images
 OPERATIONS = program("file_operations")
@@ -143,3 +144,15 @@ def test_a_file_on_a_lost_nodes_own_disk_is_named(job, new_job):
         job.kill_nodes(2)
         assert job.wait() == 1
     assert f"a lost node held the only copy of {job.folder}/mounted/result" in job.stderr
+
+
+def test_a_companion_that_waits_in_splice_does_not_hold_up_checkpoints(job):
+    copy = "import os; open('waiting', 'w'); os.splice(0, 1, 99)"
+    script = f'{{ "$@" >log; echo last; }} | {sys.executable} -c "{copy}" >side'
+    job.start("sh", "-c", script, "wrapper", ORDINARY, "files", ranks=1, flags=PROTECT)
+    job.wait_until((job.folder / "waiting").exists, "the companion")
+    await_fresh_checkpoint(job)
+    await_fresh_checkpoint(job)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert (job.folder / "side").read_text() == "last\n"

@@ -108,6 +108,7 @@ def test_a_file_on_another_file_system_has_its_own_journal(new_cluster, folder):
     ("libc.msgsnd(-1, None, 0, 0)", "System V message queue"),
     ("block = ctypes.create_string_buffer(bytes(16) + b'\\1', 64);"
      "libc.syscall(209, 0, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block))))", "io_submit"),
+    ("libc.mount(b'image', b'missing', b'fuse.squashfuse', 0, b'')", "FUSE"),
     (f"os.unlink('{JOURNAL}/clock')", "undo records"),
 ])
 def test_a_change_that_could_not_be_undone_is_refused_by_name(new_cluster, statements, named):

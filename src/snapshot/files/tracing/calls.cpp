@@ -26,6 +26,7 @@ using enum WatchedCall::When;
 
 // Calls that are newer than the oldest headers that we build with.
 constexpr long io_uring_setup = 425;
+constexpr long fsopen = 430;
 constexpr long openat2 = 437;
 constexpr long fchmodat2 = 452;
 constexpr long setxattrat = 463;
@@ -186,6 +187,16 @@ Decoded submit(const Tracee& t) {
   return std::nullopt;
 }
 
+// The tracer's look at a path there would wait for the server, whose answer waits for the tracer.
+Decoded refuse_fuse(const Tracee& t, std::size_t type_index) {
+  if (t.read_string(t.argument(type_index)).value_or("").starts_with("fuse")) {
+    throw Error(
+        "it is mounting a FUSE file system\n"
+        "  Mount that before the job, or start mpiexec inside the container.");
+  }
+  return std::nullopt;
+}
+
 Decoded refuse_io_uring(const Tracee&) { throw Error("it uses io_uring"); }
 
 Decoded refuse_semaphore(const Tracee&) {
@@ -260,6 +271,8 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {removexattrat, DECODE(set_extended_attribute(t, file_at(t, t.integer(2)), 3))},
 
     {SYS_getdents64, [](const Tracee&) { return Decoded(); }},  // See listings.hpp.
+    {SYS_mount, DECODE(refuse_fuse(t, 2))},
+    {fsopen, DECODE(refuse_fuse(t, 0))},
     {SYS_io_submit, submit},
     {io_uring_setup, refuse_io_uring},
     // These have no descriptor or mapping by which a checkpoint would notice them.
