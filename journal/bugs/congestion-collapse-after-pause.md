@@ -11,11 +11,12 @@ detours, TCP probes, path tests of 90 packets a second on every link, and ballot
 - Messages that timers repeat are paced, and share a datagram. At worst a node is back at about twice the rate of its heartbeats.
 - The detector's probes and timeouts start later by that delay, and any echo that is new counts as a round trip, however slow.
 - The link takes no detours, and its path is not tested for a window.
+- A TCP connection is not tried again, or given up, before an answer could have come. Without that, real ports of 130 packets a second still stayed full of SYNs.
 
 That measurement comes a round trip late, so less is sent before it too. Detours to a silent peer thin out from the first second, an isolated node probes twice a
 second, a path test sends long trains only once it has seen loss, and the nodes' background tests no longer start together.
 
-**Test.** `SlowPorts.*`, with ports of a limited rate in the simulator: 11 of its 24 cases failed before. The tests' delay line now has priority, and
+**Test.** `SlowPorts.*`, with ports of a limited rate in the simulator: 11 of its 24 cases failed before. `Connector.*`. The tests' delay line now has priority, and
 fails its test if it loses a packet.
 
 **Cost.** A node that dies behind a congested port is found later by the queue's delay, 8 s at most. A bad port is not blamed while its paths are congested.

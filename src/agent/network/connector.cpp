@@ -29,17 +29,19 @@ bool has_network_error(int socket) {
 
 }  // namespace
 
-Connector::Connector(EventLoop& loop, const SocketAddress& address, Handler handler)
+Connector::Connector(EventLoop& loop, const SocketAddress& address, Handler handler,
+                     Congestion congestion)
     : loop_(loop),
       address_(address),
       handler_(std::move(handler)),
+      congestion_(std::move(congestion)),
       retry_delay_(retry_delay_first),
       next_attempt_(loop, [this] { start_attempt(); }) {
   start_attempt();
 }
 
 void Connector::start_attempt() {
-  next_attempt_.start(retry_delay_);
+  next_attempt_.start(retry_delay_ + (congestion_ ? 2 * congestion_() : 0s));
   retry_delay_ = std::min(retry_delay_ * 2, retry_delay_max);
   if (attempts_.size() == attempts_max) attempts_.pop_front();
 

@@ -17,7 +17,11 @@ class Connector {
   // connector. After any other failure the connector keeps trying.
   using Handler = std::function<void(Descriptor socket)>;
 
-  Connector(EventLoop& loop, const SocketAddress& address, Handler handler);
+  // How long a round trip now waits in queues. Attempts any sooner would only lengthen those.
+  using Congestion = std::function<Duration()>;
+
+  Connector(EventLoop& loop, const SocketAddress& address, Handler handler,
+            Congestion congestion = nullptr);
 
  private:
   void start_attempt();
@@ -26,6 +30,7 @@ class Connector {
   EventLoop& loop_;
   const SocketAddress& address_;
   Handler handler_;
+  Congestion congestion_;
   std::list<IoWatcher> attempts_;  // Oldest first.
   Duration retry_delay_;
   Timer next_attempt_;

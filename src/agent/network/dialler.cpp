@@ -91,16 +91,21 @@ void Dialler::connect(PendingDial& dial) {
     return retry_soon(dial);
   }
   dial.reader = {};
-  dial.retry.start(answer_timeout);
+  await_answer(dial);
   dial.connector.emplace(
       context_.loop, context_.settings.nodes[index_of(dial.request.to)].address,
-      [this, &dial](Descriptor socket) { send_request(dial, std::move(socket)); });
+      [this, &dial](Descriptor socket) { send_request(dial, std::move(socket)); },
+      [this, &dial] { return context_.node.congestion(dial.request.to); });
+}
+
+void Dialler::await_answer(PendingDial& dial) const {
+  dial.retry.start(answer_timeout + 2 * context_.node.congestion(dial.request.to));
 }
 
 void Dialler::send_request(PendingDial& dial, Descriptor socket) {
   dial.request = handshake_.next_request(dial.request.to, dial.request.purpose);
   if (!socket || !write_frame(socket.get(), handshake_.seal(dial.request))) return retry_soon(dial);
-  dial.retry.start(answer_timeout);
+  await_answer(dial);
   dial.socket = IoWatcher(context_.loop, std::move(socket), EPOLLIN,
                           [this, &dial](std::uint32_t) { read_reply(dial); });
 }

@@ -53,6 +53,7 @@ class Dialler {
   [[nodiscard]] bool is_wanted(NodeId node, const ConnectionPurpose& purpose) const;
   void start_waiting();
   void connect(PendingDial& dial);
+  void await_answer(PendingDial& dial) const;
   void send_request(PendingDial& dial, Descriptor socket);
   void read_reply(PendingDial& dial);
   void retry_soon(PendingDial& dial);

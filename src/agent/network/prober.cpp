@@ -12,12 +12,14 @@ constexpr Duration probe_timeout = 1s;
 void Prober::probe(NodeId node) { probes_.try_emplace(node, *this, node); }
 
 Prober::Probe::Probe(Prober& owner, NodeId node)
-    : connector(owner.context_.loop, owner.context_.settings.nodes[index_of(node)].address,
-                [&owner, node](Descriptor socket) {
-                  const bool accepted = static_cast<bool>(socket);
-                  if (accepted) abandon(std::move(socket));
-                  owner.finish(node, accepted ? ProbeResult::accepted : ProbeResult::refused);
-                }),
+    : connector(
+          owner.context_.loop, owner.context_.settings.nodes[index_of(node)].address,
+          [&owner, node](Descriptor socket) {
+            const bool accepted = static_cast<bool>(socket);
+            if (accepted) abandon(std::move(socket));
+            owner.finish(node, accepted ? ProbeResult::accepted : ProbeResult::refused);
+          },
+          [&owner, node] { return owner.context_.node.congestion(node); }),
       timeout(owner.context_.loop, [&owner, node] { owner.finish(node, ProbeResult::silent); }) {
   timeout.start(probe_timeout);
 }
