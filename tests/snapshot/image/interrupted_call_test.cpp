@@ -207,7 +207,8 @@ TEST_F(InterruptedCall, OtherTransfersThatWaitForAllAreNotCutShortEither) {
   auto read =
       start_call([&] { return ::recv(reader.get(), copy.data(), copy.size(), MSG_WAITALL); });
   EXPECT_EQ(written.get(), text.size());
-  EXPECT_EQ(checkpoint(), "");
+  // The reader may have yet to make room.
+  while (!checkpoint().empty()) std::this_thread::yield();
   ASSERT_EQ(::write(writer.get(), "!", 1), 1);
   ::shutdown(writer.get(), SHUT_WR);
   EXPECT_EQ(read.get(), copy.size());
