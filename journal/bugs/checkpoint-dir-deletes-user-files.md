@@ -11,4 +11,6 @@ no record of a protected job, is refused before anything is written.
 
 **Cost.** A change of format: the folder of an older build is refused.
 
+**Left.** A file that the user puts inside the folder of one flush is still removed with it.
+
 Reproducers: checkpoint-dir-deletes-user-files, checkpoint-dir-removes-users-files
