@@ -8,8 +8,8 @@ from pathlib import Path
 
 import pytest
 from harness import BUILD, processes
-from protecting import (ORDINARY, PROTECT, Gate, await_checkpoint, await_rollback, finish, generation, kill_nodes,
-                        kill_rank, needs_images, pid_of, tocsin)
+from protecting import (ORDINARY, PROTECT, Gate, await_checkpoint, await_fresh_checkpoint, await_rollback, finish,
+                        generation, kill_nodes, kill_rank, needs_images, pid_of, tocsin)
 
 pytestmark = needs_images
 
@@ -155,13 +155,17 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
             [ ! -e go ] || { echo >killed; kill -9 $child; wait; }
             sleep 0.02
         done
-        echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >new; exit 3'; echo $? $child >statuses
+        until [ -e again ]; do sleep 0.02; done
+        until grep -qsx $child new; do
+            echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >new; exit 3'; echo $? >statuses
+        done
         echo >stop; wait $child; echo $? >>statuses'''
     job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=[*PROTECT, "--protect-ignore", "killed"],
               under=["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"])
     await_checkpoint(job)
-    assert end(job, "go") == 0 and generation(job) == 1
-    assert text(job, "statuses") == f"3 {text(job, 'new')}0\n"
+    await_rollback(job, (job.folder / "go").touch)
+    await_checkpoint(job)  # The agent has then started its threads, none of which can keep that pid.
+    assert end(job, "again") == 0 and text(job, "statuses") == "3\n0\n"
 
 
 def test_a_wrapper_knows_its_child_in_sigchld(job):
@@ -192,9 +196,9 @@ def test_a_script_may_follow_its_log(job, follow):
 
 
 def test_a_step_in_the_background_runs_once(job):
-    start(job, '(until [ -e go ]; do sleep 0.02; done; echo converted >>steps) & "$@" >log || exit; wait')
-    (job.folder / "go").touch()
+    start(job, ': >log; (until [ -s log ]; do sleep 0.02; done; echo converted >>steps) & "$@" >log || exit; wait')
     job.wait_until((job.folder / "steps").exists, "the step")
+    await_fresh_checkpoint(job)
     kill_twice(job)
     assert end(job) == 0 and text(job, "steps") == "converted\n"
 
@@ -269,29 +273,28 @@ def test_a_wrappers_log_survives_a_silent_node(job):
     start(job, 'exec >log.$TOCSIN_RANK; echo begun; "$@" || exit 1; echo ended', ranks=3, nodes=3,
           flags=[*PROTECT, "--stall-timeout", "4s"])
     await_checkpoint(job)
-    await_rollback(job, lambda: job.freeze_nodes(2))
+    await_rollback(job, lambda: job.freeze_nodes(0))
     await_checkpoint(job)
-    job.thaw_nodes(2)
-    job.wait_for_output("node 2 .* evicted")
+    job.thaw_nodes(0)
+    job.wait_for_output("node 0 .* evicted")
     assert end(job) == 0
-    assert text(job, "log.2").startswith("begun\nrunning") and text(job, "log.2").endswith("rank=2\nended\n")
+    check_log(text(job, "log.0"), "begun\n", "\nended\n")
 
 
 def test_a_rollback_that_fails_leaves_the_files_as_the_fault_did(job):
-    start(job, 'rm -f restart; echo ours >>notes; : >log; "$@" >>log; rm notes', flags=ON_DEMAND)
+    start(job, 'rm -f restart; (until [ -e go ]; do sleep 0.02; done; echo ours >notes; echo noted) &\n'
+               '"$@" >log; rm notes', flags=ON_DEMAND)
     job.wait_until(lambda: "step" in processes.text_of(job.folder / "log"), "the program")
     (job.folder / "restart").write_text("ten days of work\n")
-    save(job)
-    size = len(text(job, "log"))
-    job.wait_until(lambda: len(text(job, "log")) > size, "more output")
-    os.kill(program := program_of(job), signal.SIGSTOP)
-    job.wait_until(lambda: processes.read(program, "stat").rpartition(")")[2].split()[0] in "tT", "the stop")
-    with (job.folder / "log").open("a") as log:
-        log.write("theirs\n")
     before = text(job, "log")
+    save(job)
+    (job.folder / "go").touch()
+    job.wait_for_output("^noted")
+    with (job.folder / "notes").open("a") as notes:
+        notes.write("theirs\n")
     os.kill(pid_of(job, 0), signal.SIGKILL)
     assert job.wait() == 1 and "somebody else" in job.stderr
-    assert (text(job, "restart"), text(job, "notes")) == ("ten days of work\n", "ours\n")
+    assert (text(job, "restart"), text(job, "notes")) == ("ten days of work\n", "ours\ntheirs\n")
     assert text(job, "log").startswith(before)
 
 
