@@ -11,8 +11,9 @@ such a rollback writes nothing. An unfinished flush is no longer resumed, even i
 **A search that may leave a recorded version behind starts a branch** (`protocol/checkpoints/history.hpp`), like a timeline in PostgreSQL: "the
 versions after A and before this stamp are void". That is each job's first search, which cannot know what absent disks hold, and a search that
 accepts an older version. The root first tells all nodes, and only then has them write it. Otherwise a lost root could leave a record, stamped
-by its own clock, that voids the versions which the survivors go on to save. The search is answered once every disk has synced the record, or
-has failed or stalled, so no file changes before that. (A plain `tocsin_restore`, which undoes no file and passes over no version that it sees,
+by its own clock, that voids the versions which the survivors go on to save. No file changes until every disk has synced the record, or
+has failed or stalled. And none writes it until every host has found that its journals reach back to A: a run on old disks, which is then
+refused, would otherwise void the checkpoint that it should have had. (A plain `tocsin_restore`, which undoes no file and passes over no version that it sees,
 waits only a second for that.) The record is the name of an empty file, which a full disk still takes.
 
 **Stamps go by the clock, and a version names its job.** A protected job used to count its runs from what its folders held, so two jobs that

@@ -6,7 +6,8 @@ missing from the output.
 **Cause.** A search took the highest stamp that it could read. Nothing said that B had been given up.
 
 **Fix.** A search takes only flushes that have a commit record or that the job knows to be committed. One that may leave such a version
-behind first records a branch on every disk, which voids it for this job and all later ones. See [the design](../histories.md).
+behind first records a branch on every disk, which voids it for this job and all later ones. See [the design](../histories.md). An attack found that a run on old disks recorded its branch and was then refused,
+which voided the newest checkpoint. The record now waits until every host has checked its journals.
 
 **Test.** `AVersionThatTheJobWentBackPastNeverReturns`, `ALostVersionThatBecomesWholeIsNotGivenAtTheNextRollback` and
 `AFlushWithoutItsRecordIsNotResumed...` in `tests/store/server_test.cpp`; `tests/jobs/test_protect_history.py`; the simulator's sweep of

@@ -41,6 +41,10 @@ void ModelStore::request(const Watermarks& change) {
   step();
 }
 
+void ModelStore::consent() {
+  later([this] { search_.history_accepted = watermarks().history.revision; });
+}
+
 bool ModelStore::has_column(const Layout& layout, NodeId seat) const {
   return std::ranges::all_of(numbers_in(layout.owners.shards_of(seat)), [&](std::uint32_t number) {
     return shards_.contains({layout.version(), number});
@@ -186,6 +190,14 @@ void ModelStore::flush() {
 
 void ModelStore::search() {
   const Watermarks& known = watermarks();
+  if (known.history_settled == known.history.revision &&
+      std::exchange(revision_, known.history.revision) != known.history.revision) {
+    later([this, history = known.history] {
+      disk_.branches.insert(history.branches.begin(), history.branches.end());
+      if (disk_.folders.contains(history.source)) disk_.folders[history.source].is_committed = true;
+      search_.history_recorded = std::max(search_.history_recorded, history.revision);
+    });
+  }
   if (!known.is_searching()) return loaded_parity_.clear();
   if (known.search != applied_.search) {
     later([this, search = known.search.id] {
@@ -199,14 +211,6 @@ void ModelStore::search() {
           append(found.seats, {index, index});
         }
       }
-    });
-  }
-  if (known.history_settled == known.history.revision &&
-      std::exchange(revision_, known.history.revision) != known.history.revision) {
-    later([this, history = known.history] {
-      disk_.branches.insert(history.branches.begin(), history.branches.end());
-      if (disk_.folders.contains(history.source)) disk_.folders[history.source].is_committed = true;
-      search_.history_recorded = std::max(search_.history_recorded, history.revision);
     });
   }
   if (known.loading == applied_.loading) return;
@@ -241,9 +245,8 @@ Progress ModelStore::own_progress() const {
   for (auto& [version, holding] : by_version) {
     own.held.push_back({version, self_, holding.shards, holding.bytes, holding.refusal});
   }
-  if (watermarks().is_searching()) {
+  if (watermarks().is_searching() || watermarks().is_recording()) {
     own.disks = {search_};
-    own.disks[0].history_known = watermarks().history.revision;
     own.loaded_layout = loaded_layout_;
   }
   return own;

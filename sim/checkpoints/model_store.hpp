@@ -57,6 +57,8 @@ class ModelStore {
   void on_eviction(NodeId node);
   void publish(const ShardKey& key);
   void request(const Watermarks& change);
+  // Its files can go back to what the search has given.
+  void consent();
   // It has no room for the parity of one version in three.
   void make_short_of_memory() { is_short_of_memory_ = true; }
 

@@ -147,6 +147,9 @@ void Job::resume_from_disk() {
   checker_.require(result.version >= site_.on_disk && result.failure.empty() && !result.lost,
                    "a version that was confirmed on disk outlives the loss of power");
   checker_.check_restorable(result.version);
+  for (ModelStore* store : live()) store->consent();
+  run_until([](const Watermarks& known) { return !known.is_recording(); },
+            "the record of a branch");
   undo_files(result.version);
   label_ = std::max(label_, result.version.label);
   site_.time_of_day = std::max(site_.time_of_day, result.newest_stamp);

@@ -17,11 +17,12 @@ void Loader::advance() {
 }
 
 void Loader::report(Progress& progress) const {
-  if (!context_.watermarks().is_searching()) return;
+  const Watermarks& watermarks = context_.watermarks();
+  if (!watermarks.is_searching() && !watermarks.is_recording()) return;
   DiskReport& report = progress.disks.emplace_back(report_);
   report.is_stalled = disk_.slowness() && disk_.slowness()->is_stalled;
   if (report.is_stalled) report.failure = disk_.outage();
-  report.history_known = context_.watermarks().history.revision;
+  if (!watermarks.history.needs_consent) report.history_accepted = watermarks.history.revision;
   progress.loaded_layout = {order_, layout_};
 }
 
@@ -29,8 +30,6 @@ void Loader::list(Stamp search) {
   report_.flushes.clear();
   report_.branches.clear();
   report_.failure.clear();
-  // Each search tries again.
-  if (!std::exchange(report_.record_failure, {}).empty()) revision_ = report_.history_recorded = 0;
   if (!disk_.has_folder()) {
     report_.listed = search;
     return;

@@ -15,6 +15,7 @@ class Loader {
   void advance();
   // Fills in the fields that concern a search.
   void report(Progress& progress) const;
+  void consent() { report_.history_accepted = context_.watermarks().history.revision; }
 
  private:
   void list(Stamp search);

@@ -158,6 +158,7 @@ void RequestHandler::begin(const Operation& operation) {
         commit.merge({.rollback = {request.next, commit.watermarks().resumed}});
       },
       [&](const List&) { is_relied_on_ = true; },
+      [&](const RecordHistory&) { loader_.consent(); },
       [&](const RequestClaim& request) { commit.merge({.claim_requested = request.claim}); },
       [&](const LoadFromDisk& request) {
         commit.merge({.search = {request.search, request.accepts_older, request.accepts_none,
@@ -187,6 +188,10 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
       [&](const GetStatus&) { return std::optional(Reply{{.folder = disk_.folder()}}); },
       [&](const RequestClaim& request) {
         return status_if(watermarks.claim_granted.epoch >= request.claim.epoch);
+      },
+      [&](const RecordHistory&) -> std::optional<Reply> {
+        if (watermarks.is_recording()) return std::nullopt;
+        return Reply{{.failure_text = watermarks.history_recorded.failure}};
       },
       [&](const Settle& request) { return answer_settle(request); },
       [&](const List& request) { return std::optional(Reply{list(request)}); },

@@ -7,6 +7,7 @@
 
 #include "store/disk.hpp"
 #include "store/fetcher.hpp"
+#include "store/loader.hpp"
 
 namespace tocsin::store {
 
@@ -17,8 +18,8 @@ class RequestHandler {
   using Requester = std::optional<ProcessId>;
   using Responder = std::function<void(Reply)>;
 
-  RequestHandler(const ServerContext& context, Fetcher& fetcher, Disk& disk)
-      : context_(context), fetcher_(fetcher), disk_(disk) {}
+  RequestHandler(const ServerContext& context, Fetcher& fetcher, Loader& loader, Disk& disk)
+      : context_(context), fetcher_(fetcher), loader_(loader), disk_(disk) {}
 
   void handle(Requester requester, Operation operation, Responder respond);
   // Answers those that can now be answered. Call it after any change.
@@ -61,6 +62,7 @@ class RequestHandler {
 
   const ServerContext& context_;
   Fetcher& fetcher_;
+  Loader& loader_;
   Disk& disk_;
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> forwarded_;

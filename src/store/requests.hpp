@@ -96,6 +96,10 @@ struct LoadFromDisk {
   }
 };
 
+// This node's files can go back to what a search that `undoes_files` has given. Answered once every
+// node has said so and the history is on disk, or with `failure_text` if no disk takes it.
+struct RecordHistory {};
+
 // Answered with `size`, `checksum` and a read-only file, or with `failure_text`. The reader
 // compares the checksum, and asks again with `recheck` if it differs.
 struct Fetch {
@@ -114,8 +118,9 @@ struct RequestClaim {
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.
 struct StopWaiting {};
 
-using Operation = std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon,
-                               Settle, List, LoadFromDisk, Fetch, StopWaiting, RequestClaim>;
+using Operation =
+    std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
+                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory>;
 
 struct Request {
   std::uint64_t id = 0;

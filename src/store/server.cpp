@@ -89,7 +89,7 @@ class CheckpointServer final : public ServerInterface {
   Disk disk_;
   Flusher flusher_{context_, disk_};
   Loader loader_{context_, disk_};
-  RequestHandler requests_{context_, fetcher_, disk_};
+  RequestHandler requests_{context_, fetcher_, loader_, disk_};
   std::map<ProcessId, ClientSocket> clients_;
 
   PressureWatch pressure_{context_};

@@ -82,3 +82,28 @@ def test_a_checkpoint_that_a_fresh_start_has_passed_is_not_restored_over_its_fil
     job = start("xyc")
     assert job.wait() == 1 and "given up by a later run" in job.stderr
     assert list(job.folder.glob("disk-c/version-*/part-2"))
+
+
+def test_a_run_on_old_disks_that_is_refused_voids_nothing(start):
+    folder = run_and_stop(start("abc"))
+    for disk in "abc":
+        shutil.copytree(folder / f"disk-{disk}", folder / f"other-{disk}", symlinks=True)
+
+    def swap(disks):
+        for disk in disks:
+            (folder / f"disk-{disk}").rename(folder / "aside")
+            (folder / f"other-{disk}").rename(folder / f"disk-{disk}")
+            (folder / "aside").rename(folder / f"other-{disk}")
+
+    job = start("abc")
+    for _ in range(3):  # By now the undo records of the first run's checkpoint are gone.
+        await_steps(job)
+        assert tocsin(job, "checkpoint").returncode == 0
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+
+    swap("abc")
+    job = start("abc")
+    assert job.wait() == 1 and "no longer has the records" in job.stderr
+    swap("bc")
+    job = start("abc")
+    check_files(job, 3, finish(job, 3))

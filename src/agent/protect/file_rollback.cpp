@@ -117,6 +117,17 @@ void FileRollback::expect(const std::vector<HostFiles>& outputs,
 
 void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
                         Handler done) {
+  ask(describe_undo(plan, saver), caller, std::move(done));
+}
+
+void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
+                              Handler done) {
+  files::Undo undo = describe_undo(plan, saver);
+  undo.only_checks = true;
+  ask(undo, caller, std::move(done));
+}
+
+files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver) {
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   // A program that starts afresh needs nothing that it wrote before.
@@ -129,7 +140,7 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
         undo.manifests.push_back(manifests_[host]);
     }
   }
-  ask(undo, caller, std::move(done));
+  return undo;
 }
 
 void FileRollback::refresh(const Lifetime& caller, Handler done) {

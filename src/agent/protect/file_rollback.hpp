@@ -37,6 +37,7 @@ class FileRollback {
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
   // Of the version that is being restored. `refresh` checks them.
   void expect(const std::vector<HostFiles>& outputs, const protocol::Placement& placement);
+  void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, Handler done);
 
@@ -46,6 +47,7 @@ class FileRollback {
   void on_announced(const protocol::Announcement& announcement);
 
  private:
+  [[nodiscard]] snapshot::files::Undo describe_undo(const protocol::Plan& plan, JobId saver);
   void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
   void ask(const snapshot::files::Request& request,
            std::function<void(const snapshot::files::Answer&)> done);

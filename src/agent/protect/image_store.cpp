@@ -43,6 +43,12 @@ void ImageStore::load(const store::LoadFromDisk& search, const Lifetime& caller,
   submit(search, [done = caller.guard(std::move(done))](Reply& reply) { done(reply.response); });
 }
 
+void ImageStore::record_history(const Lifetime& caller, Handler done) {
+  submit(store::RecordHistory{}, [done = caller.guard(std::move(done))](Reply& reply) {
+    done(reply.response.failure_text);
+  });
+}
+
 void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
                        std::function<void(Shard, const std::string&)> done) {
   submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {

@@ -45,6 +45,8 @@ class ImageStore {
   // Brings the newest version on disk into memory, if there is one.
   void load(const store::LoadFromDisk& search, const Lifetime& caller,
             std::function<void(const store::Response&)> done);
+  // Makes the versions after the one that was loaded void, for every later job.
+  void record_history(const Lifetime& caller, Handler done);
   [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }

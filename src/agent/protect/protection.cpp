@@ -89,8 +89,7 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
 void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt,
                        std::function<void(PhaseResult)> done) {
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
-  if (phase == Phase::undo)
-    return files_.undo(plan, settled_.job, current_->lifetime, finishing(done));
+  if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
                    current_->restore ? current_->restore->restore(done) : done({});
                  }));
@@ -110,6 +109,17 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
                    stamp == 0 ? done({})
                               : current_->restore.emplace(services(), settled_).prepare(on_held);
                  }));
+}
+
+// Newer versions become void before any file changes, but not for an undo that would be refused.
+void Protection::undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done) {
+  const auto change_files = [=, this] {
+    files_.undo(plan, settled_.job, current_->lifetime, finishing(done));
+  };
+  if (!has_checkpoint_folder(context_.settings)) return change_files();
+  files_.check_undo(plan, settled_.job, current_->lifetime, unless_failed(done, [=, this] {
+                      store_.record_history(current_->lifetime, unless_failed(done, change_files));
+                    }));
 }
 
 // A host may have been lost since the version was chosen, so the choice is made once more in each

@@ -61,6 +61,7 @@ void CommitProtocol::decide(RootStep& step) {
     watermarks_.reload_begun = watermarks_.reload_requested;
     watermarks_.search = {watermarks_.search.id + 1};
   }
+  record_history(step);
   if (watermarks_.is_searching()) {
     searches_.step(step);
   } else if (!watermarks_.history.voids(watermarks_.committed.version())) {

@@ -122,6 +122,7 @@ void FlushCoordinator::begin_flush(RootStep& step) {
   const bool was_tried =
       version <= std::max(watermarks.on_disk, watermarks.flush_failure.flush).version;
   if (was_tried || watermarks.folder.empty() || watermarks.history.voids(version)) return;
+  if (watermarks.history_settled < watermarks.history.revision) return;
   if (step.now < pause_until_ && watermarks.flush_requested < version) {
     return step.wake_at(pause_until_);
   }

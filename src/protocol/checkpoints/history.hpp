@@ -33,6 +33,9 @@ struct History {
   std::uint32_t revision = 0;    // Counts the branches that this job has started.
   std::vector<Branch> branches;  // Oldest first.
   Flush source;                  // What the newest branch was read from, if that was committed.
+  // It is not recorded until every agent has found that its files can go back. A job that is
+  // refused then leaves the newer versions as they were.
+  bool needs_consent = false;
 
   // From the records on the disks, in any order.
   [[nodiscard]] static History from_records(std::vector<Branch> records);
@@ -42,7 +45,9 @@ struct History {
   void add(const Branch& branch);
 
   friend auto operator<=>(const History&, const History&) = default;
-  static auto fields(auto& self) { return std::tie(self.revision, self.branches, self.source); }
+  static auto fields(auto& self) {
+    return std::tie(self.revision, self.branches, self.source, self.needs_consent);
+  }
 };
 
 }  // namespace tocsin::checkpoints

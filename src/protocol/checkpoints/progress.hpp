@@ -76,14 +76,14 @@ struct DiskReport {
   std::vector<NodeId> seats;  // Those of that order whose index it could read.
   std::string failure;        // Why it could not list or load, or has given up on a stall.
   bool is_stalled = false;
-  std::uint32_t history_known = 0;  // Revisions of the history.
+  std::uint32_t history_accepted = 0;  // Revisions of the history.
   std::uint32_t history_recorded = 0;
   std::string record_failure;  // Why that revision is not on its disk after all.
 
   friend bool operator==(const DiskReport&, const DiskReport&) = default;
   static auto fields(auto& self) {
     return std::tie(self.node, self.listed, self.flushes, self.branches, self.loaded, self.seats,
-                    self.failure, self.is_stalled, self.history_known, self.history_recorded,
+                    self.failure, self.is_stalled, self.history_accepted, self.history_recorded,
                     self.record_failure);
   }
 };
@@ -122,7 +122,7 @@ struct Progress {
   Flush written;               // The minimum over the nodes.
   DecisionId failed_adoption;  // One whose heir could not rebuild a shard; the maximum.
   FlushProgress flush;
-  std::vector<DiskReport> disks;  // Only during a search.
+  std::vector<DiskReport> disks;  // Only during a search, or until its branch is recorded.
   FoundLayout loaded_layout;      // The maximum.
   Work work;
 

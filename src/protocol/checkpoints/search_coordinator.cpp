@@ -98,47 +98,42 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   if (is_first) next = std::max({next + 1, step.time_of_day, result.newest_stamp + 1});
   history.add({next, result.version.stamp});
   history.source = source;
+  history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
   watermarks.history = std::move(history);
 }
 
-// Returns false while a disk that makes progress has yet to record the history. Disks that fail or
-// stall are left out, as in a flush. Sets `failure` if that leaves none.
-bool record_history(RootStep& step, Instant& deadline, std::string& failure) {
+}  // namespace
+
+// Disks that fail or stall are left out, as in a flush.
+void record_history(RootStep& step) {
   Watermarks& watermarks = step.watermarks;
   const std::uint32_t revision = watermarks.history.revision;
   const std::vector<DiskReport>& disks = step.job.disks;
-  if (std::ranges::min(disks, {}, &DiskReport::history_known).history_known < revision)
-    return false;
-  watermarks.history_settled = revision;
-  if (!watermarks.search.undoes_files && !watermarks.search.accepts_older) {
-    deadline = std::min(deadline, step.now + record_patience);
-    if (step.now >= deadline) return true;
-    step.wake_at(deadline);
+  if (!watermarks.is_recording() || disks.size() < step.view.live().size() ||
+      std::ranges::min(disks, {}, &DiskReport::history_accepted).history_accepted < revision) {
+    return;
   }
+  watermarks.history_settled = revision;
 
   bool is_recorded = false;
   bool may_yet_be = false;
-  std::string problem;
+  std::string failure;
   for (const DiskReport& disk : disks) {
     if (disk.history_recorded == revision) {
       is_recorded |= disk.record_failure.empty();
-      problem = disk.record_failure;
+      failure = disk.record_failure;
     } else if (!disk.is_stalled) {
-      return false;
+      return;
     } else if (disk.failure.empty()) {
       may_yet_be = true;
     } else {
-      problem = disk.failure;
+      failure = disk.failure;
     }
   }
-  if (is_recorded) return true;
-  // A job may read from a folder that it cannot write to, if it leaves no known version behind.
-  if (watermarks.search.accepts_older) failure = problem;
-  return !may_yet_be;
+  if (is_recorded || !may_yet_be)
+    watermarks.history_recorded = {revision, is_recorded ? "" : failure};
 }
-
-}  // namespace
 
 void SearchCoordinator::step(RootStep& step) {
   Watermarks& watermarks = step.watermarks;
@@ -157,8 +152,12 @@ void SearchCoordinator::step(RootStep& step) {
   const bool begins_afresh = result.failure.empty() && (!result.lost || search.accepts_none);
   if (result.version || begins_afresh) {
     branch(step, history, result, source);
-    if (!record_history(step, attempts_.record_deadline, result.failure)) return;
-    if (!result.failure.empty()) result.version = {};
+    if (awaits_record(step)) return;
+    // A job may read from a folder that it cannot write to, if it leaves no known version behind.
+    if (search.accepts_older && !watermarks.history.needs_consent) {
+      result.failure = watermarks.history_recorded.failure;
+      if (!result.failure.empty()) result.version = {};
+    }
   }
   result.newest_stamp = std::max(result.newest_stamp, watermarks.history.newest().next);
   if (result.version) {
@@ -168,6 +167,17 @@ void SearchCoordinator::step(RootStep& step) {
     watermarks.merge({.rollback = {watermarks.rollback.next, result.version}});
   }
   watermarks.search_result = std::move(result);
+}
+
+bool SearchCoordinator::awaits_record(RootStep& step) {
+  const Watermarks& watermarks = step.watermarks;
+  if (!watermarks.is_recording() || watermarks.history.needs_consent) return false;
+  if (watermarks.search.accepts_older || watermarks.history_settled < watermarks.history.revision)
+    return true;
+  Instant& deadline = attempts_.record_deadline;
+  deadline = std::min(deadline, step.now + record_patience);
+  if (step.now < deadline) step.wake_at(deadline);
+  return step.now < deadline;
 }
 
 bool SearchCoordinator::choose(RootStep& step, const History& history, SearchResult& result,

@@ -14,7 +14,7 @@ namespace tocsin::checkpoints {
 // Every node lists its folder. The root then takes the flushes from the newest down, and has each
 // seat read by one node that can see its file. So nobody needs to know whether the file system is
 // shared. If shards are missing after that, the nodes read their parity too, and heirs rebuild
-// them. If the version starts a branch (history.hpp), the search ends only once that is on disk.
+// them. The version may start a branch (history.hpp).
 class SearchCoordinator {
  public:
   void step(RootStep& step);
@@ -35,10 +35,14 @@ class SearchCoordinator {
   // Returns false while it waits for a node.
   [[nodiscard]] bool choose(RootStep& step, const History& history, SearchResult& result,
                             Flush& source);
+  [[nodiscard]] bool awaits_record(RootStep& step);
   [[nodiscard]] Outcome load(RootStep& step, const Flush& flush);
   void order(RootStep& step, const Flush& flush, bool with_parity, std::vector<HostedSeat> seats);
 
   Attempts attempts_;
 };
+
+// Has the nodes write the history to their disks, once all have accepted it.
+void record_history(RootStep& step);
 
 }  // namespace tocsin::checkpoints

@@ -127,6 +127,15 @@ struct SearchResult {
   }
 };
 
+// Every disk has recorded that revision of the history, or has failed or stalled.
+struct HistoryRecord {
+  std::uint32_t revision = 0;
+  std::string failure;  // Set if none has.
+
+  friend auto operator<=>(const HistoryRecord&, const HistoryRecord&) = default;
+  static auto fields(auto& self) { return std::tie(self.revision, self.failure); }
+};
+
 // The progress of the job's checkpoints. Each watermark only advances, and records a fact that
 // stays true, so any two sets can be merged by taking maxima, whoever sent them and however late.
 struct Watermarks {
@@ -165,18 +174,19 @@ struct Watermarks {
   Stamp reload_requested = 0;
   Stamp reload_begun = 0;
   History history;
-  // Every node knew of that revision, so no later root can overlook it. Nodes may record it.
+  // Every node has accepted that revision, so no later root can overlook it. Nodes may record it.
   std::uint32_t history_settled = 0;
+  HistoryRecord history_recorded;
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
-                    self.memory_failure, self.adoption, self.damaged, self.rollback,
-                    self.rollback_settled, self.claim_requested, self.claim_granted, self.folder,
-                    self.flush_requested, self.last, self.flushing, self.written,
-                    self.written_settled, self.on_disk, self.degraded, self.flush_failure,
-                    self.search, self.loading, self.search_result, self.resumed,
-                    self.reload_requested, self.reload_begun, self.history, self.history_settled);
+    return std::tie(
+        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
+        self.adoption, self.damaged, self.rollback, self.rollback_settled, self.claim_requested,
+        self.claim_granted, self.folder, self.flush_requested, self.last, self.flushing,
+        self.written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
+        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
+        self.reload_begun, self.history, self.history_settled, self.history_recorded);
   }
 
   // Such a version is not to be committed.
@@ -187,6 +197,7 @@ struct Watermarks {
     return std::max(committed.version(), resumed);
   }
   [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
+  [[nodiscard]] bool is_recording() const { return history_recorded.revision < history.revision; }
   // Whether a node may drop its parity in this layout, which nobody will ask for any more.
   [[nodiscard]] bool is_obsolete(const DecisionId& layout) const;
   // Whether a node is to remove that flush before it writes the next, for which the disk may have

@@ -79,9 +79,11 @@ struct Undo {
   std::vector<LostHost> lost;    // Every host that the job has lost so far.
   std::vector<Bytes> manifests;  // Of the hosts whose ranks now run here.
   JobId saver{};                 // Of the version.
+  bool only_checks = false;      // That the journals reach back to it. No file changes.
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.round, self.lost, self.manifests, self.saver);
+    return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
+                    self.only_checks);
   }
 };
 

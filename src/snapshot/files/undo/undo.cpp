@@ -56,10 +56,10 @@ std::optional<std::string> find_call_under_way(const History& history,
 
 void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored) {
   journal.check_fence();
-  if (!claim(journal, job, request.round)) return;
   if (journal.has_forgotten(request.version)) {
     throw Error(fmt::format("{} no longer has the records of that checkpoint", journal.folder()));
   }
+  if (request.only_checks || !claim(journal, job, request.round)) return;
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
