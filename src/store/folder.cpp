@@ -66,9 +66,10 @@ class PendingFile {
   void publish() const {
     if (has_name_) return;
     const std::string source = path_through(get());
-    const std::string name = path_.filename();
+    const fs::path target = path_through(folder_) / path_.filename();
     const std::string action = "write " + path_.string();
-    checked(::linkat(AT_FDCWD, source.c_str(), folder_, name.c_str(), AT_SYMLINK_FOLLOW), action);
+    checked(::linkat(AT_FDCWD, source.c_str(), AT_FDCWD, target.c_str(), AT_SYMLINK_FOLLOW),
+            action);
   }
 
  private:
