@@ -66,6 +66,7 @@ def test_of_three_drains_at_once_on_three_nodes_one_is_refused(job):
     assert sorted(drain_at_once(job, 0, 1, 2)) == [0, 0, 1]
     await_steps(job)
     finish_with_no_step_twice(job, 3)
+    assert "is repeated" not in job.stdout
 
 
 def test_spares_take_turns_too(job):

@@ -156,7 +156,8 @@ void Job::report_recovery(const std::string& crash) const {
       rollback_ != nullptr ? "rollback" : "restart", crash, {{"attempt", plan.generation}}};
   if (rollback_ != nullptr) event.details.push_back({"version", label_of(plan.version)});
   context_.log.record(std::move(event));
-  if (rollback_ != nullptr) mark_rollback(context_, services_.resources, label_of(plan.version));
+  if (rollback_ != nullptr && rollback_->repeats_work(plan.version))
+    mark_rollback(context_, services_.resources, label_of(plan.version));
 
   if (recovery_.first_host() != settings.self) return;
   context_.print(rollback_ != nullptr

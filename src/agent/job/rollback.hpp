@@ -37,6 +37,8 @@ class Rollback {
   virtual void begin(protocol::Phase phase, const protocol::Plan& plan, Attempt& attempt,
                      std::function<void(PhaseResult)> done) = 0;
   virtual void resume(const protocol::Plan& plan, Attempt& attempt) = 0;
+  // False if the processes have been parked ever since that version, as for a drain.
+  [[nodiscard]] virtual bool repeats_work(std::uint64_t version) const = 0;
   // The local processes have ended by themselves. False until what they wrote is as safe as a
   // checkpoint, for the job's end makes the checkpoints useless.
   [[nodiscard]] virtual bool secure_results() = 0;

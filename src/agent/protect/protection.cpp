@@ -48,6 +48,8 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
   if (!run_) return begin_run(done);
+  if (current_ && current_->checkpointer && current_->checkpointer->halted_at())
+    parked_since_ = current_->checkpointer->halted_at()->stamp;
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation begins.
@@ -142,6 +144,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
+  parked_since_.reset();
   current_->checkpointer.emplace(
       services(), interval_,
       first_stamp_of(*run_, plan.generation) + label_to_count_from(plan.version), plan.version,

@@ -25,6 +25,9 @@ class Protection final : public Rollback {
              std::function<void(PhaseResult)> done) override;
   void resume(const protocol::Plan& plan, Attempt& attempt) override;
   [[nodiscard]] bool secure_results() override;
+  [[nodiscard]] bool repeats_work(std::uint64_t version) const override {
+    return version != parked_since_;
+  }
 
   [[nodiscard]] FileRollback& files() { return files_; }
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
@@ -76,6 +79,7 @@ class Protection final : public Rollback {
   std::optional<std::uint64_t> run_;  // Set at the first freeze.
   store::Version settled_;            // What the store gave at the last freeze.
   std::optional<std::uint32_t> view_of_last_retry_;
+  std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.
