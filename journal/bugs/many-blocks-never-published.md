@@ -9,7 +9,7 @@ rule for that flush.
 **Fix.** The call waits until the socket has taken it all. Once a store has spilled, its agent asks it for an answer every second, reports
 the wait, and leaves the job at `--outage-timeout`. The flush fails.
 
-**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/test_checkpoint_usage.py`, `test_a_node_whose_spill_disk_stalls...` in
+**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/test_checkpoint_usage.py`, the two tests of a spill disk in
 `tests/jobs/test_stalled_disks.py`, and `NobodyWaitsForTheFlushOfAVersionWithAShard...` in `tests/protocol/checkpoints/commit_test.cpp`.
 
 **Cost.** An agent with a store wakes once more each second.

@@ -26,7 +26,7 @@ void CheckpointServerHost::check_spill_disk() {
   if (!awaits_answer_.exchange(true)) {
     silence_ = {};
     spill_wait_.reset();
-    return server_->submit(store::GetStatus{},
+    return server_->submit(store::TouchSpilled{},
                            [this](const store::Reply&) { awaits_answer_ = false; });
   }
   silence_ += spill_check_interval;

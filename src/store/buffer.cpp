@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/stat.h>
 
 #include "base/error.hpp"
 #include "base/stream_input.hpp"
@@ -19,6 +20,10 @@ Descriptor Buffer::lend_for_reading() {
   is_lent_ = true;
   const std::string path = fmt::format("/proc/self/fd/{}", file_.get());
   return Descriptor(checked(::open(path.c_str(), O_RDONLY | O_CLOEXEC), "share a checkpoint"));
+}
+
+void Buffer::touch_if_on_disk() const {
+  if (is_on_disk_) ::futimens(file_.get(), nullptr);
 }
 
 bool Buffer::follow_file() {

@@ -35,6 +35,7 @@ class Buffer {
   // Copies the bytes to `file`, which then takes the place of the one in memory, at the same
   // address. Nobody may be writing to them. Throws Error, and then changes nothing.
   void move_to_disk(Descriptor file);
+  void touch_if_on_disk() const;
 
  private:
   Descriptor file_;

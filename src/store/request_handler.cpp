@@ -147,6 +147,10 @@ void RequestHandler::begin(const Operation& operation) {
             resolve_folder(request.as_given) == request.path ? request.as_given : request.path,
             true);
       },
+      [&](const TouchSpilled&) {
+        for (const auto& [ticket, reservation] : reservations_)
+          reservation.buffer->touch_if_on_disk();
+      },
       [&](const Release& request) { reservations_.erase(request.ticket); },
       [&](const Await& request) {
         if (request.level == StorageLevel::disk) commit.merge({.flush_requested = request.version});

@@ -25,6 +25,10 @@ struct UseFolder {
 // Answered with `folder` too.
 struct GetStatus {};
 
+// Answered once the disk has taken a change to each buffer there that a process is filling. So the
+// server stalls with the disk, even if only a process has met it so far.
+struct TouchSpilled {};
+
 // Answered with `ticket` and a writable file of at least that size, which holds old contents; or
 // with `failure_text` if the node has no room.
 struct Reserve {
@@ -120,7 +124,7 @@ struct StopWaiting {};
 
 using Operation =
     std::variant<UseFolder, GetStatus, Reserve, Publish, Release, Await, Abandon, Settle, List,
-                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory>;
+                 LoadFromDisk, Fetch, StopWaiting, RequestClaim, RecordHistory, TouchSpilled>;
 
 struct Request {
   std::uint64_t id = 0;

@@ -8,7 +8,7 @@ import shutil
 import time
 
 import pytest
-from harness import processes
+from harness import processes, program
 from harness.disks import LoopDisk, stalled_listing
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
@@ -223,3 +223,19 @@ def test_a_node_whose_spill_disk_stalls_is_named_and_left_out(job, loop_disk):
     loop_disk.thaw()
     (job.folder / "stop").touch()
     assert job.wait() == 0
+
+
+def test_a_spill_disk_that_stalls_only_a_rank_is_noticed_too(job, loop_disk):
+    def is_rank_on_disk():
+        with contextlib.suppress(OSError):
+            files = glob.glob(f"/proc/{job.rank_pid(2)}/fd/*")
+            return loop_disk.path.stat().st_dev in {os.stat(file).st_dev for file in files}
+
+    job.plan(program("checkpoint_usage"), "saves_late", "", ranks=3, nodes=3, flags=["--outage-timeout", "7s"])
+    for node in range(2):
+        job.start_node(node)
+    job.start_node(2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", loop_disk.path])
+    job.wait_until(is_rank_on_disk, "a buffer on the disk")
+    loop_disk.freeze()
+    (job.folder / "go").touch()
+    job.wait_for_output(f"has left the job: the disk of its spill folder {loop_disk.path} has not answered")

@@ -4,6 +4,7 @@
 #include <stdlib.h>
 #include <string.h>
 #include <tocsin/recovery.h>
+#include <unistd.h>
 
 static MPI_Comm comm;
 static int rank, size;
@@ -48,6 +49,14 @@ static void saves_once(size_t bytes) {
   check(tocsin_checkpoint(comm, 7));
 }
 
+/* Until the file `go` exists, the other ranks wait for rank 0 with their buffers reserved. */
+static void saves_late(void) {
+  check(tocsin_protect(rank, memory, 1 << 20));
+  check(tocsin_restore(comm, &version));
+  while (rank == 0 && access("go", F_OK) != 0) usleep(10000);
+  check(tocsin_checkpoint(comm, 1));
+}
+
 /* The upper half goes first, and `halves` says how many take part. */
 static void saves_in_halves(int halves) {
   MPI_Comm half = MPI_COMM_NULL;
@@ -72,6 +81,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "has_many_blocks") == 0) has_many_blocks();
   if (strcmp(argv[1], "saves_little") == 0) saves_once(64);
   if (strcmp(argv[1], "saves_much") == 0) saves_once(3 << 20);
+  if (strcmp(argv[1], "saves_late") == 0) saves_late();
   if (strcmp(argv[1], "one_half") == 0) saves_in_halves(1);
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
   check(tocsin_recover(&comm, MPI_SUCCESS));
