@@ -217,6 +217,7 @@ TEST_F(InterruptedCall, OtherTransfersThatWaitForAllAreNotCutShortEither) {
 
 TEST_F(InterruptedCall, RealTimeSignalsStayInOrder) {
   static std::string order;
+  order.clear();
   order.reserve(16);
   struct sigaction action {};
   action.sa_flags = SA_SIGINFO;
