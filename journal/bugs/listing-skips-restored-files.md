@@ -6,9 +6,11 @@
 
 **Fix.** A save reads the rest of each listing into the process's memory, and after a restore `getdents64` is answered from there, until the
 descriptor is rewound or closed (`old_listings.hpp`).
+An attack got past that with `seekdir`, a duplicate of the descriptor, and the older `getdents`. The whole listing is now kept too, the mark is on the
+open file and not its number, and both calls are answered.
 
 **Test.** `tests/snapshot/image/open_files_test.cpp`.
 
-**Cost.** Each checkpoint reads the rest of every folder that is being listed, while the ranks are parked.
+**Cost.** Each checkpoint reads every folder that is being listed, while the ranks are parked.
 
 Reproducers: listing-skips-restored-files

@@ -7,6 +7,7 @@ or another file there.
 
 **Fix.** `Unsynced` keeps the inodes too. Each path is opened, identified and synced, and if an inode was at none of them, its whole file system is
 synced. That also covers a file that is removed after the cut, or cannot be read.
+An attack found that an inode was forgotten when a call that would remove it began, though that call might fail. It now waits for the result.
 
 **Test.** `tests/snapshot/files/test_power_cuts.py`.
 

@@ -47,7 +47,8 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                .on_exit = report,
                .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
-               .after_recording = std::bind_front(&Outputs::after_recording, &outputs_)}) {}
+               .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
+               .on_call_succeeded = [this] { outputs_.on_call_succeeded(); }}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||

@@ -99,6 +99,7 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::returns_status, 2, {SYS_newfstatat}},
     {Use::returns_status, 4, {SYS_statx}},
     {Use::lists_folder, 1, {SYS_getdents64}},
+    {Use::lists_folder, 1, {SYS_getdents}},
 });
 
 bool is_about_files(const Rule& rule) {
@@ -162,7 +163,9 @@ long list_folder(const SystemCall& call) {
   const std::span out(reinterpret_cast<std::byte*>(call.arguments[1]),
                       static_cast<unsigned>(call.arguments[2]));
   const std::optional<long> result = read_old_listing(static_cast<int>(call.arguments[0]), out);
-  return result ? *result : tocsin_system_call(&call);
+  if (!result) return tocsin_system_call(&call);
+  if (call.number == SYS_getdents && *result > 0) convert_to_getdents(out.first(*result));
+  return *result;
 }
 
 // Gives the child whose status wait4 or waitid has returned its old id.

@@ -14,9 +14,11 @@
 
 namespace tocsin::image {
 
-// A save calls the first once, and then the second for each open folder.
-void drop_unused_listings();
+// A save calls the first, then the second for each open folder, and the third if it got through
+// them.
+void begin_listings();
 [[nodiscard]] MaybeObstacle note_listing(int folder);
+void end_listings();
 
 // In a restored process, once its descriptors are in place.
 void renew_old_listings();
@@ -24,5 +26,7 @@ void renew_old_listings();
 
 // The result of getdents64, or empty if the kernel is to give it.
 [[nodiscard]] std::optional<long> read_old_listing(int folder, std::span<std::byte> out);
+// Rewrites that result in place, as the older getdents has it.
+void convert_to_getdents(std::span<std::byte> entries);
 
 }  // namespace tocsin::image

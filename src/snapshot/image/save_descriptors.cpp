@@ -122,7 +122,7 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
 }  // namespace
 
 MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int image_file) {
-  drop_unused_listings();
+  begin_listings();
   // All are listed before any is described, because describing opens more.
   {
     NumberReader numbers("/proc/self/fd");
@@ -148,6 +148,7 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
       return obstacle;
     if (auto obstacle = describe(draft, index, status)) return obstacle;
   }
+  end_listings();
   return std::nullopt;
 }
 

@@ -7,6 +7,7 @@ from nodes import Cluster
 
 @pytest.mark.parametrize("before_cut, before_sync", [
     ("mv new out; mkdir new", ":"),
+    ("! rmdir new/data; mv new out", ":"),
     (":", "mv new/data new/other"),
     (":", "mv new out; mkdir new; : > new/data"),
 ])

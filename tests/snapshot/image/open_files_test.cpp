@@ -2,6 +2,7 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <set>
 
@@ -97,6 +98,36 @@ TEST_F(OpenFiles, AListingGoesOnInAFolderWithAnotherOrder) {
   read_until(SIZE_MAX);
   EXPECT_THAT(names, testing::ElementsAre(".", ".."));
   ::closedir(stream);
+}
+
+TEST_F(OpenFiles, AListingGoesOnAfterASeekAndThroughADuplicate) {
+  const std::filesystem::path inputs = folder / "inputs", other = folder / "other";
+  const std::filesystem::path aside = folder / "aside";
+  for (const std::filesystem::path& each : {inputs, other}) std::filesystem::create_directory(each);
+  for (int index = 0; index < 20; ++index) create(inputs / std::to_string(index)).reset();
+  Descriptor reader(::open(inputs.c_str(), O_RDONLY));
+  alignas(dirent64) std::array<char, 24> buffer{};  // For one entry.
+  const auto read_name = [&](const Descriptor& from, long call = SYS_getdents64) {
+    const char* name = &buffer[offsetof(dirent64, d_name) - (call == SYS_getdents ? 1 : 0)];
+    return std::string(::syscall(call, from.get(), buffer.data(), buffer.size()) > 0 ? name : "");
+  };
+  std::vector<std::string> names;
+  std::vector<off_t> positions;
+  for (int index = 0; index < 22; ++index) {
+    positions.push_back(::lseek(reader.get(), 0, SEEK_CUR));
+    names.push_back(read_name(reader));
+  }
+  ::lseek(reader.get(), positions[10], SEEK_SET);
+  crash_and_restore([&] {
+    ::rename(inputs.c_str(), aside.c_str());
+    ::rename(other.c_str(), inputs.c_str());
+  });
+  reader = Descriptor(::dup(reader.get()));
+  EXPECT_EQ(read_name(reader), names[10]);
+  EXPECT_EQ(read_name(reader, SYS_getdents), names[11]);
+  ::lseek(reader.get(), positions[5], SEEK_SET);
+  for (int index = 5; index < 22; ++index) EXPECT_EQ(read_name(reader), names[index]);
+  EXPECT_EQ(read_name(reader), "");
 }
 
 }  // namespace

@@ -22,6 +22,12 @@ bool is_no_file(const std::string& path) {
   return !status || !status->is_regular();
 }
 
+std::optional<FileId> id_if_last_name(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (!status || (status->links > 1 && !status->is_folder())) return std::nullopt;
+  return status->id;
+}
+
 }  // namespace
 
 void Outputs::before_recording(const change::Change& change) {
@@ -29,17 +35,23 @@ void Outputs::before_recording(const change::Change& change) {
 }
 
 void Outputs::after_recording(const change::Change& change) {
+  doomed_.reset();
   if (const auto* remove = std::get_if<change::Remove>(&change); remove != nullptr && durable_) {
-    unsynced_.drop(remove->path);
+    doomed_ = id_if_last_name(remove->path);
   }
   const auto* rename = std::get_if<change::Rename>(&change);
   if (rename == nullptr) return;
   on_rename(rename->path, rename->to);
   if (rename->exchanges) {
     on_rename(rename->to, rename->path);
-  } else if (durable_ && status_of(rename->path)) {
-    unsynced_.drop(rename->to);
+  } else if (durable_) {
+    doomed_ = id_if_last_name(rename->to);
+    if (doomed_ == id_if_last_name(rename->path)) doomed_.reset();
   }
+}
+
+void Outputs::on_call_succeeded() {
+  if (const std::optional<FileId> removed = std::exchange(doomed_, {})) unsynced_.drop(*removed);
 }
 
 // A file keeps its old name here too, since the call may fail.

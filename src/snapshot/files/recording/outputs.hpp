@@ -20,6 +20,8 @@ class Outputs {
   void before_recording(const change::Change& change);
   void on_change(const Journal& journal, const std::string& path);
   void after_recording(const change::Change& change);
+  // For a call by path.
+  void on_call_succeeded();
 
   [[nodiscard]] bool is_durable() const { return durable_; }
   // Only a durable journal needs these two. The first is what has changed since the last call.
@@ -41,6 +43,7 @@ class Outputs {
 
   bool durable_;
   Unsynced unsynced_;
+  std::optional<FileId> doomed_;  // By the call that is under way, if it succeeds.
   OutputStates states_;
   std::map<std::string, Samples> samples_;  // By journal.
 };

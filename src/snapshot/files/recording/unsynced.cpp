@@ -40,11 +40,6 @@ void Unsynced::add(const std::string& path) {
   }
 }
 
-void Unsynced::drop(const std::string& path) {
-  const std::optional<Status> status = status_of(path);
-  if (status && (status->links == 1 || status->is_folder())) inodes_.erase(status->id);
-}
-
 void Unsynced::merge(Unsynced other) {
   paths_.merge(other.paths_);
   inodes_.merge(other.inodes_);

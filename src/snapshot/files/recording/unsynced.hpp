@@ -14,8 +14,8 @@ class Unsynced {
  public:
   // The job is about to change or make whatever has this name.
   void add(const std::string& path);
-  // The job is about to remove or replace it, so it need not be looked for under another name.
-  void drop(const std::string& path);
+  // The job has removed it, so it need not be looked for under another name.
+  void drop(FileId id) { inodes_.erase(id); }
   void merge(Unsynced other);
 
   // If an inode is not at any of the paths, this syncs its whole file system. Throws Error.

@@ -207,6 +207,7 @@ bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
   const auto call = calls_.extract(thread);
   if (!call) return true;
   const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), result); });
+  if (call.mapped().journal != nullptr && result >= 0) handlers_.on_call_succeeded();
   if (locks_.owner() == thread) {
     release_names(thread);
   } else if (call.mapped().journal != nullptr) {

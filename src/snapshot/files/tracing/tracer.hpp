@@ -26,6 +26,8 @@ class Tracer {
     // For each call that is to run. The first may throw Error.
     std::function<void(const change::Change&)> before_recording;
     std::function<void(const change::Change&)> after_recording;
+    // For a recorded call by path.
+    std::function<void()> on_call_succeeded;
   };
 
   // `drops_sigterm` shields the processes from a SIGTERM that none of them has sent.
