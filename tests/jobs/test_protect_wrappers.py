@@ -178,6 +178,19 @@ sys.exit(signal.sigwaitinfo([signal.SIGCHLD]).si_pid != child.pid or child.wait(
     finish(job, 1)
 
 
+def test_a_wrapper_may_wait_on_a_pidfd(job):
+    """So does asyncio since Python 3.12, if the kernel has them."""
+    supervisor = """import contextlib, os, select, subprocess, sys
+child = subprocess.Popen(sys.argv[1:])
+with contextlib.suppress(OSError):
+    select.select([os.pidfd_open(child.pid)], [], [])
+    assert child.poll() is not None
+sys.exit(child.wait())"""
+    job.start(sys.executable, "-c", supervisor, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    finish(job, 1)
+
+
 def test_commands_find_a_process_by_its_old_pid(job):
     start(job, 'sleep 1000 & helper=$!; "$@" >log & child=$!\n'
                'while [ -d /proc/$child ] && [ ! -e stop ]; do sleep 0.02; done; [ -e stop ] || exit 5\n'

@@ -11,13 +11,14 @@
 
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/image/call_filter.hpp"
+#include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
 
-// Older headers lack these.
-constexpr long pidfd_open_number = 434;
-constexpr long faccessat2_number = 439;
+using image::pidfd_open_number;
+
+constexpr long faccessat2_number = 439;  // Older headers lack it.
 
 constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
 

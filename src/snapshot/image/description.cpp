@@ -97,7 +97,7 @@ void check_open_files(const Description& image) {
   using Kind = OpenFile::Kind;
   int previous = -1;
   for (const OpenFile& file : image.open_files) {
-    require(previous < file.number && file.number < descriptor_limit && file.kind <= Kind::watches,
+    require(previous < file.number && file.number < descriptor_limit && file.kind <= Kind::process,
             "a descriptor");
     previous = file.number;
     check_slice(image, file.path);

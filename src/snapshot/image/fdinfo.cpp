@@ -7,9 +7,12 @@
 #include <sys/stat.h>
 #include <sys/timerfd.h>
 
+#include <algorithm>
+
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -158,6 +161,11 @@ MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file, std::string_v
     file.other = static_cast<std::int64_t>(read_field(path.c_str(), "clockid:").value_or(-1));
     const bool is_yet_to_fire = is_set(setting.it_value) && !is_set(setting.it_interval);
     value = is_yet_to_fire ? 0 : read_field(path.c_str(), "ticks:");
+  } else if (name.ends_with("[pidfd]")) {
+    file.kind = OpenFile::Kind::process;
+    file.other = static_cast<std::int64_t>(read_field(path.c_str(), "Pid:").value_or(0));
+    if (std::ranges::count(start.relatives, file.other) > 0) return std::nullopt;
+    return passing("has a pidfd of a process that is not its rank's; have it close that");
   } else {
     return device_obstacle(name);
   }

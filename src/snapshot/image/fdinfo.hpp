@@ -11,8 +11,8 @@ inline constexpr pid_t flock_command = -1;
 
 [[nodiscard]] MaybeObstacle describe_locks(Draft& draft, OpenFile& file);
 
-// An eventfd, timerfd, signalfd, epoll set or inotify instance. `name` is the target of its link in
-// /proc/self/fd.
+// An eventfd, timerfd, signalfd, pidfd, epoll set or inotify instance. `name` is the target of its
+// link in /proc/self/fd.
 [[nodiscard]] MaybeObstacle describe_kernel_object(Draft& draft, OpenFile& file,
                                                    std::string_view name);
 

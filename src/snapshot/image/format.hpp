@@ -103,6 +103,7 @@ struct OpenFile {
     signals,      // Nothing; the mask.
     epoll,        // Nothing; nothing; an array of Interest.
     watches,      // Of inotify. Nothing; nothing; an array of Watch.
+    process,      // A pidfd. The relative's pid.
   };
   // On the file that the image has open under `number`, or on that file's folder.
   struct Watch {

@@ -14,6 +14,8 @@ namespace tocsin::image {
 
 inline constexpr std::size_t relatives_max = 64;
 
+inline constexpr long pidfd_open_number = 434;  // Older headers lack it.
+
 // Stands for a process that is gone, whose old id may be a stranger's on this host.
 inline constexpr pid_t unused_pid = 1 << 30;
 

@@ -70,7 +70,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
         *reason));
   }
 
-  DescriptorTable descriptors(image, file);
+  DescriptorTable descriptors(image, file, relatives.pids);
   Arrival arrival{};
   for (const int descriptor : passed) arrival.passed.push_back(descriptors.keep(descriptor));
   // Each mapped file, and then the image's.

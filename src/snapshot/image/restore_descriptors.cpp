@@ -53,8 +53,9 @@ bool is_heir(const Description& image, const OpenFile& file) {
 
 }  // namespace
 
-DescriptorTable::DescriptorTable(const Description& image, int image_file)
-    : image_(image), image_file_(image_file) {}
+DescriptorTable::DescriptorTable(const Description& image, int image_file,
+                                 std::span<const NewPid> relatives)
+    : image_(image), image_file_(image_file), relatives_(relatives) {}
 
 // Under a number that the image does not use.
 int DescriptorTable::duplicate_aside(int descriptor) const {
@@ -156,6 +157,8 @@ void DescriptorTable::open(const OpenFile& file) {
       return hold(file.number, ::epoll_create1(0), "create an epoll set");
     case Kind::watches:
       return open_watches(file);
+    case Kind::process:
+      return open_process(file);
   }
 }
 
@@ -237,6 +240,13 @@ void DescriptorTable::open_timer(const OpenFile& file) {
   checked(::timerfd_settime(timer, 0, image_.array<itimerspec>(file.details).data(), nullptr),
           "set a timerfd");
   if (file.position > 0) checked(::ioctl(timer, set_timer_ticks, &file.position), "set a timerfd");
+}
+
+// The list of relatives lacks only this process itself.
+void DescriptorTable::open_process(const OpenFile& file) {
+  const auto relative = std::ranges::find(relatives_, file.other, &NewPid::saved);
+  const pid_t pid = relative != relatives_.end() ? relative->restored : start.pid;
+  hold(file.number, static_cast<int>(::syscall(pidfd_open_number, pid, 0)), "open a pidfd");
 }
 
 void DescriptorTable::open_watches(const OpenFile& file) {

@@ -5,6 +5,7 @@
 #include <vector>
 
 #include "snapshot/image/description.hpp"
+#include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::image {
 
@@ -12,7 +13,7 @@ namespace tocsin::image {
 // once if that is free, so a restore needs few more descriptors than the saved process had.
 class DescriptorTable {
  public:
-  DescriptorTable(const Description& image, int image_file);
+  DescriptorTable(const Description& image, int image_file, std::span<const NewPid> relatives = {});
 
   // A duplicate that survives install(), and whose number the image does not use.
   [[nodiscard]] int keep(int descriptor);
@@ -41,11 +42,13 @@ class DescriptorTable {
   void open_unlinked(const OpenFile& file);
   void open_pair(const OpenFile& file);
   void open_timer(const OpenFile& file);
+  void open_process(const OpenFile& file);
   void open_watches(const OpenFile& file);
   void register_interests(const OpenFile& file) const;
 
   const Description& image_;
   int image_file_;
+  std::span<const NewPid> relatives_;
   std::map<std::int64_t, int> held_;  // For each of the image's numbers, the present one.
   std::vector<int> kept_;
 };

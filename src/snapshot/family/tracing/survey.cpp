@@ -59,7 +59,9 @@ std::vector<OpenDescriptor> descriptors_of(pid_t process) {
     const std::string name = fmt::format("fd/{}", *number);
     struct stat status {};
     if (::stat(ShortText("/proc/{}/{}", process, name).c_str(), &status) < 0) continue;
-    const bool is_kernel_object = link_of(process, name).starts_with("anon_inode:");
+    const std::string target = link_of(process, name);
+    if (target == "anon_inode:[pidfd]") continue;  // It has no state to share.
+    const bool is_kernel_object = target.starts_with("anon_inode:");
     descriptors.push_back(
         {*number, {status.st_dev, status.st_ino}, is_kernel_object ? 0 : status.st_mode & S_IFMT});
   }
