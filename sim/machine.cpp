@@ -43,7 +43,6 @@ void Machine::on_datagram(Bytes bytes) {
 }
 
 void Machine::on_port_unreachable(NodeId node) {
-  if (leave_proxy_) leave_proxy_->on_port_unreachable(node);
   submit([node](Node& self, Instant now) { self.on_port_unreachable(now, node); });
 }
 

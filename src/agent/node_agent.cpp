@@ -263,7 +263,8 @@ void NodeAgent::on_datagram(const SocketAddress& sender, ByteView datagram) {
 
 void NodeAgent::on_port_unreachable(NodeId node) {
   node_.on_port_unreachable(Clock::now(), node);
-  if (shutdown_) shutdown_->mark_informed(node);
+  // Until the node's kernel has closed its sentinel connection, a firewall may have sent this.
+  if (shutdown_ && !sentinels_.holds(node)) shutdown_->mark_informed(node);
 }
 
 void NodeAgent::on_connected(bool dialled_here, const ConnectRequest& request, Descriptor socket) {

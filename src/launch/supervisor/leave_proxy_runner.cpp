@@ -17,14 +17,13 @@ Descriptor reopen(const agent::SocketAddress& port) {
 LeaveProxyRunner::LeaveProxyRunner(EventLoop& loop, const agent::AgentSettings& job, NodeId node,
                                    const agent::SocketAddress& port, ByteView saved_state)
     : leave_proxy_(agent::protocol_settings(job, node), job.key, saved_state, Clock::now()),
-      socket_(
-          loop, reopen(port), job.nodes,
-          {.on_datagram =
-               [this](const agent::SocketAddress&, ByteView datagram) {
-                 leave_proxy_.on_datagram(datagram);
-                 deadline_.start(Duration::zero());
-               },
-           .on_port_unreachable = [this](NodeId gone) { leave_proxy_.on_port_unreachable(gone); }}),
+      socket_(loop, reopen(port), job.nodes,
+              {.on_datagram =
+                   [this](const agent::SocketAddress&, ByteView datagram) {
+                     leave_proxy_.on_datagram(datagram);
+                     deadline_.start(Duration::zero());
+                   },
+               .on_port_unreachable = [](NodeId) {}}),
       deadline_(loop, [this] { flush(); }) {
   flush();
 }

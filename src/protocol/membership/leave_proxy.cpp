@@ -57,10 +57,6 @@ void LeaveProxy::on_datagram(ByteView bytes) {
       packet->body);
 }
 
-void LeaveProxy::on_port_unreachable(NodeId node) {
-  if (recipients_.contains(node)) recipients_[node].is_gone = true;
-}
-
 void LeaveProxy::flush(Instant now, std::vector<Datagram>& out) {
   is_over_ |= now >= give_up_;
   if (is_over_) return;

@@ -29,12 +29,11 @@ class LeaveProxy {
   LeaveProxy(const Settings& settings, ByteView secret, ByteView saved_state, Instant now);
 
   void on_datagram(ByteView bytes);
-  void on_port_unreachable(NodeId node);
 
   void flush(Instant now, std::vector<Datagram>& out);
   [[nodiscard]] Instant next_deadline() const;
-  // The node has been evicted, or no other member is alive, or the proxy has tried for longer than
-  // the pause tolerance.
+  // The node has been evicted, or every other member has a proxy too, or this one has tried for
+  // longer than the pause tolerance. "Port unreachable" ends nothing: a firewall may have sent it.
   [[nodiscard]] bool is_done() const;
 
  private:

@@ -155,6 +155,11 @@ class Network:
         self._nft(*(f"add rule ip faults losses ip {end} {self.addresses[node]} {verdict}"
                     for verdict in [*verdicts, "counter name harmed reject"] for end in ("saddr", "daddr")))
 
+    def reject_datagrams(self, node, after=0):
+        """Answers the datagrams for a host with "port unreachable", once that many more have passed."""
+        self._nft(f"add rule ip faults losses ip daddr {self.addresses[node]} ip protocol udp "
+                  f"numgen inc mod 1000000 >= {after} counter name harmed reject")
+
     def unplug(self, node):
         """Takes the link down, which the host notices, and the router reports to the others."""
         self._ip(self._router, f"link set port{node} down")
