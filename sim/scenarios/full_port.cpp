@@ -21,7 +21,7 @@ struct FullPort {
 
   void set_rate(std::uint64_t rate) const {
     cluster.machine(node).submit(
-        [rate](protocol::Node& self, Instant now) { self.set_port_rate(now, rate); });
+        [rate](protocol::Node& self, Instant now) { self.set_port_rate(now, {.received = rate}); });
   }
 
   // Each call schedules the next, on a copy.

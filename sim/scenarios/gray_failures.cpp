@@ -97,6 +97,17 @@ Inject beside_file_traffic(const Inject& fault) {
   };
 }
 
+// Another program keeps sending through the port, however much is lost.
+void lossy_port_that_sends(Cluster& cluster, const Nodes& victims) {
+  bad_ports(0.4)(cluster, victims);
+  for (Duration delay = 0s; delay < fault_length; delay += 1s) {
+    cluster.scheduler().after(delay, [&machine = cluster.machine(victims[0])] {
+      machine.submit(
+          [](protocol::Node& node, Instant now) { node.set_port_rate(now, {.sent = 10 << 20}); });
+    });
+  }
+}
+
 // The bad pair is one that the ring does not use. It keeps every hold running to its full length.
 void full_port_and_unused_bad_pair(Cluster& cluster, const Nodes& victims) {
   full_port_and_tolerated_loss(cluster, {victims[0]});
@@ -164,6 +175,7 @@ std::span<const GrayFailure> gray_failures() {
       {"port-loss-25-in", 1, the_victims, lossy_inbound},
       {"port-loss-25-out", 1, the_victims, lossy_outbound},
       {"port-loss-60", 1, the_victims, bad_ports(0.6)},
+      {"port-loss-40-sending", 1, the_victims, lossy_port_that_sends},
       {"two-ports", 2, the_victims, tcp_and_loss, 4},
       {"port-and-power-loss", 2, the_victims, bad_port_and_power_loss, 4},
       {"port-loss-10", 1, nobody, bad_ports(0.1)},

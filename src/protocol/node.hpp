@@ -111,9 +111,7 @@ class Node final : private Flood::NoticeSender,
   // Call it a few times a second. The paths that ranks wait on are tested too.
   void set_workload(Instant now, const Workload& workload);
   // What the node's port has received and sent in the last second, for anybody. Call it as often.
-  void set_port_rate(Instant now, std::uint64_t bytes_per_second) {
-    membership_.paths().set_port_rate(now, bytes_per_second);
-  }
+  void set_port_rate(Instant now, PortRate rate) { membership_.paths().set_port_rate(now, rate); }
   // Keep this up to date, so that the last copy of a checkpoint is not evicted for a bad path.
   void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));

@@ -57,9 +57,10 @@ PortMeter::Traffic PortMeter::bytes_moved() const {
     std::istringstream counters(line.substr(colon + 1));
     std::array<std::uint64_t, 9> columns{};  // Eight on receiving, and then the bytes sent.
     for (std::uint64_t& column : columns) counters >> column;
-    const std::uint64_t bytes = columns.front() + columns.back();
-    total.machine += bytes;
-    if (own_interface_.empty() || name == own_interface_) total.own_port += bytes;
+    total.machine += columns.front() + columns.back();
+    if (!own_interface_.empty() && name != own_interface_) continue;
+    total.own_port.received += columns.front();
+    total.own_port.sent += columns.back();
   }
   return total;
 }
@@ -72,7 +73,9 @@ PortMeter::Traffic PortMeter::rates(Instant now) {
   const auto rate = [milliseconds](std::uint64_t from, std::uint64_t to) {
     return from > 0 && to > from ? (to - from) * 1000 / milliseconds : 0;
   };
-  rates_ = {rate(before.machine, bytes_.machine), rate(before.own_port, bytes_.own_port)};
+  rates_ = {rate(before.machine, bytes_.machine),
+            {rate(before.own_port.received, bytes_.own_port.received),
+             rate(before.own_port.sent, bytes_.own_port.sent)}};
   return rates_;
 }
 

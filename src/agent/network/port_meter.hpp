@@ -5,6 +5,7 @@
 
 #include "agent/network/address.hpp"
 #include "base/time.hpp"
+#include "protocol/paths/workload.hpp"
 
 namespace tocsin::agent {
 
@@ -12,8 +13,9 @@ namespace tocsin::agent {
 class PortMeter {
  public:
   struct Traffic {
-    std::uint64_t machine = 0;   // Through all interfaces but loopback.
-    std::uint64_t own_port = 0;  // Through the one with the agent's address, or all if none has it.
+    std::uint64_t machine = 0;  // Through all interfaces but loopback.
+    protocol::PortRate
+        own_port;  // Through the one with the agent's address, or all if none has it.
   };
 
   explicit PortMeter(const SocketAddress& own_address);

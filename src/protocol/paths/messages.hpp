@@ -75,7 +75,7 @@ enum class PathState : std::uint8_t {
   unknown,             // Nothing can be said yet, or the peer does not answer.
   working_recently,    // It works, but has not done so for a whole window yet.
   working_throughout,  // It has worked for a whole window.
-  failing,             // It has not worked for half a window, now or within the last window.
+  failing,             // It has not worked for half a window, now or lately, or is congested.
   broken,              // It has not worked for a whole window.
 };
 

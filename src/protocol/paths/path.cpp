@@ -176,8 +176,9 @@ PathReport Path::report(Instant now, NodeId peer) const {
   if (failing_for >= window_ || is_stuck(now) || report.corrupts) {
     report.state = PathState::broken;
   } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||
-             corruption == Corruption::frequent) {
-    // A network heals unevenly, and the last path to heal must not look like the only bad one.
+             corruption == Corruption::frequent || is_congested(now)) {
+    // A network heals unevenly, and the last path to heal must not look like the only bad one. Nor
+    // must the one path through a slow port that is still being tested.
     report.state = PathState::failing;
   } else if (last_tcp_pass_ >= now - window_ / 2) {
     report.state = now - tcp_working_since_ >= window_ ? PathState::working_throughout

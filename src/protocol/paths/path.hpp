@@ -41,6 +41,9 @@ class Path {
   [[nodiscard]] bool looks_bad(Instant now) const;
   // It has lost over the tolerated share of probes, or has not worked for half a window.
   [[nodiscard]] bool is_doubtful(Instant now) const;
+  [[nodiscard]] bool loses_inbound(Instant now) const {
+    return inbound_.rate(now).sustained >= thresholds::bad_port_loss;
+  }
   // No TCP test has passed for a whole window.
   [[nodiscard]] bool is_blocked(Instant now) const;
 

@@ -39,9 +39,9 @@ void PathMonitor::set_workload(Instant now, const Workload& workload) {
   if (workload.is_port_busy) last_busy_ = now;
 }
 
-void PathMonitor::set_port_rate(Instant now, std::uint64_t bytes_per_second) {
-  is_loaded_ = bytes_per_second >= thresholds::loaded_port_rate(tests_.size());
-  if (is_loaded_) last_loaded_ = now;
+void PathMonitor::set_port_rate(Instant now, PortRate rate) {
+  port_rate_ = rate;
+  if (rate.total() >= thresholds::loaded_port_rate(tests_.size())) last_loaded_ = now;
 }
 
 void PathMonitor::on_tcp_test_ended(Instant now, NodeId peer, bool is_intact) {
@@ -99,6 +99,15 @@ PortLoad PathMonitor::load(Instant now) const {
   const bool was_futile =
       hold_.phase(now) == HoldPhase::futile && now < hold_.until() + 2 * window_;
   return was_futile ? PortLoad::despite_hold : PortLoad::loaded;
+}
+
+// What the node sends cannot overflow the queue in front of it.
+bool PathMonitor::may_load_explain_trouble(Instant now) const {
+  const auto lossy_inbound = static_cast<std::size_t>(std::ranges::count_if(
+      tests_, [now](const auto& entry) { return entry.second.path.loses_inbound(now); }));
+  const std::uint64_t rate =
+      2 * lossy_inbound > tests_.size() ? port_rate_.received : port_rate_.total();
+  return rate >= thresholds::loaded_port_rate(tests_.size());
 }
 
 bool PathMonitor::are_most_paths_doubtful(Instant now) const {
@@ -177,7 +186,7 @@ void PathMonitor::run_round(Instant now, Effects& out) {
     return !entry.second.is_active && entry.second.last_request < now - thresholds::report_lifetime;
   });
   if (hold_.phase(now) == HoldPhase::holding) {
-    hold_.observe(now, is_loaded_, are_most_paths_doubtful(now));
+    hold_.observe(now, may_load_explain_trouble(now), are_most_paths_doubtful(now));
   }
   for (auto& [peer, test] : tests_) probe(now, peer, test, hops, out);
 }

@@ -52,7 +52,7 @@ class PathMonitor {
   void on_link_stalled(Instant now, NodeId peer, Instant since);
   void on_corrupt_record(Instant now, NodeId peer) { suspect(now, peer); }
   void set_workload(Instant now, const Workload& workload);
-  void set_port_rate(Instant now, std::uint64_t bytes_per_second);
+  void set_port_rate(Instant now, PortRate rate);
   void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
   void on_ping(Instant now, NodeId from, const PathPing& ping);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
@@ -93,6 +93,7 @@ class PathMonitor {
   }
   [[nodiscard]] bool holds_up_data(Instant now, NodeId peer) const;
   [[nodiscard]] bool are_most_paths_doubtful(Instant now) const;
+  [[nodiscard]] bool may_load_explain_trouble(Instant now) const;
   void run_spot_tests(Instant now, Effects& out);
   void run_round(Instant now, Effects& out);
   void follow_stalled_links(Instant now, Effects& out);
@@ -115,7 +116,7 @@ class PathMonitor {
   TrafficHold hold_;
   std::map<NodeId, Instant> awaited_;  // See Workload.
   Instant last_busy_ = Instant::min();
-  bool is_loaded_ = false;
+  PortRate port_rate_;
   Instant last_loaded_ = Instant::min();
   Instant loss_test_allowed_;
   Instant next_background_test_;

@@ -1,11 +1,20 @@
 #pragma once
 
+#include <cstdint>
 #include <map>
 
 #include "base/ids.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::protocol {
+
+// In bytes a second, whoever they belong to.
+struct PortRate {
+  std::uint64_t received = 0;
+  std::uint64_t sent = 0;
+
+  [[nodiscard]] std::uint64_t total() const { return received + sent; }
+};
 
 // What a node's ranks are asking of the network, as its agent sees it.
 struct Workload {
