@@ -11,7 +11,7 @@ echo that was over 1.6 s old counted as silence.
 
 - Each agent reads what its own interface moves. If that is more than the tests account for, any trouble on its paths but corruption needs a [hold](../full-ports.md) first.
 - A hold proves nothing about a node whose port stays loaded while most of its paths are in trouble. Then nobody is blamed, and the next hold comes two windows later.
-  What a node sends does not excuse loss on the way to it (`port-loss-40-sending`).
+  What a node sends does not excuse loss on the way to it (`port-loss-40-sending`), and what TCP has to send again is not load.
 - [A long queue](congestion-collapse-after-pause.md) is neither silence nor a bad path.
 - A checkpoint stream that stalls gives up its low priority until it has caught up.
 

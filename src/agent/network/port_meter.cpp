@@ -3,7 +3,9 @@
 #include <ifaddrs.h>
 #include <netinet/in.h>
 
+#include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <cstring>
 #include <fstream>
 #include <sstream>
@@ -37,6 +39,19 @@ std::string interface_with(const SocketAddress& address) {
   }
   ::freeifaddrs(all);
   return name.substr(0, name.find(':'));  // "eth0:1" is a label of eth0.
+}
+
+// By all of this machine's TCP connections. It is 0 if the kernel does not tell.
+std::uint64_t segments_resent() {
+  std::ifstream table("/proc/net/snmp");
+  for (std::string names, values; std::getline(table, names) && std::getline(table, values);) {
+    std::istringstream name_list(names);
+    std::istringstream value_list(values);
+    for (std::string name, value; name_list >> name && value_list >> value;) {
+      if (name == "RetransSegs") return std::strtoull(value.c_str(), nullptr, 10);
+    }
+  }
+  return 0;
 }
 
 }  // namespace
@@ -76,6 +91,12 @@ PortMeter::Traffic PortMeter::rates(Instant now) {
   rates_ = {rate(before.machine, bytes_.machine),
             {rate(before.own_port.received, bytes_.own_port.received),
              rate(before.own_port.sent, bytes_.own_port.sent)}};
+  // What a bad port loses, and what is sent again in its place, is no load that it carries.
+  constexpr std::uint64_t segment_size = 1500;
+  const std::uint64_t resent_before = std::exchange(segments_resent_, segments_resent());
+  const std::uint64_t wasted =
+      (segments_resent_ - resent_before) * 2 * segment_size * 1000 / milliseconds;
+  rates_.own_port.sent -= std::min(rates_.own_port.sent, wasted);
   return rates_;
 }
 

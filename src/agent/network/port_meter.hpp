@@ -29,6 +29,7 @@ class PortMeter {
   std::string own_interface_;
   Instant sampled_at_;
   Traffic bytes_;
+  std::uint64_t segments_resent_ = 0;
   Traffic rates_;
 };
 
