@@ -320,3 +320,27 @@ demands that reason, checks again that the folder is empty, and starts another w
 In that same run, `test_one_checkpoint_outlives_two_losses_of_two_nodes_that_share_its_shards` lost an agent 0.1 s into its job, before the test had killed any.
 The job repaired itself, and the test then waited for nine agents. The kernel logged no crash. In that very second, other stages of the run were being killed by hand,
 from a list of pids, on a machine that reused its pids within a minute. That is the likely cause, and it is not proved. The test is unchanged.
+
+## The review of the changes since b32fbab
+
+A reader who had written none of the fixes read every line that `git diff b32fbab -- tests sim models` changes or removes. Pure additions are not listed.
+
+| Change | Was the old test wrong? | As strict? |
+|---|---|---|
+| 1a11a30: three tests of a late death expect 137 or 1, and not 0 | Yes: they demanded success after a death that nobody was told of | Stricter: each also demands the message, and two count the survivors |
+| 1a11a30: the history allows one ending for each attempt, not one in all | Outdated: a late death now restarts the job | Stricter: `no untold death` is new, and a late kill no longer excuses a status |
+| 1a11a30, f050aa4: `revokes.cpp`, `load.cpp` and `hangs.cpp` hear of deaths before they end | Outdated, for the same reason | Yes: the calls come after all their checks. `load.cpp` no longer enters `MPI_Finalize` with a death that it has not heard of; `test_deaths.py` still does |
+| b69c35a: `open_mpi_ulfm.h` has Open MPI's error classes | Yes: it had MPICH's, which was the bug | Yes |
+| 6553355: three tests of a wrapper's orphaned log, one of a refused pipeline and one of a named monitor are replaced | Yes: they demanded that the job end or go without checkpoints | Stricter: the same scripts must now succeed, and their files are compared line by line |
+| 6553355: the test of a writer that lives through an undo is removed | Outdated: no process of the job runs during an undo now | **It has no direct successor.** By hand, a daemon that a rank had started by `setsid` was gone before the undo, and left no line |
+| 6553355: the test of `--protect-ignore` rolls back to the start, not to a checkpoint | Outdated: its second line came from the wrapper's second run | Yes, with a watched twin. Every protected history takes ignored files through later rollbacks |
+| 6553355: a file lock holds the restore from disk open, in place of a wrapper's loop | Outdated | Yes: the same faults and checks |
+| 1181f54: the rank near `ulimit -n` maps half as many files, under a limit on `mpiexec` | Yes: a limit set by a wrapper no longer binds the restorer, so it passed vacuously | Stricter for the restorer. **The workload is smaller**, since the tracer now shares that limit |
+| The wrapper of `test_a_rollback_that_fails_…` appends to its log, **after the test hung** | Yes: a write that was already trapped could overwrite the test's line | Yes: the same fault and assertions |
+| afdb3d9: the delay line runs at a higher priority, with a longer queue, and fails its test if it drops a packet | It injected loss that no test had asked for | Yes for the faults that are asked for. A starved relay was a fault too; `congestion_test.cpp` now injects that on purpose |
+| a0a3a7f: two disks fail in the test of a failed flush, not one | Outdated: one is now gone round, which has its own test | Yes |
+| 843231b, 65d1bf3: names of flushes and journals; `glob("version-*")` for a listing | Outdated by the formats | Yes, but two tests no longer notice other files in the folder. The planted link and the bad names still parse as they did |
+| 843231b, 3136dee: the simulated store runs four jobs, models files, and has old disks return | No | Stricter, but each seed draws other faults. One planted bug follows its code, and two are new |
+| feb7ab3: a simulated full port tells its node its rate | No: the real agent reads it too | Yes: the old scenarios keep their faults and limits |
+| d1f6be8: the caching folder answers `getattr` by handle | It was unlike NFS | Yes for NFS. What a server that answers by path does is now a known bug |
+| 974c7b9: ScaLAPACK's testers load the reference BLAS | No fault is involved | Yes: the same testers and verdicts |
