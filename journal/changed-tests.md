@@ -323,7 +323,7 @@ from a list of pids, on a machine that reused its pids within a minute. That is 
 
 ## The review of the changes since b32fbab
 
-A reader who had written none of the fixes read every line that `git diff b32fbab -- tests sim models` changes or removes. Pure additions are not listed.
+A reader who had written none of the fixes read what `git diff b32fbab -- tests sim models` changes or removes. Pure additions are not listed.
 
 | Change | Was the old test wrong? | As strict? |
 |---|---|---|
@@ -344,3 +344,8 @@ A reader who had written none of the fixes read every line that `git diff b32fba
 | feb7ab3: a simulated full port tells its node its rate | No: the real agent reads it too | Yes: the old scenarios keep their faults and limits |
 | d1f6be8: the caching folder answers `getattr` by handle | It was unlike NFS | Yes for NFS. What a server that answers by path does is now a known bug |
 | 974c7b9: ScaLAPACK's testers load the reference BLAS | No fault is involved | Yes: the same testers and verdicts |
+| b2aff2ad: three of the new tests of wrappers depend less on timing, and the silent node is now rank 0's | Two had passed with the old wrappers | Yes, or stricter: that log is now checked line by line |
+| 223b315b: the test of long transfers repeats its second checkpoint until it succeeds | Yes: a socket that is still full puts a checkpoint off | Yes: the checks of the bytes are the same |
+| 84c3f961: the simulated store records a branch later | Outdated by the protocol | Yes: the checker's rules are the same |
+
+That covers the commits up to 297fa0a6.
