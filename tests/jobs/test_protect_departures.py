@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
+from harness import processes
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -38,6 +39,14 @@ def await_steps(job):
 def start(job, *flags, ranks, nodes):
     job.start(ORDINARY, "counts_aloud", ranks=ranks, nodes=nodes, flags=[*ON_DEMAND, *flags])
     await_steps(job)
+
+
+def stop_rank(job, rank):
+    """The signal passes through the tracer, and meanwhile the rank could still be parked."""
+    pid = pid_of(job, rank)
+    os.kill(pid, signal.SIGSTOP)
+    job.wait_until(lambda: all(processes.state(thread) in ("t", "T") for thread in os.listdir(f"/proc/{pid}/task")),
+                   "the rank to stop")
 
 
 def drain_at_once(job, *nodes):
@@ -90,7 +99,7 @@ def test_nodes_that_get_no_checkpoint_do_not_lose_patience_together(job):
     """The stopped rank prevents checkpoints until the first departure rolls the job back."""
     start(job, *PATIENT, ranks=9, nodes=9)
     assert tocsin(job, "checkpoint").returncode == 0
-    os.kill(pid_of(job, 0), signal.SIGSTOP)
+    stop_rank(job, 0)
     assert drain_at_once(job, 1, 4, 7) == [0, 0, 0]
     finish(job, 9)
     check_turns(job, 3)
@@ -122,7 +131,7 @@ def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):
 
 def test_a_stop_that_loses_contact_does_not_claim_success(job):
     start(job, *PATIENT, "--checkpoint-dir", "saved", ranks=2, nodes=2)
-    os.kill(pid_of(job, 1), signal.SIGSTOP)
+    stop_rank(job, 1)
     with ThreadPoolExecutor() as pool:
         command = pool.submit(tocsin, job, "checkpoint", "--stop")
         time.sleep(2)  # If the order has not arrived by now, the command fails all the same.
@@ -132,6 +141,6 @@ def test_a_stop_that_loses_contact_does_not_claim_success(job):
 
 def test_sigterm_ends_a_job_that_cannot_take_a_checkpoint(job):
     start(job, *PATIENT, "--checkpoint-dir", "saved", ranks=2, nodes=2)
-    os.kill(pid_of(job, 1), signal.SIGSTOP)
+    stop_rank(job, 1)
     job.launchers[0].send_signal(signal.SIGTERM)
     assert job.wait() == 1 and "could not be saved: no checkpoint could be taken" in job.stderr

@@ -69,7 +69,7 @@ def test_two_runs_with_no_disk_in_common_are_not_mixed(start):
     names = {flush.name.split(".")[2] for flush in folder.glob("disk-*/version-*")}
     assert len(names) == 2, "their stamps differ"
 
-    job = start("vwcde")  # The first run is whole here, but the files are the second's, which is not.
+    job = start("vbcde")  # The first run is whole here. The files are the second's, which is not, in any layout.
     assert job.wait() == 1 and "checkpoint 1 is lost" in job.stderr
 
 
