@@ -347,5 +347,7 @@ A reader who had written none of the fixes read what `git diff b32fbab -- tests 
 | b2aff2ad: three of the new tests of wrappers depend less on timing, and the silent node is now rank 0's | Two had passed with the old wrappers | Yes, or stricter: that log is now checked line by line |
 | 223b315b: the test of long transfers repeats its second checkpoint until it succeeds | Yes: a socket that is still full puts a checkpoint off | Yes: the checks of the bytes are the same |
 | 84c3f961: the simulated store records a branch later | Outdated by the protocol | Yes: the checker's rules are the same |
+| 2ebe6d76: the simulator no longer tells the leave proxy of an unreachable port | Outdated: the real one no longer heeds that | Yes |
+| 894baea9: three tests of departures wait until their rank has stopped; the test of two runs keeps one disk of the second, not two | Yes: the fault could come late, and two disks hold a whole version if it is in copies | Yes: the same assertions, and the older run is still whole |
 
-That covers the commits up to 297fa0a6.
+That covers the commits up to 2360439a.
