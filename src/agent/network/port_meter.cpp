@@ -1,7 +1,9 @@
 #include "agent/network/port_meter.hpp"
 
 #include <ifaddrs.h>
+#include <net/if.h>
 #include <netinet/in.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -10,6 +12,8 @@
 #include <fstream>
 #include <sstream>
 #include <utility>
+
+#include "base/descriptor.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -41,6 +45,14 @@ std::string interface_with(const SocketAddress& address) {
   return name.substr(0, name.find(':'));  // "eth0:1" is a label of eth0.
 }
 
+std::uint64_t mtu_of(const std::string& interface) {
+  constexpr std::uint64_t usual = 1500;
+  ifreq request{};
+  interface.copy(request.ifr_name, IFNAMSIZ - 1);
+  const Descriptor socket(::socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
+  return ::ioctl(socket.get(), SIOCGIFMTU, &request) == 0 ? request.ifr_mtu : usual;
+}
+
 // By all of this machine's TCP connections. It is 0 if the kernel does not tell.
 std::uint64_t segments_resent() {
   std::ifstream table("/proc/net/snmp");
@@ -57,7 +69,7 @@ std::uint64_t segments_resent() {
 }  // namespace
 
 PortMeter::PortMeter(const SocketAddress& own_address)
-    : own_interface_(interface_with(own_address)) {}
+    : own_interface_(interface_with(own_address)), segment_size_(mtu_of(own_interface_)) {}
 
 // Received and sent. Both counts are 0 if the kernel does not tell.
 PortMeter::Traffic PortMeter::bytes_moved() const {
@@ -92,10 +104,9 @@ PortMeter::Traffic PortMeter::rates(Instant now) {
             {rate(before.own_port.received, bytes_.own_port.received),
              rate(before.own_port.sent, bytes_.own_port.sent)}};
   // What a bad port loses, and what is sent again in its place, is no load that it carries.
-  constexpr std::uint64_t segment_size = 1500;
   const std::uint64_t resent_before = std::exchange(segments_resent_, segments_resent());
   const std::uint64_t wasted =
-      (segments_resent_ - resent_before) * 2 * segment_size * 1000 / milliseconds;
+      (segments_resent_ - resent_before) * 2 * segment_size_ * 1000 / milliseconds;
   rates_.own_port.sent -= std::min(rates_.own_port.sent, wasted);
   return rates_;
 }

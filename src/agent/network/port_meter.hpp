@@ -27,6 +27,7 @@ class PortMeter {
   [[nodiscard]] Traffic bytes_moved() const;
 
   std::string own_interface_;
+  std::uint64_t segment_size_;
   Instant sampled_at_;
   Traffic bytes_;
   std::uint64_t segments_resent_ = 0;
