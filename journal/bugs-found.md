@@ -51,7 +51,7 @@ A bug that changed a design is described in the entry on that design.
 
 ## By timing the checker's evictions
 
-Neither is fixed, and both are now [exceptions](../docs/promises.md#where-they-fall-short) to the 1 s of promise 7.
+Neither is fixed, and both still [break](../README.md#known-issues) the 1 s of promise 7.
 
 | Miss | Why |
 |---|---|

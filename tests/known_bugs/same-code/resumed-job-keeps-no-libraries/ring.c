@@ -1,0 +1,1 @@
+../../support/ring_with_sum.c

@@ -1,0 +1,1 @@
+../../support/checked_ring.c
