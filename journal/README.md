@@ -98,6 +98,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [scale](scale.md) | Where a crash's latency goes on up to 128 machines |
 | [baseline](baseline.md) | The commit that later performance is measured against |
 | [fault-free](fault-free.md) | Performance while nothing fails, against MPICH and Open MPI |
+| [cost-of-fixes](cost-of-fixes.md) | What the fixes in `bugs/` cost together, on the hot paths |
 
 ## Records
 

@@ -1,0 +1,24 @@
+# What the fixes cost
+
+Each page in [bugs/](bugs) gives its own cost. This is their sum on the hot paths: b32fbab against cf10b5e, in turns, three runs each, on an idle machine
+of 32 cores. The figures are the median of the runs' medians, with their range. No single fix was timed alone.
+
+| | Before | After |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.16 (0.16 to 0.17) | 0.37 (0.17 to 0.37) |
+| … between nodes | 7.6 (7.3 to 8.0) | 7.9 (5.5 to 8.0) |
+| Allreduce of 8 B, 16 ranks on 4 nodes, µs | 28 (27 to 31) | 30 (26 to 37) |
+| From a crash to the last survivor, 128 ranks on 16 nodes, ms | 1.2 (1.2 to 1.5) | 1.3 (1.2 to 1.5) |
+| … to an allreduce among the survivors | 3.2 (3.0 to 4.6) | 3.4 (3.1 to 3.8) |
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 20 (19 to 22) | **25** (24 to 25) |
+| A rollback of that job, ms | 42 (41 to 47) | **61** (59 to 70) |
+| Under `--protect`: an append, µs | 178 (157 to 188) | **198** (191 to 212) |
+| … reopening and appending | 283 (282 to 306) | **331** (321 to 365) |
+| … creating and renaming | 886 (842 to 959) | **1,151** (1,148 to 1,359) |
+| A whole short job, 16 ranks on 4 nodes, ms | 20 (20 to 22) | **23** (23 to 23) |
+| … under `--protect` | 38 (37 to 41) | **45** (43 to 46) |
+
+The pause includes the new agreement that every host has parked. The ranks were not bound, and latency within a node took one of two values in each run.
+That looks like the distance between two cores, but it was not shown to be.
+
+The programs are `fault_free`, `faults crash`, `protect.py --mib 16 --kills 6`, `watching.py` and `stencil 1 1`, in [bench/](../bench).
