@@ -16,5 +16,7 @@ changed-tests.md.
 **Cost.** A job that exited with 0 after a death in or after `MPI_Finalize`, or after the loss of a node at that time, now fails
 or restarts. A death costs one more flood, 200 ms later. The last votes have a note for each death, which changes the agents'
 protocol.
+Spawned processes that have disconnected still wait in `MPI_Finalize` until the job ends. Nobody can be told of a death there, so a job that has
+spawned such workers now fails if their node is lost later.
 
 Reproducers: library-handler-hides-crash, crash-after-last-recover-exits-0
