@@ -50,7 +50,7 @@ Bytes draw_frame(fuzz::Input& input, std::uint64_t number) {
   if (auto* watermarks = std::get_if<Watermarks>(&message)) shrink_versions(*watermarks);
   if (auto* report = std::get_if<Report>(&message)) {
     shrink_versions(report->watermarks);
-    report->progress.loaded_layout.id.version.shard_count %= 256;
+    report->progress.loaded_layout.layout.id.version.shard_count %= 256;
     for (Holding& holding : report->progress.held) holding.version.shard_count %= 256;
   }
   const auto payload = input.draw<Bytes>();
