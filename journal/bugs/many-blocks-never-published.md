@@ -14,4 +14,8 @@ the wait, and leaves the job at `--outage-timeout`. The flush fails.
 
 **Cost.** An agent with a store wakes once more each second.
 
-Reproducers: many-blocks-never-published, stalled-spill-hangs-job
+**Left.** `stalled-spill-hangs-job` is only half mended. The store writes to spilled buffers through mappings. If it stalls in a page fault, it holds the
+lock of the agent's address space, and the agent's next `mmap` waits too, so nothing is reported. That happened once, in a sanitized run of
+`test_a_node_whose_spill_disk_stalls_is_named_and_left_out`, which is now expected to fail. The cure is to write with `pwrite`, on another thread.
+
+Reproducers: many-blocks-never-published

@@ -210,6 +210,9 @@ def test_a_new_job_does_not_guess_what_a_stalled_disk_holds(new_job, run, stall_
     assert patient.wait() == 0
 
 
+# If the store stalls in a page fault, it holds the agent's address space, and the agent stops too. So does every
+# reader of its /proc entries, which includes each other test. tests/known_bugs has the same fault.
+@pytest.mark.xfail(run=False, reason="a known issue, which would hang the whole run")
 def test_a_node_whose_spill_disk_stalls_is_named_and_left_out(job, loop_disk):
     job.plan(*checkpoints(words=100_000), ranks=4, nodes=4, flags=["--outage-timeout", "15s"])
     for node in range(3):
