@@ -122,7 +122,9 @@ int preload_ours_if_other(dl_phdr_info* object, std::size_t /*size*/, void* /*da
 }
 
 int find_other_in_use(dl_phdr_info* object, std::size_t /*size*/, void* found) {
-  if (name_in_mpi(object->dlpi_name) == nullptr) return 0;
+  const char* name = name_in_mpi(object->dlpi_name);
+  if (name == nullptr || is_same_file(path_in(own_folder(), name).data(), object->dlpi_name))
+    return 0;
   void* library = ::dlopen(object->dlpi_name, RTLD_LAZY | RTLD_NOLOAD);
   if (library == nullptr || ::dlsym(library, "tocsin_start") != nullptr) return 0;
   const auto initialized = reinterpret_cast<int (*)(int*)>(::dlsym(library, "PMPI_Initialized"));
