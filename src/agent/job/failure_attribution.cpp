@@ -213,9 +213,12 @@ FailureAttribution::FailureReport FailureAttribution::make_report(std::int64_t t
 void FailureAttribution::publish(protocol::AnnouncementKey key, const FailureReport& report) {
   // A report that is already known is earlier, or nearly so, and replacing it is not worth a flood.
   // The exception is this node's own report: processes may be reaped out of order, and times from
-  // one clock can be compared exactly.
+  // one clock can be compared exactly. So is the first death, which gives the job's status, and
+  // whose report waits for a process that may take long to exit.
   const auto [held, is_new] = announced_.emplace(key, report);
-  const bool came_first = held->second.origin == report.origin && report.time < held->second.time;
+  const bool came_first =
+      report.time < held->second.time &&
+      (held->second.origin == report.origin || key == key_of(Topic::first_death));
   if (!is_new && !came_first) return;
   held->second = report;
   context_.node.announce({key, wire::encode(report)});

@@ -1,0 +1,14 @@
+# A later death gave the job's status
+
+**Showed.** Once, in a sanitized run on a loaded machine, a job exited with 3 and named a survivor, though another rank had been
+killed first.
+
+**Cause.** A death is reported once its process has been reaped, which can take long. A node that had by then heard of a death
+elsewhere kept its own, earlier one to itself.
+
+**Fix.** It announces its own if that is earlier.
+
+**Test.** `test_a_handled_death_does_decide_the_status_if_nobody_gets_through_finalize` in tests/jobs/test_job_end.py showed it.
+No test forces the race yet.
+
+**Cost.** One more flood for each earlier death that is reaped late.
