@@ -30,7 +30,7 @@ void notice_end_of_main_thread() {
 
 void watch(const Board& board, ProcessSlot& slot) {
   ::pthread_setname_np(::pthread_self(), "tocsin-lease");
-  const auto time_left = [&] { return board.lease() + grace - Clock::now(); };
+  const auto time_left = [&] { return board.lease() - Clock::now() + grace; };
   while (!has_main_thread_ended) {
     if (time_left() < 0s && slot.may_stop_itself) {
       slot.has_stopped_itself = true;
