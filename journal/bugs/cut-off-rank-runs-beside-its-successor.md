@@ -17,3 +17,7 @@ more thread, which wakes once a second. The board's layout changed.
 **Left.** A rank that has to stop itself can see that (`tests/known_bugs/fencing/rank-sees-its-own-stop`). The design's page has the other limits.
 
 Reproducers: cut-off-rank-runs-beside-its-successor, evicted-rank-goes-on-writing-mpi-file
+
+The fix first hung sanitized jobs: an agent that exited with its lease lapsed had its leak checker's
+helper process held, and nobody ended the hold. An agent now gives up its lease once its node's
+processes are gone. `tests/jobs/test_partitions.py` shows this when it runs sanitized.

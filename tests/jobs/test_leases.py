@@ -4,7 +4,7 @@ import signal
 import time
 
 import pytest
-from harness import FENCED_STATUS, processes, program
+from harness import FENCED_STATUS, SANITIZED, processes, program
 
 # Its background loop is no MPI program, and is not in the rank's process group.
 WRAPPER = """setsid sh -c "while [ ! -e stop ]; do echo >>ticks.script$TOCSIN_RANK.$TOCSIN_ATTEMPT; sleep 0.01; done" &
@@ -44,7 +44,10 @@ def test_nodes_that_are_cut_off_write_nothing_beside_their_successors(job, new_n
     assert job.wait() == 0
 
 
-@pytest.mark.parametrize("flags", [[], ["--protect"]], ids=["plain", "protected"])
+@pytest.mark.parametrize("flags", [
+    pytest.param([], id="plain"),
+    pytest.param(["--protect"], id="protected",
+                 marks=pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved"))])
 def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     network = new_network(3)
     job.start_nodes(program("ticker"), ranks=3, nodes=3, network=network,

@@ -149,6 +149,9 @@ class Supervisor {
     output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
     own.shared_state.write_outcome(outcome);
+    // The node's processes are gone, and nobody would end a hold on a child that exiting needs,
+    // such as a leak checker's.
+    own.shared_state.set_lease(Instant::max());
     die_with(supervisor);  // Cleanup is done, and only output remains, which may block.
     return outcome.status;
   }
