@@ -64,6 +64,8 @@ bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayo
 
   Adoption& adoption = step.watermarks.adoption;
   const DecisionId newest = std::max(adoption.id, step.watermarks.loading.id);
+  // Nothing that this root decides could outrank that, until it hears of the same evictions.
+  if (newest.view > step.view.number()) return true;
   if (adoption.id == newest && adoption.id.version == version &&
       adoption.id.view == step.view.number() && adoption.source == source) {
     if (step.job.failed_adoption == adoption.id) return false;

@@ -81,6 +81,15 @@ TEST_F(CommitProtocolOfFour, NobodyWaitsForTheFlushOfAVersionWithAShardThatCanno
   EXPECT_EQ(watermarks().state_of(version, StorageLevel::disk), VersionState::failed);
 }
 
+// A root steps again at once for as long as its watermarks change.
+TEST_F(CommitProtocolOfFour, ARootAdoptsNothingBeneathADecisionOfALaterView) {
+  commit();
+  view_.evict(NodeId{1});
+  commit_.merge({.loading = {.id = {.view = view_.number() + 1, .stamp = 1}}});
+  step(1s, {});
+  EXPECT_FALSE(watermarks().adoption.id);
+}
+
 // This happens if a node is lost after shards were rebuilt, but before they have new parity.
 TEST_F(CommitProtocolOfThree, ASearchFindsAVersionThatIsWholeInMemoryAndOnNoDisk) {
   commit();
