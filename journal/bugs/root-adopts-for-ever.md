@@ -8,3 +8,7 @@ the root decided ranked below it, so the root decided again, and never went back
 **Fix.** Such a root decides no adoption until its view has caught up.
 
 **Test.** `CommitProtocolOfFour.ARootAdoptsNothingBeneathADecisionOfALaterView`.
+
+The fuzzer then found other made-up watermarks that never settle, and which they are was not worked
+out. A server now returns to its event loop after 64 steps, so it still answers requests and hears of
+evictions. Only that input, replayed by hand, has shown this to work.

@@ -198,10 +198,14 @@ void CheckpointServer::on_peer_message(NodeId from, PeerMessage message, Bytes p
 
 void CheckpointServer::after_round() {
   chains_.advance();
-  while (std::exchange(has_changed_, false)) {
+  // Watermarks that contradict each other may never settle, and requests and evictions must still
+  // get through.
+  constexpr int steps_per_round = 64;
+  for (int count = 0; count < steps_per_round && std::exchange(has_changed_, false); ++count) {
     step();
     chains_.advance();
   }
+  if (has_changed_) step_timer_.start(Clock::now());
   pressure_.advance();
   if (!work_timer_.running() && (current_work() != Work{} || reported_work_ != Work{})) {
     work_timer_.start(work_report_interval);
