@@ -45,7 +45,7 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
 
 void Checkpointer::on_demand() {
   // The stop or the departure may have been refused. If another still stands, this halts again.
-  if (halted_at_ && services_.demands.refusal_count() != refusals_at_halt_) {
+  if (halted_at_ && services_.demands.refusal_count() != refusals_at_halt_ && !has_lost_ranks()) {
     halted_at_.reset();
     snapshot_->resume();
     is_resting_ = true;
@@ -53,6 +53,16 @@ void Checkpointer::on_demand() {
   }
   const bool is_wanted = must_halt() || services_.demands.wanted_stamp() > confirmed_stamp_;
   if (is_resting_ && is_wanted) timer_.start(Duration::zero());
+}
+
+// Then a rollback is about to follow, which would repeat whatever the others did until it.
+bool Checkpointer::has_lost_ranks() const {
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    if (context_.node.is_evicted(node) && services_.attempt.placement().has_ranks(node))
+      return true;
+  }
+  return false;
 }
 
 bool Checkpointer::must_halt() const {

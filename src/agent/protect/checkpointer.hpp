@@ -52,6 +52,7 @@ class Checkpointer {
   void begin();
   [[nodiscard]] bool is_ready() const;
   [[nodiscard]] bool is_past_finalize() const;
+  [[nodiscard]] bool has_lost_ranks() const;
   [[nodiscard]] bool must_halt() const;
   void on_reserved(const std::optional<Obstacle>& obstacle);
   void on_all_ready(const Decision& decision);

@@ -1,0 +1,11 @@
+# A refused drain woke the ranks just before a rollback
+
+**How it showed.** Under load, `test_of_three_drains_at_once_on_three_nodes_one_is_refused` once found
+the line that says output is repeated, though the ranks should have stayed parked.
+
+**Cause,** from the job's log and from reading. The last node refused its own drain as soon as the
+other had left. That resumed its ranks, a moment before the rollback for the other's ranks.
+
+**Fix.** Halted ranks stay parked once a node with ranks has been evicted.
+
+**Test.** That one, in `tests/jobs/test_protect_departures.py`. It does not force the race.
