@@ -15,7 +15,6 @@ signal's frame is on the thread's stack, the checkpoint is put off.
 **Cost** No checkpoint is taken while a thread is in a handler of such a signal. A handler of `SIGTERM`, say, does not run again after a
 rollback for a signal that was waiting. The tracer makes one more `ptrace` call for each signal.
 
-**Left** A handler that only sets a flag, on which the program kills itself later, cannot be told from a healthy one. The version before is
-not kept. See `tests/known_bugs/parking/deferred-death-is-saved`.
+A handler that only sets a flag has [a page of its own](deferred-death-is-saved.md).
 
 Reproducers: signal-poisons-checkpoint, checkpoint-during-crash-handler

@@ -86,6 +86,29 @@ def test_a_rank_is_not_saved_in_its_crash_handler(job, flags):
     assert generation(job) == 1
 
 
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]], ids=["plain", "wrapped"])
+def test_a_rank_that_has_been_asked_to_end_is_not_saved(job, wrapper):
+    job.start(*wrapper, PARKING, "deferred_death", flags=PROTECT)
+    job.wait_for_output("^ready")
+    await_fresh_checkpoint(job)
+    pid = pid_of(job, 0)
+    os.kill(processes.children(pid)[0] if wrapper else pid, signal.SIGTERM)
+    job.wait_for_output("^flagged")
+    time.sleep(1)  # Several checkpoints fall due.
+    await_rollback(job, (job.folder / "stepped").touch)
+    finish(job, 1)
+    assert generation(job) == 1
+
+
+def test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it(job):
+    job.start(PARKING, "deferred_death", flags=[*PROTECT, "--stall-timeout", "4s"])
+    job.wait_for_output("^ready")
+    await_fresh_checkpoint(job)
+    kill_rank(job, 0, signal.SIGTERM)
+    await_fresh_checkpoint(job)
+    finish(job, 1)
+
+
 def test_a_rank_that_has_handled_a_fatal_signal_is_saved(job):
     job.start(PARKING, "handled_signal", flags=ON_DEMAND)
     job.wait_for_output("^ready")

@@ -113,6 +113,19 @@ void handled_signal() {
   wait_over_old_frames();
 }
 
+// Notes a request to end, and obeys it only at the end of its step.
+void deferred_death() {
+  static volatile std::sig_atomic_t received = 0;
+  std::signal(SIGTERM, [](int number) { received = number; });
+  say("ready");
+  while (received == 0 && !exists("stop")) usleep(1000);
+  if (received == 0) return;
+  say("flagged");
+  while (!exists("stepped")) usleep(1000);
+  std::signal(SIGTERM, SIG_DFL);
+  kill(getpid(), SIGTERM);
+}
+
 // The coroutine computes, and then sleeps, with a kilobyte of stack to spare.
 void small_stack() {
   static struct {
@@ -178,9 +191,9 @@ void window_with_new_child() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv,
-      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle), SCENARIO(late_half),
-       SCENARIO(crash_handler), SCENARIO(slow_to_park), SCENARIO(handled_signal),
-       SCENARIO(small_stack), SCENARIO(forking), SCENARIO(window_with_new_child)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle),
+                       SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
+                       SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(small_stack),
+                       SCENARIO(forking), SCENARIO(window_with_new_child)});
 }

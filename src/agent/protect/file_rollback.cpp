@@ -26,6 +26,8 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
   if (error) throw Error("cannot find the working folder: " + error.message());
   const std::filesystem::path kept = settings.protect->folder;
   const Bytes key = files::naming_key(settings.key);
+  std::optional<std::int64_t> grace_ms;
+  if (settings.stall_timeout) grace_ms = *settings.stall_timeout / 1ms;
   return std::make_unique<files::Watcher>(
       loop,
       files::Settings{.job = settings.job,
@@ -36,7 +38,8 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
                       .naming_key = key,
                       .durable = !kept.empty(),
                       .drops_sigterm = !kept.empty(),
-                      .ignored = settings.protect->ignored_paths},
+                      .ignored = settings.protect->ignored_paths,
+                      .grace_ms = grace_ms},
       std::move(handlers));
 }
 

@@ -41,7 +41,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                   outputs_.on_change(journal, path);
                 }),
       name_locks_(settings.job),
-      tracer_(recorder_, name_locks_, settings.drops_sigterm,
+      tracer_(recorder_, name_locks_, settings,
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,

@@ -1,9 +1,11 @@
 // An image of a dying process would replace a good one, and die at every restore.
 //
-// | At the checkpoint, a fatal signal | Then                                                      |
-// |-----------------------------------|-----------------------------------------------------------|
-// | from outside is still waiting     | the saved process gets it, but it kills no restored one   |
-// | is in the program's handler       | the checkpoint waits, as for gfortran's backtrace to end  |
+// | At the checkpoint, a fatal signal | Then |
+// |-----------------------------------|-------------------------------------------------------------|
+// | from outside is still waiting     | the saved process gets it, but it kills no restored one |
+// | is in the program's handler       | the checkpoint waits, as for gfortran's backtrace to end |
+// | from outside has asked it to end  | the checkpoint waits for that end (Family::on_asked_to_end)
+// |
 //
 // The first is as if the signal had come just after the checkpoint.
 #pragma once
@@ -23,6 +25,9 @@ inline constexpr SignalSet fatal_signals =
     set_of(SIGHUP) | set_of(SIGINT) | set_of(SIGQUIT) | set_of(SIGILL) | set_of(SIGTRAP) |
     set_of(SIGABRT) | set_of(SIGBUS) | set_of(SIGFPE) | set_of(SIGSEGV) | set_of(SIGTERM) |
     set_of(SIGXCPU) | set_of(SIGXFSZ) | set_of(SIGSYS);
+// Their handlers often just set a flag, on which the program ends after its present step.
+inline constexpr SignalSet termination_signals =
+    set_of(SIGHUP) | set_of(SIGINT) | set_of(SIGQUIT) | set_of(SIGTERM);
 
 // For a signal from outside that an image has held. False if a restored process must not get it.
 // A signal without a handler may be meant for sigwait(), so that one is only marked.

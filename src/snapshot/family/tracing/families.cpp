@@ -6,6 +6,7 @@
 
 #include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/tracing/survey.hpp"
+#include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -58,7 +59,12 @@ bool Families::is_from_outside(pid_t thread, int signal) {
 
 void Families::on_signal_from_outside(pid_t thread, int signal) {
   const auto found = processes_.find(status_field(thread, "Tgid:"));
-  if (found != processes_.end()) found->second.foreign_signals |= image::set_of(signal);
+  if (found == processes_.end()) return;
+  found->second.foreign_signals |= image::set_of(signal);
+  const auto ignored =
+      image::read_field(image::ShortText("/proc/{}/status", thread).c_str(), "SigIgn:", 16);
+  if ((image::termination_signals & ~ignored.value_or(0) & image::set_of(signal)) != 0)
+    found->second.family->on_asked_to_end(found->first, signal);
 }
 
 void Families::on_kill(pid_t thread, pid_t target, int signal) {
@@ -67,7 +73,8 @@ void Families::on_kill(pid_t thread, pid_t target, int signal) {
   for (auto& [pid, process] : processes_) {
     if (target > 0 ? pid != target : ::getpgid(pid) != group) continue;
     process.sent_by_job |= image::set_of(signal);
-    process.foreign_signals &= ~image::set_of(signal);
+    // A process that has been asked to end often sends the same signal to itself.
+    if (!process.family->was_asked_to_end(pid)) process.foreign_signals &= ~image::set_of(signal);
   }
 }
 

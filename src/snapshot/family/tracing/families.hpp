@@ -14,7 +14,10 @@ namespace tocsin::snapshot::family {
 // in its family when it leaves its group or loses its parent. The tracer reports each event here.
 class Families {
  public:
-  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first)}; }
+  // See Family::on_asked_to_end for `grace`.
+  explicit Families(Duration grace) : grace_(grace) {}
+
+  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first, grace_)}; }
   // The two stops of a fork, which come in either order. The first is the parent's.
   void on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
@@ -49,6 +52,7 @@ class Families {
     image::SignalSet sent_by_job = 0;  // And not yet delivered.
   };
 
+  Duration grace_;
   std::map<pid_t, Process> processes_;
 };
 

@@ -8,6 +8,7 @@
 #include <ranges>
 
 #include "base/error.hpp"
+#include "base/signal_name.hpp"
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/signals.hpp"
@@ -58,6 +59,11 @@ void Family::on_ended(pid_t process, bool is_fault) {
   if (saving_) end_saving(hindrance_);
 }
 
+void Family::on_asked_to_end(pid_t process, int signal) {
+  std::optional<RequestToEnd>& request = processes_.at(process).request_to_end;
+  if (!request) request = {signal, Clock::now()};
+}
+
 // Each restored member has the ids of all.
 pid_t Family::real_pid_of(pid_t known) const {
   for (const pid_t pid : processes_ | std::views::keys) {
@@ -95,6 +101,7 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
 std::optional<Family::Hindrance> Family::park() {
   if (is_doomed_) return Hindrance{Kind::postponed, "has lost a process"};
   if (hindrance_) return hindrance_;
+  if (auto hindrance = await_requested_ends()) return hindrance;
   if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
   std::optional<Hindrance> found;
   for (auto& [pid, process] : processes_) {
@@ -113,6 +120,19 @@ std::optional<Family::Hindrance> Family::park() {
     }
   }
   return found;
+}
+
+std::optional<Family::Hindrance> Family::await_requested_ends() const {
+  for (const auto& [pid, process] : processes_) {
+    if (!process.request_to_end) continue;
+    if (Clock::now() - process.request_to_end->time > grace_) ::kill(pid, SIGKILL);
+    const std::string text = fmt::format(
+        "has got {} from outside the job, and is killed unless it ends within --stall-timeout",
+        signal_name(process.request_to_end->signal));
+    return pid == rank_ ? Hindrance{Kind::postponed, text}
+                        : hindrance_in(pid, Kind::postponed, text);
+  }
+  return std::nullopt;
 }
 
 std::optional<int> Family::on_signal(pid_t pid, int signal) {

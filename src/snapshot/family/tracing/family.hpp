@@ -5,6 +5,7 @@
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/family/tracing/injection.hpp"
@@ -14,12 +15,18 @@ namespace tocsin::snapshot::family {
 // The tracer's record of one family. It parks and saves the relatives when the rank asks.
 class Family {
  public:
-  explicit Family(pid_t first) : first_(first) { add(first); }
+  Family(pid_t first, Duration grace) : first_(first), grace_(grace) { add(first); }
 
   void add(pid_t process) { processes_.try_emplace(process); }
   void on_executed(pid_t process);
   void on_stopped(pid_t process, bool stopped) { processes_.at(process).is_stopped = stopped; }
   void on_ended(pid_t process, bool is_fault);
+  // By a signal from outside the job. Nothing shows whether the process means to obey, so it is
+  // never saved again. If it outlasts the grace, a checkpoint kills it, and the job goes back.
+  void on_asked_to_end(pid_t process, int signal);
+  [[nodiscard]] bool was_asked_to_end(pid_t process) const {
+    return processes_.at(process).request_to_end.has_value();
+  }
   [[nodiscard]] pid_t first() const { return first_; }
 
   // The kernel's id for the process that a restored member knows by this one.
@@ -36,6 +43,10 @@ class Family {
     pid_t thread = 0;
     std::uint64_t address = 0;
   };
+  struct RequestToEnd {
+    int signal = 0;
+    Instant time;
+  };
   struct Process {
     enum class Stage : std::uint8_t { running, signalled, parked, saving, saved };
 
@@ -45,6 +56,7 @@ class Family {
     bool is_armed = false;  // And has yet to get the signal.
     std::optional<Injection> injection;
     std::optional<Caller> caller;
+    std::optional<RequestToEnd> request_to_end;
   };
   struct Hindrance {
     Exchange::Kind kind;
@@ -62,6 +74,7 @@ class Family {
   };
 
   [[nodiscard]] std::optional<Hindrance> park();
+  [[nodiscard]] std::optional<Hindrance> await_requested_ends() const;
   void begin_saving(Caller rank, int file);
   void save_next();
   void on_report(pid_t pid, Caller caller, const Exchange& report);
@@ -75,6 +88,7 @@ class Family {
 
   pid_t first_;     // The agent's child.
   pid_t rank_ = 0;  // From its first request to park until it releases the others.
+  Duration grace_;
   std::optional<Endowment> endowment_;
   std::map<pid_t, Process> processes_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.

@@ -30,12 +30,13 @@ class Tracer {
     std::function<void()> on_call_succeeded;
   };
 
-  // `drops_sigterm` shields the processes from a SIGTERM that none of them has sent.
-  Tracer(Recorder& recorder, NameLocks& locks, bool drops_sigterm, Handlers handlers)
+  Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, Handlers handlers)
       : recorder_(recorder),
         locks_(locks),
-        drops_sigterm_(drops_sigterm),
-        handlers_(std::move(handlers)) {}
+        drops_sigterm_(settings.drops_sigterm),
+        handlers_(std::move(handlers)),
+        families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
+                                    : Duration::max()) {}
 
   // Answers a child that enlists. If this process dies, the kernel kills all that it watches.
   void attach(pid_t child);
