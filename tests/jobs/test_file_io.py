@@ -21,6 +21,14 @@ def test_scenario(run_scenario, name):
     run_scenario("file_io", name, ranks=5, nodes=2)
 
 
+def test_a_representation_scales_only_displacements_that_count_items(run_scenario):
+    run_scenario("file_io", "external32_displacements", ranks=1, nodes=1)
+
+
+def test_a_read_that_ends_within_an_item_delivers_its_numbers(run_scenario):
+    run_scenario("file_io", "file_ends_within_an_item", ranks=1, nodes=1)
+
+
 def test_the_shared_pointer_orders_writes_and_leaves_no_file(run):
     job = run(program("file_io"), "shared_pointer", ranks=5, nodes=2)
     assert job.status == 0 and not list(job.folder.glob(".tocsin-*"))

@@ -213,6 +213,83 @@ void representations() {
   }
 }
 
+// A long is half as wide in the file. Displacements in items shrink with it, and those in bytes do
+// not.
+void external32_displacements() {
+  MPI_File file = open_file("data");
+  const auto expect = [&](MPI_Datatype& type, MPI_Datatype etype, MPI_Aint extent,
+                          const std::vector<MPI_Offset>& offsets) {
+    CHECK_OK(MPI_File_set_view(file, 0, etype, committed(type), "external32", MPI_INFO_NULL));
+    MPI_Aint found_extent = 0;
+    CHECK_OK(MPI_File_get_type_extent(file, type, &found_extent));
+    CHECK_EQ(found_extent, extent);
+    for (int index = 0; index < std::ssize(offsets); ++index) {
+      MPI_Offset offset = -1;
+      CHECK_OK(MPI_File_get_byte_offset(file, index, &offset));
+      CHECK_EQ(offset, offsets[index]);
+    }
+    MPI_Type_free(&type);
+  };
+  const int lengths[] = {1, 2};
+  const int items[] = {1, 3};
+  const MPI_Aint bytes[] = {0, 10};
+  const int four = 4;
+  const int cyclic = MPI_DISTRIBUTE_CYCLIC;
+  MPI_Datatype type = MPI_DATATYPE_NULL;
+  MPI_Type_create_hvector(2, 1, 16, MPI_LONG, &type);
+  expect(type, MPI_LONG, 20, {0, 16, 20, 36});
+  MPI_Type_indexed(2, lengths, items, MPI_LONG, &type);
+  expect(type, MPI_LONG, 16, {4, 12, 16, 20});
+  MPI_Type_create_hindexed(2, lengths, bytes, MPI_LONG, &type);
+  expect(type, MPI_LONG, 18, {0, 10, 14, 18});
+  MPI_Type_create_subarray(1, &four, &lengths[1], &items[0], MPI_ORDER_C, MPI_LONG, &type);
+  expect(type, MPI_LONG, 16, {4, 8, 20});
+  MPI_Type_create_darray(2, 1, 1, &four, &cyclic, &lengths[0], &lengths[1], MPI_ORDER_C, MPI_LONG,
+                         &type);
+  expect(type, MPI_LONG, 16, {4, 12, 20});
+  MPI_Datatype spaced = MPI_DATATYPE_NULL;
+  MPI_Type_create_resized(MPI_LONG, 0, 6, &spaced);
+  MPI_Type_vector(2, 1, 2, spaced, &type);
+  MPI_Type_free(&spaced);
+  expect(type, MPI_LONG, 18, {0, 12, 18});
+  const MPI_Datatype members[] = {MPI_LONG, MPI_CHAR};
+  MPI_Type_create_struct(2, lengths, bytes, members, &type);
+  expect(type, MPI_BYTE, 12, {0, 1, 2, 3, 10, 11, 12});
+  CHECK_OK(MPI_File_close(&file));
+}
+
+void file_ends_within_an_item() {
+  const auto one_byte = [](MPI_Datatype, MPI_Aint* extent, void*) { return *extent = 1, 0; };
+  CHECK_OK(MPI_Register_datarep("narrow", convert<long, char, false>, convert<long, char, true>,
+                                one_byte, nullptr));
+  const int lengths[] = {1, 2};
+  const MPI_Aint places[] = {0, sizeof(long)};
+  const MPI_Datatype members[] = {MPI_LONG, MPI_LONG};
+  MPI_Datatype three = MPI_DATATYPE_NULL;
+  MPI_Datatype six = MPI_DATATYPE_NULL;
+  MPI_Type_create_struct(2, lengths, places, members, &three);
+  MPI_Type_contiguous(2, three, &six);
+  for (const char* name : {"native", "external32", "narrow"}) {
+    MPI_File file = open_file(name);
+    CHECK_OK(MPI_File_set_view(file, 0, MPI_LONG, MPI_LONG, name, MPI_INFO_NULL));
+    std::vector<long> expected(12, -1);
+    for (int count = 1; count <= 12; ++count) {
+      expected[count - 1] = count;
+      CHECK_OK(MPI_File_write(file, &expected[count - 1], 1, MPI_LONG, MPI_STATUS_IGNORE));
+      std::vector<long> found(12, -1);
+      MPI_Status status;
+      CHECK_OK(MPI_File_read_at(file, 0, found.data(), 2, committed(six), &status));
+      int elements = 0;
+      CHECK_OK(MPI_Get_elements(&status, six, &elements));
+      CHECK_EQ(elements, count);
+      CHECK(found == expected);
+    }
+    CHECK_OK(MPI_File_close(&file));
+  }
+  MPI_Type_free(&three);
+  MPI_Type_free(&six);
+}
+
 MPI_File handled_file = MPI_FILE_NULL;
 int handled_code = 0;
 
@@ -389,5 +466,6 @@ int main(int argc, char** argv) {
                        SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
                        SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
                        SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype),
-                       SCENARIO(writes_after_a_restart), SCENARIO(caching_mounts)});
+                       SCENARIO(writes_after_a_restart), SCENARIO(caching_mounts),
+                       SCENARIO(external32_displacements), SCENARIO(file_ends_within_an_item)});
 }

@@ -85,9 +85,11 @@ void pack_external32(ConstBuffer from, std::byte* to) {
               });
 }
 
-void unpack_external32(const std::byte* from, Buffer to) {
+void unpack_external32(const std::byte* from, Buffer to, std::size_t size_max) {
   each_number({static_cast<std::byte*>(to.base), to.count, to.type},
               [&](std::byte* number, const Format& format) {
+                if (size_max == 0) return;
+                size_max -= std::min(size_max, format.width);
                 const bool negative = format.is_signed && from[0] >= std::byte{0x80};
                 std::fill_n(number, format.width, negative ? std::byte{0xff} : std::byte{0});
                 std::reverse_copy(from, from + format.portable_width, number);

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 
 #include "messaging/datatypes/buffer.hpp"
 
@@ -10,6 +11,7 @@ namespace tocsin::messaging {
 
 [[nodiscard]] std::size_t external32_size(const Datatype& type);
 void pack_external32(ConstBuffer from, std::byte* to);
-void unpack_external32(const std::byte* from, Buffer to);
+// Stops once it has filled `size_max` bytes of the data.
+void unpack_external32(const std::byte* from, Buffer to, std::size_t size_max = SIZE_MAX);
 
 }  // namespace tocsin::messaging

@@ -36,13 +36,10 @@ bool is_disjoint_and_ascending(const Extents& extents) {
   return std::ranges::adjacent_find(extents, reaches_back) == extents.end();
 }
 
-View::View(std::int64_t displacement, const messaging::Datatype& filetype, Scale scale)
-    : displacement_(displacement), period_(scale.of(filetype.extent())), starts_{0} {
+View::View(std::int64_t displacement, const messaging::Datatype& filetype)
+    : displacement_(displacement), period_(filetype.extent()), starts_{0} {
   flatten(filetype, 1, 0, pattern_);
-  for (Extent& extent : pattern_) {
-    extent = {scale.of(extent.offset), scale.of(extent.size)};
-    starts_.push_back(starts_.back() + extent.size);
-  }
+  for (const Extent& extent : pattern_) starts_.push_back(starts_.back() + extent.size);
 }
 
 Extents View::extents(std::int64_t position, std::int64_t size) const {

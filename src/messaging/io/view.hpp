@@ -23,18 +23,8 @@ using Extents = std::vector<Extent>;
 // on. A position counts only the visible bytes, and an offset counts all.
 class View {
  public:
-  // How a data representation stretches a datatype: `in_memory` bytes become `in_file`.
-  struct Scale {
-    std::int64_t in_file = 1;
-    std::int64_t in_memory = 1;
-
-    // An offset in a large file, times the size of a large etype, needs more than 64 bits.
-    [[nodiscard]] std::int64_t of(std::int64_t bytes) const {
-      return static_cast<std::int64_t>(static_cast<__int128>(bytes) * in_file / in_memory);
-    }
-  };
-
-  View(std::int64_t displacement, const messaging::Datatype& filetype, Scale scale);
+  // `filetype` is laid out in the file's representation.
+  View(std::int64_t displacement, const messaging::Datatype& filetype);
 
   // Where the `size` bytes from `position` lie, in the order of their positions.
   [[nodiscard]] Extents extents(std::int64_t position, std::int64_t size) const;

@@ -79,8 +79,8 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
   return result;
 }
 
-std::int64_t item_size_in_file(const File& file, MPI_Datatype datatype) {
-  return file.view.representation->size_of(*to_type_object(datatype, "datatype").contents);
+const TypeContents& contents_of(MPI_Datatype datatype) {
+  return *to_type_object(datatype, "datatype").contents;
 }
 
 Result conclude(const File& file, const io::Outcome& result, std::size_t size, MPI_Status* status) {
@@ -94,8 +94,8 @@ Result read_file(File& file, StartOrOffset start, Access access, Data<void> to,
                  MPI_Status* status) {
   if ((file.amode & MPI_MODE_WRONLY) != 0) reject(MPI_ERR_ACCESS, "the file is open only to write");
   constexpr Direction<std::byte> reading{io::read, io::read_all};
-  messaging::Buffer memory{to.base, static_cast<std::size_t>(to.count),
-                           &to_datatype(to.datatype, "datatype")};
+  const messaging::Buffer memory{to.base, static_cast<std::size_t>(to.count),
+                                 &to_datatype(to.datatype, "datatype")};
   const Representation& representation = *file.view.representation;
   if (representation.is_native()) {
     const messaging::ReceiveBytes packed(memory);
@@ -103,12 +103,12 @@ Result read_file(File& file, StartOrOffset start, Access access, Data<void> to,
     if (result.ok()) packed.deliver(result.size);
     return conclude(file, result, result.size, status);
   }
-  const std::int64_t item_size = item_size_in_file(file, to.datatype);
-  Bytes encoded(item_size * to.count);
+  const TypeContents& type = contents_of(to.datatype);
+  Bytes encoded(representation.size_of(type) * to.count);
   const io::Outcome result = transfer(file, start, access, reading, std::span(encoded));
-  memory.count = result.ok() && item_size > 0 ? result.size / item_size : 0;
-  representation.decode(encoded, memory, to.datatype);
-  return conclude(file, result, memory.size(), status);
+  const std::size_t size = result.ok() ? representation.size_in_memory(type, result.size) : 0;
+  representation.decode(encoded, memory, to.datatype, size);
+  return conclude(file, result, size, status);
 }
 
 Result write_file(File& file, StartOrOffset start, Access access, Data<const void> from,
@@ -123,7 +123,7 @@ Result write_file(File& file, StartOrOffset start, Access access, Data<const voi
     const io::Outcome result = transfer(file, start, access, writing, packed.bytes());
     return conclude(file, result, result.size, status);
   }
-  Bytes encoded(item_size_in_file(file, from.datatype) * from.count);
+  Bytes encoded(representation.size_of(contents_of(from.datatype)) * from.count);
   representation.encode(memory, from.datatype, encoded);
   const io::Outcome result = transfer(file, start, access, writing, ByteView(encoded));
   return conclude(file, result, result.ok() ? memory.size() : 0, status);

@@ -4,9 +4,11 @@
 
 #include <algorithm>
 #include <deque>
+#include <utility>
 
 #include "messaging/datatypes/external32.hpp"
 #include "mpi/calls/files.hpp"
+#include "mpi/datatypes/layouts.hpp"
 #include "mpi/entry/arguments.hpp"
 
 namespace tocsin::mpi {
@@ -23,8 +25,8 @@ void check_conversion(int code) {
 }
 
 // A conversion function is given the number of predefined items.
-int count_scalars(const messaging::ConstBuffer& data) {
-  const std::size_t count = data.type->scalars_in(data.size()).value_or(0);
+int count_scalars(const messaging::Datatype& type, std::size_t size) {
+  const std::size_t count = type.scalars_in(size).value_or(0);
   if (count > INT32_MAX) reject(MPI_ERR_COUNT, "{} items are too many for one conversion", count);
   return static_cast<int>(count);
 }
@@ -52,19 +54,57 @@ std::int64_t Representation::size_of(const TypeContents& type) const {
   return size;
 }
 
+messaging::DatatypeRef Representation::layout_of(const TypeContents& type) const {
+  if (is_native()) return type.layout;
+  if (type.permanent_handle == MPI_DATATYPE_NULL) {
+    std::vector<messaging::DatatypeRef> items;
+    items.reserve(type.components.size());
+    for (const auto& component : type.components) items.push_back(layout_of(*component));
+    return lay_out(type, items);
+  }
+  if (type.layout->size() == 0) return type.layout;  // MPI_LB or MPI_UB.
+  // Nothing in a file is aligned.
+  const messaging::TypeRun bytes{.item = predefined(messaging::Predefined::byte).share(),
+                                 .length = static_cast<std::size_t>(size_of(type))};
+  return std::make_shared<messaging::Datatype>(std::vector{bytes},
+                                               messaging::Datatype::Padding::none);
+}
+
+std::size_t Representation::size_in_memory(const TypeContents& type, std::int64_t in_file) const {
+  const std::int64_t item_size = size_of(type);
+  if (item_size == 0) return 0;
+  std::size_t size = in_file / item_size * type.layout->size();
+  in_file %= item_size;
+  if (type.permanent_handle != MPI_DATATYPE_NULL) {
+    if (!is_external32 || type.layout->runs().empty()) return size;
+    // The value of a pair, such as MPI_2INT, may be there without its index.
+    const messaging::Datatype& value = *type.layout->runs().front().item;
+    return std::cmp_less(in_file, external32_size(value)) ? size : size + value.size();
+  }
+  if (type.components.size() == 1) return size + size_in_memory(*type.components.front(), in_file);
+  for (std::size_t index = 0; in_file > 0; ++index) {
+    const TypeContents& member = *type.components[index];
+    const std::int64_t taken = std::min(in_file, type.integers[index + 1] * size_of(member));
+    size += size_in_memory(member, taken);
+    in_file -= taken;
+  }
+  return size;
+}
+
 void Representation::encode(messaging::ConstBuffer from, MPI_Datatype datatype,
                             std::span<std::byte> to) const {
   if (is_external32) return pack_external32(from, to.data());
   if (write_conversion == nullptr) return pack(from, to);
-  check_conversion(write_conversion(const_cast<void*>(from.base), datatype, count_scalars(from),
-                                    to.data(), 0, state));
+  check_conversion(write_conversion(const_cast<void*>(from.base), datatype,
+                                    count_scalars(*from.type, from.size()), to.data(), 0, state));
 }
 
-void Representation::decode(std::span<std::byte> from, messaging::Buffer to,
-                            MPI_Datatype datatype) const {
-  if (is_external32) return unpack_external32(from.data(), to);
-  if (read_conversion == nullptr) return unpack(from, to);
-  check_conversion(read_conversion(to.base, datatype, count_scalars(to), from.data(), 0, state));
+void Representation::decode(std::span<std::byte> from, messaging::Buffer to, MPI_Datatype datatype,
+                            std::size_t size) const {
+  if (is_external32) return unpack_external32(from.data(), to, size);
+  if (read_conversion == nullptr) return unpack(from.first(std::min(size, from.size())), to);
+  check_conversion(
+      read_conversion(to.base, datatype, count_scalars(*to.type, size), from.data(), 0, state));
 }
 
 const Representation& find_representation(std::string_view name) {

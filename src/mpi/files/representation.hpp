@@ -27,10 +27,16 @@ struct Representation {
   [[nodiscard]] bool is_native() const { return !is_external32 && extent == nullptr; }
   // The bytes that one item takes in the file.
   [[nodiscard]] std::int64_t size_of(const TypeContents& type) const;
+  // The type that the same constructors would give on a machine whose memory is like the file.
+  [[nodiscard]] messaging::DatatypeRef layout_of(const TypeContents& type) const;
+  // The bytes in memory of the numbers that lie whole in the first `in_file` bytes of such items.
+  [[nodiscard]] std::size_t size_in_memory(const TypeContents& type, std::int64_t in_file) const;
 
   // `datatype` is the program's handle for the type of the data.
   void encode(messaging::ConstBuffer from, MPI_Datatype datatype, std::span<std::byte> to) const;
-  void decode(std::span<std::byte> from, messaging::Buffer to, MPI_Datatype datatype) const;
+  // Fills the first `size` bytes of the data, which may end within an item.
+  void decode(std::span<std::byte> from, messaging::Buffer to, MPI_Datatype datatype,
+              std::size_t size) const;
 };
 
 // Rejects the call if there is none of that name. The result lives as long as the process.

@@ -11,11 +11,6 @@ std::shared_ptr<const TypeContents> committed(MPI_Datatype handle, const char* a
   return to_type_object(handle, argument).contents;
 }
 
-io::View::Scale scale_of(const TypeContents& type, const Representation& representation) {
-  if (type.layout->size() == 0) return {};
-  return {representation.size_of(type), static_cast<std::int64_t>(type.layout->size())};
-}
-
 // Gives every rank the value that rank 0 finds, after all ranks' earlier accesses.
 template <typename Find>
 io::Outcome ask_rank_0(File& file, Find find) {
@@ -53,9 +48,9 @@ FileView::FileView(MPI_Offset its_displacement, MPI_Datatype its_etype, MPI_Data
       filetype(committed(its_filetype, "filetype")),
       representation(&its_representation),
       etype_size(representation->size_of(*etype)),
-      bytes(displacement, *filetype->layout, scale_of(*etype, *representation)) {
+      bytes(displacement, *representation->layout_of(*filetype)) {
   if (etype_size == 0) reject(MPI_ERR_TYPE, "etype holds no data");
-  if (filetype->layout->size() % etype->layout->size() != 0) {
+  if (representation->size_of(*filetype) % etype_size != 0) {
     reject(MPI_ERR_TYPE, "filetype is not made of whole etypes");
   }
   if (displacement < 0) reject(MPI_ERR_ARG, "disp is {}, but must not be negative", displacement);
@@ -97,7 +92,7 @@ void file_get_view(File& fh, MPI_Offset& disp, MPI_Datatype& etype, MPI_Datatype
 
 void file_get_type_extent(File& fh, MPI_Datatype datatype, MPI_Aint& extent) {
   const TypeContents& type = *to_type_object(datatype, "datatype").contents;
-  extent = scale_of(type, *fh.view.representation).of(type.layout->extent());
+  extent = fh.view.representation->layout_of(type)->extent();
 }
 
 void file_get_byte_offset(File& fh, MPI_Offset offset, MPI_Offset& disp) {
