@@ -29,6 +29,10 @@ def test_a_read_that_ends_within_an_item_delivers_its_numbers(run_scenario):
     run_scenario("file_io", "file_ends_within_an_item", ranks=1, nodes=1)
 
 
+def test_an_aggregator_keeps_no_copy_of_a_region_for_each_rank(run_scenario):
+    run_scenario("file_io", "ranks_share_a_region", ranks=24, nodes=2)
+
+
 def test_the_shared_pointer_orders_writes_and_leaves_no_file(run):
     job = run(program("file_io"), "shared_pointer", ranks=5, nodes=2)
     assert job.status == 0 and not list(job.folder.glob(".tocsin-*"))

@@ -1,4 +1,6 @@
 // MPI's file I/O. What the library writes is checked with POSIX calls, and the other way round.
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <cstring>
 #include <fstream>
@@ -112,6 +114,43 @@ void random_views() {
     CHECK_EQ(end, size);
     CHECK_OK(MPI_File_close(&file));
   }
+}
+
+long peak_memory() {
+  rusage usage{};
+  getrusage(RUSAGE_SELF, &usage);
+  return usage.ru_maxrss * 1024;
+}
+
+// All ranks want the rows of the first window, and each has its own rows after those.
+void ranks_share_a_region() {
+  constexpr int shared_rows = 1024;
+  constexpr int row = 4000;
+  constexpr int pitch = 4096;
+  std::vector<int> starts;
+  std::string own;
+  for (int index = 0; index < shared_rows + 3 * world_size; ++index) {
+    if (index >= shared_rows && index % world_size != world_rank) continue;
+    starts.push_back(index * pitch);
+    own.append(row, static_cast<char>('a' + index % 26));
+  }
+  MPI_Datatype rows = MPI_DATATYPE_NULL;
+  MPI_Type_create_indexed_block(static_cast<int>(starts.size()), row, starts.data(), MPI_CHAR,
+                                &rows);
+  MPI_File file = open_file("data");
+  CHECK_OK(MPI_File_set_view(file, 0, MPI_CHAR, committed(rows), "native", MPI_INFO_NULL));
+  MPI_Type_free(&rows);
+  std::string found(own.size(), '?');
+  const int size = static_cast<int>(own.size());
+
+  const long before = peak_memory();
+  CHECK_OK(MPI_File_write_at_all(file, 0, own.data(), size, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_sync(file));
+  MPI_Status status;
+  CHECK_OK(MPI_File_read_at_all(file, 0, found.data(), size, MPI_CHAR, &status));
+  CHECK(found == own && count_of(status, MPI_CHAR) == size);
+  CHECK(peak_memory() - before < long{size} * world_size / 2);
+  CHECK_OK(MPI_File_close(&file));
 }
 
 void shared_pointer() {
@@ -461,11 +500,12 @@ void caching_mounts() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(random_views), SCENARIO(shared_pointer),
-                       SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
-                       SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
-                       SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype),
-                       SCENARIO(writes_after_a_restart), SCENARIO(caching_mounts),
-                       SCENARIO(external32_displacements), SCENARIO(file_ends_within_an_item)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(random_views), SCENARIO(shared_pointer),
+       SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
+       SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
+       SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype), SCENARIO(writes_after_a_restart),
+       SCENARIO(caching_mounts), SCENARIO(ranks_share_a_region), SCENARIO(external32_displacements),
+       SCENARIO(file_ends_within_an_item)});
 }

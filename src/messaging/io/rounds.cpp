@@ -12,6 +12,8 @@ using messaging::collectives::Collective;
 
 // Pieces of this average size are not worth the two copies that aggregation costs.
 constexpr std::int64_t large_piece_size = 256 << 10;
+// An aggregator holds shares of at most this many times its window's size. Halos need a few.
+constexpr std::int64_t copies_max = 4;
 
 bool overlap(Extent one, Extent other) {
   return std::max(one.offset, other.offset) < std::min(one.end(), other.end());
@@ -87,7 +89,8 @@ bool Rounds::next() {
       if (overlap(window, summaries_[rank].span)) served_.push_back({.peer = rank});
     }
   }
-  exchange_extents();
+  exchange_lengths();
+  if (status_.ok() && !is_direct_) exchange_extents();
   return status_.ok();
 }
 
@@ -97,46 +100,43 @@ Rounds::Share Rounds::take_before(std::int64_t end) {
     Extent& extent = extents_[next_extent_];
     const std::int64_t size = std::min(extent.size, end - extent.offset);
     share.extents.push_back({extent.offset, size});
-    share.size += size;
+    ++share.length.extents;
+    share.length.bytes += size;
     extent = {extent.offset + size, extent.size - size};
     if (extent.size == 0) ++next_extent_;
   }
-  position_ += share.size;
+  position_ += share.length.bytes;
   return share;
 }
 
-void Rounds::exchange_extents() {
-  std::vector<std::size_t> counts(own_.size() + served_.size());
+void Rounds::exchange_lengths() {
   Collective lengths(comm_.collectives());
-  std::size_t* count = counts.data();
-  for (const Share& share : served_) {
-    lengths.schedule().receive(share.peer, memory_of(std::span(count++, 1)));
+  for (Share& share : served_) {
+    lengths.schedule().receive(share.peer, memory_of(std::span(&share.length, 1)));
   }
-  for (const Share& share : own_) {
-    *count = share.extents.size();
-    lengths.schedule().send(share.peer, memory_of(std::span(count++, 1)));
+  for (Share& share : own_) {
+    lengths.schedule().send(share.peer, memory_of(std::span(&share.length, 1)));
   }
   status_ = lengths.run();
   if (!status_.ok()) return;
 
-  Collective lists(comm_.collectives());
-  count = counts.data();
-  for (Share& share : served_) share.extents.resize(*count++);
-  const auto is_empty = [](const Share& share) { return share.extents.empty(); };
+  const auto is_empty = [](const Share& share) { return share.length.extents == 0; };
   std::erase_if(served_, is_empty);
   std::erase_if(own_, is_empty);
+  std::int64_t load = 0;
+  for (Share& share : served_) share.position = std::exchange(load, load + share.length.bytes);
+  status_ = allreduce_maximum(comm_, load);
+  is_direct_ = load > copies_max * window_size_;
+}
+
+void Rounds::exchange_extents() {
+  Collective lists(comm_.collectives());
   for (Share& share : served_) {
+    share.extents.resize(share.length.extents);
     lists.schedule().receive(share.peer, memory_of(std::span(share.extents)));
   }
   for (Share& share : own_) lists.schedule().send(share.peer, memory_of(std::span(share.extents)));
   status_ = lists.run();
-  if (!status_.ok()) return;
-
-  std::int64_t position = 0;
-  for (Share& share : served_) {
-    for (const Extent& extent : share.extents) share.size += extent.size;
-    share.position = std::exchange(position, position + share.size);
-  }
 }
 
 }  // namespace tocsin::io

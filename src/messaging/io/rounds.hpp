@@ -13,11 +13,15 @@ namespace tocsin::io {
 // window.
 class Rounds {
  public:
+  struct Length {
+    std::int64_t extents = 0;
+    std::int64_t bytes = 0;
+  };
   // The pieces that one rank has in one aggregator's window.
   struct Share {
     int peer = 0;
     Extents extents;
-    std::int64_t size = 0;
+    Length length;
     std::int64_t position = 0;  // In the rank's data, or among all the shares of an aggregator.
   };
 
@@ -33,6 +37,9 @@ class Rounds {
   [[nodiscard]] bool next();
   [[nodiscard]] const messaging::Status& status() const { return status_; }
 
+  // Whether the ranks' pieces overlap so much in this round that some aggregator's copies of them
+  // would outgrow its window many times over. Each rank then accesses its own shares itself.
+  [[nodiscard]] bool is_direct() const { return is_direct_; }
   // In this round: this rank's shares by aggregator, and, if it is one, its window's by rank.
   [[nodiscard]] std::span<const Share> own() const { return own_; }
   [[nodiscard]] std::span<const Share> served() const { return served_; }
@@ -52,6 +59,7 @@ class Rounds {
   [[nodiscard]] bool pieces_are_small_and_interleave() const;
   void drop_beyond(std::int64_t file_size);
   [[nodiscard]] Share take_before(std::int64_t end);
+  void exchange_lengths();
   void exchange_extents();
 
   messaging::Communicator& comm_;
@@ -62,6 +70,7 @@ class Rounds {
   std::span<const int> aggregators_;
   std::int64_t window_size_ = 0;
   bool should_aggregate_ = false;
+  bool is_direct_ = false;
   messaging::Status status_;
   std::vector<Share> own_;
   std::vector<Share> served_;

@@ -24,7 +24,7 @@ class Window {
     std::int64_t size = 0;
     for (const Rounds::Share& share : shares) {
       spans.push_back(span_of(share.extents));
-      size += share.size;
+      size += share.length.bytes;
     }
     span_ = span_of(spans);
     image_.resize(span_.size);
@@ -84,13 +84,32 @@ messaging::Status exchange(messaging::Communicator& comm, Shares sent, ByteView 
   messaging::collectives::Collective collective(comm.collectives());
   for (const Rounds::Share& share : received) {
     collective.schedule().receive(
-        share.peer, messaging::writable_buffer_of(to.subspan(share.position, share.size)));
+        share.peer, messaging::writable_buffer_of(to.subspan(share.position, share.length.bytes)));
   }
   for (const Rounds::Share& share : sent) {
     collective.schedule().send_among_many(
-        share.peer, messaging::buffer_of(from.subspan(share.position, share.size)));
+        share.peer, messaging::buffer_of(from.subspan(share.position, share.length.bytes)));
   }
   return collective.run();
+}
+
+// These two return an errno value.
+int read_directly(int file, Shares shares, std::span<std::byte> data) {
+  for (const Rounds::Share& share : shares) {
+    const std::span<std::byte> part = data.subspan(share.position, share.length.bytes);
+    const Outcome outcome = read(file, share.extents, part);
+    if (!outcome.ok()) return outcome.error;
+    std::ranges::fill(part.subspan(outcome.size), std::byte{});  // As in a window.
+  }
+  return 0;
+}
+
+int write_directly(int file, Shares shares, ByteView data) {
+  for (const Rounds::Share& share : shares) {
+    const Outcome outcome = write(file, share.extents, data.subspan(share.position));
+    if (!outcome.ok()) return outcome.error;
+  }
+  return 0;
 }
 
 Outcome conclude(messaging::Communicator& comm, const Rounds& rounds, int error) {
@@ -111,6 +130,10 @@ Outcome read_all(messaging::Communicator& comm, int file, Buffering buffering, E
 
   int error = file_size.error;
   for (Window window; rounds.next();) {
+    if (rounds.is_direct()) {
+      error = std::max(error, read_directly(file, rounds.own(), data));
+      continue;
+    }
     window.open(rounds.served());
     error = std::max(error, window.read_from(file));
     const auto status = exchange(comm, rounds.served(), window.packed(), rounds.own(), data);
@@ -127,6 +150,10 @@ Outcome write_all(messaging::Communicator& comm, int file, Buffering buffering, 
 
   int error = 0;
   for (Window window; rounds.next();) {
+    if (rounds.is_direct()) {
+      error = std::max(error, write_directly(file, rounds.own(), data));
+      continue;
+    }
     window.open(rounds.served());
     const auto status = exchange(comm, rounds.own(), data, rounds.served(), window.packed());
     if (!status.ok()) return {.status = status};

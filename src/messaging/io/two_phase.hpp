@@ -3,7 +3,7 @@
 // When ranks access small pieces that interleave in the file, one rank of each node, its
 // aggregator, does all that node's file access. In each round every aggregator takes one window of
 // the file, exchanges the pieces in it with their ranks, and reads or writes it in long runs.
-// Otherwise each rank accesses the file itself.
+// Otherwise each rank accesses the file itself, as it does where many ranks want the same bytes.
 //
 // Unlike ROMIO, a write never reads the holes in order to write them back, so it needs no lock.
 #pragma once
