@@ -44,6 +44,28 @@ def test_a_death_ends_a_collective_write_and_what_was_synced_stays(run, victim):
     assert job.status == 0 and len(job.records("passed")) == 3
 
 
+ATOMIC_MODE, SHARED_POINTER = range(2)
+
+
+def freeze_the_holder(job, *arguments, flags=()):
+    """Node 1 is evicted, and its processes stay, with their locks."""
+    job.start_nodes(program("file_io"), *arguments, ranks=3, nodes=3,
+                    flags=["--pause-tolerance", "1s", "--stall-timeout", "3s", *flags])
+    job.wait_until((job.folder / "stopped").exists, "rank 1 to hold the lock")
+    job.freeze_nodes(1)
+
+
+@pytest.mark.parametrize("lock, is_revoked", [(ATOMIC_MODE, 0), (SHARED_POINTER, 0), (SHARED_POINTER, 1)])
+def test_no_rank_waits_for_the_file_lock_of_an_evicted_node(job, lock, is_revoked):
+    freeze_the_holder(job, "holder_of_a_lock_is_lost", lock, is_revoked)
+    job.wait_for_output("^passed", count=2)
+
+
+def test_a_restarted_job_does_not_wait_for_the_file_lock_of_an_evicted_node(job):
+    freeze_the_holder(job, "holder_of_a_lock_is_lost_before_a_restart", ATOMIC_MODE, flags=["--max-restarts", 1])
+    job.wait_for_output("^passed", count=3)
+
+
 def test_a_large_etype_lies_far_into_a_file(run_scenario):
     run_scenario("file_io", "large_etype", ranks=2, nodes=1)
 

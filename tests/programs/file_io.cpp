@@ -403,6 +403,48 @@ void revoke_ends_a_collective() {
   check_works(MPI_COMM_WORLD);
 }
 
+// Rank 1 stays while it holds a lock: its write meets the limit on file sizes, and the handler
+// of that signal runs before the library goes on. The first number picks the lock.
+MPI_File open_and_stop_in_a_lock() {
+  MPI_File file = open_file("data");
+  CHECK_OK(MPI_File_set_atomicity(file, numbers.at(0) == 0));
+  if (world_rank != 1 || access("stopped", F_OK) == 0) return file;
+  const rlimit nothing{};
+  CHECK(setrlimit(RLIMIT_FSIZE, &nothing) == 0);
+  std::signal(SIGXFSZ, [](int) {
+    close(creat("stopped", 0600));
+    while (true) pause();
+  });
+  return file;
+}
+
+int write_under_a_lock(MPI_File file) {
+  if (world_rank != 1) await_file("stopped");
+  return numbers.at(0) == 0 ? MPI_File_write_at(file, 0, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE)
+                            : MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+}
+
+// The second number says whether the file is revoked.
+void holder_of_a_lock_is_lost() {
+  MPI_File file = open_and_stop_in_a_lock();
+  if (world_rank == 0 && numbers.at(1) != 0) {
+    await_file("stopped");
+    usleep(100'000);
+    CHECK_OK(MPIX_File_revoke(file));
+  }
+  CHECK_EQ(write_under_a_lock(file), numbers.at(1) != 0 ? MPIX_ERR_REVOKED : MPIX_ERR_PROC_FAILED);
+  await_deaths(MPI_COMM_WORLD, 1);
+  CHECK(is_fault(MPI_File_close(&file)));
+}
+
+void holder_of_a_lock_is_lost_before_a_restart() {
+  MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
+  MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
+  MPI_File file = open_and_stop_in_a_lock();
+  write_under_a_lock(file);
+  MPI_File_close(&file);
+}
+
 // The offset of the last block, times the etype's size, is over 2^63. The file is sparse.
 void large_etype() {
   constexpr int block = 8 << 20;
@@ -506,6 +548,7 @@ int main(int argc, char** argv) {
        SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
        SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
        SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype), SCENARIO(writes_after_a_restart),
-       SCENARIO(caching_mounts), SCENARIO(ranks_share_a_region), SCENARIO(external32_displacements),
-       SCENARIO(file_ends_within_an_item)});
+       SCENARIO(caching_mounts), SCENARIO(holder_of_a_lock_is_lost),
+       SCENARIO(holder_of_a_lock_is_lost_before_a_restart), SCENARIO(ranks_share_a_region),
+       SCENARIO(external32_displacements), SCENARIO(file_ends_within_an_item)});
 }

@@ -1,6 +1,5 @@
 #include "messaging/io/access.hpp"
 
-#include <fcntl.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -96,23 +95,6 @@ Extent span_of(std::span<const Extent> extents) {
   if (extents.empty()) return {};
   const std::int64_t offset = std::ranges::min(extents, {}, &Extent::offset).offset;
   return {offset, std::ranges::max(extents, {}, &Extent::end).end() - offset};
-}
-
-RangeLock::RangeLock(int file, Extent range, bool is_exclusive)
-    : file_(file), range_(range), error_(set(is_exclusive ? F_WRLCK : F_RDLCK)) {}
-
-RangeLock::~RangeLock() { static_cast<void>(set(F_UNLCK)); }
-
-// The lock belongs to this opening of the file, so closing another descriptor does not release it.
-int RangeLock::set(short type) const {
-  if (range_.size == 0) return 0;
-  struct flock lock {
-    .l_type = type, .l_whence = SEEK_SET, .l_start = range_.offset, .l_len = range_.size
-  };
-  while (::fcntl(file_, F_OFD_SETLKW, &lock) < 0) {
-    if (errno != EINTR) return errno;
-  }
-  return 0;
 }
 
 }  // namespace tocsin::io

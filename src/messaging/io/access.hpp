@@ -32,23 +32,4 @@ struct Outcome {
 // From the first byte of any of the extents to the last.
 [[nodiscard]] Extent span_of(std::span<const Extent> extents);
 
-// Waits for an advisory lock on part of a file. The kernel releases it if the process dies.
-class RangeLock {
- public:
-  RangeLock(int file, Extent range, bool is_exclusive);
-  RangeLock(const RangeLock&) = delete;
-  RangeLock& operator=(const RangeLock&) = delete;
-  ~RangeLock();
-
-  // An errno value, or 0 if the lock is held.
-  [[nodiscard]] int error() const { return error_; }
-
- private:
-  [[nodiscard]] int set(short type) const;
-
-  int file_;
-  Extent range_;
-  int error_;
-};
-
 }  // namespace tocsin::io

@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "messaging/io/client_cache.hpp"
+#include "messaging/io/range_lock.hpp"
 
 namespace tocsin::io {
 
@@ -19,8 +20,8 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }
-  const RangeLock lock(file_.get(), {0, sizeof(Record)}, true);
-  if (lock.error() != 0) return {.error = lock.error()};
+  const RangeLock lock(*comm_, file_.get(), {0, sizeof(Record)}, true);
+  if (!lock.outcome().ok()) return lock.outcome();
 
   if (is_cached_) drop_client_cache(file_.get());
   Record record;

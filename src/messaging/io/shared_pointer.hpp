@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "messaging/groups/communicator.hpp"
 #include "messaging/io/access.hpp"
 
 namespace tocsin::io {
@@ -14,7 +15,8 @@ namespace tocsin::io {
 class SharedPointer {
  public:
   SharedPointer() = default;
-  explicit SharedPointer(std::string path) : path_(std::move(path)) {}
+  SharedPointer(messaging::Communicator& comm, std::string path)
+      : comm_(&comm), path_(std::move(path)) {}
 
   // Every rank calls this with the same value, once all have ended their earlier moves.
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
@@ -30,6 +32,7 @@ class SharedPointer {
     std::int64_t value = 0;
   };
 
+  messaging::Communicator* comm_ = nullptr;
   std::string path_;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.

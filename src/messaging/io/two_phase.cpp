@@ -170,6 +170,8 @@ Outcome share_error(messaging::Communicator& comm, int error) {
 
 Outcome broadcast_outcome(messaging::Communicator& comm, const Outcome& own) {
   std::array<std::int64_t, 2> told{own.size, own.error};
+  // A fault that rank 0 has met will end the others' wait too.
+  if (!own.status.ok()) return own;
   const auto status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(told)));
   return {told[0], static_cast<int>(told[1]), status};
 }

@@ -4,6 +4,7 @@
 
 #include "messaging/engine/engine.hpp"
 #include "messaging/groups/plain_collectives.hpp"
+#include "messaging/io/range_lock.hpp"
 #include "mpi/requests/status.hpp"
 
 namespace tocsin::mpi {
@@ -69,13 +70,13 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
 
   io::Outcome result;
   {
-    const io::RangeLock lock(descriptor, file.is_atomic ? io::span_of(extents) : io::Extent(),
-                             !is_read);
+    const io::RangeLock lock(*file.comm, descriptor,
+                             file.is_atomic ? io::span_of(extents) : io::Extent(), !is_read);
     if (is_read) see_others_writes(file);
-    result.error = lock.error();
+    result = lock.outcome();
     if (result.ok()) result = direction.independent(descriptor, extents, data);
   }
-  if (access == Access::collective) result.status = synchronize(*file.comm);
+  if (access == Access::collective && result.status.ok()) result.status = synchronize(*file.comm);
   return result;
 }
 

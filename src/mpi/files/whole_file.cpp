@@ -116,6 +116,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   file->is_cached_anywhere = is_cached != 0;
 
   file->shared_pointer = io::SharedPointer(
+      *file->comm,
       fs::path(file->path).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
