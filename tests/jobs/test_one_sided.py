@@ -23,6 +23,11 @@ def test_a_target_outside_mpi_holds_up_no_passive_epoch(run_scenario, flavor, no
 
 
 @mapped_and_not
+def test_post_and_complete_do_not_wait_behind_unreceived_sends(run_scenario, flavor, nodes):
+    run_scenario("one_sided", "epoch_behind_pending_sends", flavor, ranks=2, nodes=nodes)
+
+
+@mapped_and_not
 def test_threads_share_an_epoch(run_scenario, flavor, nodes):
     run_scenario("one_sided", "threads_share_an_epoch", flavor, ranks=4, nodes=nodes)
 

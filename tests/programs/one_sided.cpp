@@ -321,12 +321,58 @@ void counts_steps() {
   CHECK_OK(MPI_Win_free(&counters.win));
 }
 
+// Each of two ranks has sent the other more than flow control lets wait unreceived.
+void epoch_behind_pending_sends() {
+  Longs longs(1);
+  MPI_Group world = MPI_GROUP_NULL;
+  MPI_Group partner = MPI_GROUP_NULL;
+  const int other = next_rank();
+  MPI_Comm_group(MPI_COMM_WORLD, &world);
+  MPI_Group_incl(world, 1, &other, &partner);
+  constexpr int length = 16 << 10;
+  const std::vector<char> sent(length);
+  std::vector<MPI_Request> requests(8192);
+  const auto send_all = [&] {
+    for (MPI_Request& request : requests) {
+      CHECK_OK(MPI_Isend(sent.data(), length, MPI_CHAR, other, 0, MPI_COMM_WORLD, &request));
+    }
+  };
+  const auto finish_epoch = [&](long value) {
+    CHECK_OK(MPI_Win_start(partner, 0, longs.win));
+    longs.put(&value, 1, other);
+    CHECK_OK(MPI_Win_complete(longs.win));
+    CHECK_OK(MPI_Win_wait(longs.win));
+    CHECK_EQ(*longs.own, value);
+    std::vector<char> received(length);
+    for (std::size_t left = requests.size(); left > 0; --left) {
+      CHECK_OK(
+          MPI_Recv(received.data(), length, MPI_CHAR, other, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE));
+    }
+    for (MPI_Request& request : requests) CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+  };
+  send_all();
+  CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));
+  CHECK_OK(MPI_Win_post(partner, 0, longs.win));
+  finish_epoch(1);
+
+  // The link is full, and rank 1 is outside MPI.
+  if (world_rank == 1) await_file("posted");
+  send_all();
+  CHECK_OK(MPI_Win_post(partner, 0, longs.win));
+  signal_file("posted");
+  finish_epoch(2);
+  MPI_Group_free(&world);
+  MPI_Group_free(&partner);
+  CHECK_OK(MPI_Win_free(&longs.win));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(active_target), SCENARIO(target_computes),
-                       SCENARIO(threads_share_an_epoch), SCENARIO(mapped_window_starts_nothing),
-                       SCENARIO(writer_dies), SCENARIO(failed_requests_leave_their_buffers),
-                       SCENARIO(revoke_ends_every_wait), SCENARIO(counts_steps)});
+  return run_scenario(
+      argc, argv,
+      {SCENARIO(active_target), SCENARIO(target_computes), SCENARIO(threads_share_an_epoch),
+       SCENARIO(mapped_window_starts_nothing), SCENARIO(writer_dies),
+       SCENARIO(failed_requests_leave_their_buffers), SCENARIO(revoke_ends_every_wait),
+       SCENARIO(counts_steps), SCENARIO(epoch_behind_pending_sends)});
 }

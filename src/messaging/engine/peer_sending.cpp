@@ -46,7 +46,8 @@ void Peer::send(Send& send) {
 // room.
 bool Peer::post(Send& send) {
   const std::size_t size = send.envelope_.size;
-  if (send.mode_ == SendMode::synchronous || size > eager_limit || throttled_by_peer_) {
+  if (send.mode_ == SendMode::synchronous || size > eager_limit ||
+      (throttled_by_peer_ && send.mode_ != SendMode::notice)) {
     const bool overlaps = send.mode_ == SendMode::pipelined && link_->peer_has_own_core();
     if (size > 0 && !overlaps && expose(send)) send.ready_part(size);
     return send_rts(send, awaiting_cts_);

@@ -5,7 +5,9 @@
 #include <memory>
 #include <span>
 #include <utility>
+#include <vector>
 
+#include "messaging/engine/send.hpp"
 #include "messaging/groups/communicator.hpp"
 #include "messaging/one_sided/access.hpp"
 
@@ -45,8 +47,10 @@ class Window {
   [[nodiscard]] virtual Status lock_all() = 0;
   virtual void unlock_all() = 0;
 
-  // The two halves of a notification, for post and start or for complete and wait.
-  [[nodiscard]] Status notify(std::span<const int> ranks, Tag tag);
+  // For post and complete. Neither waits for the other ranks' matching calls.
+  [[nodiscard]] Status notify_post(std::span<const int> origins);
+  [[nodiscard]] Status notify_completion(std::span<const int> targets);
+  // For start and wait.
   [[nodiscard]] Status await(std::span<const int> ranks, Tag tag);
   // Whether `await` would return at once.
   [[nodiscard]] bool test(std::span<const int> ranks, Tag tag);
@@ -68,10 +72,12 @@ class Window {
  private:
   // Gives up every buffer of the program. It is called whenever a failure is about to be reported.
   virtual void abandon(const Status& /*failure*/) {}
+  [[nodiscard]] std::vector<Send> send_notices(std::span<const int> ranks, Tag tag);
   template <typename Transfer>
-  [[nodiscard]] Status transfer_notices(std::span<const int> ranks, Tag tag);
+  [[nodiscard]] Status finish(const std::vector<Transfer>& transfers);
 
   Communicator& comm_;
+  std::vector<Send> posts_;  // Of the last post. All have arrived by the end of its epoch.
   unsigned calls_ = 0;
 };
 

@@ -38,7 +38,7 @@ Result win_post(const messaging::Group& group, int /*assertions*/, Window& win) 
   if (const Status status = win.memory->health(); !status.ok()) return outcome(*win.comm, status);
   if (win.epochs.origins) reject(MPI_ERR_RMA_SYNC, "the last MPI_Win_post has had no MPI_Win_wait");
   const std::vector<int>& origins = win.epochs.origins.emplace(ranks_in(win, group));
-  return outcome(*win.comm, win.memory->notify(origins, posted_tag));
+  return outcome(*win.comm, win.memory->notify_post(origins));
 }
 
 Result win_start(const messaging::Group& group, int /*assertions*/, Window& win) {
@@ -52,7 +52,7 @@ Result win_complete(Window& win) {
   const auto targets = std::exchange(win.epochs.targets, std::nullopt);
   if (const Status status = win.memory->flush(); !status.ok()) return outcome(*win.comm, status);
   if (!targets) reject(MPI_ERR_RMA_SYNC, "there has been no MPI_Win_start");
-  return outcome(*win.comm, win.memory->notify(*targets, completed_tag));
+  return outcome(*win.comm, win.memory->notify_completion(*targets));
 }
 
 Result win_wait(Window& win) {
