@@ -28,6 +28,17 @@ def test_post_and_complete_do_not_wait_behind_unreceived_sends(run_scenario, fla
 
 
 @mapped_and_not
+@pytest.mark.parametrize("are_readers, setter", [(1, 1), (1, 0), (0, 1), (0, 0)])
+def test_ranks_that_keep_locking_starve_no_other(run_scenario, flavor, nodes, are_readers, setter):
+    run_scenario("one_sided", "pollers_let_the_setter_in", flavor, are_readers, setter, ranks=6, nodes=nodes)
+
+
+@mapped_and_not
+def test_a_waiting_writer_does_not_deadlock_readers_that_wait_for_each_other(run_scenario, flavor, nodes):
+    run_scenario("one_sided", "readers_pass_a_writer_that_must_wait", flavor, ranks=4, nodes=nodes)
+
+
+@mapped_and_not
 def test_threads_share_an_epoch(run_scenario, flavor, nodes):
     run_scenario("one_sided", "threads_share_an_epoch", flavor, ranks=4, nodes=nodes)
 

@@ -366,6 +366,51 @@ void epoch_behind_pending_sends() {
   CHECK_OK(MPI_Win_free(&longs.win));
 }
 
+// Ranks 2 and up poll a flag at rank 0, and hold their locks so long that one of them always has it
+// or is next. The numbers are then whether they share it, and the rank that sets the flag.
+void pollers_let_the_setter_in() {
+  Longs flag(1);
+  const bool are_readers = numbers.at(1) != 0;
+  long value = 0;
+  if (world_rank == numbers.at(2)) {
+    for (int rank = 2; rank < world_size; ++rank) await_file("polling." + std::to_string(rank));
+    value = 1;
+    CHECK_OK(are_readers ? MPI_Win_lock(MPI_LOCK_EXCLUSIVE, 0, 0, flag.win)
+                         : MPI_Win_lock_all(0, flag.win));
+    flag.put(&value, 1, 0);
+    CHECK_OK(are_readers ? MPI_Win_unlock(0, flag.win) : MPI_Win_unlock_all(flag.win));
+  }
+  while (world_rank >= 2 && value == 0) {
+    CHECK_OK(MPI_Win_lock(are_readers ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE, 0, 0, flag.win));
+    flag.get(&value, 1, 0);
+    signal_file("polling." + std::to_string(world_rank));
+    usleep(10'000 + 1700 * world_rank);
+    CHECK_OK(MPI_Win_unlock(0, flag.win));
+  }
+  CHECK_OK(MPI_Win_free(&flag.win));
+}
+
+// Rank 1 keeps its shared lock until rank 2 has had many, and rank 3 wants an exclusive one.
+void readers_pass_a_writer_that_must_wait() {
+  Longs longs(1);
+  if (world_rank == 1) CHECK_OK(MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, longs.win));
+  CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));
+  if (world_rank == 1) {
+    await_file("read");
+    CHECK_OK(MPI_Win_unlock(0, longs.win));
+  } else if (world_rank == 2) {
+    for (int round = 0; round < 50; ++round) {
+      usleep(500);
+      CHECK_OK(MPI_Win_lock(MPI_LOCK_SHARED, 0, 0, longs.win));
+      CHECK_OK(MPI_Win_unlock(0, longs.win));
+    }
+    signal_file("read");
+  } else if (world_rank == 3) {
+    longs.increment_under_lock(0);
+  }
+  CHECK_OK(MPI_Win_free(&longs.win));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
@@ -374,5 +419,6 @@ int main(int argc, char** argv) {
       {SCENARIO(active_target), SCENARIO(target_computes), SCENARIO(threads_share_an_epoch),
        SCENARIO(mapped_window_starts_nothing), SCENARIO(writer_dies),
        SCENARIO(failed_requests_leave_their_buffers), SCENARIO(revoke_ends_every_wait),
-       SCENARIO(counts_steps), SCENARIO(epoch_behind_pending_sends)});
+       SCENARIO(counts_steps), SCENARIO(pollers_let_the_setter_in),
+       SCENARIO(readers_pass_a_writer_that_must_wait), SCENARIO(epoch_behind_pending_sends)});
 }

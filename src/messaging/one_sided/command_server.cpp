@@ -57,7 +57,9 @@ bool CommandServer::execute(const Command& command, ByteView layout, ByteView da
       return is_on_same_node_ && is_long_copy(command) ? transfer_in_place(command)
                                                        : access(command, layout, data);
     case Command::Kind::lock:
-      if (!lock_.try_lock(command.lock_mode)) return false;
+      if (!lock_request_) lock_request_.emplace(std::span(&lock_, 1), command.lock_mode);
+      if (!lock_request_->try_lock()) return false;
+      lock_request_.reset();
       confirm();
       break;
     case Command::Kind::unlock:

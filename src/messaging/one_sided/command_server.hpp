@@ -58,8 +58,9 @@ class CommandServer : public ListHook<CommandServer> {
   int origin_;
   bool is_on_same_node_;
   ReaderWriterLock& lock_;
-  std::deque<Message<Receive>> batches_;  // The first's `bytes` begin at the next command.
-  std::optional<Message<Receive>> data_;  // Of the next command.
+  std::optional<LockRequest> lock_request_;  // Of the next command.
+  std::deque<Message<Receive>> batches_;     // The first's `bytes` begin at the next command.
+  std::optional<Message<Receive>> data_;     // Of the next command.
   std::deque<Message<Send>> replies_;
   std::size_t reply_bytes_ = 0;
   bool is_replying_in_place_ = false;  // To the next command.

@@ -53,13 +53,14 @@ Status MappedWindow::create(Communicator& comm, std::size_t size,
 MappedWindow::MappedWindow(Communicator& comm, std::unique_ptr<SharedSegment> segment)
     : Window(comm),
       segment_(std::move(segment)),
-      locks_(reinterpret_cast<RankLocks*>(segment_->memory()), comm.size()) {
+      epoch_locks_(reinterpret_cast<ReaderWriterLock*>(segment_->memory()), comm.size()),
+      atomic_locks_(epoch_locks_.data() + comm.size(), comm.size()) {
   segment_->close_handle();
 }
 
 std::size_t MappedWindow::size_of_locks(int ranks) {
   constexpr std::size_t page = 4096;
-  return (ranks * sizeof(RankLocks) + page - 1) / page * page;
+  return (2 * sizeof(ReaderWriterLock) * ranks + page - 1) / page * page;
 }
 
 std::byte* MappedWindow::memory() const {
@@ -67,12 +68,13 @@ std::byte* MappedWindow::memory() const {
 }
 
 // Faults are checked after the lock is taken, so none is granted once a death is on the board.
-template <typename Take, typename Release>
-Status MappedWindow::acquire(Take take, Release release) {
-  for (;; comm().engine().poll()) {
-    const bool is_taken = take();
+Status MappedWindow::acquire(std::span<ReaderWriterLock> locks, LockMode mode) {
+  for (LockRequest request(locks, mode);; comm().engine().poll()) {
+    const bool is_taken = request.try_lock();
     const Status status = health();
-    if (is_taken && !status.ok()) release();
+    if (is_taken && !status.ok()) {
+      for (ReaderWriterLock& lock : locks) lock.unlock(mode);
+    }
     if (is_taken || !status.ok()) return status;
   }
 }
@@ -82,11 +84,9 @@ std::shared_ptr<Request> MappedWindow::start(const Access& access) {
     perform(access, access.target);
     return nullptr;
   }
-  ReaderWriterLock& lock = locks_[access.rank].atomics;
-  const auto release = [&] { lock.unlock(LockMode::exclusive); };
-  if (acquire([&] { return lock.try_lock(LockMode::exclusive); }, release).ok()) {
+  if (acquire(atomic_locks_.subspan(access.rank, 1), LockMode::exclusive).ok()) {
     perform(access, access.target);
-    release();
+    atomic_locks_[access.rank].unlock(LockMode::exclusive);
   }
   return nullptr;
 }
@@ -98,24 +98,11 @@ Status MappedWindow::flush(int /*rank*/) {
 }
 
 Status MappedWindow::lock(int rank, LockMode mode) {
-  return acquire([&] { return locks_[rank].epoch.try_lock(mode); }, [&] { unlock(rank, mode); });
-}
-
-Status MappedWindow::lock_all() {
-  return acquire([this] { return try_lock_all(); }, [this] { unlock_all(); });
-}
-
-// Takes all the locks or none, so that it cannot deadlock with a process that takes several.
-bool MappedWindow::try_lock_all() {
-  std::size_t taken = 0;
-  while (taken < locks_.size() && locks_[taken].epoch.try_lock(LockMode::shared)) ++taken;
-  if (taken == locks_.size()) return true;
-  for (RankLocks& locks : locks_.first(taken)) locks.epoch.unlock(LockMode::shared);
-  return false;
+  return acquire(epoch_locks_.subspan(rank, 1), mode);
 }
 
 void MappedWindow::unlock_all() {
-  for (RankLocks& locks : locks_) locks.epoch.unlock(LockMode::shared);
+  for (ReaderWriterLock& lock : epoch_locks_) lock.unlock(LockMode::shared);
 }
 
 }  // namespace tocsin::messaging::one_sided

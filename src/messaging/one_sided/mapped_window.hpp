@@ -27,23 +27,17 @@ class MappedWindow final : public Window {
   Status flush(int rank) override;
   Status flush_local(int rank) override { return flush(rank); }
   Status lock(int rank, LockMode mode) override;
-  void unlock(int rank, LockMode mode) override { locks_[rank].epoch.unlock(mode); }
-  Status lock_all() override;
+  void unlock(int rank, LockMode mode) override { epoch_locks_[rank].unlock(mode); }
+  Status lock_all() override { return acquire(epoch_locks_, LockMode::shared); }
   void unlock_all() override;
 
  private:
-  struct RankLocks {
-    ReaderWriterLock epoch;
-    ReaderWriterLock atomics;  // Held during each atomic access.
-  };
-
   [[nodiscard]] static std::size_t size_of_locks(int ranks);
-  [[nodiscard]] bool try_lock_all();
-  template <typename Take, typename Release>
-  [[nodiscard]] Status acquire(Take take, Release release);
+  [[nodiscard]] Status acquire(std::span<ReaderWriterLock> locks, LockMode mode);
 
   std::unique_ptr<transport::SharedSegment> segment_;  // The locks, and then the memory.
-  std::span<RankLocks> locks_;
+  std::span<ReaderWriterLock> epoch_locks_;            // By rank.
+  std::span<ReaderWriterLock> atomic_locks_;           // Held during each atomic access.
 };
 
 }  // namespace tocsin::messaging::one_sided

@@ -68,8 +68,9 @@ Status MessageWindow::lock(int rank, LockMode mode) {
   if (rank == comm().rank()) {
     // Those who are waiting go first, or a loop that locks and looks would keep them out for good.
     comm().engine().progress();
+    LockRequest request({&own_lock_, 1}, mode);
     bool is_taken = false;
-    return wait_until([&] { return is_taken = is_taken || own_lock_.try_lock(mode); });
+    return wait_until([&] { return is_taken = is_taken || request.try_lock(); });
   }
   const CommandStream::Number request = request_lock(rank, mode);
   return wait_until([&, &stream = streams_.at(rank)] { return stream.confirmed() >= request; });

@@ -46,7 +46,7 @@ class MessageWindow final : public Window, private Observer {
   std::unordered_map<int, CommandStream> streams_;  // By target.
   std::unordered_map<int, CommandServer> servers_;  // By origin.
   IntrusiveList<CommandStream> busy_streams_;
-  IntrusiveList<CommandServer> busy_servers_;  // Oldest first, which is the order of their locks.
+  IntrusiveList<CommandServer> busy_servers_;  // Oldest first.
   // Between `lock_all` and `unlock_all`: the command that locks each rank accessed so far.
   std::optional<std::map<int, CommandStream::Number>> lazy_locks_;
 };
