@@ -175,12 +175,21 @@ struct PlaceRegions {
   static auto fields(auto& self) { return std::tie(self.regions); }
 };
 
+// Descriptors: a memfd, or none if it could not be made. Each of `receivers`, which are on this
+// node, is sent a MemoryShared with the same.
+struct ShareMemory {
+  std::vector<ProcessId> receivers;
+  ContextId group;
+  std::uint32_t round = 0;
+  static auto fields(auto& self) { return std::tie(self.receivers, self.group, self.round); }
+};
+
 // A LogEvent is written to the event log.
 using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
                  RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
                  Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
-                 OpenCheckpointChannel, PlaceRegions, ToldOfDeaths>;
+                 OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {
@@ -260,7 +269,13 @@ struct RegionsPlaced {
   static auto fields(auto& self) { return std::tie(self.places); }
 };
 
+struct MemoryShared {
+  ContextId group;
+  std::uint32_t round = 0;
+  static auto fields(auto& self) { return std::tie(self.group, self.round); }
+};
+
 using AgentReply = std::variant<StartupInfo, LinkOpened, ContextIdAllocated, AgreementDecided,
-                                Spawned, Finalized, RegionsPlaced>;
+                                Spawned, Finalized, RegionsPlaced, MemoryShared>;
 
 }  // namespace tocsin::board

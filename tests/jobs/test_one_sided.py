@@ -1,5 +1,7 @@
 """One-sided communication on each kind of window, and promises 2, 3 and 18 for it."""
 
+import subprocess
+
 import pytest
 from harness import program
 from protecting import PROTECT, await_checkpoint, finish, kill_after_checkpoints, kill_nodes, needs_images
@@ -46,6 +48,14 @@ def test_threads_share_an_epoch(run_scenario, flavor, nodes):
 def test_the_progress_thread_shares_the_library_with_a_program_of_one(run_scenario):
     """Its name makes it run under ThreadSanitizer."""
     run_scenario("one_sided", "target_computes", CREATED, ranks=3, nodes=2)
+
+
+def test_ranks_in_user_namespaces_of_their_own_share_a_window(run):
+    contained = ["unshare", "--user", "--map-root-user"]
+    if subprocess.run([*contained, "true"]).returncode != 0:
+        pytest.skip("needs user namespaces")
+    job = run(*contained, program("one_sided"), "active_target", ALLOCATED, ranks=3, nodes=1)
+    assert job.status == 0 and len(job.records("passed")) == 3
 
 
 def test_a_mapped_window_starts_nothing(run_scenario):

@@ -201,6 +201,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
         if (descriptors.empty()) return;
         services_.checkpoint_server.server().adopt_process(id, std::move(descriptors[0]));
       },
+      [&](const board::ShareMemory& share) { pass_on(share, descriptors); },
       [&](LogEvent& event) {
         describe(id, process.rank(), event);
         context_.log.record(std::move(event));
@@ -214,6 +215,16 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       [](const board::Finalizing&) {},
   };
   std::visit(handle, request);
+}
+
+void Attempt::pass_on(const board::ShareMemory& share, std::span<const Descriptor> descriptors) {
+  std::vector<int> memory;
+  if (!descriptors.empty()) memory.push_back(descriptors.front().get());
+  for (const ProcessId id : share.receivers) {
+    if (Process* receiver = local_processes_.find(names().for_agents(id))) {
+      receiver->send(board::MemoryShared{share.group, share.round}, memory);
+    }
+  }
 }
 
 void Attempt::on_corrupt_record(const Process& process, const board::RecordCorrupted& record) {

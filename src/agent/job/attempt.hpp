@@ -95,6 +95,7 @@ class Attempt final : Process::Observer {
   [[nodiscard]] bool move_replacements(const std::string& cause);
   void stop_for_host(const std::string& error);
   void on_code_loaded(const Process& process, std::span<const board::CodeFile> files);
+  void pass_on(const board::ShareMemory& share, std::span<const Descriptor> descriptors);
   void on_corrupt_record(const Process& process, const board::RecordCorrupted& record);
   void dial(const ProcessLink& link);
   void link_within_node(const ProcessLink& link);

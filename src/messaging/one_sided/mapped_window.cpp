@@ -1,46 +1,13 @@
 #include "messaging/one_sided/mapped_window.hpp"
 
-#include <algorithm>
 #include <atomic>
 #include <utility>
 
-#include "messaging/groups/plain_collectives.hpp"
+#include "messaging/one_sided/shared_memory.hpp"
 
 namespace tocsin::messaging::one_sided {
-namespace {
 
 using transport::SharedSegment;
-
-enum class Outcome : std::uint8_t { mapped, failed, stale };
-
-// Leaves the segment null, at every member, if any could not map it.
-Status share_memory(Communicator& comm, std::size_t size, std::unique_ptr<SharedSegment>& segment) {
-  Status status;
-  std::vector<Outcome> outcomes;
-  do {
-    // A handle names its creator by pid, so it is stale if a rollback comes before its use. Each
-    // member can count only its own restores, and so must begin before the handle is made.
-    const std::uint64_t restore_count = comm.engine().restore_count();
-    status = synchronize(comm);
-    if (!status.ok()) return status;
-    SharedSegment::SegmentHandle handle{};
-    segment = comm.rank() == 0 ? SharedSegment::make(size) : nullptr;
-    if (segment) handle = segment->segment_handle();
-    status = broadcast_bytes(comm, 0, std::as_writable_bytes(std::span(&handle, 1)));
-    if (!status.ok()) return status;
-    const bool is_stale = restore_count != comm.engine().restore_count();
-    if (comm.rank() != 0 && !is_stale) segment = SharedSegment::join(handle, size);
-
-    const Outcome failure = is_stale ? Outcome::stale : Outcome::failed;
-    status = allgather_values(comm, segment ? Outcome::mapped : failure, outcomes);
-  } while (status.ok() && std::ranges::count(outcomes, Outcome::stale) > 0);
-  if (!status.ok() || std::ranges::count(outcomes, Outcome::failed) == 0) return status;
-  segment = nullptr;
-  // The creator's death also makes a join fail, and must not pass for a lack of memory.
-  return synchronize(comm);
-}
-
-}  // namespace
 
 Status MappedWindow::create(Communicator& comm, std::size_t size,
                             std::unique_ptr<MappedWindow>& window) {
@@ -54,9 +21,7 @@ MappedWindow::MappedWindow(Communicator& comm, std::unique_ptr<SharedSegment> se
     : Window(comm),
       segment_(std::move(segment)),
       epoch_locks_(reinterpret_cast<ReaderWriterLock*>(segment_->memory()), comm.size()),
-      atomic_locks_(epoch_locks_.data() + comm.size(), comm.size()) {
-  segment_->close_handle();
-}
+      atomic_locks_(epoch_locks_.data() + comm.size(), comm.size()) {}
 
 std::size_t MappedWindow::size_of_locks(int ranks) {
   constexpr std::size_t page = 4096;
