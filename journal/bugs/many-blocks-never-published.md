@@ -9,13 +9,14 @@ rule for that flush.
 **Fix.** The call waits until the socket has taken it all. Once a store has spilled, its agent asks it for an answer every second, reports
 the wait, and leaves the job at `--outage-timeout`. The flush fails.
 
-**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/test_checkpoint_usage.py`, the two tests of a spill disk in
+That was only half of the spill disk's cure. The store and the ranks wrote to spilled buffers through mappings. A page fault that waits for a frozen
+disk holds the lock of the address space, so the agent's next `mmap` waited too, nothing was reported, and `ps` hung on the whole machine.
+Such buffers are now mapped read-only, without access times, and written with `pwrite`. A rank also falls back on `pwrite` if it cannot map its
+buffer, where it used to fail `tocsin_checkpoint` alone.
+
+**Test.** `test_a_shard_with_a_long_list_of_blocks...` in `tests/jobs/test_checkpoint_usage.py`, the three tests of a spill disk in
 `tests/jobs/test_stalled_disks.py`, and `NobodyWaitsForTheFlushOfAVersionWithAShard...` in `tests/protocol/checkpoints/commit_test.cpp`.
 
-**Cost.** An agent with a store wakes once more each second.
+**Cost.** An agent with a store wakes once more each second. What is loaded or compressed onto a spill disk is copied once more.
 
-**Left.** `stalled-spill-hangs-job` is only half mended. The store writes to spilled buffers through mappings. If it stalls in a page fault, it holds the
-lock of the agent's address space, and the agent's next `mmap` waits too, so nothing is reported. That happened once, in a sanitized run of
-`test_a_node_whose_spill_disk_stalls_is_named_and_left_out`, which is now expected to fail. The cure is to write with `pwrite`, on another thread.
-
-Reproducers: many-blocks-never-published
+Reproducers: many-blocks-never-published, stalled-spill-hangs-job

@@ -17,8 +17,8 @@ CheckpointServerHost::~CheckpointServerHost() {
     std::ignore = server_.release();
 }
 
-// The server works on spilled buffers through mappings, so it cannot leave that to another thread.
-// While it is stuck no checkpoint of the job is confirmed.
+// The server reads and writes spilled buffers on its own thread. While it is stuck no checkpoint of
+// the job is confirmed.
 void CheckpointServerHost::check_spill_disk() {
   spill_timer_.start(spill_check_interval);
   const std::string folder = server_->spill_folder();

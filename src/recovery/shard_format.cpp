@@ -1,5 +1,8 @@
 #include "recovery/shard_format.hpp"
 
+#include <fcntl.h>
+#include <sys/resource.h>
+
 #include <algorithm>
 #include <array>
 #include <cstring>
@@ -7,6 +10,7 @@
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "base/stream_input.hpp"
+#include "store/files.hpp"
 
 namespace tocsin::recovery {
 namespace {
@@ -31,34 +35,47 @@ std::vector<Extent> find_extents(ByteView block) {
   return extents;
 }
 
-// Writes a file through a mapping, which is faster than write(2). Only a window is mapped at a
-// time, so a rank needs little address space for it.
-class MappedWriter {
+// A page fault that waits for a stalled disk would hold the rank's address space, and with it every
+// reader of its entries in /proc. But only a mapping can write beyond `ulimit -f`.
+bool is_best_mapped(int file, std::uint64_t size) {
+  rlimit limit{};
+  return ::fcntl(file, F_GET_SEALS) >= 0 ||
+         (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size);
+}
+
+// Writes through a mapping where it can, which is faster than write(2). Only a window is mapped at
+// a time, so a rank needs little address space for it, and one that has none left can still save.
+class FileWriter {
  public:
-  MappedWriter(int file, std::uint64_t size) : file_(file), size_(size) {}
+  FileWriter(int file, std::uint64_t size)
+      : file_(file), size_(size), maps_(is_best_mapped(file, size)) {}
 
   void append(ByteView bytes) {
-    while (!bytes.empty()) {
-      if (rest_.empty()) map_next_window();
+    while (!bytes.empty() && (!rest_.empty() || map_next_window())) {
       const ByteView piece = take_front(bytes, rest_.size());
       copy_bytes(piece, rest_.data());
       rest_ = rest_.subspan(piece.size());
     }
+    store::write_at(file_, offset_, bytes, "write a checkpoint");
+    offset_ += bytes.size();
   }
 
  private:
   static constexpr std::uint64_t window_size = 64 << 20;
 
-  void map_next_window() {
+  [[nodiscard]] bool map_next_window() {
+    if (!maps_) return false;
     window_ = {};
     window_ = Mapping::populated(file_, offset_, std::min(window_size, size_ - offset_), true);
-    if (!window_) throw_system_error("map a checkpoint");
     rest_ = window_.bytes();
     offset_ += rest_.size();
+    maps_ = !rest_.empty();
+    return maps_;
   }
 
   int file_;
   std::uint64_t size_;
+  bool maps_;
   std::uint64_t offset_ = 0;
   Mapping window_;
   std::span<std::byte> rest_;
@@ -86,7 +103,7 @@ std::vector<BlockRange> ShardWriter::summary() const {
 }
 
 void ShardWriter::write_to(int file) const {
-  MappedWriter writer(file, size_);
+  FileWriter writer(file, size_);
   writer.append(bytes_of(std::uint64_t{encoded_index_.size()}));
   writer.append(encoded_index_);
   for (const auto& [id, extents] : index_) {

@@ -1,11 +1,13 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <span>
 
 #include "base/descriptor.hpp"
 #include "base/mapping.hpp"
+#include "base/wire.hpp"
 
 namespace tocsin::store {
 
@@ -21,9 +23,17 @@ class Buffer {
   // It has no bytes until `follow_file`.
   Buffer(Descriptor file, bool is_on_disk) : file_(std::move(file)), is_on_disk_(is_on_disk) {}
 
-  [[nodiscard]] std::span<std::byte> bytes() const { return mapping_.bytes(); }
+  [[nodiscard]] ByteView bytes() const { return mapping_.bytes(); }
   [[nodiscard]] bool is_on_disk() const { return is_on_disk_; }
   [[nodiscard]] bool is_reusable() const { return !is_lent_; }
+
+  // Fills the piece that belongs at `offset`.
+  using Producer = std::function<void(std::uint64_t offset, std::span<std::byte> piece)>;
+  // A buffer on disk is never written through its mapping. A page fault that waits for a stalled
+  // disk holds the address space, which stops every thread of the agent and every `ps`.
+  // Both throw Error. `fill` asks for no piece that is shorter than 4 MiB, except the last.
+  void write(std::uint64_t offset, ByteView bytes);
+  void fill(std::uint64_t offset, std::uint64_t size, const Producer& produce);
 
   // Both throw Error.
   [[nodiscard]] Descriptor lend_for_writing();

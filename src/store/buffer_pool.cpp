@@ -185,7 +185,10 @@ Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
     const std::lock_guard lock(mutex);
     spill_folder = folder;
   }
-  Descriptor file(::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_CLOEXEC, 0600));
+  // Otherwise mmap would write the time of access, and wait for the disk with the address space
+  // held.
+  Descriptor file(
+      ::open(folder.c_str(), O_TMPFILE | O_EXCL | O_RDWR | O_NOATIME | O_CLOEXEC, 0600));
   if (!file || !allocate(file.get(), 0, capacity)) {
     throw NoRoom(fmt::format("{} in {}", std::strerror(errno), folder));
   }

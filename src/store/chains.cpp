@@ -2,8 +2,6 @@
 
 #include <algorithm>
 
-#include "base/copy_bytes.hpp"
-
 namespace tocsin::store {
 namespace {
 
@@ -101,7 +99,7 @@ void Chains::accept(const Chain& chain, ByteView sum) {
   Running& running = task->second;
   const auto block = running.under_way.find(chain.offset);
   if (block == running.under_way.end() || block->second.size != sum.size()) return;
-  copy_bytes(sum, running.task.buffer->bytes().data() + chain.offset);
+  running.task.buffer->write(chain.offset, sum);
   bytes_under_way_ -= sum.size();
   running.under_way.erase(block);
 }

@@ -41,11 +41,13 @@ std::uint64_t estimate_compressed_size(ByteView original) {
 }
 
 // Empty if it does not fit.
-std::optional<std::uint64_t> compress(ByteView original, std::span<std::byte> target) {
+std::optional<std::uint64_t> compress(ByteView original, Buffer& target) {
   std::uint64_t size = 0;
   while (!original.empty()) {
-    if (target.size() - size < chunk_bound) return std::nullopt;
-    size += compress_chunk(take_front(original, chunk_size), target.data() + size);
+    if (target.bytes().size() - size < chunk_bound) return std::nullopt;
+    target.fill(size, chunk_bound, [&](std::uint64_t, std::span<std::byte> piece) {
+      size += compress_chunk(take_front(original, chunk_size), piece.data());
+    });
   }
   return size;
 }
@@ -64,7 +66,7 @@ void compress_if_worthwhile(Shard& shard, const BufferPool& buffers) {
   } catch (const NoRoom&) {
     return;
   }
-  const auto size = compress(original, buffer->bytes());
+  const auto size = compress(original, *buffer);
   if (!size) return;
   shard.info.original = {shard.info.size, shard.info.checksum};
   shard.original = std::exchange(shard.buffer, std::move(buffer));
@@ -82,10 +84,12 @@ void expand(Shard& shard, const BufferPool& buffers) {
     Partial<ChunkLength> length;
     if (!length.fill_from(input)) return;
     const ByteView block = take_front(input, std::min<std::size_t>(length.value, chunk_bound));
-    ::LZ4_decompress_safe(reinterpret_cast<const char*>(block.data()),
-                          reinterpret_cast<char*>(shard.original->bytes().data() + offset),
-                          static_cast<int>(block.size()),
-                          static_cast<int>(std::min<std::uint64_t>(chunk_size, size - offset)));
+    const auto decompress = [&](std::uint64_t, std::span<std::byte> chunk) {
+      ::LZ4_decompress_safe(reinterpret_cast<const char*>(block.data()),
+                            reinterpret_cast<char*>(chunk.data()), static_cast<int>(block.size()),
+                            static_cast<int>(chunk.size()));
+    };
+    shard.original->fill(offset, std::min<std::uint64_t>(chunk_size, size - offset), decompress);
   }
 }
 

@@ -30,6 +30,15 @@ void append(int file, ByteView bytes, std::string_view action) {
   }
 }
 
+void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view action) {
+  while (!bytes.empty()) {
+    const ssize_t result = ::pwrite(file, bytes.data(), bytes.size(), static_cast<off_t>(offset));
+    if (result < 0 && errno == EINTR) continue;
+    offset += checked(result, action);
+    bytes = bytes.subspan(result);
+  }
+}
+
 bool read_at(int file, std::uint64_t offset, std::span<std::byte> bytes, std::string_view action) {
   while (!bytes.empty()) {
     const ssize_t result = ::pread(file, bytes.data(), bytes.size(), static_cast<off_t>(offset));

@@ -18,6 +18,7 @@ namespace tocsin::store {
 [[nodiscard]] std::uint64_t size_of(int file);
 // `action` completes "cannot ...".
 void append(int file, ByteView bytes, std::string_view action);
+void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view action);
 // Returns false if the file ends before `bytes` is full.
 [[nodiscard]] bool read_at(int file, std::uint64_t offset, std::span<std::byte> bytes,
                            std::string_view action);

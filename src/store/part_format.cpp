@@ -88,7 +88,7 @@ std::optional<Seat> PartReader::read(const Flush& flush, NodeId node) const {
   const auto read_piece = [&](std::uint64_t size, std::uint64_t expected, const std::string& name) {
     BufferPointer buffer = buffers.take(size, own.column_size());
     try {
-      read_at(offset, buffer->bytes().first(size));
+      buffer->fill(0, size, [&](std::uint64_t done, auto piece) { read_at(offset + done, piece); });
       if (checksum(buffer->bytes().first(size)) == expected) return buffer;
       on_damage(name + " is damaged");
     } catch (const Error& error) {

@@ -210,9 +210,22 @@ def test_a_new_job_does_not_guess_what_a_stalled_disk_holds(new_job, run, stall_
     assert patient.wait() == 0
 
 
-# If the store stalls in a page fault, it holds the agent's address space, and the agent stops too. So does every
-# reader of its /proc entries, which includes each other test. tests/known_bugs has the same fault.
-@pytest.mark.xfail(run=False, reason="a known issue, which would hang the whole run")
+def test_nobody_writes_to_the_spill_disk_through_a_mapping(job, tmp_path):
+    """A page fault on a stalled disk would hold the address space, and stop the agent and every `ps` with it."""
+    def spilled(pid):
+        return [line.split()[1] for line in open(f"/proc/{pid}/maps") if f"{tmp_path}/spill/#" in line]
+
+    (tmp_path / "spill").mkdir()
+    job.start(*checkpoints(words=100_000, every=1), ranks=4, nodes=4,
+              flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path / "spill"])
+    wait_for_checkpoint(job)
+    agent, rank, modes = job.agent_pid(0), job.rank_pid(0), set()
+    while len(confirmed(job)) < 10:
+        modes.update(spilled(agent), spilled(rank))
+    finish(job, 4)
+    assert modes == {"r--p"}
+
+
 def test_a_node_whose_spill_disk_stalls_is_named_and_left_out(job, loop_disk):
     job.plan(*checkpoints(words=100_000), ranks=4, nodes=4, flags=["--outage-timeout", "15s"])
     for node in range(3):

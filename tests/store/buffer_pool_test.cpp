@@ -15,7 +15,10 @@ constexpr std::int64_t mebibyte = 1 << 20;
 
 // Marks the buffer, and returns whether it was marked before.
 bool was_used(const BufferPointer& buffer) {
-  return std::exchange(buffer->bytes()[0], std::byte{1}) == std::byte{1};
+  const std::array mark{std::byte{1}};
+  const bool was_marked = buffer->bytes()[0] == mark[0];
+  buffer->write(0, mark);
+  return was_marked;
 }
 
 TEST(BufferPool, ABufferIsReusedUntilTwoVersionsHaveHadNoUseForIt) {
@@ -52,7 +55,7 @@ TEST(BufferPool, MemoryIsGivenBackFromFreeBuffersFirstAndThenByMovingToDisk) {
   const BufferPool pool({.memory_max = 5 * mebibyte, .spill_folder = testing::TempDir()});
   const std::array finished{pool.take(3 * mebibyte)};
   const std::span bytes = finished[0]->bytes();
-  bytes.back() = std::byte{7};
+  finished[0]->write(bytes.size() - 1, std::array{std::byte{7}});
   static_cast<void>(pool.take(mebibyte));
   EXPECT_TRUE(pool.give_memory_back(finished));
   EXPECT_FALSE(finished[0]->is_on_disk());
