@@ -56,4 +56,30 @@ Bytes concatenate(Communicator& comm, ByteView mine) {
   return all;
 }
 
+void transfer(Communicator& comm, const std::multimap<int, ByteView>& to,
+              const std::multimap<int, std::span<std::byte>>& from) {
+  run(comm, [&](auto& schedule, const auto& layout) {
+    for (const auto& [rank, bytes] : from)
+      schedule.receive(layout.all()[rank], messaging::writable_buffer_of(bytes));
+    for (const auto& [rank, bytes] : to)
+      schedule.send_among_many(layout.all()[rank], messaging::buffer_of(bytes));
+  });
+}
+
+std::map<int, Bytes> exchange_bytes(Communicator& comm, const std::map<int, Bytes>& to) {
+  std::vector<std::uint64_t> sizes(comm.size());
+  for (const auto& [rank, bytes] : to) sizes[rank] = bytes.size();
+  run(comm, [&](auto& schedule, const auto& layout) {
+    collectives::alltoall(schedule, layout, nullptr,
+                          collectives::Blocks({sizes.data(), 1, &predefined(Predefined::uint64)}));
+  });
+  std::map<int, Bytes> from;
+  std::multimap<int, std::span<std::byte>> pieces;
+  for (int rank = 0; rank < comm.size(); ++rank) {
+    if (sizes[rank] > 0) pieces.emplace(rank, from[rank] = Bytes(sizes[rank]));
+  }
+  transfer(comm, {to.begin(), to.end()}, pieces);
+  return from;
+}
+
 }  // namespace tocsin::recovery

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <map>
 #include <span>
 #include <vector>
 
@@ -22,6 +23,26 @@ void broadcast(Communicator& comm, std::span<std::byte> bytes, int root);
 
 // Every rank's bytes, one after another.
 [[nodiscard]] Bytes concatenate(Communicator& comm, ByteView mine);
+
+// Sends each of some ranks its pieces, and receives from each of some ranks. Both ends of a pair
+// must list pieces of the same sizes.
+void transfer(Communicator& comm, const std::multimap<int, ByteView>& to,
+              const std::multimap<int, std::span<std::byte>>& from);
+
+// The same for ranks that do not know who sends to them, or how much.
+[[nodiscard]] std::map<int, Bytes> exchange_bytes(Communicator& comm,
+                                                  const std::map<int, Bytes>& to);
+
+template <typename Item>
+[[nodiscard]] std::map<int, Item> exchange_items(Communicator& comm,
+                                                 const std::map<int, Item>& to) {
+  std::map<int, Bytes> encoded;
+  for (const auto& [rank, item] : to) encoded[rank] = wire::encode(item);
+  std::map<int, Item> from;
+  for (const auto& [rank, bytes] : exchange_bytes(comm, encoded))
+    from[rank] = wire::decode<Item>(bytes).value();
+  return from;
+}
 
 // Every rank's items, in rank order. A rank that has none adds nothing to the traffic.
 template <typename Item>

@@ -8,6 +8,7 @@
 #include <set>
 
 #include "base/mapping.hpp"
+#include "recovery/block_exchange.hpp"
 #include "recovery/errors.hpp"
 
 namespace tocsin::recovery {
@@ -27,6 +28,13 @@ struct RestoreCheck {
   bool has_protected_blocks;
 };
 
+// From a rank that needs these blocks, to the rank that reads their shard.
+struct BlockRequest {
+  std::uint32_t shard = 0;
+  std::vector<BlockId> ids;
+  static auto fields(auto& self) { return std::tie(self.shard, self.ids); }
+};
+
 // Fetches and verifies the blocks that one rank needs from one version.
 class ShardFetcher {
  public:
@@ -37,6 +45,8 @@ class ShardFetcher {
 
   // Fetches each missing block that one of these shards contains.
   void fetch_from(const std::vector<ShardLocation>& locations);
+  // The same for all shards of the version. Collective.
+  void fetch_or_receive(const std::vector<ShardLocation>& locations);
   // Tries a shard whose blocks are not known, if any are missing. The server works out where it is.
   void try_shard(const store::ShardKey& key);
 
@@ -50,7 +60,13 @@ class ShardFetcher {
   }
 
  private:
-  [[nodiscard]] std::vector<store::Fetch> plan(const std::vector<ShardLocation>& locations) const;
+  using BlocksByShard = std::map<std::uint32_t, std::vector<BlockId>>;
+
+  [[nodiscard]] BlocksByShard plan(const std::vector<ShardLocation>& locations) const;
+  [[nodiscard]] bool is_most_of(const store::ShardInfo& shard,
+                                const std::vector<BlockId>& ids) const;
+  void read_shards(const BlocksByShard& shards, const std::vector<ShardLocation>& locations);
+  void keep_missing(const SavedBlocks& blocks);
   // Returns why it failed, or nothing.
   [[nodiscard]] std::string take(store::Fetch fetch, store::Reply reply);
 
@@ -59,13 +75,67 @@ class ShardFetcher {
   const BlockMap& blocks_;
   std::set<BlockId> missing_blocks_;
   std::vector<Mapping> mappings_;
-  std::map<BlockId, SavedBlock> found_;
+  std::map<std::uint32_t, SavedBlocks> shards_;  // Those that this rank has read.
+  SavedBlocks found_;
   std::vector<std::string> failures_;
 };
 
 void ShardFetcher::fetch_from(const std::vector<ShardLocation>& locations) {
-  const std::vector<store::Fetch> fetches = plan(locations);
-  for (std::span rest(fetches); !rest.empty();) {
+  read_shards(plan(locations), locations);
+}
+
+void ShardFetcher::fetch_or_receive(const std::vector<ShardLocation>& locations) {
+  const ShardReaders readers(comm_);
+  BlocksByShard to_read = plan(locations);
+  std::map<int, std::vector<BlockRequest>> requests;
+  for (const ShardLocation& location : locations) {
+    const auto shard = to_read.find(location.info.key.number);
+    if (shard == to_read.end() || is_most_of(location.info, shard->second)) continue;
+    const int reader = readers.reader_of(location);
+    if (reader == comm_.rank()) continue;
+    requests[reader].push_back({shard->first, std::move(shard->second)});
+    to_read.erase(shard);
+  }
+  requests = exchange_items(comm_, requests);
+  for (const auto& [rank, shards] : requests) {
+    for (const auto& [number, ids] : shards) to_read.try_emplace(number);
+  }
+  read_shards(to_read, locations);
+
+  std::map<int, SavedBlocks> answers;
+  for (const auto& [rank, shards] : requests) {
+    for (const auto& [number, ids] : shards) {
+      const SavedBlocks& read =
+          shards_[number];  // Empty after a failure, which every rank will hear of.
+      for (const BlockId id : ids) {
+        if (const auto block = read.find(id); block != read.end()) answers[rank].insert(*block);
+      }
+    }
+  }
+  auto [memory, received] = exchange_blocks(comm_, answers);
+  mappings_.push_back(std::move(memory));
+  keep_missing(received);
+}
+
+// A rank that fetches only such shards gets at most twice what it needs.
+bool ShardFetcher::is_most_of(const store::ShardInfo& shard,
+                              const std::vector<BlockId>& ids) const {
+  std::uint64_t needed = 0;
+  for (const BlockId id : ids) needed += blocks_.at(id).size();
+  return 2 * needed >= (shard.original ? shard.original->size : shard.size);
+}
+
+void ShardFetcher::read_shards(const BlocksByShard& shards,
+                               const std::vector<ShardLocation>& locations) {
+  std::vector<store::Fetch> fetches;
+  std::map<std::uint32_t, std::size_t> positions;
+  for (const auto& [node, info] : locations) {
+    if (!shards.contains(info.key.number) || shards_.contains(info.key.number)) continue;
+    const auto [position, is_new] = positions.try_emplace(info.key.number, fetches.size());
+    if (is_new) fetches.push_back({info.key});
+    if (node) fetches[position->second].holders.push_back(*node);
+  }
+  for (std::span<const store::Fetch> rest(fetches); !rest.empty();) {
     const std::span batch = rest.first(std::min(fetches_at_once, rest.size()));
     rest = rest.subspan(batch.size());
     auto replies = server_.call_all({batch.begin(), batch.end()}, comm_);
@@ -81,24 +151,25 @@ void ShardFetcher::try_shard(const store::ShardKey& key) {
   static_cast<void>(take({key}, server_.call(store::Fetch{key}, &comm_)));
 }
 
-std::vector<store::Fetch> ShardFetcher::plan(const std::vector<ShardLocation>& locations) const {
+ShardFetcher::BlocksByShard ShardFetcher::plan(const std::vector<ShardLocation>& locations) const {
   std::set<BlockId> unplanned = missing_blocks_;
-  std::map<std::uint32_t, store::Fetch> by_number;
+  BlocksByShard planned;
   for (const auto& [node, info] : locations) {
     for (const auto& [first, last] :
          wire::decode<std::vector<BlockRange>>(info.summary).value_or(std::vector<BlockRange>{})) {
       for (auto id = unplanned.lower_bound(first); id != unplanned.end() && *id <= last;) {
-        by_number[info.key.number].key = info.key;
+        planned[info.key.number].push_back(*id);
         id = unplanned.erase(id);
       }
     }
-    const auto fetch = by_number.find(info.key.number);
-    if (fetch != by_number.end() && node) fetch->second.holders.push_back(*node);
   }
-  std::vector<store::Fetch> fetches;
-  fetches.reserve(by_number.size());
-  for (auto& [number, fetch] : by_number) fetches.push_back(std::move(fetch));
-  return fetches;
+  return planned;
+}
+
+void ShardFetcher::keep_missing(const SavedBlocks& blocks) {
+  for (const auto& [id, block] : blocks) {
+    if (missing_blocks_.erase(id) > 0) found_[id] = block;
+  }
 }
 
 std::string ShardFetcher::take(store::Fetch fetch, store::Reply reply) {
@@ -113,9 +184,7 @@ std::string ShardFetcher::take(store::Fetch fetch, store::Reply reply) {
     auto saved = decode_shard(contents.bytes());
     if (!saved) return "the checkpoint was not saved by tocsin_checkpoint";
     mappings_.push_back(std::move(contents));
-    for (auto& [id, block] : *saved) {
-      if (missing_blocks_.erase(id) > 0) found_[id] = std::move(block);
-    }
+    keep_missing(shards_[fetch.key.number] = std::move(*saved));
     return {};
   }
 }
@@ -166,7 +235,7 @@ RankHistory restore(Communicator& comm, CheckpointClient& server, const BlockMap
     if (check.has_missing_blocks && !check.fetch_failed) {
       const std::vector<ShardLocation> locations = discovery.all_locations(*version);
       if (locations.empty()) continue;
-      fetcher.fetch_from(locations);
+      fetcher.fetch_or_receive(locations);
       check = fetcher.check_all_ranks();
     }
     if (check.fetch_failed) {

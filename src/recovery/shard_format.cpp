@@ -127,13 +127,13 @@ void SavedBlock::copy_to(std::byte* target) const {
   }
 }
 
-std::optional<std::map<BlockId, SavedBlock>> decode_shard(ByteView bytes) {
+std::optional<SavedBlocks> decode_shard(ByteView bytes) {
   Partial<std::uint64_t> index_size;
   if (!index_size.fill_from(bytes)) return std::nullopt;
   auto index = wire::decode<std::vector<IndexEntry>>(take_front(bytes, index_size.value));
   if (!index) return std::nullopt;
 
-  std::map<BlockId, SavedBlock> blocks;
+  SavedBlocks blocks;
   for (auto& [id, extents] : *index) {
     std::uint64_t size = 0;
     std::uint64_t stored = 0;

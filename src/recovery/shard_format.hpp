@@ -65,6 +65,8 @@ struct SavedBlock {
   void copy_to(std::byte* target) const;
 };
 
-[[nodiscard]] std::optional<std::map<BlockId, SavedBlock>> decode_shard(ByteView bytes);
+using SavedBlocks = std::map<BlockId, SavedBlock>;
+
+[[nodiscard]] std::optional<SavedBlocks> decode_shard(ByteView bytes);
 
 }  // namespace tocsin::recovery

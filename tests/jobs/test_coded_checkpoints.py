@@ -8,7 +8,7 @@ import subprocess
 
 import pytest
 from harness import SANITIZED, processes
-from recovering import checkpoints, confirmed, finish, wait_until_running_without
+from recovering import checkpoints, confirmed, finish, restored, wait_until_running_without
 
 ERR_LOST, ERR_SYSTEM = -3, -6
 # 36 blocks of 0, 1 and 2 MB: with six nodes of two ranks, 6 MB a node on average.
@@ -116,3 +116,15 @@ def test_buffers_move_to_disk_when_the_cgroup_fills_up(job, tmp_path):
     job.kill_nodes(1)
     assert wait_until_running_without(job, 1)[0]["version"] == 10
     finish(job, 6)
+
+
+@pytest.mark.parametrize("blocks, words", [(768, 8_000), (48_000, 128)])
+def test_after_a_shrink_no_node_needs_room_for_the_whole_state(job, blocks, words):
+    """Blocks are dealt in turn, so each survivor needs some of every shard. The state is 49 MB, or 4 MB a node."""
+    job.start(*checkpoints(policy="shrink", last=10, blocks=blocks, words=words), ranks=24, nodes=12,
+              flags=["--checkpoint-memory", "32M", "--checkpoint-spill", "none"])
+    job.wait_until(lambda: confirmed(job), "the checkpoint")
+    job.kill_rank(23)
+    assert job.wait_until(lambda: restored(job, 1), "a restore")[0]["version"] == 10
+    finish(job, 23)
+    assert job.status == 0
