@@ -73,6 +73,19 @@ void Holdings::drop_obsolete(const Watermarks& watermarks) {
   if (!watermarks.is_searching()) loaded_seats_.clear();
 }
 
+bool Holdings::drop_copies(const Layout& layout, const Watermarks& watermarks) {
+  return std::erase_if(shards_, [&](const auto& entry) {
+           const ShardKey& key = entry.first;
+           const auto is_given_here = [&](const Version& version, const Directory& directory) {
+             return version == key.version && directory.node_of(key.number) == self_;
+           };
+           return key.version == layout.version() &&
+                  !is_given_here(layout.version(), layout.owners) &&
+                  !is_given_here(watermarks.committed.version(), watermarks.committed.owners) &&
+                  !is_given_here(watermarks.adoption.id.version, watermarks.adoption.heirs);
+         }) > 0;
+}
+
 void Holdings::refuse(const Version& version, const std::string& reason) {
   refusals_.try_emplace(version, fmt::format("node {} {}", index_of(self_), reason));
 }

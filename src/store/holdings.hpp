@@ -53,6 +53,10 @@ class Holdings {
   // Drops all that the watermarks show to be of no more use.
   void drop_obsolete(const Watermarks& watermarks);
 
+  // Drops the shards that this node has fetched for its ranks, and that `layout` gives to other
+  // nodes. Returns whether there were any.
+  bool drop_copies(const Layout& layout, const Watermarks& watermarks);
+
   // The root is to give this node no more of that version. `reason` completes "node 3 ...".
   void refuse(const Version& version, const std::string& reason);
   [[nodiscard]] bool has_refused(const Version& version) const {

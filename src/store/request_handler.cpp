@@ -10,6 +10,9 @@
 namespace tocsin::store {
 namespace {
 
+// The heirs began to rebuild before any rank could restore, so they are seldom far behind.
+constexpr Duration layout_patience = 8s;
+
 std::string failure_of(const Watermarks& watermarks) {
   const SearchResult& result = watermarks.search_result;
   if (!result.lost || !result.failure.empty()) return result.failure;
@@ -23,8 +26,10 @@ std::string failure_of(const Watermarks& watermarks) {
 }  // namespace
 
 void RequestHandler::handle(Requester requester, Operation operation, Responder responder) {
-  if (const auto* request = std::get_if<Reserve>(&operation)) {
-    respond(responder, reserve(requester, request->size));
+  if (std::holds_alternative<Reserve>(operation)) {
+    Pending pending{requester, std::move(operation), std::move(responder)};
+    if (auto reply = reserve(pending)) return respond(pending.respond, std::move(*reply));
+    waiting_.push_back(std::move(pending));
   } else if (auto* shard = std::get_if<Publish>(&operation)) {
     respond(responder, publish(std::move(*shard)));
   } else if (std::holds_alternative<StopWaiting>(operation)) {
@@ -42,7 +47,8 @@ void RequestHandler::handle(Requester requester, Operation operation, Responder 
 
 void RequestHandler::advance() {
   waiting_.remove_if([this](const Pending& pending) {
-    auto reply = answer(pending.operation);
+    auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
+                                                                    : answer(pending.operation);
     if (reply) respond(pending.respond, std::move(*reply));
     return reply.has_value();
   });
@@ -87,7 +93,29 @@ void RequestHandler::recheck(const ShardKey& key) {
   context_.log_bad_copy(key.version, fmt::format("shard {} is damaged in memory", key.number));
 }
 
-Reply RequestHandler::reserve(Requester requester, std::uint64_t size) {
+// After a restore, a node may hold shards for which it is not responsible. Which ones is known once
+// the restored version has a layout among the nodes that remain.
+std::optional<Reply> RequestHandler::reserve(const Pending& pending) {
+  const std::uint64_t size = std::get<Reserve>(pending.operation).size;
+  Reply reply = take_buffer(pending.requester, size);
+  const Watermarks& watermarks = context_.watermarks();
+  const Version& safe = watermarks.newest_safe();
+  if (reply.file || !safe || watermarks.is_searching()) return reply;
+  const Layout& layout =
+      watermarks.encoding.version() == safe ? watermarks.encoding : watermarks.committed;
+  if (layout.version() == safe && layout.id.view == context_.view.number()) {
+    return context_.holdings.drop_copies(layout, watermarks) ? take_buffer(pending.requester, size)
+                                                             : std::move(reply);
+  }
+  const Instant deadline = pending.since + layout_patience;
+  if (Clock::now() >= deadline || watermarks.memory_failure.flush.version >= safe ||
+      watermarks.history.voids(safe))
+    return reply;
+  if (!reserve_timer_.running()) reserve_timer_.start(deadline);
+  return std::nullopt;
+}
+
+Reply RequestHandler::take_buffer(Requester requester, std::uint64_t size) {
   try {
     const BufferPointer buffer = context_.buffers.take(size);
     Reply reply{{.ticket = ++last_id_}, buffer->lend_for_writing()};

@@ -40,19 +40,21 @@ class RequestHandler {
     Requester requester;
     Operation operation;
     Responder respond;
+    Instant since = Clock::now();
   };
   struct Reservation {
     Requester requester;
     BufferPointer buffer;
   };
 
-  [[nodiscard]] Reply reserve(Requester requester, std::uint64_t size);
+  [[nodiscard]] Reply take_buffer(Requester requester, std::uint64_t size);
   [[nodiscard]] Reply publish(Publish request);
   [[nodiscard]] Response list(const List& request) const;
   void begin(const Operation& operation);
   void recheck(const ShardKey& key);
 
   // These are empty while the request has to wait.
+  [[nodiscard]] std::optional<Reply> reserve(const Pending& pending);
   [[nodiscard]] std::optional<Reply> answer(const Operation& operation) const;
   [[nodiscard]] std::optional<Reply> answer_settle(const Settle& request) const;
   [[nodiscard]] std::optional<Reply> answer_load(const LoadFromDisk& request) const;
@@ -67,6 +69,7 @@ class RequestHandler {
   std::list<Pending> waiting_;
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;
+  Timer reserve_timer_{context_.loop, context_.note_change};
   std::uint64_t last_id_ = 0;
   std::atomic<bool> is_relied_on_ = false;
 };

@@ -118,6 +118,31 @@ TEST_P(CheckpointServerTest, TheInventoryTellsWhatALossWouldCost) {
   EXPECT_TRUE(servers.server(0).would_lose_version(std::array{node_at(1), node_at(3), node_at(5)}));
 }
 
+// Nodes 10 and 11 are spares. Each reads both lost shards, as if given the other's ranks.
+TEST(CheckpointServer, AShardThatWasOnlyReadMakesRoomForTheNextVersion) {
+  constexpr std::size_t size = 5 << 20;
+  ServerCluster servers(12, "", [](std::size_t node) {
+    return RoomSettings{size * (node == 9 ? 6 : 3), ""};
+  });
+  const Version first{.stamp = 1001, .label = 1, .shard_count = 10};
+  const Version second{.stamp = 1002, .label = 2, .shard_count = 10};
+  for (std::uint32_t shard = 0; shard < 10; ++shard) servers.keep(shard, {first, shard}, size);
+  ASSERT_EQ(servers.await(0, first, memory), confirmed);
+  servers.evict(8);
+  servers.evict(3);
+  for (const std::size_t spare : {10, 11}) {
+    for (const std::uint32_t shard : {3, 8}) ASSERT_TRUE(servers.fetch(spare, {first, shard}));
+  }
+  for (std::uint32_t shard = 0; shard < 10; ++shard) {
+    servers.keep(shard == 3 ? 10 : shard == 8 ? 11 : shard, {second, shard}, size);
+    if (shard != 8) continue;
+    for (const std::uint32_t lost : {3, 8}) {
+      EXPECT_EQ(servers.fetch(9, {first, lost}), ServerCluster::contents_of({first, lost}, size));
+    }
+  }
+  EXPECT_EQ(servers.await(0, second, memory), confirmed);
+}
+
 // Node 6 is a spare, which holds only parity.
 TEST_P(CheckpointServerTest, EveryPairOfNodesMayBeLost) {
   for (std::size_t first = 0; first < 7; ++first) {

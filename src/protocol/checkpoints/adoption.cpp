@@ -54,6 +54,27 @@ ShardsByNode choose_heirs(const Layout& layout, const ShardRanges& missing, cons
 
 }  // namespace
 
+Directory heirs_of(const Watermarks& watermarks, const Version& version) {
+  const Adoption& adoption = watermarks.adoption;
+  const bool is_current = adoption.id.version == version && !adoption.source.layout.id &&
+                          version == watermarks.committed.version() &&
+                          watermarks.committed.id.view < adoption.id.view;
+  return is_current ? adoption.heirs : Directory();
+}
+
+bool awaits_heirs(const RootStep& step, const Version& version) {
+  if (step.job.failed_adoption >= step.watermarks.adoption.id) return false;
+  ShardsByNode awaited = heirs_of(step.watermarks, version).by_node();
+  for (const Holding& holding : step.job.held) {
+    const auto heir = awaited.find(holding.node);
+    if (holding.version != version || heir == awaited.end()) continue;
+    if (!holding.refusal.empty() || subtract(heir->second, holding.shards).empty())
+      awaited.erase(heir);
+  }
+  return std::ranges::any_of(awaited,
+                             [&](const auto& heir) { return step.view.is_live(heir.first); });
+}
+
 bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source) {
   const Version& version = layout.version();
   const ShardRanges missing =

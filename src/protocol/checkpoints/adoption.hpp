@@ -10,4 +10,10 @@ namespace tocsin::checkpoints {
 // layout. Returns false if some shard cannot be rebuilt, or no node has room for it.
 bool adopt_missing_shards(RootStep& step, const Layout& layout, const LoadedLayout& source = {});
 
+// The heirs that were chosen for the committed version, if that is `version`.
+[[nodiscard]] Directory heirs_of(const Watermarks& watermarks, const Version& version);
+// Whether one of those has yet to rebuild its shards, and still can. A node that got a shard first
+// because its ranks asked for it would otherwise own that one beside its own.
+[[nodiscard]] bool awaits_heirs(const RootStep& step, const Version& version);
+
 }  // namespace tocsin::checkpoints

@@ -6,6 +6,8 @@
 #include <set>
 #include <utility>
 
+#include "protocol/checkpoints/adoption.hpp"
+
 namespace tocsin::checkpoints {
 namespace {
 
@@ -40,10 +42,11 @@ bool lay_out(RootStep& step, const Version& version) {
   Watermarks& watermarks = step.watermarks;
   const Layout& previous =
       watermarks.encoding.version() == version ? watermarks.encoding : watermarks.committed;
-  Layout layout{.id = watermarks.encoding.id,
-                .node_count = static_cast<std::uint16_t>(step.view.node_count()),
-                .without_parity = step.view.evicted(),
-                .owners = choose_owners(step.job, version, previous.owners)};
+  Layout layout{
+      .id = watermarks.encoding.id,
+      .node_count = static_cast<std::uint16_t>(step.view.node_count()),
+      .without_parity = step.view.evicted(),
+      .owners = choose_owners(step.job, version, previous.owners, heirs_of(watermarks, version))};
   std::uint64_t bytes_max = 0;
   const Holding* refusing = nullptr;
   for (const Holding& holding : step.job.held) {
@@ -84,24 +87,33 @@ bool is_complete(const Progress& job, const Version& version) {
   return job.shards_held(version) == all_shards(version.shard_count);
 }
 
-Directory choose_owners(const Progress& job, const Version& version, const Directory& preferred) {
+Directory choose_owners(const Progress& job, const Version& version, const Directory& preferred,
+                        const Directory& heirs) {
+  std::vector<const Holding*> holders;
+  for (const Holding& holding : job.held) {
+    if (holding.version == version) holders.push_back(&holding);
+  }
   ShardsByNode owners;
   ShardRanges owned;
-  const ShardsByNode wishes = preferred.by_node();
-  for (const Holding& holding : job.held) {
-    const auto wish = wishes.find(holding.node);
-    if (holding.version != version || wish == wishes.end()) continue;
-    const ShardRanges& kept = owners[holding.node] =
-        subtract(wish->second, subtract(wish->second, holding.shards));
-    owned.insert(owned.end(), kept.begin(), kept.end());
+  for (const ShardsByNode& wishes : {preferred.by_node(), heirs.by_node()}) {
+    ShardRanges granted;
+    for (const Holding* holder : holders) {
+      const auto wish = wishes.find(holder->node);
+      if (wish == wishes.end()) continue;
+      const ShardRanges kept =
+          subtract(subtract(wish->second, owned), subtract(wish->second, holder->shards));
+      granted.insert(granted.end(), kept.begin(), kept.end());
+      owners[holder->node] = unite(std::move(owners[holder->node]), kept);
+    }
+    owned = unite(std::move(owned), granted);
   }
-  owned = unite(std::move(owned), {});
-  for (const Holding& holding : job.held) {
-    if (holding.version != version) continue;
-    const ShardRanges unowned = subtract(holding.shards, owned);
+  std::ranges::stable_partition(
+      holders, [&](const Holding* holder) { return !owners.contains(holder->node); });
+  for (const Holding* holder : holders) {
+    const ShardRanges unowned = subtract(holder->shards, owned);
     if (unowned.empty()) continue;
     owned = unite(std::move(owned), unowned);
-    owners[holding.node] = unite(std::move(owners[holding.node]), unowned);
+    owners[holder->node] = unite(std::move(owners[holder->node]), unowned);
   }
   return Directory(owners);
 }
@@ -125,7 +137,7 @@ void coordinate_memory(RootStep& step) {
     if (version < watermarks.committed.version()) return;
     if (watermarks.is_abandoned(version) || !is_complete(step.job, version)) continue;
     if (version == watermarks.committed.version() && is_fully_redundant(step)) return;
-    if (lay_out(step, version)) return;
+    if (awaits_heirs(step, version) || lay_out(step, version)) return;
   }
 }
 

@@ -20,9 +20,9 @@ void coordinate_memory(RootStep& step);
 [[nodiscard]] bool is_complete(const Progress& job, const Version& version);
 
 // Gives each shard of `version` to one of the nodes that hold it; to the same as `preferred` does,
-// where it can.
+// where it can, then as `heirs` does, and then to a node that has none.
 [[nodiscard]] Directory choose_owners(const Progress& job, const Version& version,
-                                      const Directory& preferred = {});
+                                      const Directory& preferred = {}, const Directory& heirs = {});
 
 // Whether the committed layout spans the present view, with all its shards and parity in place.
 [[nodiscard]] bool is_fully_redundant(const RootStep& step);
