@@ -61,6 +61,9 @@ struct BufferPool::State {
   std::unique_ptr<Buffer> reuse(std::uint64_t size);
   std::unique_ptr<Buffer> make(std::uint64_t capacity, std::uint64_t headroom);
   std::unique_ptr<Buffer> make_in_memory(std::uint64_t capacity, std::uint64_t headroom);
+  [[nodiscard]] std::string choose_spill_folder() const {
+    return settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
+  }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
@@ -97,6 +100,17 @@ void BufferPool::age() const {
 std::string BufferPool::spill_folder() const {
   const std::lock_guard lock(state_->mutex);
   return state_->spill_folder;
+}
+
+std::optional<std::uint64_t> BufferPool::tight_limit() const {
+  // A spare holds only parity, and needs about twenty times as much once it has ranks.
+  constexpr std::uint64_t ample = 32;
+  const RoomSettings& settings = state_->settings;
+  const std::uint64_t used = state_->memory_used;
+  std::uint64_t limit = settings.memory_max;
+  if (is_large()) limit = std::min(limit, used + std::max<std::int64_t>(spare_memory(), 0));
+  if (limit / ample > used || !state_->choose_spill_folder().empty()) return std::nullopt;
+  return limit;
 }
 
 bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
@@ -178,8 +192,7 @@ std::unique_ptr<Buffer> BufferPool::State::make_in_memory(std::uint64_t capacity
 }
 
 Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
-  const std::string folder =
-      settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
+  const std::string folder = choose_spill_folder();
   if (folder.empty()) throw NoRoom("there is none for it (see --checkpoint-spill)");
   {
     const std::lock_guard lock(mutex);

@@ -80,6 +80,8 @@ class ServerInterface {
   [[nodiscard]] virtual bool would_lose_version(std::span<const NodeId> lost) const = 0;
   // Whether the newest safe version, if there is one, has all its copies or parity on live nodes.
   [[nodiscard]] virtual bool is_fully_redundant() const = 0;
+  // Whether the other nodes would have no room for checkpoints without this one.
+  [[nodiscard]] virtual bool is_indispensable() const = 0;
   // Empty until the server has used one. Its thread then stops whenever that disk does.
   [[nodiscard]] virtual std::string spill_folder() const = 0;
   // Whether the program has ever looked for a checkpoint to restore.

@@ -48,6 +48,7 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] Inventory inventory() const override;
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
   [[nodiscard]] bool is_fully_redundant() const override;
+  [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 
@@ -93,6 +94,8 @@ class CheckpointServer final : public ServerInterface {
   std::map<ProcessId, ClientSocket> clients_;
 
   PressureWatch pressure_{context_};
+  std::optional<std::uint64_t> room_;
+  DecisionId room_measured_for_;
   Work reported_work_;
   Timer work_timer_{loop_, [this] {
                       reported_work_ = current_work();
@@ -105,6 +108,7 @@ class CheckpointServer final : public ServerInterface {
   Confirmed confirmed_;
   Inventory inventory_;
   bool is_safe_version_committed_ = true;
+  std::atomic<bool> is_indispensable_ = false;
   std::vector<NodeId> evicted_;  // Used only on the agent's thread.
 
   EventLoopThread thread_{
@@ -236,6 +240,9 @@ void CheckpointServer::step() {
                .flush = flusher_.progress(),
                .work = reported_work_};
   loader_.report(own);
+  if (own.encoded && std::exchange(room_measured_for_, own.encoded) != own.encoded)
+    room_ = buffers_.tight_limit();
+  if (room_) own.rooms = {{self_, *room_}};
   carry_out(commit_.step(Clock::now(), time_of_day(), std::move(own)));
 }
 
@@ -275,6 +282,7 @@ void CheckpointServer::publish() {
   const auto renew = [](Confirmation& known, const Version& version) {
     if (known.version != version) known = {version, time_of_day()};
   };
+  is_indispensable_ = std::ranges::count(watermarks.crowding.indispensable, self_) > 0;
   const std::lock_guard lock(published_mutex_);
   inventory_ = std::move(inventory);
   renew(confirmed_.in_memory, watermarks.in_memory.version);

@@ -144,3 +144,17 @@ def test_sigterm_ends_a_job_that_cannot_take_a_checkpoint(job):
     stop_rank(job, 1)
     job.launchers[0].send_signal(signal.SIGTERM)
     assert job.wait() == 1 and "could not be saved: no checkpoint could be taken" in job.stderr
+
+
+@pytest.mark.parametrize("spares, status", [(0, 1), (1, 0)])
+def test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints(job, spares, status):
+    """Four nodes need four times a rank's image each, and three with the same ranks need eight."""
+    job.start(ORDINARY, "holds_much", ranks=4, nodes=4 + spares,
+              flags=[*ON_DEMAND, "--spare-nodes", spares, "--checkpoint-memory", "110M", "--checkpoint-spill", "none"])
+    await_steps(job)
+    drain = tocsin(job, "drain", 1)
+    assert drain.returncode == status and ("no room" in drain.stderr) == bool(status)
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+    assert bool(job.events("eviction")) != bool(status)
+    finish_with_no_step_twice(job, 4)

@@ -9,6 +9,7 @@
 #include <algorithm>
 #include <array>
 #include <fstream>
+#include <random>
 #include <thread>
 #include <utility>
 
@@ -239,6 +240,13 @@ void counts_aloud() {
   });
 }
 
+// 16 MiB that do not compress.
+void holds_much() {
+  static std::vector<std::uint64_t> state(2 << 20);
+  std::ranges::generate(state, std::mt19937_64(world_rank));
+  counts_aloud();
+}
+
 void runs_commands() {
   run_steps([](long step) {
     CHECK_EQ(std::system("true"), 0);
@@ -311,7 +319,7 @@ int main(int argc, char** argv) {
       argc, argv,
       {SCENARIO(messages), SCENARIO(files), SCENARIO(open_files), SCENARIO(computes_after_sending),
        SCENARIO(leaves_transfers_pending), SCENARIO(accumulates), SCENARIO(threads),
-       SCENARIO(runs_commands), SCENARIO(counts_aloud), SCENARIO(spawns), SCENARIO(lingers),
-       SCENARIO(finalizes_early), SCENARIO(crashes_at_the_end), SCENARIO(opens_a_socket),
-       SCENARIO(keeps_a_child), SCENARIO(shrinks)});
+       SCENARIO(runs_commands), SCENARIO(counts_aloud), SCENARIO(holds_much), SCENARIO(spawns),
+       SCENARIO(lingers), SCENARIO(finalizes_early), SCENARIO(crashes_at_the_end),
+       SCENARIO(opens_a_socket), SCENARIO(keeps_a_child), SCENARIO(shrinks)});
 }

@@ -50,6 +50,7 @@ class ImageStore {
   [[nodiscard]] store::Version newest_on_disk() const { return host_.confirmed().on_disk.version; }
   [[nodiscard]] store::Confirmed confirmed() const { return host_.confirmed(); }
   [[nodiscard]] bool is_fully_redundant() const { return host_.server().is_fully_redundant(); }
+  [[nodiscard]] bool is_indispensable() const { return host_.server().is_indispensable(); }
   // `recheck` says that an earlier fetch gave a damaged copy.
   void fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
              std::function<void(Shard, const std::string& error)> done);

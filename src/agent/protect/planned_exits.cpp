@@ -62,6 +62,11 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   const Duration waited = Clock::now() - turn_->began;
   const bool is_saved = checkpointer != nullptr && has_last_checkpoint(*placement, *checkpointer);
   if (waited < (is_saved ? departure_grace : departure_patience)) return;
+  if (store_.is_indispensable()) {
+    return refuse_to_leave(
+        "the others would have no room for checkpoints (see --checkpoint-memory and "
+        "--checkpoint-spill)");
+  }
   // What the last host took with it must have been rebuilt, or a few in a row would lose it all.
   if (store_.is_fully_redundant()) {
     poll_.stop();

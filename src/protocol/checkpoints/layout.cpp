@@ -5,9 +5,6 @@
 namespace tocsin::checkpoints {
 namespace {
 
-// Two versions in groups of 10 take 2.5 times the state. A wider group saves little more, and is
-// likelier to contain three of the nodes that are lost together.
-constexpr std::size_t group_size_min = 10;
 // The coefficients of Q repeat after 255 lanes.
 constexpr std::size_t lanes_max = 255;
 

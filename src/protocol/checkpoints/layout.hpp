@@ -27,6 +27,9 @@
 namespace tocsin::checkpoints {
 
 inline constexpr std::size_t parity_count_max = 2;
+// Two versions in groups of 10 take 2.5 times the state. A wider group saves little more, and is
+// likelier to contain three of the nodes that are lost together.
+inline constexpr std::size_t group_size_min = 10;
 // A smaller group would be copies under another name.
 inline constexpr std::size_t coded_nodes_min = parity_count_max + 2;
 

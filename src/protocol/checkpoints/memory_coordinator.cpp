@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/checkpoints/adoption.hpp"
+#include "protocol/checkpoints/crowding.hpp"
 
 namespace tocsin::checkpoints {
 namespace {
@@ -24,7 +25,14 @@ void commit(RootStep& step) {
   // one.
   const bool predates_rollback = layout.version().stamp < watermarks.rollback.next;
   if (predates_rollback && !watermarks.is_rollback_settled()) return;
-  if (!watermarks.is_abandoned(layout.version())) watermarks.committed = layout;
+  if (watermarks.is_abandoned(layout.version())) return;
+  // Only at a version's first commit does each shard still lie where its rank runs.
+  if (layout.version() > watermarks.newest_safe()) {
+    Crowding crowding{layout.id, find_indispensable(step, layout.version())};
+    if (crowding.indispensable != watermarks.crowding.indispensable)
+      watermarks.crowding = std::move(crowding);
+  }
+  watermarks.committed = layout;
 }
 
 void confirm(RootStep& step) {

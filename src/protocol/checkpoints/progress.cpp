@@ -59,6 +59,7 @@ void Progress::add(const Progress& other) {
   concatenate(disks, other.disks);
   loaded_layout = std::max(loaded_layout, other.loaded_layout);
   work += other.work;
+  concatenate(rooms, other.rooms);
 }
 
 ShardRanges Progress::shards_held(const Version& version) const {

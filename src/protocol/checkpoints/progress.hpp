@@ -113,6 +113,15 @@ struct Work {
   }
 };
 
+// All the memory that a node could give to checkpoints.
+struct Room {
+  NodeId node{};
+  std::uint64_t bytes = 0;
+
+  friend bool operator==(const Room&, const Room&) = default;
+  static auto fields(auto& self) { return std::tie(self.node, self.bytes); }
+};
+
 struct Progress {
   std::uint32_t node_count = 1;
   std::vector<Holding> held;
@@ -125,6 +134,7 @@ struct Progress {
   std::vector<DiskReport> disks;  // Only during a search, or until its branch is recorded.
   FoundLayout loaded_layout;      // The maximum.
   Work work;
+  std::vector<Room> rooms;  // Only of nodes that have no spill folder, and little to spare.
 
   void add(const Progress& other);
   [[nodiscard]] ShardRanges shards_held(const Version& version) const;
@@ -133,7 +143,7 @@ struct Progress {
   static auto fields(auto& self) {
     return std::tie(self.node_count, self.held, self.encoded, self.committed, self.rollback,
                     self.written, self.failed_adoption, self.flush, self.disks, self.loaded_layout,
-                    self.work);
+                    self.work, self.rooms);
   }
 };
 

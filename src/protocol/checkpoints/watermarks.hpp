@@ -136,6 +136,15 @@ struct HistoryRecord {
   static auto fields(auto& self) { return std::tie(self.revision, self.failure); }
 };
 
+// The nodes without which the others would have no room for versions like that layout's.
+struct Crowding {
+  DecisionId layout;
+  std::vector<NodeId> indispensable;
+
+  friend auto operator<=>(const Crowding&, const Crowding&) = default;
+  static auto fields(auto& self) { return std::tie(self.layout, self.indispensable); }
+};
+
 // The progress of the job's checkpoints. Each watermark only advances, and records a fact that
 // stays true, so any two sets can be merged by taking maxima, whoever sent them and however late.
 struct Watermarks {
@@ -147,6 +156,7 @@ struct Watermarks {
   // dropped.
   DecisionId in_memory;
   VersionFailure memory_failure;  // Too few nodes have room for its parity.
+  Crowding crowding;
   Adoption adoption;
   DecisionId damaged;  // Some node could neither fetch nor rebuild a shard of that layout.
   Rollback rollback;
@@ -180,13 +190,14 @@ struct Watermarks {
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(
-        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
-        self.adoption, self.damaged, self.rollback, self.rollback_settled, self.claim_requested,
-        self.claim_granted, self.folder, self.flush_requested, self.last, self.flushing,
-        self.written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
-        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
-        self.reload_begun, self.history, self.history_settled, self.history_recorded);
+    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
+                    self.memory_failure, self.crowding, self.adoption, self.damaged, self.rollback,
+                    self.rollback_settled, self.claim_requested, self.claim_granted, self.folder,
+                    self.flush_requested, self.last, self.flushing, self.written,
+                    self.written_settled, self.on_disk, self.degraded, self.flush_failure,
+                    self.search, self.loading, self.search_result, self.resumed,
+                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
+                    self.history_recorded);
   }
 
   // Such a version is not to be committed.

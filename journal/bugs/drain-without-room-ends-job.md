@@ -1,0 +1,19 @@
+# A drain ended a job whose other nodes had no room
+
+**Showed.** With little `--checkpoint-memory` and no spill folder, `tocsin drain` succeeded, and the job ended at its next
+checkpoint. Without `--checkpoint-dir` all its work was lost.
+
+**Cause.** Nobody asked whether the nodes that remained could hold the checkpoints.
+
+**Fix.** A node that has no spill folder and little to spare reports its limit along with its parity. At each commit the root
+works out which nodes' heirs could not hold two versions (`protocol/checkpoints/crowding.cpp`). Such a node refuses to leave, and
+the job runs on.
+
+**Test.** `test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints` in `tests/jobs/test_protect_departures.py`.
+
+**Cost.** Reports and watermarks have a field more. The estimate counts the heir's share of parity, so it may refuse a drain that
+would just have fitted.
+
+**Left.** A spill folder is taken to have room. The memory of the ranks that move is not counted.
+
+Reproducers: drain-without-room-ends-job
