@@ -74,7 +74,7 @@ An exclusion that names several ranks is not held against them once the job has 
 SIGKILL had no limit. A plain count cannot tell it from a storm, which in the third row above killed each rank some
 forty times for a handful of checkpoints. But a rank that is killed at random outlives other ranks' deaths now and then. So the
 job ends when a rank is killed 20 times without that and without a checkpoint. Kills that wander from rank to rank, and
-stop all progress, end it once a rank has had 200 and a minute has passed.
+stop all progress, end it after [200 recoveries and a minute](bugs/spawned-crash-rolls-back-for-ever.md).
 
 ## A node on which ranks cannot start
 
@@ -101,5 +101,3 @@ Deaths on other nodes could hold a node's score down until one rank's tenth cras
 - A node that becomes faulty after deaths elsewhere takes up to 8 rounds to be excluded, so up to 8 of `--max-restarts`.
 - If half of the nodes lose a rank in every round, that may be taken for a bug: two of four take 10 rounds, and four of
   eight over 20. To count deaths alone would find them, but the table shows what that costs in a storm.
-- A rank that is killed every time, in a program that never calls `tocsin_restore`, is still replaced for ever. For all
-  that the agents know, it is making progress.

@@ -10,7 +10,8 @@ namespace tocsin {
 void throw_system_error(std::string_view action) {
   const int code = errno;
   std::string text = "cannot " + std::string(action) + ": " + std::generic_category().message(code);
-  if (code == EMFILE) text += "\n  Raise the limit on file descriptors with `ulimit -n`.";
+  if (code == EMFILE)
+    throw OutOfDescriptors(text + "\n  Raise the limit on file descriptors with `ulimit -n`.");
   if (code == EFBIG) text += "\n  Raise the limit on the size of files with `ulimit -f`.";
   throw Error(text);
 }

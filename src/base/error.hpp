@@ -13,6 +13,12 @@ class Error : public std::runtime_error {
   using std::runtime_error::runtime_error;
 };
 
+// This process has as many descriptors open as it may. Another in its place might do better.
+class OutOfDescriptors : public Error {
+ public:
+  using Error::Error;
+};
+
 // Throws Error("cannot <action>: <description of errno>").
 [[noreturn]] void throw_system_error(std::string_view action);
 

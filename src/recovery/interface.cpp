@@ -2,7 +2,6 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdlib>
 #include <mutex>
 
 #pragma GCC visibility push(default)
@@ -10,6 +9,7 @@
 #pragma GCC visibility pop
 
 #include "mpi/communicators/handles.hpp"
+#include "mpi/environment/abort.hpp"
 #include "mpi/environment/join_result.hpp"
 #include "mpi/environment/process.hpp"
 #include "mpi/errors/codes.hpp"
@@ -67,6 +67,9 @@ int enter(const char* call, Body body) {
     mpi::engine().drop_messages_from(interrupted.status.failed);
     return MPIX_ERR_PROC_FAILED;
   } catch (const std::exception& error) {
+    // Were this returned, the rank would have all the others give up.
+    if (mpi::is_expendable && dynamic_cast<const OutOfDescriptors*>(&error) != nullptr)
+      mpi::exit_for_recovery(error.what());
     error_text() = fmt::format("{}: {}", call, error.what());
     const auto* recovery_error = dynamic_cast<const RecoveryError*>(&error);
     return recovery_error != nullptr ? recovery_error->code() : TOCSIN_ERR_SYSTEM;
@@ -93,6 +96,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
   mpi::Errhandler& handler = mpi::metadata(world).errhandler;
   if (handler.is_fatal()) handler = mpi::Errhandler(MPI_ERRORS_RETURN);
   mpi::announce_error_handling();
+  mpi::is_expendable = true;
 
   if (const auto join_result = std::exchange(mpi::join_result(), std::nullopt)) {
     const auto note = wire::decode<ReplacementNote>(join_result->note).value();
@@ -190,9 +194,7 @@ RecoveryResult recover_or_exit(Communicator& comm, WorkOutcome own) {
   } catch (const RecoveryError&) {
     throw;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "tocsin: rank {} cannot recover, and exits so that the others can: {}\n",
-               comm.rank(), error.what());
-    std::_Exit(EXIT_FAILURE);
+    mpi::exit_for_recovery(error.what());
   }
 }
 

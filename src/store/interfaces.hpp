@@ -52,6 +52,9 @@ struct Confirmed {
   Confirmation in_memory;
   Confirmation on_disk;
   VersionFailure flush_failure;
+  // How often `in_memory` has changed, and how often its label did.
+  std::uint64_t count = 0;
+  std::uint64_t label_changes = 0;
 
   [[nodiscard]] const Version& newest_flushed_or_failed() const {
     return std::max(on_disk.version, flush_failure.flush.version);

@@ -285,6 +285,9 @@ void CheckpointServer::publish() {
   is_indispensable_ = std::ranges::count(watermarks.crowding.indispensable, self_) > 0;
   const std::lock_guard lock(published_mutex_);
   inventory_ = std::move(inventory);
+  const Version& before = confirmed_.in_memory.version;
+  if (before != watermarks.in_memory.version) ++confirmed_.count;
+  if (before.label != watermarks.in_memory.version.label) ++confirmed_.label_changes;
   renew(confirmed_.in_memory, watermarks.in_memory.version);
   renew(confirmed_.on_disk, watermarks.on_disk.version);
   confirmed_.flush_failure = watermarks.flush_failure;

@@ -321,6 +321,11 @@ std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
   return child == children_.end() ? std::nullopt : child->second->rank();
 }
 
+std::size_t LocalProcesses::rank_count() const {
+  return std::ranges::count_if(processes_ | std::views::values,
+                               [](const Process& process) { return process.rank().has_value(); });
+}
+
 std::vector<Process*> LocalProcesses::newborn() {
   std::vector<Process*> found;
   for (Process& process : processes_ | std::views::values) {

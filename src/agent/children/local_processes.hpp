@@ -60,6 +60,8 @@ class LocalProcesses {
   // The rank whose process, or whose descendant, has this thread.
   [[nodiscard]] std::optional<std::uint32_t> rank_above(pid_t thread) const;
   [[nodiscard]] const std::map<std::uint32_t, Process>& processes() const { return processes_; }
+  // Of the processes that hold a rank, or have only just died.
+  [[nodiscard]] std::size_t rank_count() const;
   // Includes dead processes, which may still be members of a group.
   [[nodiscard]] std::size_t started_count() const { return next_serial_; }
   // Of the processes whose output has been handed to the forwarder.

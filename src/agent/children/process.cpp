@@ -42,7 +42,7 @@ Process::Process(const AgentContext& context, Observer& observer,
       channel_watch_(context.loop, channel_->descriptor(), EPOLLIN,
                      [this](std::uint32_t) { read(requests_per_turn); }),
       backlog_timer_(context.loop, [this] { flush_backlog(); }),
-      exit_record_{.process = id, .rank = rank},
+      exit_record_{.process = id, .rank = rank, .is_spawned = startup_info.parent.has_value()},
       child_stall_(context, *board_, [this] { on_stalled(); }),
       wrapped_program_stall_(context, *board_, [this] { on_stalled(); }),
       wrapper_grace_(context.loop,
@@ -259,6 +259,8 @@ void Process::start_wrapper_grace() {
 void Process::end() {
   if (has_ended()) return;
   exit_record_.time_ns = wall_clock_ns();
+  for (const CollectiveCount& completed : slot_.completed_collectives())
+    exit_record_.collectives += completed.count;
   channel_watch_.reset();
   backlog_timer_.stop();
   if (!exit_record_.wrapped) child_stall_.stop();

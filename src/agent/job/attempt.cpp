@@ -38,7 +38,9 @@ Attempt::Attempt(const AgentContext& context, Services services, const protocol:
       agreement_proxy_(context.node, local_processes_),
       spawner_(context, local_processes_, services.host_health, number_),
       attribution_(context, placement_, number_),
-      termination_(context, recovery, local_processes_, attribution_) {}
+      termination_(context, recovery, local_processes_, attribution_) {
+  crash_loops_.on_recovery(Clock::now(), checkpoints());
+}
 
 // A protected program never sees a fault.
 void Attempt::post_failure(const board::FailureRecord& failure) {
@@ -55,6 +57,7 @@ void Attempt::on_revoked(ContextId group) {
 void Attempt::on_died(const Death& death) {
   if (death.process.attempt != number_) return;
   post_failure({.death = death});
+  crash_loops_.on_death_notice();
   if (const auto rank = placement_.rank_of(death.process)) dead_ranks_.insert(*rank);
   termination_.on_loss(death.process);
 }
@@ -73,7 +76,9 @@ void Attempt::on_decided(const protocol::Decided& decided) {
   if (Process* voter = local_processes_.find(decided.process)) {
     has_events_ |= agreement_proxy_.deliver(*voter, decided);
     if (!context_.settings.protect) attribution_.ledger().on_told(decided.decision.dead);
-    if (voter->rank() && !decided.decision.dead.empty()) crash_loops_.on_survived(*voter->rank());
+    if (decided.decision.dead.empty()) return;
+    crash_loops_.on_recovery(Clock::now(), checkpoints());
+    if (voter->rank()) crash_loops_.on_survived(*voter->rank());
   }
 }
 
@@ -345,7 +350,7 @@ void Attempt::on_ended(Process& process) {
     context_.node.on_process_gone(process.id());
   } else {
     context_.node.report_death({process.id(), process.slot().completed_collectives()});
-    services_.host_health.on_death_here(process.rank());
+    services_.host_health.on_death_here(process.rank(), local_processes_.rank_count());
     // The exit record may be long in coming. Before MPI_Init, only it can tell a crash from the end
     // of a program that does not use MPI.
     if (context_.settings.protect && process.stage() != ExitRecord::Stage::started)
@@ -374,24 +379,27 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   }
 }
 
+CrashLoopDetector::Checkpoints Attempt::checkpoints() const {
+  const store::Confirmed confirmed = services_.checkpoint_server.confirmed();
+  return {services_.checkpoint_server.is_relied_on(), confirmed.count, confirmed.label_changes};
+}
+
 void Attempt::stop_if_crash_looping(const ExitRecord& record) {
-  // A program that writes its own checkpoints may be making progress that the agent cannot see.
-  if (!context_.settings.protect && !services_.checkpoint_server.is_relied_on()) return;
-  const std::int64_t checkpoint = services_.checkpoint_server.newest_label();
-  const std::optional<std::string> history = crash_loops_.count(Clock::now(), record, checkpoint);
-  if (!history) return;
+  const auto verdict = crash_loops_.count(Clock::now(), record, checkpoints());
+  if (!verdict) return;
   HostHealth& host_health = services_.host_health;
-  const bool was_moved = host_health.count_involving(*record.rank) > 0;
+  const bool was_moved = record.rank && host_health.count_involving(*record.rank) > 0;
   // Deaths on other hosts can keep this one's score low, so the rank may not have been moved yet.
-  if (crash_loops_.pardon(*record.rank) &&
-      host_health.exclude_for(
-          fmt::format("rank {} keeps dying there; it {}", *record.rank, record.cause()),
-          {*record.rank})) {
-    return;
+  if (verdict->follows_one_rank && crash_loops_.pardon(record.rank)) {
+    const std::string who =
+        record.rank ? fmt::format("rank {}", *record.rank) : "a spawned process";
+    if (host_health.exclude_for(fmt::format("{} keeps dying there; it {}", who, record.cause()),
+                                std::vector(record.rank ? 1 : 0, record.rank.value_or(0)))) {
+      return;
+    }
   }
   attribution_.abort(
-      {.reason = fmt::format("that rank has {}{}", *history,
-                             was_moved ? " Moving it to another node did not help." : ""),
+      {.reason = verdict->reason + (was_moved ? " Moving it to another node did not help." : ""),
        .victim = record.process});
 }
 

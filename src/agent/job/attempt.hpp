@@ -87,6 +87,7 @@ class Attempt final : Process::Observer {
 
   [[nodiscard]] const ProcessNames& names() const { return local_processes_.names(); }
   void post_failure(const board::FailureRecord& failure);
+  [[nodiscard]] CrashLoopDetector::Checkpoints checkpoints() const;
   void stop_if_crash_looping(const ExitRecord& exit_record);
   void on_start_failure(const LocalProcesses::StartFailure& failure);
   void go_round_or_stop(const LocalProcesses::StartFailure& failure, bool is_spawn);

@@ -2,38 +2,95 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <csignal>
 #include <utility>
 
 namespace tocsin::agent {
+namespace {
 
-std::optional<std::string> CrashLoopDetector::count(Instant now, const ExitRecord& exit_record,
-                                                    std::int64_t checkpoint) {
-  if (!exit_record.rank) return std::nullopt;
-  if (std::exchange(checkpoint_, checkpoint) != checkpoint) records_.clear();
-  Record& record = records_.try_emplace(*exit_record.rank, Record{now}).first->second;
-  const bool reached_init = exit_record.stage != ExitRecord::Stage::started;
+// A program may save what it has just restored, and again at the top of its loop.
+constexpr std::uint64_t saves_in_place_max = 2;
+
+// Timing may let one run get slightly further than another before the same fault.
+bool is_same_point(std::uint64_t collectives, std::uint64_t other) {
+  const auto [fewer, more] = std::minmax(collectives, other);
+  return more - fewer <= 2 + more / 16;
+}
+
+}  // namespace
+
+std::optional<CrashLoopDetector::Verdict> CrashLoopDetector::count(Instant now,
+                                                                   const ExitRecord& exit_record,
+                                                                   const Checkpoints& checkpoints) {
+  // Without protection, only the program itself starts a spawned process again.
+  if (!exit_record.rank && !is_protected_) return std::nullopt;
+  note(checkpoints);
+  if (const std::optional<std::string> history = count_for_rank(exit_record)) {
+    const char* who = exit_record.rank ? "that rank has" : "spawned processes have";
+    return Verdict{fmt::format("{} {}", who, *history), true};
+  }
+  // A job that shrinks runs out of ranks by itself.
+  const bool was_recovered = is_protected_ || exit_record.is_spawned;
+  if (!was_recovered || is_progress_unseen() || recoveries_ < recoveries_max ||
+      now - first_recovery_ < recoveries_tolerated_for) {
+    return std::nullopt;
+  }
+  return Verdict{
+      fmt::format("it has recovered {} times with no new checkpoint in between.\n"
+                  "Some process dies each time. The job may need more memory than its nodes have.",
+                  recoveries_)};
+}
+
+std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& exit_record) {
+  Record& record = records_[exit_record.rank];
+  const bool is_unseen = is_progress_unseen();
+  const std::uint64_t before = std::exchange(record.collectives, exit_record.collectives);
+  if (is_unseen && !is_same_point(before, record.collectives))
+    record = {.collectives = record.collectives};
+  const char* how = is_unseen ? "at the same point" : "with no new checkpoint in between";
+  // A replacement that dies before MPI_Init fails its repair, so the program sees that itself.
+  const bool counts = exit_record.stage != ExitRecord::Stage::started || is_protected_;
 
   if (exit_record.job_status() != 128 + SIGKILL && exit_record.job_status() != 128 + SIGTERM) {
-    // A replacement that dies before MPI_Init fails its repair, so the program sees that itself.
-    if (!reached_init && !is_protected_) return std::nullopt;
-    if (++record.crashes < (is_protected_ ? protected_crashes_max : crashes_max))
-      return std::nullopt;
-    return fmt::format(
-        "crashed {} times with no new checkpoint in between.\n"
-        "Each {} takes it back to the same bug.",
-        record.crashes, is_protected_ ? "rollback" : "repair");
+    const int limit = is_protected_ ? protected_crashes_max
+                      : is_unseen   ? unseen_crashes_max
+                                    : crashes_max;
+    if (!counts || ++record.crashes < limit) return std::nullopt;
+    return fmt::format("crashed {} times {}.\nEach {} leads back to the same bug.", record.crashes,
+                       how, is_protected_ ? "rollback" : "repair");
   }
 
   ++record.kills;
-  if (reached_init || is_protected_) ++record.kills_in_a_row;
-  const bool is_endless =
-      record.kills >= kills_max && now - record.first_death >= kills_tolerated_for;
-  if (record.kills_in_a_row < kills_in_a_row_max && !is_endless) return std::nullopt;
-  return fmt::format(
-      "been killed {} times with no new checkpoint in between.\n"
-      "It may need more memory than a node has.",
-      record.kills);
+  if (counts && exit_record.rank) ++record.kills_in_a_row;
+  if (record.kills_in_a_row < (is_unseen ? unseen_kills_in_a_row_max : kills_in_a_row_max))
+    return std::nullopt;
+  return fmt::format("been killed {} times {}.\nIt may need more memory than a node has.",
+                     record.kills, how);
+}
+
+void CrashLoopDetector::on_recovery(Instant now, const Checkpoints& checkpoints) {
+  if (!std::exchange(has_new_deaths_, false)) return;
+  note(checkpoints);
+  if (recoveries_++ == 0) first_recovery_ = now;
+}
+
+void CrashLoopDetector::note(const Checkpoints& checkpoints) {
+  const Checkpoints before = std::exchange(checkpoints_, checkpoints);
+  const std::uint64_t saves = checkpoints.count - before.count;
+  if (checkpoints.label_changes == before.label_changes && saves <= saves_in_place_max) {
+    has_repeated_label_ |= saves > 0;
+    return;
+  }
+  records_.clear();
+  recoveries_ = 0;
+  has_repeated_label_ = false;
+}
+
+// If all checkpoints have had one label, nothing tells a new state from the old one saved again.
+bool CrashLoopDetector::is_progress_unseen() const {
+  return !is_protected_ &&
+         (!checkpoints_.are_relied_on || (has_repeated_label_ && checkpoints_.label_changes <= 1));
 }
 
 void CrashLoopDetector::on_survived(std::uint32_t rank) {
@@ -41,10 +98,10 @@ void CrashLoopDetector::on_survived(std::uint32_t rank) {
   if (record != records_.end()) record->second.kills_in_a_row = 0;
 }
 
-bool CrashLoopDetector::pardon(std::uint32_t rank) {
+bool CrashLoopDetector::pardon(std::optional<std::uint32_t> rank) {
   Record& record = records_.at(rank);
   if (record.was_pardoned) return false;
-  record = {.first_death = record.first_death, .was_pardoned = true};
+  record = {.collectives = record.collectives, .was_pardoned = true};
   return true;
 }
 

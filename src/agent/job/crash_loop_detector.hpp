@@ -10,9 +10,13 @@
 
 namespace tocsin::agent {
 
-// Detects a rank that dies repeatedly with no checkpoint in between. Each recovery returns it to
-// the same bug, so the job would never end. A replacement starts on the node where the rank died,
-// unless that node is excluded, so one node sees all but the first few deaths.
+// Detects deaths that every recovery leads back to, so that the job would never end. A replacement
+// starts on the node where its rank died, unless that node is excluded, so one node sees all but
+// the first few deaths of a rank. And every node counts the whole job's recoveries.
+//
+//   one rank, with no new checkpoint       10 crashes (5 under --protect), or 20 kills in a row
+//   any processes, with no new checkpoint  200 recoveries, over a minute or more
+//   one rank, if progress cannot be seen   50 crashes, or 200 kills in a row, at the same point
 //
 // The limits for SIGKILL and SIGTERM are higher than for crashes, because somebody may be killing
 // ranks at random. A rank that is killed at random sometimes survives the death of another rank,
@@ -23,33 +27,59 @@ class CrashLoopDetector {
   // A rollback repeats the work of all ranks, and repeats it exactly.
   static constexpr int protected_crashes_max = 5;
   static constexpr int kills_in_a_row_max = 20;
-  // For kills that hit different ranks, but still prevent all progress.
-  static constexpr int kills_max = 200;
-  static constexpr Duration kills_tolerated_for = 1min;
+  static constexpr int recoveries_max = 200;
+  static constexpr Duration recoveries_tolerated_for = 1min;
+  static constexpr int unseen_crashes_max = 50;
+  static constexpr int unseen_kills_in_a_row_max = 200;
+
+  // What this node knows of the job's checkpoints.
+  struct Checkpoints {
+    bool are_relied_on = true;  // Otherwise the program may be writing its own.
+    std::uint64_t count = 0;    // Of those confirmed.
+    std::uint64_t label_changes = 0;
+  };
+
+  struct Verdict {
+    std::string reason;             // Completes "The job stopped because ...".
+    bool follows_one_rank = false;  // Then the fault may yet be this host's.
+  };
 
   explicit CrashLoopDetector(bool is_protected = false) : is_protected_(is_protected) {}
 
-  // If the job should end, returns text that completes "That rank has ...". `checkpoint` is the
-  // label of the newest confirmed checkpoint.
-  [[nodiscard]] std::optional<std::string> count(Instant now, const ExitRecord& exit_record,
-                                                 std::int64_t checkpoint);
+  // For a death on this node. Returns a verdict if the job should end.
+  [[nodiscard]] std::optional<Verdict> count(Instant now, const ExitRecord& exit_record,
+                                             const Checkpoints& checkpoints);
+  // A process has died on any node.
+  void on_death_notice() { has_new_deaths_ = true; }
+  // The job has been rolled back, or its ranks have agreed on who is dead.
+  void on_recovery(Instant now, const Checkpoints& checkpoints);
   // The rank was alive when the job agreed on the death of another.
   void on_survived(std::uint32_t rank);
   // Starts the rank's count again, so that it can be tried on another host. False the second time.
-  [[nodiscard]] bool pardon(std::uint32_t rank);
+  [[nodiscard]] bool pardon(std::optional<std::uint32_t> rank);
 
  private:
   struct Record {
-    Instant first_death;
     int crashes = 0;
     int kills = 0;
     int kills_in_a_row = 0;
+    std::uint64_t collectives = 0;  // That the last process had completed.
     bool was_pardoned = false;
   };
 
+  void note(const Checkpoints& checkpoints);
+  [[nodiscard]] bool is_progress_unseen() const;
+  [[nodiscard]] std::optional<std::string> count_for_rank(const ExitRecord& exit_record);
+
   bool is_protected_;
-  std::int64_t checkpoint_ = 0;
-  std::map<std::uint32_t, Record> records_;  // By rank, since that checkpoint.
+  Checkpoints checkpoints_;
+  bool has_new_deaths_ = false;
+
+  // Since the job last made progress. Spawned processes share one record.
+  std::map<std::optional<std::uint32_t>, Record> records_;
+  int recoveries_ = 0;
+  Instant first_recovery_;
+  bool has_repeated_label_ = false;
 };
 
 }  // namespace tocsin::agent

@@ -14,9 +14,8 @@ class CrashScore {
  public:
   // `here` counts the deaths on this node before it was next asked to start a process. `elsewhere`
   // counts those on the `other_nodes` since the previous round.
-  void add_round(std::size_t here, std::size_t elsewhere, std::size_t other_nodes) {
-    const double mean_elsewhere =
-        static_cast<double>(elsewhere) / static_cast<double>(std::max<std::size_t>(other_nodes, 1));
+  void add_round(std::size_t here, std::size_t elsewhere, double other_nodes) {
+    const double mean_elsewhere = static_cast<double>(elsewhere) / other_nodes;
     const double gain = std::min(1.0, static_cast<double>(here) - weight * mean_elsewhere);
     score_ = std::max(floor, score_ + gain);
   }

@@ -26,8 +26,9 @@ struct Payload {
 
 }  // namespace
 
-void HostHealth::on_death_here(std::optional<std::uint32_t> rank) {
+void HostHealth::on_death_here(std::optional<std::uint32_t> rank, std::size_t ranks_here) {
   if (rank && count_involving(*rank) >= exclusions_per_rank_max) return;
+  ranks_here_ = std::max(deaths_here_.empty() ? 0 : ranks_here_, ranks_here);
   deaths_here_.push_back(rank);
 }
 
@@ -84,6 +85,18 @@ std::size_t HostHealth::count_involving(std::uint32_t rank) const {
   });
 }
 
+// How many times as many deaths as here are to be expected elsewhere, if all hosts are healthy.
+// They may fall evenly on hosts or on ranks, and this takes whichever is kinder to this host.
+// Nothing dies on an idle spare.
+double HostHealth::other_hosts() const {
+  const AgentSettings& settings = context_.settings;
+  const std::size_t working = std::min(exclusions_.live_hosts() - exclusions_.in_force().size(),
+                                       settings.nodes.size() - settings.spare_nodes);
+  const double by_hosts = std::max(1.0, static_cast<double>(working) - 1);
+  if (ranks_here_ == 0 || ranks_here_ >= settings.rank_count) return by_hosts;
+  return std::min(by_hosts, settings.rank_count / static_cast<double>(ranks_here_) - 1);
+}
+
 void HostHealth::weigh_deaths() {
   if (is_excluded(context_.settings.self)) return deaths_here_.clear();
   if (!deaths_here_.empty()) end_round();
@@ -103,8 +116,7 @@ void HostHealth::end_round() {
     death_count_ = 0;
     dead_ranks_.clear();
   }
-  const std::size_t other_hosts = exclusions_.live_hosts() - 1 - exclusions_.in_force().size();
-  score_.add_round(deaths_here_.size(), std::exchange(deaths_elsewhere_, 0), other_hosts);
+  score_.add_round(deaths_here_.size(), std::exchange(deaths_elsewhere_, 0), other_hosts());
   for (const std::optional<std::uint32_t> rank : std::exchange(deaths_here_, {})) {
     ++death_count_;
     if (rank) dead_ranks_.insert(*rank);

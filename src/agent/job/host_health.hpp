@@ -29,7 +29,8 @@ class HostHealth {
         exclusions_(context.settings.nodes.size()) {}
 
   // The first is called as soon as a local process has died, the second once the cause is known.
-  void on_death_here(std::optional<std::uint32_t> rank);
+  // `ranks_here` is how many this host was running.
+  void on_death_here(std::optional<std::uint32_t> rank, std::size_t ranks_here);
   void on_exit_record(const ExitRecord& exit_record) { last_cause_ = exit_record.cause(); }
   // Called for a death on any node.
   void on_death_notice(ProcessId process);
@@ -57,6 +58,7 @@ class HostHealth {
     return exclusions_.in_force_for(host) != nullptr;
   }
   [[nodiscard]] std::int64_t checkpoint() const { return checkpoint_server_.newest_label(); }
+  [[nodiscard]] double other_hosts() const;
   void weigh_deaths();
   void end_round();
   void exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks);
@@ -69,6 +71,7 @@ class HostHealth {
 
   // The deaths not yet added to `score_`, which takes them in batches ("rounds").
   std::vector<std::optional<std::uint32_t>> deaths_here_;
+  std::size_t ranks_here_ = 0;
   std::size_t deaths_elsewhere_ = 0;
   std::optional<ContextId>
       last_repair_;  // One repair is one round, however many spawns it asks for.

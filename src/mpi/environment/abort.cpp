@@ -67,6 +67,16 @@ void abort_job(int code, const std::string& reason, std::optional<ProcessId> vic
   send_abort_and_exit({exit_status(code), reason, victim});
 }
 
+void exit_for_recovery(const std::string& error) {
+  // A replacement is alone in its MPI_COMM_WORLD.
+  const char* rank = std::getenv("TOCSIN_RANK");
+  const std::string name =
+      rank != nullptr && *rank != '\0' ? fmt::format("rank {}", rank) : own_name();
+  fmt::print(stderr, "tocsin: {} cannot recover, and exits so that the others can: {}\n", name,
+             error);
+  std::_Exit(EXIT_FAILURE);
+}
+
 void abort(MPI_Comm /*comm*/, int errorcode) {
   send_abort_and_exit(
       {.status = exit_status(errorcode),

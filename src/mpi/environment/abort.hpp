@@ -14,4 +14,7 @@ namespace tocsin::mpi {
 [[noreturn]] void abort_job(int code, const std::string& reason,
                             std::optional<ProcessId> victim = std::nullopt);
 
+// Ends this process alone, for an error that is its own, so that the others can recover.
+[[noreturn]] void exit_for_recovery(const std::string& error);
+
 }  // namespace tocsin::mpi

@@ -94,6 +94,7 @@ Failure current_failure() {
     return {.code = MPI_ERR_NO_MEM};
   } catch (const Error& error) {
     // The exception may have left the engine inconsistent, so no error handler could continue.
+    if (is_expendable) exit_for_recovery(error.what());
     abort_job(MPI_ERR_OTHER, fmt::format("{} cannot continue: {}", own_name(), error.what()));
   }
 }

@@ -30,16 +30,67 @@ TEST(CrashScore, AfterAStormAFaultyNodeIsStillFoundBeforeItsCrashesEndTheJob) {
   EXPECT_LT(rounds_to_threshold(score, 1, 0), CrashLoopDetector::crashes_max);
 }
 
-TEST(CrashLoopDetector, KillsThatStrikeManyRanksEndTheJobOnlyAfterAMinuteWithoutProgress) {
-  const ExitRecord killed{
-      .rank = 3, .stage = ExitRecord::Stage::attached, .status = ExitStatus{.signal = SIGKILL}};
+ExitRecord death_of(std::optional<std::uint32_t> rank, int signal, std::uint64_t collectives = 0) {
+  return {.rank = rank,
+          .stage = ExitRecord::Stage::attached,
+          .is_spawned = true,
+          .collectives = collectives,
+          .status = ExitStatus{.signal = signal}};
+}
+
+void recover(CrashLoopDetector& crash_loops, const CrashLoopDetector::Checkpoints& checkpoints) {
+  crash_loops.on_death_notice();
+  crash_loops.on_recovery(Instant(), checkpoints);
+}
+
+// Rank 3 crashes, and `advance` says what happens before it does so again.
+int crashes_to_the_end(CrashLoopDetector::Checkpoints checkpoints, auto advance) {
   CrashLoopDetector crash_loops;
-  for (int count = 0; count < 5 * CrashLoopDetector::kills_max; ++count) {
-    ASSERT_FALSE(crash_loops.count(Instant() + 1s, killed, 10));
+  ExitRecord crash = death_of(3, SIGSEGV);
+  int crashes = 1;
+  for (; crashes < 1000 && !crash_loops.count(Instant() + 1h, crash, checkpoints); ++crashes) {
+    recover(crash_loops, checkpoints);
+    advance(checkpoints, crash);
+  }
+  return crashes;
+}
+
+TEST(CrashLoopDetector, KillsThatStrikeManyRanksEndTheJobOnlyAfterAMinuteWithoutProgress) {
+  const ExitRecord killed = death_of(3, SIGKILL);
+  CrashLoopDetector crash_loops;
+  for (int count = 0; count < 5 * CrashLoopDetector::recoveries_max; ++count) {
+    ASSERT_FALSE(crash_loops.count(Instant() + 1s, killed, {true, 1, 1}));
+    recover(crash_loops, {true, 1, 1});
     crash_loops.on_survived(3);
   }
-  EXPECT_TRUE(crash_loops.count(Instant() + 61s, killed, 10));
-  EXPECT_FALSE(crash_loops.count(Instant() + 62s, killed, 20));
+  EXPECT_TRUE(crash_loops.count(Instant() + 61s, killed, {true, 1, 1}));
+  EXPECT_FALSE(crash_loops.count(Instant() + 62s, killed, {true, 2, 2}));
+}
+
+TEST(CrashLoopDetector, DeathsOnOtherNodesCountTowardsTheJobsLimit) {
+  CrashLoopDetector crash_loops(true);
+  for (int count = 1; count < CrashLoopDetector::recoveries_max; ++count) recover(crash_loops, {});
+  EXPECT_FALSE(crash_loops.count(Instant() + 1h, death_of(1, SIGKILL), {}));
+  recover(crash_loops, {});
+  EXPECT_TRUE(crash_loops.count(Instant() + 1h, death_of(2, SIGKILL), {}));
+}
+
+TEST(CrashLoopDetector, SavingTheRestoredStateAgainIsNoProgress) {
+  const auto save_twice = [](auto& checkpoints, auto&) { checkpoints.count += 2; };
+  EXPECT_EQ(crashes_to_the_end({true, 5, 5}, save_twice), CrashLoopDetector::crashes_max);
+  EXPECT_EQ(crashes_to_the_end({true, 1, 1}, save_twice), CrashLoopDetector::unseen_crashes_max);
+}
+
+TEST(CrashLoopDetector, CheckpointsThatShareALabelAreProgress) {
+  const auto save_often = [](auto& checkpoints, auto&) { checkpoints.count += 3; };
+  EXPECT_EQ(crashes_to_the_end({true, 1, 1}, save_often), 1000);
+}
+
+TEST(CrashLoopDetector, AProgramWithItsOwnCheckpointsEndsOnlyForCrashesAtOnePoint) {
+  EXPECT_EQ(crashes_to_the_end({false}, [](auto&, auto&) {}),
+            CrashLoopDetector::unseen_crashes_max);
+  EXPECT_EQ(crashes_to_the_end({false}, [](auto&, auto& crash) { crash.collectives ^= 100; }),
+            1000);
 }
 
 }  // namespace
