@@ -85,4 +85,4 @@ are small: one of 2 GiB takes 128 ms to go.
 
 - If no rank ever calls `MPI_Init`, one rank's failure does not end the others. The agents cannot tell such
   a job from one that will handle the death once it has started. See [security.md](security.md).
-- A process stuck in the kernel for good holds up a restart until somebody interrupts the job.
+- A process stuck in the kernel holds up a restart for `--outage-timeout`, and then [costs its node](bugs/first-rank-stall-is-silent.md).

@@ -449,7 +449,8 @@ bool NodeAgent::may_exit() {
   if (shutdown_ && protection_ && protection_->has_waiting_command()) return false;
   const bool others_know =
       protocols_stopped_ || (shutdown_ ? shutdown_->is_done() : !leave_timeout_.running());
-  return others_know && job_.attempt().local_processes().is_gone();
+  const LocalProcesses& processes = job_.attempt().local_processes();
+  return others_know && (processes.is_gone() || processes.is_stuck());
 }
 
 void NodeAgent::print_message(const std::string& text) const {

@@ -8,7 +8,7 @@ import struct
 import subprocess
 
 import pytest
-from harness import Load, program
+from harness import SANITIZED, Load, program
 
 PORTS = range(24000, 28000)
 
@@ -145,3 +145,26 @@ def test_a_rank_whose_port_is_taken_before_it_listens_finds_another(run, tmp_pat
               program("rank_failure"), "wait", 0, "after_init", "never", ranks=4, nodes=4)
     assert (job.status, job.stderr, len(job.records("running"))) == (0, "", 4)
     assert len(job.records("taken")) == 8
+
+
+# Stands for libinfinipath, which Debian's libfabric links. The signal comes while it loads.
+TAKES_OVER_SIGNALS = r"""
+#include <signal.h>
+#include <stdlib.h>
+#include <unistd.h>
+static void quit(int number) { _exit(1); }
+__attribute__((constructor)) static void load(void) {
+  if (!getenv("TOCSIN_RANK") || getenv("IPATH_NO_BACKTRACE")) return;
+  signal(SIGBUS, quit);
+  kill(getpid(), SIGBUS);
+}
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="a sanitizer has its own handler")
+@pytest.mark.parametrize("wrapper", [[], ["env", "-u", "IPATH_NO_BACKTRACE"]], ids=["asked not to", "not asked"])
+def test_a_library_of_libfabrics_cannot_turn_a_crash_into_an_exit(run, tmp_path, wrapper):
+    subprocess.run(["cc", "-shared", "-fPIC", "-o", tmp_path / "libfabric.so.1", "-xc", "-"],
+                   input=TAKES_OVER_SIGNALS, text=True, check=True)
+    job = run(*wrapper, program("transfers"), "sizes", ranks=2, nodes=2, env={"LD_LIBRARY_PATH": str(tmp_path)})
+    assert ("was killed by SIGBUS" if wrapper else "libfabric cannot be loaded") in job.stderr

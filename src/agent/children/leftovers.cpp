@@ -26,7 +26,7 @@ void Leftovers::begin_sweeping(int input) {
   if (!has_children()) return stop_sweeping();
   if (timer_.running()) return;
   timer_.start(is_abandoned_ ? sweep_interval : grace);
-  last_busy_ = Clock::now();
+  idle_for_ = {};
   if (is_abandoned_) return;
   given_pipes_ = pipes_read_by(::getpid());
   struct stat status {};
@@ -36,6 +36,8 @@ void Leftovers::begin_sweeping(int input) {
 void Leftovers::stop_sweeping() {
   timer_.stop();
   wait_.reset();
+  exit_wait_.reset();
+  stuck_for_ = {};
 }
 
 void Leftovers::abandon() {
@@ -49,22 +51,34 @@ bool Leftovers::is_filter(pid_t pid) const {
   });
 }
 
+// Some file systems keep a process in the kernel, whatever signal it gets.
+void Leftovers::await_killed() {
+  groups_.clear();
+  wait_.reset();
+  if (!exit_wait_)
+    exit_wait_ = context_.waits.add(WaitKind::program, "a process that it has killed to exit");
+  const Duration interval = stuck_for_ < 1s ? sweep_interval : filter_interval;
+  stuck_for_ += interval;
+  timer_.start(interval);
+}
+
 void Leftovers::sweep() {
   if (!has_children()) return stop_sweeping();
-  timer_.start(sweep_interval);
   std::vector<pid_t> filters;
   kill_children([&](pid_t pid) {
     if (is_abandoned_ || !is_filter(pid)) return false;
     filters.push_back(pid);
     return true;
   });
-  if (filters.empty()) return groups_.clear();
+  if (filters.empty()) return await_killed();
+  exit_wait_.reset();
+  stuck_for_ = {};
   timer_.start(filter_interval);
   const std::string name = name_of_process(filters.front());
   if (!wait_)
     wait_ = context_.waits.add(WaitKind::program, name + ", which a rank left reading a pipe");
-  if (is_any_descendant_busy()) last_busy_ = Clock::now();
-  if (Clock::now() - last_busy_ < context_.settings.outage_timeout) return;
+  idle_for_ = is_any_descendant_busy() ? Duration::zero() : idle_for_ + filter_interval;
+  if (idle_for_ < context_.settings.outage_timeout) return;
   abandon();
   on_filters_killed_(name);
 }

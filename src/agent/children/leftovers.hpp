@@ -30,9 +30,12 @@ class Leftovers {
   void stop_sweeping();
   // The attempt has failed, so nothing is worth waiting for.
   void abandon();
+  // Something that has been killed has not exited within the outage timeout.
+  [[nodiscard]] bool is_stuck() const { return stuck_for_ >= context_.settings.outage_timeout; }
 
  private:
   void sweep();
+  void await_killed();
   [[nodiscard]] bool is_filter(pid_t pid) const;
 
   const AgentContext& context_;
@@ -41,8 +44,11 @@ class Leftovers {
   std::vector<ino_t> ended_pipes_;
   std::vector<ino_t> given_pipes_;
   bool is_abandoned_ = false;
-  Instant last_busy_;
+  // Sums of intervals, so that a pause of the agent adds nothing.
+  Duration idle_for_{};
+  Duration stuck_for_{};
   WaitRegistry::Registration wait_;
+  WaitRegistry::Registration exit_wait_;
   Timer timer_;
 };
 

@@ -20,6 +20,7 @@ namespace {
 
 // How long the wait for a rank that died while starting is kept for its replacement to continue.
 constexpr Duration replacement_grace = 3s;
+constexpr Duration tick_interval = 1s;
 
 void check_descriptor_limit(std::size_t rank_count) {
   const std::size_t needed = descriptors_needed(rank_count);
@@ -71,14 +72,16 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
       board_(std::make_shared<board::Board>(board::Board::create(context.settings.nodes.size()))),
       channel_broker_(context.loop, std::bind_front(&LocalProcesses::channel_of_descendant, this)),
       starter_(context.loop, [this] { start_next(); }),
-      start_timeout_(context.loop, [this] { on_start_timeout(); }),
+      ticker_(context.loop, [this] { tick(); }),
       hung_mount_(
           context.loop, program, [this] { return is_starting(); },
           [this] {
             on_start_failure_({"the file system that holds the program does not answer"});
           }),
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
-      leftovers_(context, std::move(on_filters_killed)) {}
+      leftovers_(context, std::move(on_filters_killed)) {
+  ticker_.start(tick_interval);
+}
 
 void LocalProcesses::start_ranks() { start_first_processes(false, {}); }
 
@@ -224,6 +227,8 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
   if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
+  // Or a library that libfabric links would take over the fatal signals, and exit with 1 for them.
+  if (context_.settings.fabric_host) variables.emplace_back("IPATH_NO_BACKTRACE=1");
   return variables;
 }
 
@@ -291,18 +296,28 @@ bool LocalProcesses::is_starting() const {
          std::ranges::any_of(processes_ | std::views::values, &Process::is_starting);
 }
 
-// A stall in loading a library looks like work before MPI_Init, so allow for the usual work.
 void LocalProcesses::renew_start_timeout() {
   hung_mount_.renew();
-  start_timeout_.start(context_.settings.outage_timeout +
-                       program_.time_to_init().value_or(Duration::zero()));
+  start_idle_for_ = {};
 }
 
-void LocalProcesses::on_start_timeout() {
-  if (!is_starting()) return;
+void LocalProcesses::tick() {
+  ticker_.start(tick_interval);
+  for (Process& process : processes_ | std::views::values) {
+    process.on_tick(tick_interval);
+    if (program_.time_to_init() && process.await_init()) renew_start_timeout();
+    if (process.is_preparing()) start_idle_for_ = {};
+  }
+  // A stall in loading a library looks like a wait before MPI_Init, so allow for the usual wait.
+  const Duration limit =
+      context_.settings.outage_timeout + program_.time_to_init().value_or(Duration::zero());
+  if (!is_starting() || std::exchange(start_idle_for_, start_idle_for_ + tick_interval) < limit)
+    return;
+  start_idle_for_ = {};
   on_start_failure_(failure_from(
       fmt::format("the program {} has not started within --outage-timeout\n"
-                  "  The file system that holds it, or one of its libraries, may not be answering.",
+                  "  The file system that holds it, or one of its libraries, may not be answering. "
+                  "If it has to wait for so long before MPI_Init, raise that limit.",
                   context_.settings.command.front())));
 }
 
@@ -479,9 +494,9 @@ bool LocalProcesses::all_finalizing_or_ended() const {
 
 bool LocalProcesses::is_gone() const { return processes_.empty() && !has_children(); }
 
-bool LocalProcesses::any_stuck_since(Instant time) const {
-  return std::ranges::any_of(processes_,
-                             [&](const auto& entry) { return entry.second.is_stuck_since(time); });
+bool LocalProcesses::is_stuck() const {
+  return leftovers_.is_stuck() ||
+         std::ranges::any_of(processes_ | std::views::values, &Process::is_stuck);
 }
 
 bool LocalProcesses::any_working_since(Instant time) const {

@@ -83,7 +83,8 @@ class LocalProcesses {
   [[nodiscard]] bool all_finalizing_or_ended() const;
   // Nothing that was started for this attempt still exists, not even a grandchild.
   [[nodiscard]] bool is_gone() const;
-  [[nodiscard]] bool any_stuck_since(Instant time) const;
+  // Something that was killed has not exited within the outage timeout.
+  [[nodiscard]] bool is_stuck() const;
   // Whether some process has been between MPI_Init and MPI_Finalize ever since that time.
   [[nodiscard]] bool any_working_since(Instant time) const;
 
@@ -112,7 +113,7 @@ class LocalProcesses {
   void on_executed(pid_t child, int error);
   [[nodiscard]] bool is_starting() const;
   void renew_start_timeout();
-  void on_start_timeout();
+  void tick();
   void fail(Start& start, const std::string& error);
   [[nodiscard]] std::vector<std::string> variables_of(const Start& start,
                                                       const AsyncExec::Streams& streams) const;
@@ -148,7 +149,8 @@ class LocalProcesses {
   // A weak pointer to this tells a pending check of the files whether the object still exists.
   std::shared_ptr<LocalProcesses*> self_ = std::make_shared<LocalProcesses*>(this);
   Timer starter_;
-  Timer start_timeout_;  // Runs from the last progress of any start.
+  Timer ticker_;
+  Duration start_idle_for_{};  // Since the last progress of any start.
   HungMountDetector hung_mount_;
   std::map<std::uint32_t, WaitRegistry::Registration> interrupted_starts_;  // By rank.
   Timer interrupted_starts_expiry_;

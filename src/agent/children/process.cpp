@@ -63,6 +63,40 @@ void Process::await_start(bool until_init, WaitRegistry::Registration inherited)
       WaitKind::program, fmt::format("the program {} to start", context_.settings.command.front()));
 }
 
+bool Process::await_init() {
+  if (stage() != Stage::started || is_restoring() || has_ended() || terminated_ ||
+      std::exchange(awaits_init_, true) || start_wait_) {
+    return false;
+  }
+  may_be_debugged_ = !context_.settings.stall_timeout;
+  start_wait_ = context_.waits.add(
+      WaitKind::program, fmt::format("the program {} to call MPI_Init, as it has elsewhere",
+                                     context_.settings.command.front()));
+  return true;
+}
+
+void Process::on_tick(Duration interval) {
+  if (child_ == 0) return;
+  if (is_starting() && !is_restoring()) {
+    // A script that polls for something takes less than this.
+    const Duration before = std::exchange(processor_time_, processor_time_below(child_));
+    is_preparing_ = may_be_debugged_ || processor_time_ - before >= interval / 10;
+  }
+  if (!exit_wait_) return check_core_dump(interval);
+  stuck_for_ += interval;
+  // The disk that has held up its core has had its time already.
+  if (has_dump_stalled_ && is_uninterruptible(pid()) && is_dumping_core(pid()))
+    stuck_for_ += context_.settings.outage_timeout;
+}
+
+// A program that has a handler of its own for the signal does not announce it.
+void Process::check_core_dump(Duration interval) {
+  const bool is_awaited = !has_ended() || terminated_ || released_;
+  if (!is_awaited || !(dumping_core_ || is_dumping_core(pid()))) return core_dump_.stop();
+  has_dump_stalled_ = core_dump_.has_stalled(context_, pid(), interval);
+  if (has_dump_stalled_) kill();
+}
+
 void Process::on_executed() {
   if (!awaits_init_) start_wait_.reset();
 }
@@ -84,6 +118,7 @@ void Process::on_child_reaped(ExitStatus status) {
   drain();
   child_ = 0;
   exit_wait_.reset();
+  core_dump_.stop();
   child_stall_.stop();
   wrapped_program_stall_.stop();
   inner_wrapper_stalls_.clear();
@@ -322,7 +357,7 @@ void Process::kill() {
 // Some file systems keep a process in the kernel, whatever signal it gets.
 void Process::await_exit() {
   if (child_ == 0 || exit_wait_) return;
-  killed_at_ = Clock::now();
+  core_dump_.stop();
   exit_wait_ = context_.waits.add(WaitKind::program, "a process that it has killed to exit");
 }
 

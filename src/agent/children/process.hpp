@@ -7,6 +7,7 @@
 #include <optional>
 #include <span>
 
+#include "agent/children/core_dump_monitor.hpp"
 #include "agent/children/exit_record.hpp"
 #include "agent/children/exit_watcher.hpp"
 #include "agent/children/kill_guard.hpp"
@@ -47,6 +48,8 @@ class Process {
   // Registers the start with the WaitRegistry, which reports it if it takes long. The wait ends at
   // MPI_Init if `until_init`, and otherwise at `on_executed`. It continues `inherited`, if any.
   void await_start(bool until_init, WaitRegistry::Registration inherited);
+  // Others have called MPI_Init, so this one is expected to. True if that begins a wait.
+  bool await_init();
   // Gives up the wait for the start, if the process ended during that wait.
   [[nodiscard]] WaitRegistry::Registration take_interrupted_start() {
     return has_ended() ? std::move(start_wait_) : nullptr;
@@ -61,6 +64,8 @@ class Process {
   void on_program_found(pid_t pid);
   // Under --protect, for any process on this host that is not the agent's child.
   void on_descendant_exit(const snapshot::files::Exit& exit);
+  // Waits are timed by these calls, so that a pause of the agent adds nothing to them.
+  void on_tick(Duration interval);
   // It begins as a restorer, and not as the job's command.
   void set_restoring(bool restoring) { exit_record_.is_restored = restoring; }
 
@@ -95,10 +100,14 @@ class Process {
   [[nodiscard]] bool is_restoring() const { return exit_record_.is_restored; }
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_starting() const { return start_wait_ && !has_ended(); }
+  // It is starting, and has been computing since the last tick.
+  [[nodiscard]] bool is_preparing() const { return is_starting() && is_preparing_; }
   // Until it has, it has had no contact with any peer.
   [[nodiscard]] bool has_reported_code() const { return has_reported_code_; }
-  // Whether it was killed before that time, and still exists.
-  [[nodiscard]] bool is_stuck_since(Instant time) const { return exit_wait_ && killed_at_ < time; }
+  // Whether it has been killed, and the kernel has kept it for the outage timeout.
+  [[nodiscard]] bool is_stuck() const {
+    return exit_wait_ && stuck_for_ >= context_.settings.outage_timeout;
+  }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool has_ended() const { return !channel_; }
   [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
@@ -122,6 +131,7 @@ class Process {
   void flush_backlog();
   void kill();
   void await_exit();
+  void check_core_dump(Duration interval);
 
   const AgentContext& context_;
   Observer& observer_;
@@ -141,7 +151,11 @@ class Process {
   pid_t first_pid_ = 0;     // What `child_` is, or was.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
   Instant attached_at_;
-  Instant killed_at_;
+  Duration stuck_for_{};
+  Duration processor_time_{};
+  bool is_preparing_ = false;
+  bool may_be_debugged_ = false;
+  bool has_dump_stalled_ = false;
   bool has_reported_code_ = false;
   bool released_ = false;
   bool terminated_ = false;
@@ -150,6 +164,7 @@ class Process {
   bool awaits_init_ = false;
   WaitRegistry::Registration start_wait_;
   WaitRegistry::Registration exit_wait_;
+  CoreDumpMonitor core_dump_;
 
   KillGuard group_;
   KillGuard wrapped_program_;  // It may have left the wrapper's group.

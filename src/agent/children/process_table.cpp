@@ -13,6 +13,7 @@
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
+#include <ctime>
 #include <filesystem>
 #include <fstream>
 #include <iterator>
@@ -20,7 +21,6 @@
 #include "base/close_descriptors.hpp"
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
-#include "base/time.hpp"
 #include "snapshot/files/watcher.hpp"
 
 namespace tocsin::agent {
@@ -35,6 +35,7 @@ struct ProcStatus {
   pid_t process = 0;  // Of a thread.
   pid_t parent = 0;
   bool has_memory = false;
+  bool is_dumping_core = false;
   std::uint64_t context_switches = 0;
   std::uint64_t private_kib = 0;
 };
@@ -47,6 +48,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "Tgid:") status.process = std::atoi(value.c_str());
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
     if (name == "VmSize:") status.has_memory = true;
+    if (name == "CoreDumping:") status.is_dumping_core = value == "1";
     if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
   }
@@ -213,6 +215,29 @@ std::optional<std::uint64_t> stop_signature(pid_t pid, const snapshot::files::Wa
 }
 
 bool has_memory(pid_t pid) { return read_status(pid).has_memory; }
+
+bool is_dumping_core(pid_t pid) { return read_status(pid).is_dumping_core; }
+
+std::uint64_t bytes_written_by(pid_t pid) {
+  std::ifstream file(fmt::format("/proc/{}/io", pid));
+  std::uint64_t count = 0;
+  for (std::string name; file >> name >> count;) {
+    if (name == "wchar:") return count;
+  }
+  return 0;
+}
+
+// Reading /proc/PID/stat would wait for a process that is stuck in execve.
+Duration processor_time_below(pid_t pid) {
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
+  Duration total = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  for (const pid_t thread : threads_of(pid)) {
+    for (const pid_t child : children_of_thread(thread)) total += processor_time_below(child);
+  }
+  return total;
+}
 
 std::uint64_t private_memory(pid_t pid) { return read_status(pid).private_kib << 10; }
 

@@ -10,6 +10,8 @@
 #include <string>
 #include <vector>
 
+#include "base/time.hpp"
+
 namespace tocsin::snapshot::files {
 class Watcher;
 }
@@ -73,6 +75,11 @@ std::vector<pid_t> end_children();
 
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);
+[[nodiscard]] bool is_dumping_core(pid_t pid);
+// To any file or pipe. This may block while the process is in execve.
+[[nodiscard]] std::uint64_t bytes_written_by(pid_t pid);
+// Of the process and its live descendants.
+[[nodiscard]] Duration processor_time_below(pid_t pid);
 // The bytes that it has written to its private mappings.
 [[nodiscard]] std::uint64_t private_memory(pid_t pid);
 

@@ -25,8 +25,7 @@ Job::Job(const AgentContext& context, Attempt::Services services, Rollback* roll
 
 void Job::advance() {
   // No generation can begin or end while that process exists, unless this host is evicted.
-  if (attempt_->local_processes().any_stuck_since(Clock::now() -
-                                                  context_.settings.outage_timeout)) {
+  if (attempt_->local_processes().is_stuck()) {
     throw Error(
         "a process that it has killed has not exited within --outage-timeout\n  One of its file "
         "systems may not be answering.");

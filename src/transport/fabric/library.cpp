@@ -11,15 +11,22 @@
 namespace tocsin::transport {
 namespace {
 
-// The PSM libraries, which libfabric links, install handlers for fatal signals as they load. Those
-// would turn a crash into an ordinary exit and a backtrace file.
+// The PSM libraries, which libfabric links, install handlers for fatal signals as they load, and
+// then sleep. Those would turn a crash into an ordinary exit and a backtrace file. The agent asks
+// them not to, for the sake of other threads, but a wrapper may have cleared the environment.
 void* open_leaving_signals_alone(const char* name) {
   std::map<int, struct sigaction> actions;
+  sigset_t held;
+  sigemptyset(&held);
   for (const int number : {SIGSEGV, SIGBUS, SIGILL, SIGABRT, SIGINT, SIGTERM}) {
     sigaction(number, nullptr, &actions[number]);
+    sigaddset(&held, number);
   }
+  sigset_t mask;
+  pthread_sigmask(SIG_BLOCK, &held, &mask);
   void* handle = dlopen(name, RTLD_NOW | RTLD_LOCAL);
   for (const auto& [number, action] : actions) sigaction(number, &action, nullptr);
+  pthread_sigmask(SIG_SETMASK, &mask, nullptr);
   return handle;
 }
 
