@@ -366,10 +366,16 @@ void epoch_behind_pending_sends() {
   CHECK_OK(MPI_Win_free(&longs.win));
 }
 
-// Ranks 2 and up poll a flag at rank 0, and hold their locks so long that one of them always has it
-// or is next. The numbers are then whether they share it, and the rank that sets the flag.
+// Ranks 2 and up poll a flag at rank 0. Each keeps the lock until another has it too, or for a
+// while. The next numbers are whether they share it, and the rank that sets the flag.
 void pollers_let_the_setter_in() {
-  Longs flag(1);
+  Longs flag(2);
+  const auto add_to_turns = [&](long amount) {
+    long before = 0;
+    CHECK_OK(MPI_Fetch_and_op(&amount, &before, MPI_LONG, 0, flag.at(0, 1), MPI_SUM, flag.win));
+    CHECK_OK(MPI_Win_flush(0, flag.win));
+    return before;
+  };
   const bool are_readers = numbers.at(1) != 0;
   long value = 0;
   if (world_rank == numbers.at(2)) {
@@ -383,8 +389,10 @@ void pollers_let_the_setter_in() {
   while (world_rank >= 2 && value == 0) {
     CHECK_OK(MPI_Win_lock(are_readers ? MPI_LOCK_SHARED : MPI_LOCK_EXCLUSIVE, 0, 0, flag.win));
     flag.get(&value, 1, 0);
+    const long turns = add_to_turns(1) + 1;
     signal_file("polling." + std::to_string(world_rank));
-    usleep(10'000 + 1700 * world_rank);
+    const double end = MPI_Wtime() + (are_readers ? 0.1 : 0.01);
+    while (add_to_turns(0) == turns && MPI_Wtime() < end) usleep(1000);
     CHECK_OK(MPI_Win_unlock(0, flag.win));
   }
   CHECK_OK(MPI_Win_free(&flag.win));
