@@ -57,6 +57,16 @@ def test_a_nonblocking_send_that_would_reorder_a_section_is_refused(run, tmp_pat
     assert job.status != 0 and "reorders its items" in job.stderr and job.stdout == ""
 
 
+@pytest.mark.parametrize("compiler, flags", [
+    ("mpifort.mpich", ["-DMODULE=mpi"]), ("mpifort.mpich", ["-DMODULE=mpi_f08", "-DALL_KINDS"]),
+    ("mpifort.openmpi", ["-DMODULE=mpi", "-DALL_KINDS"])])
+def test_another_librarys_binary_may_call_sizeof(run, tmp_path, compiler, flags):
+    if SANITIZED or not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}, and no sanitizer")
+    job = run(compiled(compiler, "sizes.F90", tmp_path, "-ffree-line-length-none", *flags))
+    assert (job.status, job.stdout) == (0, "passed\n")
+
+
 def test_the_fortran_example_survives_a_crash(run):
     example = BUILD / "examples" / "repair_fortran"
     calm, crashed = (run(example, *victim, ranks=8, nodes=4) for victim in ([], [5]))

@@ -4,6 +4,7 @@ A call with a buffer has the suffix _f08ts there, and gets array descriptors. Ha
 operators that compare handles are not inlined by the compiler, so the library must have them too.
 """
 
+import fortran_sizeof
 from entry_points import NOTICE
 from fortran_entry_points import HAND_WRITTEN, formal_parameters, fortran_calls, fortran_parameters
 from fortran_interfaces import handle_types, value_of
@@ -61,4 +62,5 @@ def source(chapters, constants):
         f'{NOTICE}#include "fortran/arguments.hpp"\n#include "fortran/array_section.hpp"\n\n'
         'using namespace tocsin::fortran;\n\nextern "C" {\n\n'
         + "\n".join(map(entry_point, calls)) + "".join([*handles, *comparisons()]) + "}\n"
+        + "".join(fortran_sizeof.for_mpich())
     )

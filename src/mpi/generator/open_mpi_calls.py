@@ -1,5 +1,6 @@
 """Renders the calls of Open MPI's binary interface. Each converts its arguments, and calls ours."""
 
+import fortran_sizeof
 from c_header import declaration, symbols
 from entry_points import NOTICE, first_named
 from fortran_entry_points import fortran_calls, fortran_parameters, has_ierror
@@ -152,8 +153,8 @@ def c_source(chapters, families):
 
 
 def fortran_source(chapters, families):
-    return source(fortran_call(call, families) for call in fortran_calls(chapters)
-                  if call.name not in NOT_GENERATED_IN_FORTRAN)
+    calls = (fortran_call(call, families) for call in fortran_calls(chapters) if call.name not in NOT_GENERATED_IN_FORTRAN)
+    return source([*calls, *fortran_sizeof.for_open_mpi()])
 
 
 def core_header(chapters):
