@@ -20,6 +20,22 @@ ShortString::~ShortString() {
   if (length_ != nullptr) *length_ = static_cast<int>(length);
 }
 
+// Open MPI has a type for each level of the hardware. A process is taken to share no part of its
+// node with another, as Open MPI does when processes are not bound.
+int split_by_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* newcomm) {
+  constexpr int hardware_thread = 1;
+  constexpr int board = 8;
+  constexpr int host = 9;
+  constexpr int cluster = 11;
+  if (type == board || type == host) type = SplitType::from_core(MPI_COMM_TYPE_SHARED);
+  if (type < hardware_thread || type > cluster) {
+    return core::Comm_split_type(comm, SplitType::to_core(type), key, info, newcomm);
+  }
+  int color = 0;
+  const int error = type < board ? core::Comm_rank(comm, &color) : MPI_SUCCESS;
+  return error != MPI_SUCCESS ? error : core::Comm_split(comm, color, key, newcomm);
+}
+
 int count_peers(MPI_Comm comm) {
   int is_inter = 0;
   int count = 0;

@@ -95,10 +95,16 @@ class ShortString {
   std::array<char, MPI_MAX_LIBRARY_VERSION_STRING> buffer_{};
 };
 
+// For an address that is only a number, and so is never MPI_IN_PLACE.
+template <typename Void>
+Void* to_location(Void* location) {
+  return location == &mpi_fortran_bottom_ ? MPI_BOTTOM : location;
+}
+
 template <typename Void>
 Void* to_buffer(Void* buffer) {
   if (buffer == reinterpret_cast<void*>(1) || buffer == &mpi_fortran_in_place_) return MPI_IN_PLACE;
-  return buffer == &mpi_fortran_bottom_ ? MPI_BOTTOM : buffer;
+  return to_location(buffer);
 }
 
 template <typename Int>
@@ -117,6 +123,9 @@ Theirs* unless_ignored(Theirs* status) {
       status == &mpi_fortran_status_ignore_ || status == &mpi_fortran_statuses_ignore_;
   return ignored ? nullptr : status;
 }
+
+// MPI_Comm_split_type, for Open MPI's `type`.
+[[nodiscard]] int split_by_type(MPI_Comm comm, int type, int key, MPI_Info info, MPI_Comm* newcomm);
 
 // The lengths of an Alltoallw's arrays.
 [[nodiscard]] int count_peers(MPI_Comm comm);

@@ -29,9 +29,9 @@ struct Key {
 
 template <typename Owner>
 int create_keyval(decltype(core::Comm_create_keyval) create, Key<Owner> key, int* keyval) {
-  return Error::from_core(create(key.on_copy != nullptr ? Key<Owner>::copy : nullptr,
-                                 key.on_delete != nullptr ? Key<Owner>::erase : nullptr, keyval,
-                                 keep(key)));
+  return conclude(create(key.on_copy != nullptr ? Key<Owner>::copy : nullptr,
+                         key.on_delete != nullptr ? Key<Owner>::erase : nullptr, keyval,
+                         keep(key)));
 }
 
 }  // namespace
@@ -46,7 +46,7 @@ int get_attribute(decltype(core::Comm_get_attr) get, int owner, int keyval, void
     int*& number = *static_cast<int**>(value);
     number = keep(is_rank ? Rank::from_core(*number) : Model::from_core(*number));
   }
-  return Error::from_core(error);
+  return conclude(error);
 }
 
 TOCSIN_C_CALL(Comm_create_keyval, (Copy * on_copy, Delete* on_delete, int* keyval, void* state)) {

@@ -10,10 +10,9 @@
 
 #include "open_mpi/core.hpp"
 #include "open_mpi/handles.hpp"
+#include "open_mpi/pending_handler.hpp"
 
 namespace tocsin::open_mpi {
-
-using Function = void (*)();
 
 // `Adapter::call<index>` adapts the function that has that index here. Adapters are never released,
 // but a function that is given again gets the one that it had.
@@ -63,17 +62,18 @@ struct HandlerAdapter {
   using Table = Adapters<HandlerAdapter, 32>;
   static constexpr const char* what = "different error handlers of one kind";
 
+  using Owner = typename Converter::Core;
+
   template <std::size_t index>
-  static void call(typename Converter::Core* owner, int* code, ...) {
-    forward(Table::functions[index], *owner, *code);
+  static void call(Owner* owner, int* code, ...) {
+    pending_handler = {forward, Table::functions[index], *owner, *code};
   }
-  [[gnu::noinline]] static void forward(Function function, typename Converter::Core owner,
-                                        int code) {
-    auto theirs = Converter::from_core(owner);
-    code = Error::from_core(code);
+  static void forward(const PendingHandler& handler) {
+    auto theirs = Converter::from_core(std::get<Owner>(handler.owner));
+    int code = Error::from_core(handler.code);
     // Open MPI passes the call's name and a null pointer too, and some handlers print the name.
-    reinterpret_cast<void (*)(decltype(&theirs), int*, ...)>(function)(&theirs, &code,
-                                                                       "an MPI call", nullptr);
+    reinterpret_cast<void (*)(decltype(&theirs), int*, ...)>(handler.function)(
+        &theirs, &code, "an MPI call", nullptr);
   }
 };
 

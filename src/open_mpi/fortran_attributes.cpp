@@ -50,7 +50,7 @@ template <typename Integer>
 void get_fortran_attribute(decltype(core::Comm_get_attr) get, int owner, int keyval, Integer* value,
                            int* flag, int* ierror) {
   int* found = nullptr;
-  *ierror = get_attribute(get, owner, keyval, &found, flag);
+  *ierror = get_attribute(get, owner, mpi::with_fortran_mark(keyval), &found, flag);
   if (*ierror != MPI_SUCCESS || *flag == 0) return;
   const int ours = Keyval::to_core(keyval);
   if (ours == keyval || ours == MPI_WIN_BASE) {
@@ -65,12 +65,12 @@ void get_fortran_attribute(decltype(core::Comm_get_attr) get, int owner, int key
 
 extern "C" {
 
-#define TOCSIN_CREATE_KEYVAL(name, Call, Owner, Integer)                               \
-  void mpi_##name##_(Copy<Integer>* on_copy, Delete<Integer>* on_delete, int* keyval,  \
-                     const Integer* state, int* ierror) {                              \
-    using Adapter = Key<Owner, Integer>;                                               \
-    *ierror = Error::from_core(core::Call(Adapter::copy, Adapter::erase, keyval,       \
-                                          keep(Adapter{on_copy, on_delete, *state}))); \
+#define TOCSIN_CREATE_KEYVAL(name, Call, Owner, Integer)                              \
+  void mpi_##name##_(Copy<Integer>* on_copy, Delete<Integer>* on_delete, int* keyval, \
+                     const Integer* state, int* ierror) {                             \
+    using Adapter = Key<Owner, Integer>;                                              \
+    *ierror = conclude(core::Call(Adapter::copy, Adapter::erase, keyval,              \
+                                  keep(Adapter{on_copy, on_delete, *state})));        \
   }
 TOCSIN_CREATE_KEYVAL(comm_create_keyval, Comm_create_keyval, Comm, MPI_Aint)
 TOCSIN_CREATE_KEYVAL(type_create_keyval, Type_create_keyval, Datatype, MPI_Aint)

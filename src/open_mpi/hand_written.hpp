@@ -6,6 +6,7 @@
 #include <set>
 
 #include "open_mpi/arguments.hpp"
+#include "open_mpi/pending_handler.hpp"
 
 // Declares a function that is exported as PMPI_name and MPI_name. Its body follows.
 #define TOCSIN_C_CALL(name, parameters)                                                  \

@@ -6,6 +6,7 @@
 #include <cstdint>
 #include <initializer_list>
 
+#include "mpi/attributes/fortran_keys.hpp"
 #include "open_mpi/families.hpp"
 
 namespace tocsin::open_mpi {
@@ -81,6 +82,13 @@ struct Assertions {
       converted |= Assertion::to_core(bits & bit);
     return converted;
   }
+};
+
+// The key of an attribute that Fortran sets.
+struct FortranKeyval {
+  using Theirs = int;
+
+  static int to_core(int keyval) { return mpi::with_fortran_mark(Keyval::to_core(keyval)); }
 };
 
 // MPI-1 held addresses in Fortran's default integers.

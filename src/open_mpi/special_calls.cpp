@@ -78,12 +78,12 @@ TOCSIN_C_CALL(Grequest_start,
                                          GeneralizedRequest::cancel, adapted,
                                          Converted<Pointer<Request>, void*>(request).data());
   if (error != MPI_SUCCESS) delete adapted;
-  return Error::from_core(error);
+  return conclude(error);
 }
 
 TOCSIN_C_CALL(Register_datarep, (const char* name, Conversion* read, Conversion* write,
                                  ExtentInFile* extent, void* state)) {
-  return Error::from_core(core::Register_datarep(
+  return conclude(core::Register_datarep(
       name, read != nullptr ? Datarep::convert<&Datarep::on_read> : nullptr,
       write != nullptr ? Datarep::convert<&Datarep::on_write> : nullptr,
       extent != nullptr ? Datarep::extent : nullptr, keep(Datarep{read, write, extent, state})));
@@ -96,7 +96,7 @@ TOCSIN_C_CALL(Type_get_contents,
   const int error =
       core::Type_get_contents(ours, max_integers, max_addresses, max_datatypes, integers, addresses,
                               convert<Pointer<Datatype>>(datatypes, max_datatypes).data());
-  if (error != MPI_SUCCESS) return Error::from_core(error);
+  if (error != MPI_SUCCESS) return conclude(error);
   int combiner = MPI_COMBINER_NAMED;
   core::Type_get_envelope(ours, &max_integers, &max_addresses, &max_datatypes, &combiner);
   convert_contents(combiner, std::span(integers, max_integers));
@@ -115,7 +115,7 @@ extern "C" {
 
 void mpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
   void* address = nullptr;
-  *ierror = Error::from_core(core::Buffer_detach(&address, size));
+  *ierror = conclude(core::Buffer_detach(&address, size));
 }
 }
 

@@ -65,6 +65,13 @@ def test_a_death_is_reported_in_open_mpis_terms(run, tmp_path, scenario):
     assert (job.status, len(job.records("passed"))) == (0, 1)
 
 
+def test_attributes_addresses_split_types_and_handlers_are_as_in_open_mpi(run, tmp_path):
+    subprocess.run(["mpicc.openmpi", PROGRAMS / "third_party/open_mpi_oddities.c", "-lmpi_mpifh", "-o", tmp_path / "program"],
+                   check=True)
+    job = run(tmp_path / "program", ranks=4, nodes=2)
+    assert (job.status, job.stdout) == (0, "")
+
+
 @pytest.mark.parametrize("name", ["include_file.f", "module.f90"])
 def test_a_fortran_binary_runs(run, tmp_path, name):
     subprocess.run(["mpifort.openmpi", ROOT / "tests/fortran" / name, "-o", "program"], cwd=tmp_path, check=True)

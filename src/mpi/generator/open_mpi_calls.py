@@ -16,7 +16,7 @@ NOT_GENERATED_IN_FORTRAN = HAND_WRITTEN | {"Type_get_attr", "Buffer_detach", "Co
 # The table has these as plain integers, so their names tell what they hold.
 FAMILIES_BY_NAME = {
     "rank": "Rank", "target_rank": "Rank", "rank_source": "Rank", "rank_dest": "Rank", "ranks1": "Rank", "ranks2": "Rank",
-    "split_type": "SplitType", "status": "Topology", "order": "Order", "array_of_distribs": "Distribution",
+    "status": "Topology", "order": "Order", "array_of_distribs": "Distribution",
     "array_of_dargs": "BlockSize", "typeclass": "Typeclass", "combiner": "Combiner", "lock_type": "LockType",
     "assertions": "Assertions", "errorcode": "Error", "errorclass": "Error", "keyval": "Keyval", "comm_keyval": "Keyval",
     "type_keyval": "Keyval", "win_keyval": "Keyval"}
@@ -41,6 +41,8 @@ def converter_of(call, parameter, is_c):
         return "LegacyAddress"
     if kind in ("destination", "source", "root"):
         return "Rank"
+    if kind == "attribute_key" and not is_c:
+        return "FortranKeyval"
     if kind in ("int", "attribute_key") and call.name != "Abort":  # That takes an exit status.
         return FAMILIES_BY_NAME.get(parameter.name)
     return None
@@ -75,7 +77,7 @@ def argument(call, parameter, families, is_c):
         return f"Function {name}", f"adapt_handler<{handle_converter(HANDLER_OWNERS[kind], is_c)}>({name})"
     declared = declaration(parameter, name)
     if kind == "buffer":
-        return declared, f"to_buffer({name})"
+        return declared, f"{'to_location' if name == 'location' else 'to_buffer'}({name})"
     if kind == "int" and parameter.is_array:
         return declared, f"to_array({name})"
     if is_c:
@@ -96,11 +98,19 @@ def argument(call, parameter, families, is_c):
 
 
 def invocation(call, actuals, is_c):
+    if call.name == "Comm_split_type":
+        return f"split_by_type({', '.join(actuals)})"
     outputs = [p for p in call.parameters if p.direction == "out"]
     if [p.kind_name for p in outputs] != ["comm", "request"]:
         return f"core::{call.name}({', '.join(actuals)})"
     converters = ", ".join(handle_converter(p.kind_name, is_c) for p in outputs)
     return f"create_later<{converters}>(core::{call.name}, {actuals[0]}, {', '.join(p.name for p in outputs)})"
+
+
+def conclusion(call, result, target):
+    """Two statements, so that the arguments have been converted back before an error handler runs."""
+    always = ["run_pending_handler();"] * call.name.endswith("_call_errhandler")
+    return [f"const int error = {result};", *always, f"{target} conclude(error);"]
 
 
 def definition(names, returns, formals, body):
@@ -123,7 +133,7 @@ def c_call(call, families):
     arguments = [argument(call, parameter, families, is_c=True) for parameter in call.parameters]
     result = invocation(call, [actual for _, actual in arguments], is_c=True)
     return definition(symbols(call), call.returns.c if call.returns else "int", ", ".join(each for each, _ in arguments),
-                      [f"return {result};" if call.returns else f"return Error::from_core({result});"])
+                      [f"return {result};"] if call.returns else conclusion(call, result, "return"))
 
 
 def fortran_call(call, families):
@@ -132,7 +142,7 @@ def fortran_call(call, families):
     formals += [f"std::size_t {p.name}_length" for p in call.parameters if p.kind_name == "string"]
     actuals = [arguments[p.name][1] if p.name in arguments else "nullptr" for p in call.parameters]
     result = invocation(call, actuals, is_c=False)
-    body = [f"*ierror = Error::from_core({result});" if has_ierror(call) else f"return {result};"]
+    body = conclusion(call, result, "*ierror =") if has_ierror(call) else [f"return {result};"]
     body += [f"count_from_one({p.name}, {'*outcount' if p.is_array else 1}, *ierror);"
              for p in call.parameters if p.kind_name == "index"]
     forms = ["", "_cptr"] if any(p.kind_name == "base_pointer" for p in call.parameters) else [""]

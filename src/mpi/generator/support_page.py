@@ -21,7 +21,7 @@ and the linker names the call.
 
 `mpiexec` runs them as they are, through its own `libmpi.so.40`. That has the calls below in C, in `mpif.h` and in `use mpi`,
 but for `MPI_Comm_spawn`, `MPI_Grequest_start` and `MPI_Type_get_contents` in Fortran. Open MPI's `mpi_f08`, the C++ bindings of MPI 2
-and `tocsin/recovery.h` are not there.
+and `tocsin/recovery.h` are not there. `MPI_Comm_split_type` by a part of a node, such as `OMPI_COMM_TYPE_SOCKET`, leaves each rank alone.
 
 ## Windows
 

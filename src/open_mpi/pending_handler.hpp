@@ -1,0 +1,39 @@
+// A program may leave its error handler by longjmp. So the handler is put off until the failed call
+// has converted its arguments back: a request that was freed must be null by then.
+#pragma once
+
+#include <mpi.h>
+
+#include <utility>
+#include <variant>
+
+#include "open_mpi/families.hpp"
+
+namespace tocsin::open_mpi {
+
+using Function = void (*)();
+
+struct PendingHandler {
+  // Converts the owner and the code, which are ours, and calls the program's function.
+  void (*forward)(const PendingHandler&) = nullptr;
+  Function function = nullptr;
+  std::variant<int, MPI_File> owner;
+  int code = MPI_SUCCESS;
+};
+
+inline thread_local PendingHandler pending_handler;
+
+inline void run_pending_handler() {
+  const PendingHandler handler = std::exchange(pending_handler, {});
+  if (handler.forward != nullptr) handler.forward(handler);
+}
+
+// Every call ends with this. It returns Open MPI's code for ours.
+inline int conclude(int error) {
+  if (error != MPI_SUCCESS) [[unlikely]] {
+    run_pending_handler();
+  }
+  return Error::from_core(error);
+}
+
+}  // namespace tocsin::open_mpi
