@@ -29,7 +29,7 @@ so the script's `LD_LIBRARY_PATH` is not needed, and no constructor runs twice. 
 - **Pids.** Choosing them takes privilege, or a user namespace that many clusters turn off. So `wait4`, `waitid`, `kill`, `setpgid` and `getppid` are diverted, as `getpid` already was.
   A child that had ended but was not reaped is forked again, and exits with its old status. If the kernel gives a new child the pid by which its parent knows an old one,
   the tracer changes the result of that `fork`.
-- **Commands** that a restored script runs have none of its code, so the tracer translates the pid in their `kill` and in their paths under `/proc`.
+- **Commands** that a restored script runs have none of its code, so the tracer translates the pid in their `kill` and in their paths under `/proc`, and [what they find there](bugs/old-pid-names-another-process.md).
 
 ## Given up
 

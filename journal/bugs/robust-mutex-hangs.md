@@ -10,7 +10,6 @@
 
 **Cost** After a rollback each thread's exit stops for the tracer once more.
 
-**Left** `priority-mutex-hangs`, `shared-mutex-has-two-owners` and `old-pid-names-another-process`: the kernel and other ranks still do not
-know the old ids.
+The rest of the row: [other processes' ids](old-pid-names-another-process.md).
 
 Reproducers: robust-mutex-hangs

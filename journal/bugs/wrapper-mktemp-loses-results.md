@@ -10,7 +10,6 @@
 
 **Cost** That of [saving wrappers](failed-rollback-destroys-outputs.md).
 
-**Left** What `/proc` lists, and a `signalfd`, still show the new pids, so `pkill -P $$` finds nothing after a rollback (`tests/known_bugs/wrappers`).
-Only a pid namespace could hide that, and an ordinary user may not be allowed one.
+What `/proc` lists is [mended too](old-pid-names-another-process.md).
 
 Reproducers: wrapper-mktemp-loses-results, wrapper-variables-give-wrong-files, wrapper-background-step-runs-twice

@@ -52,6 +52,7 @@ class Checkpoint {
  public:
   Checkpoint(messaging::Engine& engine, const board::CheckpointChannel& orders)
       : orders_(orders),
+        node_(engine.agent_client().startup_info().self.node),
         safe_point_(engine),
         places_(safe_point_.place_regions()),
         descriptors_(safe_point_.descriptors()),
@@ -97,6 +98,7 @@ class Checkpoint {
       case image::Saved::Kind::restored:
         break;
     }
+    family::announce_restored(node_);
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
     ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
@@ -142,6 +144,7 @@ class Checkpoint {
   }
 
   const board::CheckpointChannel& orders_;
+  NodeId node_;
   SafePoint safe_point_;
   std::vector<board::RegionPlace> places_;
   std::vector<int> descriptors_;

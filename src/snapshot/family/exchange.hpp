@@ -10,6 +10,7 @@
 #include <span>
 #include <string_view>
 
+#include "base/ids.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/image.hpp"
 
@@ -72,6 +73,7 @@ struct Exchange {
     park_relatives,  // Answered at once, so it is repeated until they are parked.
     save_relatives,  // Into the descriptor `file`.
     release_relatives,
+    restored,  // On the logical node `node`.
     // From a relative.
     parked,
     saved,
@@ -94,6 +96,7 @@ struct Exchange {
 
   Kind kind = Kind::go_on;
   int file = -1;
+  NodeId node{};
   std::array<char, 1024> characters{};  // From `under_way` on: why.
   Briefing briefing;
 };

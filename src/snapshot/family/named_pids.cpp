@@ -1,17 +1,22 @@
 #include "snapshot/family/named_pids.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
+#include <sys/resource.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
 #include <charconv>
 #include <climits>
-#include <string>
 
+#include "snapshot/family/proc_text.hpp"
 #include "snapshot/family/tracing/remote.hpp"
+#include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/call_filter.hpp"
-#include "snapshot/image/old_pids.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -23,38 +28,64 @@ constexpr long faccessat2_number = 439;  // Older headers lack it.
 constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
 
 // Those that have a path as their first argument, and as their second.
-constexpr auto looks = std::to_array<long>({SYS_stat, SYS_lstat, SYS_access, SYS_readlink});
+constexpr auto looks =
+    std::to_array<long>({SYS_stat, SYS_lstat, SYS_access, SYS_readlink, SYS_chdir, SYS_execve});
 constexpr auto looks_at = std::to_array<long>(
     {SYS_newfstatat, SYS_statx, SYS_faccessat, faccessat2_number, SYS_readlinkat});
 
-// Empty unless it is in /proc.
-std::string read_proc_path(pid_t thread, std::uint64_t address) {
+// A restored process diverts these. Its commands inherit the filter, but not the translator.
+constexpr auto takes_id =
+    std::to_array<long>({SYS_rt_sigqueueinfo, SYS_prlimit64, SYS_getpgid, SYS_getsid,
+                         SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getparam,
+                         SYS_sched_setparam, SYS_sched_getscheduler, SYS_sched_setscheduler});
+
+bool has(const auto& numbers, long number) { return std::ranges::count(numbers, number) > 0; }
+
+// Null if the call names no process, or has been translated already.
+unsigned long long* id_argument(pid_t thread, user_regs_struct& registers) {
+  const auto number = static_cast<long>(registers.orig_rax);
+  if (number == SYS_getpriority || number == SYS_setpriority)
+    return registers.rdi != PRIO_USER ? &registers.rsi : nullptr;
+  const bool is_first = number == pidfd_open_number || has(takes_id, number) ||
+                        (number == SYS_kill && !image::translates_its_calls(thread));
+  return is_first ? &registers.rdi : nullptr;
+}
+
+// Empty unless it is in /proc. A path that starts from a descriptor counts only if it shows pids.
+std::string read_proc_path(pid_t thread, int folder, std::uint64_t address) {
+  constexpr std::string_view prefix = "/proc/";
   std::string path;
   // The page after the string's last may not be mapped.
   while (const auto piece = read_remote<std::array<char, 8>>(thread, address & ~std::uint64_t{7})) {
     path.append(piece->begin() + address % 8, piece->end());
     address = (address | 7) + 1;
-    const std::size_t end = path.find('\0');
-    const std::string_view start = std::string_view(path).substr(0, std::min<std::size_t>(end, 6));
-    if (!std::string_view("/proc/").starts_with(start) || path.size() > PATH_MAX) break;
-    if (end != std::string::npos) return end > 6 ? path.substr(0, end) : "";
+    if (const std::size_t end = path.find('\0'); end != std::string::npos) {
+      path.resize(end);
+      if (folder >= 0 && shows_pids(path)) {
+        const std::string start = path_of(thread, folder);  // It has real ids.
+        return start.starts_with(prefix) ? "/proc/./" + start.substr(prefix.size()) + '/' + path
+                                         : "";
+      }
+      return path.starts_with(prefix) ? path : "";
+    }
+    if (path.size() > PATH_MAX || (path.size() > 8 && !path.starts_with(prefix))) break;
   }
   return "";
 }
 
-bool translate_path(pid_t thread, unsigned long long& argument, std::uint64_t stack,
-                    const std::function<pid_t(pid_t)>& real_pid_of) {
-  const std::string path = read_proc_path(thread, argument);
-  if (path.empty()) return false;
-  pid_t known = 0;
-  const char* rest = std::from_chars(path.c_str() + 6, path.c_str() + path.size(), known).ptr;
-  const pid_t real = known > 0 ? real_pid_of(known) : known;
-  if (real == known) return false;
-  const std::string real_path = fmt::format("/proc/{}{}", real, rest);
-  const std::uint64_t address = stack - stack_in_use - real_path.size() - 1;
-  if (!write_remote(thread, address, real_path.c_str(), real_path.size() + 1)) return false;
-  argument = address;
+bool take_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
   return true;
+}
+
+// Zero if the text starts with none.
+pid_t take_id(std::string_view& text) {
+  pid_t id = 0;
+  const char* rest = std::from_chars(text.begin(), text.end(), id).ptr;
+  if (id <= 0) return 0;
+  text.remove_prefix(rest - text.begin());
+  return id;
 }
 
 }  // namespace
@@ -69,22 +100,84 @@ void trap_named_pids() {
   image::install_call_filter(patterns, 0);
 }
 
-void translate_named_pid(pid_t thread, user_regs_struct& registers,
-                         const std::function<pid_t(pid_t)>& real_pid_of) {
+std::string path_of(pid_t thread, int descriptor) {
+  std::array<char, PATH_MAX> buffer;
+  const image::ShortText link("/proc/{}/fd/{}", thread, descriptor);
+  return std::string(image::read_link(link.c_str(), buffer));
+}
+
+std::optional<std::string> IdView::shown_name(std::string_view name) const {
+  const pid_t real = take_id(name);
+  if (real == 0) return std::string(name);
+  const pid_t known = known_pid(real);
+  if (real_id(known) == real) return std::to_string(known);
+  // A process of another logical node, whose old pid is taken here.
+  return real_id(real) == real ? std::optional(std::to_string(real)) : std::nullopt;
+}
+
+void NamedPids::translate(pid_t thread, user_regs_struct& registers,
+                          const std::function<std::optional<IdView>()>& get_view) {
   const auto number = static_cast<long>(registers.orig_rax);
-  bool has_changed = false;
-  if (number == SYS_kill || number == pidfd_open_number) {
-    const auto known = static_cast<pid_t>(registers.rdi);
-    if ((known >= -1 && known <= 0) || known == INT_MIN) return;
-    const pid_t real = known > 0 ? real_pid_of(known) : -real_pid_of(-known);
-    has_changed = real != known;
-    if (has_changed) registers.rdi = real;
-  } else if (number == SYS_open || std::ranges::count(looks, number) > 0) {
-    has_changed = translate_path(thread, registers.rdi, registers.rsp, real_pid_of);
-  } else if (number == SYS_openat || std::ranges::count(looks_at, number) > 0) {
-    has_changed = translate_path(thread, registers.rsi, registers.rsp, real_pid_of);
+  const bool is_at = number == SYS_openat || has(looks_at, number);
+  if (unsigned long long* argument = id_argument(thread, registers)) {
+    const auto known = static_cast<pid_t>(*argument);
+    const std::optional<IdView> view =
+        known == 0 || known == -1 || known == INT_MIN ? std::nullopt : get_view();
+    if (!view) return;
+    *argument = known > 0 ? view->real_id(known) : -view->real_id(-known);
+  } else if (number == SYS_getppid) {
+    const std::optional<IdView> view = get_view();
+    if (!view) return;
+    registers.orig_rax = -1;  // The kernel skips the call, and leaves its result as it finds it.
+    registers.rax = view->known_pid(parent_of(thread));
+  } else if (is_at || number == SYS_open || has(looks, number)) {
+    unsigned long long& address = is_at ? registers.rsi : registers.rdi;
+    const std::string path =
+        read_proc_path(thread, is_at ? static_cast<int>(registers.rdi) : AT_FDCWD, address);
+    const bool opens = number == SYS_open || number == SYS_openat;
+    // A process translates the ids of its own threads as it opens their files.
+    const bool is_own =
+        path.starts_with("/proc/self/task/") ? opens : path.starts_with("/proc/self");
+    const std::optional<IdView> view = path.empty() || is_own ? std::nullopt : get_view();
+    if (!view) return;
+    const auto flags = is_at ? registers.rdx : registers.rsi;
+    const bool only_reads = opens && (flags & (O_ACCMODE | O_NOFOLLOW | O_PATH)) == O_RDONLY;
+    const std::string real = real_path(thread, path, only_reads, *view);
+    const std::uint64_t place = registers.rsp - stack_in_use - real.size() - 1;
+    if (real == path || !write_remote(thread, place, real.c_str(), real.size() + 1)) return;
+    address = place;
+  } else {
+    return;
   }
-  if (has_changed) ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
+// Ids after "/proc/./" are real, so a call that is made again is not translated twice.
+std::string NamedPids::real_path(pid_t thread, std::string_view path, bool only_reads,
+                                 const IdView& view) {
+  std::string_view rest = path;
+  take_prefix(rest, "/proc/");
+  const bool has_real_ids = take_prefix(rest, "./");
+  const auto take_real_id = [&] {
+    const pid_t id = take_id(rest);
+    return id == 0 || has_real_ids ? id : view.real_id(id);
+  };
+  const pid_t process = take_real_id();
+  if (process == 0 && !take_prefix(rest, "self")) return std::string(path);
+  std::string real = process != 0 ? fmt::format("/proc/./{}", process) : "/proc/self";
+  if (take_prefix(rest, "/task/")) {
+    const pid_t task = take_real_id();
+    real += task != 0 ? fmt::format("/task/{}", task) : "/task/";
+  }
+  real += rest;
+  if (!only_reads || !take_prefix(rest, "/") || !shows_pids(rest) || !view.is_of_job(process))
+    return real;
+
+  const std::string text = read_with_known_pids(real, view.known_pid);
+  Descriptor copy(::memfd_create("proc", MFD_CLOEXEC));
+  if (text.empty() || ::write(copy.get(), text.data(), text.size()) != std::ssize(text))
+    return real;
+  return fmt::format("/proc/./{}/fd/{}", ::getpid(), (copies_[thread] = std::move(copy)).get());
 }
 
 }  // namespace tocsin::snapshot::family

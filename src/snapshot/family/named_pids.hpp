@@ -1,10 +1,16 @@
-// A restored script hands old pids to commands that know nothing of them, as in `ps -p $!` or
-// `/bin/kill $helper`, and looks for them in /proc. The tracer puts the real ones in their place.
+// After a rollback, processes hand old pids to commands that know nothing of them, as in `ps -p $!`
+// or `/bin/kill $helper`, and look for them in /proc. The tracer puts the real ones in their place,
+// and the old ones into what /proc shows.
 #pragma once
 
 #include <sys/user.h>
 
 #include <functional>
+#include <map>
+#include <optional>
+#include <string>
+
+#include "base/descriptor.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -12,9 +18,33 @@ namespace tocsin::snapshot::family {
 // and that it does not see already.
 void trap_named_pids();
 
-// For a thread that is stopped at the start of a call. Changes `registers`, there and here, if the
-// call names a process for which `real_pid_of` gives another id.
-void translate_named_pid(pid_t thread, user_regs_struct& registers,
-                         const std::function<pid_t(pid_t)>& real_pid_of);
+// The ids as one process is to see them.
+struct IdView {
+  // The name of an entry of /proc. Empty for a stranger whose pid is now another's old one.
+  [[nodiscard]] std::optional<std::string> shown_name(std::string_view name) const;
+
+  std::function<pid_t(pid_t)> real_id;
+  std::function<pid_t(pid_t)> known_pid;
+  std::function<bool(pid_t)> is_of_job;
+};
+
+class NamedPids {
+ public:
+  // For a thread that is stopped at the start of a call. Changes `registers`, there and here, if
+  // the call names a process. Only then is `get_view` called, which is slow.
+  void translate(pid_t thread, user_regs_struct& registers,
+                 const std::function<std::optional<IdView>()>& get_view);
+  void on_gone(pid_t thread) { copies_.erase(thread); }
+
+ private:
+  [[nodiscard]] std::string real_path(pid_t thread, std::string_view path, bool only_reads,
+                                      const IdView& view);
+
+  // A file of /proc that shows pids is opened as a copy with the old ones. Each thread's newest.
+  std::map<pid_t, Descriptor> copies_;
+};
+
+// Of a descriptor that `thread` has.
+[[nodiscard]] std::string path_of(pid_t thread, int descriptor);
 
 }  // namespace tocsin::snapshot::family

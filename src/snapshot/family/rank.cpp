@@ -49,6 +49,11 @@ SavedRelatives save_relatives(int shard) {
 
 void release_relatives() { exchange.ask(Kind::release_relatives); }
 
+void announce_restored(NodeId logical_node) {
+  exchange.node = logical_node;
+  exchange.ask(Kind::restored);
+}
+
 void release_restored_relatives(int passed) {
   const image::raw::File relatives(passed);
   image::raw::send(relatives.get(), "", 1, MSG_NOSIGNAL);

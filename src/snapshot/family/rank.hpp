@@ -3,6 +3,7 @@
 
 #include <cstddef>
 
+#include "base/ids.hpp"
 #include "base/time.hpp"
 #include "snapshot/image/image.hpp"
 
@@ -29,7 +30,10 @@ struct SavedRelatives {
 [[nodiscard]] SavedRelatives save_relatives(int shard);
 
 void release_relatives();
-// In a restored rank, instead of that. It takes the descriptor `passed_relatives`.
+
+// Has the tracer learn the old ids of a restored rank and its relatives, before any rank goes on.
+void announce_restored(NodeId logical_node);
+// In a restored rank, instead of release_relatives(). It takes the descriptor `passed_relatives`.
 void release_restored_relatives(int passed);
 
 }  // namespace tocsin::snapshot::family

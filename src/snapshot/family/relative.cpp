@@ -63,7 +63,7 @@ void save() {
   Briefing& briefing = exchange.briefing;
   exchange.note_briefing();
   find_shared_descriptions(briefing);
-  const int shard = ::open(briefing.file.data(), O_WRONLY | O_CLOEXEC);
+  const int shard = image::raw::open(briefing.file.data(), O_WRONLY | O_CLOEXEC);
   if (shard < 0) return void(report(image::cannot("open ", briefing.file.data())));
 
   // The channel is the rank's. A relative has it only because it was inherited.

@@ -102,8 +102,11 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::lists_folder, 1, {SYS_getdents}},
 });
 
-bool is_about_files(const Rule& rule) {
-  return rule.use == Use::returns_status || rule.use == Use::lists_folder;
+// A child that was forked has the filter, the translator and the clocks, and knows other processes
+// by their old ids. Its own pid is real, and so is the processor time that it has used.
+bool is_about_itself(const Rule& rule) {
+  return rule.use == Use::returns_pid || rule.use == Use::returns_thread_id ||
+         rule.use == Use::reads_usage || rule.use == Use::takes_path;
 }
 
 bool is_about_time(const Rule& rule) {
@@ -111,8 +114,7 @@ bool is_about_time(const Rule& rule) {
 }
 
 bool is_about_relatives(const Rule& rule) {
-  return rule.use == Use::returns_parent || rule.use == Use::takes_two_pids ||
-         rule.use == Use::waits_for_child;
+  return rule.use == Use::takes_two_pids || rule.use == Use::waits_for_child;
 }
 
 Mailbox* mailbox = nullptr;
@@ -214,9 +216,7 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
     case Use::returns_thread_id:
       return own_known_id();
     case Use::takes_both:
-      if (id == mailbox->first_pid) {
-        call.arguments[1] = real_thread_id(static_cast<pid_t>(call.arguments[1]));
-      }
+      call.arguments[1] = real_thread_id(static_cast<pid_t>(call.arguments[1]));
       argument = as_argument(real_pid_of(id));
       break;
     case Use::takes_two_pids:
@@ -234,13 +234,14 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       break;
     case Use::takes_clock:
       if (id < 0) argument = as_argument(~real_thread_id(~(id >> 3)) * 8 | (id & 7));
-      if (call.number == SYS_clock_getres) break;
+      if (call.number == SYS_clock_getres || (is_fork() && shift_of(id) == 0)) break;
       [[fallthrough]];
     case Use::reads_usage:
       return read_clock(call);
     case Use::takes_event:
       event = *reinterpret_cast<const sigevent*>(argument);
-      event._sigev_un._tid = real_thread_id(event._sigev_un._tid);
+      if (event.sigev_notify == SIGEV_THREAD_ID)
+        event._sigev_un._tid = real_thread_id(event._sigev_un._tid);
       argument = as_argument(&event);
       break;
     case Use::takes_path:
@@ -274,11 +275,7 @@ extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
   const Rule& rule =
       *std::ranges::find(rules, call->number, [](const Rule& each) { return each.pattern.number; });
   const SignalSet blocked = set_blocked(all_signals);
-  // A child that was forked has the filter, the translator and the clocks, and knows other
-  // processes by their old ids. Its own ids are real.
-  const bool is_translated = is_about_time(rule) || is_about_files(rule) ||
-                             is_about_relatives(rule) || rule.use == Use::takes_pid ||
-                             real_pid() == mailbox->real_pid;
+  const bool is_translated = !is_about_itself(rule) || !is_fork();
   const long result = is_translated ? translate(*call, rule, blocked) : 0;
   set_blocked(blocked);
   return is_translated ? result : tocsin_system_call(call);
@@ -328,8 +325,8 @@ void divert_calls() {
                                     MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0),
                         "map its mailbox"));
   }
-  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(), real_pid(),
-              as_argument(&pid_aliases())};
+  *mailbox = {Mailbox::valid, as_argument(tocsin_translator), first_pid(),
+              real_pid(),     as_argument(&pid_aliases()),    as_argument(&thread_aliases())};
 
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;

@@ -19,7 +19,8 @@ struct Mailbox {
   std::uint64_t translator = 0;  // Entered like the kernel, with the return address in rcx.
   pid_t first_pid = 0;
   pid_t real_pid = 0;
-  std::uint64_t pid_aliases = 0;  // The address of old_pids.hpp's table.
+  std::uint64_t pid_aliases = 0;     // The address of old_pids.hpp's table.
+  std::uint64_t thread_aliases = 0;  // The address of old_ids.hpp's span.
 };
 
 // Whether the calling process has a tracer. Without one, a diverted call would fail.

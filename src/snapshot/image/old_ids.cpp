@@ -4,23 +4,19 @@
 
 #include <algorithm>
 
+#include "snapshot/image/id_query.hpp"
+#include "snapshot/image/image.hpp"
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/parking.hpp"
 
 namespace tocsin::image {
 namespace {
 
-struct Alias {
-  pid_t known = 0;
-  pid_t real = 0;
-};
-std::array<Alias, thread_count_max> alias_table;
-std::span<Alias> aliases;
+std::array<ThreadAlias, thread_count_max> alias_table;
+std::span<ThreadAlias> aliases;
 
-// Real ids are below this. A thread that cannot go by its own goes by that plus a multiple of this.
-// Each restore changes the multiple, since such an id may have become an old one in its turn.
-constexpr pid_t id_limit = 1 << 22;
-pid_t restore_count = 0;
+// A thread's id has 28 bits in the name of its clock.
+constexpr pid_t renamed_id_limit = 1 << 28;
 
 bool take_prefix(std::string_view& text, std::string_view prefix) {
   if (!text.starts_with(prefix)) return false;
@@ -30,10 +26,9 @@ bool take_prefix(std::string_view& text, std::string_view prefix) {
 
 }  // namespace
 
-void reset_old_ids() {
-  ++restore_count;
-  aliases = {};
-}
+void reset_old_ids() { aliases = {}; }
+
+const std::span<ThreadAlias>& thread_aliases() { return aliases; }
 
 void add_old_id(const Thread& thread) {
   alias_table[aliases.size()] = {thread.known_id(), thread.restored_id};
@@ -41,8 +36,11 @@ void add_old_id(const Thread& thread) {
 }
 
 pid_t real_thread_id(pid_t known) {
-  const auto alias = std::ranges::find(aliases, known, &Alias::known);
-  return alias != aliases.end() ? alias->real : known < 0 ? known : known % id_limit;
+  if (known <= 0) return known;
+  if (is_fork() && system_call(SYS_tgkill, real_pid(), known % id_limit, 0) == 0)
+    return known % id_limit;
+  const auto alias = std::ranges::find(aliases, known, &ThreadAlias::known);
+  return alias != aliases.end() ? alias->real : IdQuery::ask(known).real;
 }
 
 pid_t& own_known_id() {
@@ -52,6 +50,8 @@ pid_t& own_known_id() {
 }
 
 std::optional<ShortText> real_path(std::string_view path) {
+  // The tracer has the old pids to put in a list of children.
+  if (path.ends_with("/children") && !path.starts_with("/proc/self/")) return std::nullopt;
   if (!take_prefix(path, "/proc/")) return std::nullopt;
   const bool names_pid = take_prefix(path, ShortText("{}/", first_pid()).c_str());
   if (!names_pid && !take_prefix(path, "self/")) return std::nullopt;
@@ -66,7 +66,11 @@ void avoid_old_ids() {
   pid_t& id = own_known_id();
   // Before glibc 2.32 a thread can be saved before it gets here. It is then no new thread.
   if (id != system_call(SYS_gettid)) return;
-  if (real_thread_id(id) != id) id += (restore_count % 63 + 1) * id_limit;
+  const auto is_taken = [](pid_t wanted) {
+    return std::ranges::count(aliases, wanted, &ThreadAlias::known) > 0 ||
+           IdQuery::ask(wanted).is_taken;
+  };
+  while (id + id_limit < renamed_id_limit && is_taken(id)) id += id_limit;
 }
 
 void put_real_id_in_robust_mutexes() {

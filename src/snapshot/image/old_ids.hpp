@@ -9,6 +9,7 @@
 #include <sys/types.h>
 
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "snapshot/image/proc.hpp"
@@ -16,9 +17,15 @@
 
 namespace tocsin::image {
 
+struct ThreadAlias {
+  pid_t known = 0;
+  pid_t real = 0;
+};
+
 // A restore calls the first once, and then the second for each thread that keeps its id.
 void reset_old_ids();
 void add_old_id(const Thread& thread);
+[[nodiscard]] const std::span<ThreadAlias>& thread_aliases();
 
 [[nodiscard]] pid_t real_thread_id(pid_t known);
 // The calling thread's id, as the C library has it.
@@ -27,8 +34,8 @@ void add_old_id(const Thread& thread);
 // Empty unless `path` names the process or one of its threads in /proc.
 [[nodiscard]] std::optional<ShortText> real_path(std::string_view path);
 
-// For a thread that has just started. If its id is the old one of some restored thread, it would
-// pass for the owner of that thread's locks, and so it is given another.
+// For a thread that has just started. If its id is the old one of some restored thread on this
+// host, it would pass for the owner of that thread's locks, and so it is given another.
 void avoid_old_ids();
 
 // For a thread that is about to exit. The kernel marks its robust mutexes as abandoned only if they

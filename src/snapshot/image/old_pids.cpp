@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -11,8 +12,6 @@ namespace tocsin::image {
 namespace {
 
 using Alias = PidAliases::Alias;
-
-constexpr pid_t pid_limit = 1 << 22;  // The kernel's ids are below this.
 
 PidAliases aliases;
 
@@ -49,7 +48,7 @@ std::optional<std::size_t> PidAliases::rename_if_taken(pid_t child) {
   };
   if (!is_taken(child)) return std::nullopt;
   pid_t known = child;
-  while (is_taken(known)) known += pid_limit;
+  while (is_taken(known)) known += id_limit;
   auto place = std::ranges::find(table, known, &Alias::known);
   if (place == table.end()) place = std::ranges::find(table, 0, &Alias::real);
   if (place == table.end()) return std::nullopt;
@@ -74,12 +73,16 @@ const PidAliases& pid_aliases() { return aliases; }
 
 pid_t first_pid() { return aliases.table[0].known; }
 
+bool is_fork() { return real_pid() != aliases.table[0].real; }
+
 bool has_relatives() { return aliases.table[1].known != 0; }
 
 pid_t real_pid_of(pid_t known) {
   if (known < -1 && known != INT32_MIN) return -real_pid_of(-known);
   const auto alias = std::ranges::find(aliases.table, known, &Alias::known);
-  if (known <= 0 || alias == aliases.table.end()) return known;
+  if (known <= 0) return known;
+  if (alias == aliases.table.end())
+    return is_forked_since(known) ? known : IdQuery::ask(known).real;
   if (!is_child(aliases, *alias) && is_forked_since(known)) return known;
   return alias->real != 0 ? alias->real : unused_pid;
 }

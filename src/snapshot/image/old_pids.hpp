@@ -50,6 +50,8 @@ void renew_pids(NewPid own, std::span<const NewPid> relatives);
 
 [[nodiscard]] const PidAliases& pid_aliases();
 [[nodiscard]] pid_t first_pid();
+// Whether the caller is not the restored process, but has been forked from it.
+[[nodiscard]] bool is_fork();
 [[nodiscard]] bool has_relatives();
 
 // As for kill(2) and wait4(2), a number below -1 names a process group.

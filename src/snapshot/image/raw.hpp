@@ -1,10 +1,13 @@
 // The C library's functions, for code that runs while threads are parked. The library's own may be
 // interposed, as by an I/O profiler whose lock a parked thread holds, and many are points at which
 // a thread is cancelled. These set errno in the same way. Arguments that are left out are zero.
+// The ids in them, and in their paths, are the kernel's.
 #pragma once
 
 #include <sys/types.h>
 #include <unistd.h>
+
+#include <cerrno>
 
 #include "snapshot/image/system_call.hpp"
 
@@ -12,9 +15,11 @@ namespace tocsin::image::raw {
 
 template <long number, typename Result = int>
 inline constexpr auto call = [](auto... values) {
-  const std::array<std::uint64_t, 6> all{as_argument(values)...};
-  const long result = ::syscall(number, all[0], all[1], all[2], all[3], all[4], all[5]);
-  return static_cast<Result>(result);
+  constexpr long error_max = 4095;
+  const long result = system_call(number, values...);
+  if (result >= 0 || result < -error_max) return static_cast<Result>(result);
+  errno = static_cast<int>(-result);
+  return static_cast<Result>(-1);
 };
 
 inline constexpr auto fcntl = call<SYS_fcntl>;

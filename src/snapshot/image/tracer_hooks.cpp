@@ -13,6 +13,7 @@
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/interrupted_call.hpp"
 #include "snapshot/image/park_stack.hpp"
+#include "snapshot/image/parking.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
@@ -23,24 +24,25 @@ constexpr long restart_if_asked = -512;      // ERESTARTSYS.
 constexpr long restart_if_unhandled = -514;  // ERESTARTNOHAND.
 constexpr long restart_by_block = -516;      // ERESTART_RESTARTBLOCK.
 
+template <typename T>
+bool read_memory(pid_t thread, std::uint64_t address, std::span<T> out) {
+  const iovec local{out.data(), out.size_bytes()};
+  const iovec remote{reinterpret_cast<void*>(address), out.size_bytes()};
+  return ::process_vm_readv(thread, &local, 1, &remote, 1, 0) ==
+         static_cast<ssize_t>(out.size_bytes());
+}
+
 std::optional<Mailbox> read_mailbox(pid_t thread) {
   Mailbox mailbox;
-  const iovec local{&mailbox, sizeof mailbox};
-  const iovec remote{reinterpret_cast<void*>(Mailbox::address), sizeof mailbox};
-  if (::process_vm_readv(thread, &local, 1, &remote, 1, 0) != sizeof mailbox ||
-      mailbox.magic != Mailbox::valid) {
-    return std::nullopt;
-  }
-  return mailbox;
+  const bool is_read = read_memory(thread, Mailbox::address, std::span(&mailbox, 1));
+  return is_read && mailbox.magic == Mailbox::valid ? std::optional(mailbox) : std::nullopt;
 }
 
 // Empty unless `thread` is of the restored process itself.
 std::optional<PidAliases> read_pid_aliases(pid_t thread, const std::optional<Mailbox>& mailbox) {
   if (!mailbox || system_call(SYS_tgkill, mailbox->real_pid, thread, 0) < 0) return std::nullopt;
   PidAliases aliases;
-  const iovec local{&aliases, sizeof aliases};
-  const iovec remote{reinterpret_cast<void*>(mailbox->pid_aliases), sizeof aliases};
-  if (::process_vm_readv(thread, &local, 1, &remote, 1, 0) != sizeof aliases) return std::nullopt;
+  if (!read_memory(thread, mailbox->pid_aliases, std::span(&aliases, 1))) return std::nullopt;
   return aliases;
 }
 
@@ -108,6 +110,17 @@ void on_signal_stop(pid_t thread, int signal) {
 std::optional<PidAliases> pid_aliases_of(pid_t thread) {
   return read_pid_aliases(thread, read_mailbox(thread));
 }
+
+std::vector<ThreadAlias> thread_aliases_of(pid_t thread) {
+  const std::optional<Mailbox> mailbox = read_mailbox(thread);
+  std::span<ThreadAlias> there;
+  if (!mailbox || !read_memory(thread, mailbox->thread_aliases, std::span(&there, 1))) return {};
+  std::vector<ThreadAlias> aliases(std::min(there.size(), thread_count_max));
+  if (!read_memory(thread, as_argument(there.data()), std::span(aliases))) return {};
+  return aliases;
+}
+
+bool translates_its_calls(pid_t thread) { return read_mailbox(thread).has_value(); }
 
 bool on_fork_stop(pid_t thread, pid_t child) {
   const std::optional<Mailbox> mailbox = read_mailbox(thread);

@@ -6,7 +6,9 @@
 
 #include <cstdint>
 #include <optional>
+#include <vector>
 
+#include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::image {
@@ -16,6 +18,9 @@ void on_signal_stop(pid_t thread, int signal);
 
 // Empty unless `thread` is of a process that has been restored, and not of a fork of one.
 [[nodiscard]] std::optional<PidAliases> pid_aliases_of(pid_t thread);
+[[nodiscard]] std::vector<ThreadAlias> thread_aliases_of(pid_t thread);
+// Also true of a fork of one.
+[[nodiscard]] bool translates_its_calls(pid_t thread);
 
 // Call it when `thread` has forked `child`. True means that the thread must stop again as that call
 // returns, for the next function. See PidAliases::rename_if_taken.

@@ -20,7 +20,8 @@ std::unique_ptr<SharedSegment> SharedSegment::make(std::size_t size) {
 }
 
 std::unique_ptr<SharedSegment> SharedSegment::join(SegmentHandle handle, std::size_t size) {
-  const auto path = fmt::format("/proc/{}/fd/{}", handle.creator, handle.descriptor);
+  // After a rollback, a pid that comes straight after "/proc/" is taken for an old one.
+  const auto path = fmt::format("/proc/./{}/fd/{}", handle.creator, handle.descriptor);
   const Descriptor file(::open(path.c_str(), O_RDWR | O_CLOEXEC));
   struct stat status {};
   if (!file || ::fstat(file.get(), &status) < 0 || status.st_ino != handle.inode) return nullptr;

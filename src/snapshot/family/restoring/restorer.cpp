@@ -63,9 +63,9 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
     assignment.reports = reports.reading.get();
     assignment.passed = {channel, orders.descriptor(), regions, gate_keeper.get()};
   } else {
-    trap_named_pids();
     assignment.passed = {reports.writing.get(), gate.get()};
   }
+  trap_named_pids();
   execute(assignment, images[place.member]);
 }
 

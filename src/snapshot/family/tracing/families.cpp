@@ -4,9 +4,12 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
-#include "snapshot/family/named_pids.hpp"
+#include <algorithm>
+
+#include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/id_query.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -35,6 +38,7 @@ void Families::add(pid_t process, pid_t parent) {
   if (found == processes_.end()) return;
   processes_[process] = {found->second.family};
   found->second.family->add(process);
+  for (const auto& family : restored_) family->known_ids()->on_reused(process);
 }
 
 void Families::on_executed(pid_t process) {
@@ -79,22 +83,22 @@ void Families::on_kill(pid_t thread, pid_t target, int signal) {
 }
 
 std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status) {
+  named_pids_.on_gone(thread);
   const auto entry = processes_.extract(thread);
   if (!entry) return std::nullopt;
   const auto& [family, foreign_signals, sent_by_job] = entry.mapped();
   const bool is_fault =
       WIFSIGNALED(wait_status) && (foreign_signals & image::set_of(WTERMSIG(wait_status))) != 0;
   family->on_ended(thread, is_fault);
+  if (family->is_empty()) restored_.erase(family);
   if (thread == family->first()) return std::nullopt;
   return Ending{family->first(), is_fault};
 }
 
 bool Families::on_call(pid_t thread, user_regs_struct& registers) {
-  translate_named_pid(thread, registers, [&](pid_t known) {
-    const Family* family = find(status_field(thread, "Tgid:"));
-    // An id that some process of the job has now is taken to be real.
-    return family != nullptr && !processes_.contains(known) ? family->real_pid_of(known) : known;
-  });
+  if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
+  if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
+    answer_id_query(thread, registers.rsi);
   if (registers.orig_rax == SYS_kill) {
     on_kill(thread, static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi));
   }
@@ -104,8 +108,54 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   }
   const pid_t process = status_field(thread, "Tgid:");
   Family* family = find(process);
-  if (family != nullptr) family->on_exchange(process, thread, registers.rsi);
-  return family != nullptr;
+  if (family == nullptr) return false;
+  family->on_exchange(process, thread, registers.rsi);
+  if (family->known_ids()) restored_.insert(processes_.at(process).family);
+  return true;
+}
+
+std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const {
+  return !restored_.empty() && path_of(thread, folder) == "/proc" ? view_of(thread) : std::nullopt;
+}
+
+std::optional<IdView> Families::view_of(pid_t thread) const {
+  const pid_t process = status_field(thread, "Tgid:");
+  Family* family = find(process);
+  if (family == nullptr || family->is_being_saved(process)) return std::nullopt;
+  return IdView{.real_id = [this, family](pid_t known) { return real_id(*family, known); },
+                .known_pid = [this](pid_t real) { return known_pid(real); },
+                .is_of_job = [this](pid_t real) { return processes_.contains(real); }};
+}
+
+// One number may be an old id and a new one. The asker then means the process nearest to it.
+pid_t Families::real_id(Family& asker, pid_t known) const {
+  const std::optional<KnownIds>& own = asker.known_ids();
+  if (find(known) == &asker && !(own && own->known_pid(known))) return known;
+  if (const std::optional<pid_t> real = own ? own->real_id(known) : std::nullopt) return *real;
+  for (const auto& family : restored_) {
+    const KnownIds& ids = *family->known_ids();
+    const std::optional<pid_t> real = ids.real_id(known);
+    if (real && real != image::unused_pid && (!own || own->node() == ids.node())) return *real;
+  }
+  return known % image::id_limit;
+}
+
+pid_t Families::known_pid(pid_t real) const {
+  Family* family = find(real);
+  return family != nullptr && family->known_ids()
+             ? family->known_ids()->known_pid(real).value_or(real)
+             : real;
+}
+
+void Families::answer_id_query(pid_t thread, std::uint64_t address) const {
+  std::optional<image::IdQuery> query = read_remote<image::IdQuery>(thread, address);
+  Family* asker = find(status_field(thread, "Tgid:"));
+  if (!query || asker == nullptr) return;
+  query->real = real_id(*asker, query->known);
+  query->is_taken = std::ranges::any_of(restored_, [&](const auto& family) {
+    return family->known_ids()->real_id(query->known).has_value();
+  });
+  write_remote(thread, address, &*query, sizeof *query);
 }
 
 std::optional<int> Families::on_signal(pid_t thread, int signal) {

@@ -4,7 +4,9 @@
 
 #include <map>
 #include <memory>
+#include <set>
 
+#include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/tracing/family.hpp"
 #include "snapshot/image/signals.hpp"
 
@@ -36,6 +38,8 @@ class Families {
   // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
   // is then continued from here.
   [[nodiscard]] bool on_call(pid_t thread, user_regs_struct& registers);
+  // For a thread that is stopped in getdents64. Empty unless it lists /proc after a rollback.
+  [[nodiscard]] std::optional<IdView> view_for_listing(pid_t thread, int folder) const;
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
   // been continued from here.
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);
@@ -44,6 +48,11 @@ class Families {
   void add(pid_t process, pid_t parent);
   void on_kill(pid_t thread, pid_t target, int signal);
   [[nodiscard]] Family* find(pid_t process) const;
+  // Empty if the thread is to see the kernel's ids.
+  [[nodiscard]] std::optional<IdView> view_of(pid_t thread) const;
+  [[nodiscard]] pid_t real_id(Family& asker, pid_t known) const;
+  [[nodiscard]] pid_t known_pid(pid_t real) const;
+  void answer_id_query(pid_t thread, std::uint64_t address) const;
 
   struct Process {
     std::shared_ptr<Family> family;
@@ -54,6 +63,8 @@ class Families {
 
   Duration grace_;
   std::map<pid_t, Process> processes_;
+  std::set<std::shared_ptr<Family>> restored_;  // Until the last of their processes has ended.
+  NamedPids named_pids_;
 };
 
 }  // namespace tocsin::snapshot::family

@@ -12,7 +12,6 @@
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/signals.hpp"
-#include "snapshot/image/tracer_hooks.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -64,18 +63,6 @@ void Family::on_asked_to_end(pid_t process, int signal) {
   if (!request) request = {signal, Clock::now()};
 }
 
-// Each restored member has the ids of all.
-pid_t Family::real_pid_of(pid_t known) const {
-  for (const pid_t pid : processes_ | std::views::keys) {
-    const std::optional<image::PidAliases> aliases = image::pid_aliases_of(pid);
-    if (!aliases) continue;
-    const auto alias = std::ranges::find(aliases->table, known, &image::PidAliases::Alias::known);
-    if (alias == aliases->table.end()) break;
-    return alias->real != 0 ? alias->real : image::unused_pid;
-  }
-  return known;
-}
-
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
   const Caller caller{thread, address};
   const std::optional<Exchange> exchange = read_remote<Exchange>(thread, address);
@@ -87,6 +74,10 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       return begin_saving(caller, exchange->file);
     case Kind::release_relatives:
       release();
+      return answer(caller, std::nullopt);
+    case Kind::restored:
+      known_ids_.emplace(exchange->node);
+      for (const pid_t member : processes_ | std::views::keys) known_ids_->add(member);
       return answer(caller, std::nullopt);
     case Kind::parked:
     case Kind::saved:

@@ -9,6 +9,7 @@
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/family/tracing/injection.hpp"
+#include "snapshot/family/tracing/known_ids.hpp"
 
 namespace tocsin::snapshot::family {
 
@@ -27,10 +28,15 @@ class Family {
   [[nodiscard]] bool was_asked_to_end(pid_t process) const {
     return processes_.at(process).request_to_end.has_value();
   }
+  [[nodiscard]] bool is_empty() const { return processes_.empty(); }
   [[nodiscard]] pid_t first() const { return first_; }
 
-  // The kernel's id for the process that a restored member knows by this one.
-  [[nodiscard]] pid_t real_pid_of(pid_t known) const;
+  // Empty unless the family has been restored.
+  [[nodiscard]] std::optional<KnownIds>& known_ids() { return known_ids_; }
+  // Only the code for images then runs in it, which uses the kernel's ids.
+  [[nodiscard]] bool is_being_saved(pid_t process) const {
+    return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
+  }
 
   // `thread` is stopped in an exchange, whose struct is at `address`.
   void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
@@ -89,6 +95,7 @@ class Family {
   pid_t first_;     // The agent's child.
   pid_t rank_ = 0;  // From its first request to park until it releases the others.
   Duration grace_;
+  std::optional<KnownIds> known_ids_;
   std::optional<Endowment> endowment_;
   std::map<pid_t, Process> processes_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.

@@ -15,7 +15,8 @@ namespace {
 constexpr int call_instruction_size = 2;
 
 // Empty if the entries are malformed, as when another thread has written over them.
-std::optional<std::string> without_journals(std::string_view entries) {
+std::optional<std::string> as_shown(std::string_view entries,
+                                    const std::optional<family::IdView>& pids) {
   constexpr std::size_t name_offset = offsetof(dirent64, d_name);
   std::string shown;
   while (!entries.empty()) {
@@ -23,7 +24,17 @@ std::optional<std::string> without_journals(std::string_view entries) {
     if (entries.size() <= name_offset) return std::nullopt;
     std::memcpy(&size, &entries[offsetof(dirent64, d_reclen)], sizeof size);
     if (size <= name_offset || size > entries.size()) return std::nullopt;
-    if (!entries.substr(name_offset).starts_with(journal_prefix)) shown += entries.substr(0, size);
+    const std::string_view name = entries.substr(name_offset, size - name_offset);
+    if (!pids) {
+      if (!name.starts_with(journal_prefix)) shown += entries.substr(0, size);
+    } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
+      std::string entry = std::string(entries.substr(0, name_offset)) + *other;
+      const decltype(size) new_size =
+          entry.size() / alignof(dirent64) * alignof(dirent64) + alignof(dirent64);
+      entry.resize(new_size);
+      std::memcpy(&entry[offsetof(dirent64, d_reclen)], &new_size, sizeof new_size);
+      shown += entry;
+    }
     entries.remove_prefix(size);
   }
   return shown;
@@ -31,12 +42,19 @@ std::optional<std::string> without_journals(std::string_view entries) {
 
 }  // namespace
 
-void hide_journals(pid_t thread, user_regs_struct registers) {
+// The shortest entry has 24 bytes, and one with any pid at most 32.
+void leave_room_for_pids(pid_t thread, user_regs_struct registers) {
+  registers.rdx = static_cast<unsigned>(registers.rdx) / 4 * 3UL;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
+void edit_listing(pid_t thread, user_regs_struct registers,
+                  const std::optional<family::IdView>& pids) {
   if (static_cast<long>(registers.rax) <= 0) return;
   std::string entries(registers.rax, '\0');
   if (!Tracee(thread, {}).read(registers.rsi, std::as_writable_bytes(std::span(entries)))) return;
-  std::optional<std::string> shown = without_journals(entries);
-  if (!shown || shown->size() == entries.size()) return;
+  std::optional<std::string> shown = as_shown(entries, pids);
+  if (!shown || shown == entries) return;
 
   const iovec local{shown->data(), shown->size()};
   const iovec remote{reinterpret_cast<void*>(registers.rsi), shown->size()};

@@ -3,10 +3,17 @@
 #include <sys/types.h>
 #include <sys/user.h>
 
+#include "snapshot/family/named_pids.hpp"
+
 namespace tocsin::snapshot::files {
 
 // Takes the journals out of what getdents64 has just given `thread`, so that a program which lists,
-// copies or empties its folder does as it would unprotected. Throws Error.
-void hide_journals(pid_t thread, user_regs_struct registers);
+// copies or empties its folder does as it would unprotected. A listing of /proc gets the
+// old `pids`, if there are any. Throws Error.
+void edit_listing(pid_t thread, user_regs_struct registers,
+                  const std::optional<family::IdView>& pids);
+
+// At the start of such a listing of /proc, since an old pid may be longer than the new one.
+void leave_room_for_pids(pid_t thread, user_regs_struct registers);
 
 }  // namespace tocsin::snapshot::files

@@ -136,7 +136,11 @@ void Tracer::on_trap(pid_t thread) {
         std::ranges::find(calls, static_cast<int>(r.orig_rax), &WatchedCall::number);
     // The process may have added a filter of its own.
     if (watched == calls.end()) return resume(thread);
-    if (watched->number == SYS_getdents64) return resume_until_return(thread);
+    if (watched->number == SYS_getdents64) {
+      if (families_.view_for_listing(thread, static_cast<int>(r.rdi)))
+        leave_room_for_pids(thread, r);
+      return resume_until_return(thread);
+    }
     if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::NameQuery::address) {
       answer_name_query(thread, r.rsi, recorder_.journals());
       return resume(thread);
@@ -195,8 +199,10 @@ void Tracer::release_names(pid_t thread) {
 void Tracer::on_call_returned(pid_t thread) {
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
-  if (registers && registers->orig_rax == SYS_getdents64 &&
-      !attempt(thread, [&] { hide_journals(thread, *registers); })) {
+  if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
+        edit_listing(thread, *registers,
+                     families_.view_for_listing(thread, static_cast<int>(registers->rdi)));
+      })) {
     return;
   }
   const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;

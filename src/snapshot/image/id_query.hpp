@@ -1,0 +1,31 @@
+// A restored process knows the old ids of its own threads and of its relatives. Only the tracer
+// knows those of the other ranks on the host.
+#pragma once
+
+#include <sys/types.h>
+
+#include "snapshot/image/system_call.hpp"
+
+namespace tocsin::image {
+
+// The kernel's ids are below this. A thread or a process that cannot go by its own goes by that
+// plus a multiple of this.
+inline constexpr pid_t id_limit = 1 << 22;
+
+// A process asks by writing this to `IdQuery::address`. The tracer fills it in, and lets the call
+// fail.
+struct IdQuery {
+  static constexpr int address = -0x7c52;
+
+  [[nodiscard]] static IdQuery ask(pid_t known) {
+    IdQuery query{.known = known, .real = known % id_limit};
+    system_call(SYS_write, address, &query, sizeof query);
+    return query;
+  }
+
+  pid_t known = 0;
+  pid_t real = 0;
+  bool is_taken = false;  // Some restored thread on this host goes by that id.
+};
+
+}  // namespace tocsin::image

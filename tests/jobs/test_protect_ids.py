@@ -1,0 +1,65 @@
+"""After a rollback, every process of the job still knows the others by their old ids."""
+
+import os
+import shutil
+
+import pytest
+from harness import program
+from protecting import ORDINARY, finish, needs_images, tocsin
+
+pytestmark = needs_images
+
+OLD_IDS = program("old_ids")
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="choosing a pid needs root")
+
+
+def host(first_pid):
+    """A pid namespace stands for a host, whose next pid is that one."""
+    return ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
+            f'echo {first_pid - 1} >/proc/sys/kernel/ns_last_pid; "$@"; exit', "host"]
+
+
+def stop_and_resume(new_job, *command, ranks, hosts=((), ())):
+    """Returns the job that has resumed, once a checkpoint of its restored processes is confirmed."""
+    first, second = new_job(), new_job()
+    second.folder = first.folder
+    flags = ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", first.folder / "saved"]
+    first.start(*command, ranks=ranks, flags=flags, under=hosts[0])
+    first.wait_for_output("^(ready|running)")
+    assert tocsin(first, "checkpoint", "--stop").returncode == 0
+    assert first.wait() == 85
+    (first.folder / "events.jsonl").unlink()
+    second.start(*command, ranks=ranks, flags=flags, under=hosts[1])
+    second.wait_for_output("resuming from checkpoint")
+    assert tocsin(second, "checkpoint").returncode == 0
+    return second
+
+
+def test_ranks_know_each_other_by_their_old_pids(new_job):
+    finish(stop_and_resume(new_job, OLD_IDS, "neighbors", ranks=3), 3)
+
+
+@needs_root
+@pytest.mark.parametrize("shift", [-3, -1, 1, 4])
+def test_one_ranks_old_pid_may_be_anothers_new_one(new_job, shift):
+    command = ["sh", "-c", '"$@" || exit', "sh", OLD_IDS, "neighbors"]
+    finish(stop_and_resume(new_job, *command, ranks=4, hosts=(host(100), host(100 + shift))), 4)
+
+
+@needs_root
+def test_no_new_thread_passes_for_the_owner_of_a_shared_mutex(new_job):
+    finish(stop_and_resume(new_job, OLD_IDS, "shared_mutex", ranks=2, hosts=(host(5000), host(100))), 2)
+
+
+@pytest.mark.skipif(not shutil.which("pgrep"), reason="needs procps")
+@pytest.mark.parametrize("hosts", [((), ()), pytest.param((host(20_000), host(100)), marks=needs_root)],
+                         ids=["same", "shorter"])
+def test_a_script_finds_its_children_in_proc(new_job, hosts):
+    script = """sleep 1000 & helper=$!; "$@" || exit
+        [ "$(pgrep -x -P $$ sleep)" = $helper ] || exit 3
+        [ $(ps -o ppid= -p $helper) = $$ ] || exit 4
+        grep -qw $helper /proc/$$/task/$$/children || exit 5
+        ls /proc | grep -qx $$ || exit 6
+        taskset -p $helper || exit 7
+        pkill -x -P $$ sleep; wait $helper; [ $? = 143 ]"""
+    finish(stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts), 1)
