@@ -86,7 +86,7 @@ dials gives both ends the same order with no talk at all.
 
 `TCP_USER_TIMEOUT` is the obvious way to find a black hole, but it also ends a connection whose
 reader is computing with its window shut. We ask `TCP_INFO` instead: a connection is replaced when
-the peer's *kernel* has ignored four tries and been silent for 5 s. Keepalives cover idle
+the peer's *kernel* has ignored three tries and taken no byte for 4 s, or [longer each time](bugs/full-port-restarts-records-for-ever.md). Keepalives cover idle
 connections. We had overlooked a path on which dials succeed and nothing else passes; e45033e has
 one end evicted then.
 

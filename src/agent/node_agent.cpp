@@ -54,7 +54,10 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                  {.on_datagram = std::bind_front(&NodeAgent::on_datagram, this),
                   .on_port_unreachable = std::bind_front(&NodeAgent::on_port_unreachable, this)}),
       connections_(context_, std::move(resources_.stream_socket),
-                   {.admit = [this](ProcessId local) { return job_.attempt().admit(local); },
+                   {.admit =
+                        [this](ProcessId local, std::uint32_t dial_number) {
+                          return job_.attempt().admit(local, dial_number);
+                        },
                     .on_connected = std::bind_front(&NodeAgent::on_connected, this),
                     .on_unknown_frame =
                         std::bind_front(&status::StatusServer::on_unknown_frame, &status_server_)}),

@@ -103,6 +103,7 @@ void AgentClient::reattach(Descriptor channel) {
   board_.replace(std::move(first.descriptors[0]), std::move(first.descriptors[2]));
   doorbell_ = std::move(first.descriptors[1]);
   slot_ = &slot_of(startup_info_.self);
+  replies_read_in_background_.reset();
   slot_->liveness_lock.hold_in_this_thread();
   send(Attached{real_pid()});
 }
@@ -135,6 +136,14 @@ std::optional<ChannelMessage<AgentReply>> AgentClient::receive() {
   const std::uint64_t reply_count = slot_->reply_count.load(std::memory_order_acquire);
   std::optional<ChannelMessage<AgentReply>> channel_message = receive_reply(channel_);
   if (!channel_message) slot_->replies_read = reply_count;
+  return channel_message;
+}
+
+std::optional<ChannelMessage<AgentReply>> AgentClient::receive_in_background() {
+  const std::uint64_t reply_count = slot_->reply_count.load(std::memory_order_acquire);
+  if (!has_replies() || reply_count == replies_read_in_background_) return std::nullopt;
+  std::optional<ChannelMessage<AgentReply>> channel_message = receive_reply(channel_);
+  if (!channel_message) replies_read_in_background_ = reply_count;
   return channel_message;
 }
 

@@ -50,6 +50,9 @@ class AgentClient {
   }
   // Call it until it returns nothing. Throws if the agent is gone.
   [[nodiscard]] std::optional<ChannelMessage<AgentReply>> receive();
+  // The same for a thread of the library. `has_replies` stays true, since the agent takes its end
+  // to mean that the program is in an MPI call.
+  [[nodiscard]] std::optional<ChannelMessage<AgentReply>> receive_in_background();
   // Returns when there is something to `receive`, or sooner.
   void await_reply() const;
   // Throws if the agent is gone. Reads no reply.
@@ -67,6 +70,7 @@ class AgentClient {
   Board board_;
   Descriptor doorbell_;
   ProcessSlot* slot_;
+  std::optional<std::uint64_t> replies_read_in_background_;
   LoadedCode loaded_code_;
 };
 

@@ -18,20 +18,19 @@ constexpr Duration grace = 200ms;
 constexpr Duration interval_min = 10ms;
 constexpr Duration interval_max = 1s;
 
-std::atomic<bool> has_main_thread_ended;
+std::atomic<bool> main_thread_ended;
 
-// A program may end with pthread_exit, and the watchdog must not keep it alive.
 void notice_end_of_main_thread() {
   pthread_key_t key{};
   if (thread_id() != ::getpid()) return;
-  if (::pthread_key_create(&key, [](void*) { has_main_thread_ended = true; }) != 0) return;
-  ::pthread_setspecific(key, &has_main_thread_ended);
+  if (::pthread_key_create(&key, [](void*) { main_thread_ended = true; }) != 0) return;
+  ::pthread_setspecific(key, &main_thread_ended);
 }
 
 void watch(const Board& board, ProcessSlot& slot) {
   ::pthread_setname_np(::pthread_self(), "tocsin-lease");
   const auto time_left = [&] { return board.lease() - Clock::now() + grace; };
-  while (!has_main_thread_ended) {
+  while (!main_thread_ended) {
     if (time_left() < 0s && slot.may_stop_itself) {
       slot.has_stopped_itself = true;
       ::kill(0, SIGSTOP);
@@ -45,6 +44,8 @@ void watch(const Board& board, ProcessSlot& slot) {
 }
 
 }  // namespace
+
+bool has_main_thread_ended() { return main_thread_ended; }
 
 void start_lease_watchdog(const Board& board, ProcessSlot& slot) {
   notice_end_of_main_thread();

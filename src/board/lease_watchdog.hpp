@@ -11,4 +11,8 @@ namespace tocsin::board {
 // frozen along with the agent, or when a whole node thaws and the rank runs first.
 void start_lease_watchdog(const Board& board, ProcessSlot& slot);
 
+// A program may end with pthread_exit, and no thread of the library may then keep it alive. This is
+// known only once the watchdog has been started.
+[[nodiscard]] bool has_main_thread_ended();
+
 }  // namespace tocsin::board

@@ -48,7 +48,9 @@ struct InvalidateCompletedCollectives {
 // Answered by a LinkOpened to both ends, or by the death of `peer`.
 struct Dial {
   ProcessId peer;
-  std::uint32_t number = 0;  // Opaque to the agents, which pass it to both ends.
+  // The first dial of one end is 1, and that of the other 2. A higher one replaces a connection.
+  static constexpr std::uint32_t first_number_max = 2;
+  std::uint32_t number = 0;  // The agents pass it to both ends.
   static auto fields(auto& self) { return std::tie(self.peer, self.number); }
 };
 

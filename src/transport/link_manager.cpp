@@ -165,7 +165,13 @@ class NativeLinkManager final : public LinkManager {
   }
 
   bool resend() override {
-    follow_traffic_hold(coarse_now());  // The rank may be computing, and so have no ticks.
+    const Instant now = coarse_now();
+    follow_traffic_hold(now);
+    if (now >= next_tick_ + tick_interval) {  // The rank is computing, and so has no ticks.
+      next_tick_ = now;
+      for (TcpLink& link : tcp_links_) link.on_idle_tick(now);
+      if (fabric_) fabric_->on_idle_tick();
+    }
     bool more = fabric_ && fabric_->resend();
     for (TcpLink& link : tcp_links_) more |= link.resend();
     return more;
@@ -208,7 +214,8 @@ class NativeLinkManager final : public LinkManager {
     auto link =
         std::make_unique<TcpLink>(inbox, poller_,
                                   TcpLink::Settings{.dials_odd = startup_info.self < peer,
-                                                    .has_checksums = startup_info.checksums},
+                                                    .has_checksums = startup_info.checksums,
+                                                    .is_paced_by_caller = fabric_.has_value()},
                                   TcpLink::Handlers{dial, report_stall, report_corruption});
     tcp_links_.push_back(*link);
     return link;

@@ -45,8 +45,10 @@ class LinkManager {
   // peer runs. The second follows `AgentClient::reattach`.
   virtual void renew_identity() = 0;
   virtual void reconnect() = 0;
-  // Writes again the frames that a closed endpoint or connection had taken, and returns whether
-  // more remain. It delivers nothing, so it runs none of the program's code.
+
+  // Writes again the frames that a closed endpoint or a broken connection had taken, and returns
+  // whether more remain. It delivers nothing, so it runs none of the program's code. Call it a few
+  // times a second while nothing polls the sockets.
   virtual bool resend() = 0;
 };
 

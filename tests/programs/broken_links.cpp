@@ -1,5 +1,6 @@
 // Traffic that is checked byte by byte while its connections break or stall.
 #include <netinet/in.h>
+#include <sys/resource.h>
 #include <sys/socket.h>
 
 #include <random>
@@ -109,10 +110,76 @@ void busy_receiver_keeps_its_connection() {
   }
 }
 
+// Rank 1 sends once the test has set its fault, and then waits for rank 0 outside MPI.
+void sender_leaves_mpi() {
+  for (int round = 0; round < 50; ++round) {  // Time for a fabric to take over.
+    CHECK_OK(MPI_Barrier(world));
+    usleep(5000);
+  }
+  std::printf("running\n");
+  if (world_rank == 0) {
+    expect_message(1, 0, 4096, 1);
+    signal_file("received");
+  } else {
+    await_file("go");
+    send_message(0, 0, 4096, 1);
+    await_file("received");
+  }
+}
+
+void meet_rank_zero() {
+  if (world_rank != 0) return expect_message(0, 0, 1, 0);
+  for (int peer = 1; peer < world_size; ++peer) send_message(peer, 0, 1, 0);
+}
+
+void hear_from_all() {
+  for (int peer = 1; peer < world_size; ++peer) expect_message(peer, 0, 0, 0);
+}
+
+// Rank 0 has room for only three more descriptors when all its connections are replaced.
+void reset_at_the_descriptor_limit() {
+  meet_rank_zero();
+  if (world_rank != 0) {
+    send_message(0, 0, 0, 0);
+    CHECK_OK(MPI_Ssend(nullptr, 0, MPI_BYTE, 0, 0, world));
+    return;
+  }
+  hear_from_all();
+  rlimit before{};
+  getrlimit(RLIMIT_NOFILE, &before);
+  const rlimit tight{connections().rbegin()->first + 4U, before.rlim_max};
+  CHECK(setrlimit(RLIMIT_NOFILE, &tight) == 0);
+  reset_connections();
+  sleep(1);
+  hear_from_all();
+  setrlimit(RLIMIT_NOFILE, &before);
+}
+
+// Rank 0 is stopped, while the others reset their connections to it again and again.
+void resets_beside_a_stopped_rank() {
+  meet_rank_zero();
+  if (world_rank == 0) {
+    std::raise(SIGSTOP);
+    return hear_from_all();
+  }
+  MPI_Request request;
+  MPI_Issend(nullptr, 0, MPI_BYTE, 0, 0, world, &request);
+  for (int round = 0; round < 20; ++round) {
+    reset_connections();
+    for (int tests = 0, done = 0; tests < 10; ++tests, usleep(25'000)) {
+      CHECK_OK(MPI_Test(&request, &done, MPI_STATUS_IGNORE));
+    }
+  }
+  std::printf("waiting\n");
+  CHECK_OK(MPI_Wait(&request, MPI_STATUS_IGNORE));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   return run_scenario(
       argc, argv,
-      {SCENARIO(resets), SCENARIO(traffic), SCENARIO(busy_receiver_keeps_its_connection)});
+      {SCENARIO(resets), SCENARIO(traffic), SCENARIO(busy_receiver_keeps_its_connection),
+       SCENARIO(sender_leaves_mpi), SCENARIO(reset_at_the_descriptor_limit),
+       SCENARIO(resets_beside_a_stopped_rank)});
 }

@@ -73,8 +73,9 @@ class Process {
   // Like `send`, but the result and `position` are those of `wakeups::wake_in_batch`.
   [[nodiscard]] bool send_in_batch(const board::AgentReply& reply, std::span<const int> descriptors,
                                    std::size_t position);
-  // Replies that do not fit in the channel stay queued in the agent, with their descriptors. True
-  // while there are such replies and the agent is short of descriptors.
+  // Replies that do not fit in the channel stay queued in the agent, with their descriptors.
+  [[nodiscard]] bool has_backlog() const { return channel_->has_backlog(); }
+  // True while there are such replies and the agent is short of descriptors.
   [[nodiscard]] bool is_congested() const;
   // Runs `task` once the queued replies have been sent, unless the process ends first.
   void when_clear(std::function<void()> task) { deferred_.push_back(std::move(task)); }

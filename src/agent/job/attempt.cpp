@@ -118,11 +118,14 @@ bool Attempt::has_delivered_output() {
   return flushed_count_ == count;
 }
 
-ConnectReply Attempt::admit(ProcessId local) {
+ConnectReply Attempt::admit(ProcessId local, std::uint32_t dial_number) {
   if (local.attempt > number_) return ConnectReply::later;
   const Process* process = local_processes_.find(local);
   if (process == nullptr) return ConnectReply::gone;
-  return process->is_congested() ? ConnectReply::later : ConnectReply::accepted;
+  // There are only so many first connections, but a fault that repeats makes others without end.
+  const bool must_wait = dial_number > board::Dial::first_number_max ? process->has_backlog()
+                                                                     : process->is_congested();
+  return must_wait ? ConnectReply::later : ConnectReply::accepted;
 }
 
 void Attempt::on_link(const ProcessLink& link, Descriptor socket, bool dialled_here) {

@@ -59,7 +59,7 @@ class Attempt final : Process::Observer {
   void hold_new_links() { held_links_.emplace(); }
   void release_new_links();
 
-  [[nodiscard]] ConnectReply admit(ProcessId local);
+  [[nodiscard]] ConnectReply admit(ProcessId local, std::uint32_t dial_number);
   void on_link(const ProcessLink& link, Descriptor socket, bool dialled_here);
 
   // The hosts that blocked calls of local processes wait for, and since when.

@@ -21,7 +21,8 @@ ConnectReply ConnectionManager::admit_outgoing(NodeId node,
   if (context_.node.is_evicted(node)) return ConnectReply::gone;
   const auto* link = std::get_if<ProcessLink>(&purpose);
   if (link == nullptr) return ConnectReply::accepted;
-  return context_.node.is_dead(link->to) ? ConnectReply::gone : handlers_.admit(link->from);
+  return context_.node.is_dead(link->to) ? ConnectReply::gone
+                                         : handlers_.admit(link->from, link->number);
 }
 
 std::optional<ConnectReply> ConnectionManager::admit_incoming(const ConnectRequest& request) const {
@@ -29,7 +30,8 @@ std::optional<ConnectReply> ConnectionManager::admit_incoming(const ConnectReque
   const auto* link = std::get_if<ProcessLink>(&request.purpose);
   if (link == nullptr) return ConnectReply::accepted;
   if (link->from.node != request.from) return std::nullopt;
-  return context_.node.is_dead(link->from) ? ConnectReply::gone : handlers_.admit(link->to);
+  return context_.node.is_dead(link->from) ? ConnectReply::gone
+                                           : handlers_.admit(link->to, link->number);
 }
 
 }  // namespace tocsin::agent

@@ -14,7 +14,7 @@ class ConnectionManager {
  public:
   struct Handlers {
     // Whether a process of this node can take a link.
-    std::function<ConnectReply(ProcessId local)> admit;
+    std::function<ConnectReply(ProcessId local, std::uint32_t dial_number)> admit;
     // Called twice for a connection between two logical nodes on this host: once for each end.
     std::function<void(bool dialled_here, const ConnectRequest& request, Descriptor socket)>
         on_connected;

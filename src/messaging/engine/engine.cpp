@@ -1,5 +1,7 @@
 #include "messaging/engine/engine.hpp"
 
+#include <pthread.h>
+
 #include <utility>
 #include <variant>
 
@@ -62,16 +64,26 @@ bool Engine::read_replies() {
   while (std::optional<board::ChannelMessage<board::AgentReply>> received =
              agent_client_->receive()) {
     any = true;
-    const board::AgentReply& reply = received->message;
-    if (const auto* opened = std::get_if<board::LinkOpened>(&reply)) {
-      if (Peer* linked = peer(opened->peer))
-        linked->link().open(*opened, std::move(received->descriptors));
-    } else {
-      finalized_ |= std::holds_alternative<board::Finalized>(reply);
-      notify_observers([&](Observer& observer) { observer.on_reply(*received); });
-    }
+    on_reply(*received);
   }
   return any;
+}
+
+void Engine::on_reply(board::ChannelMessage<board::AgentReply>& reply) {
+  if (const auto* opened = std::get_if<board::LinkOpened>(&reply.message)) {
+    if (Peer* linked = peer(opened->peer))
+      linked->link().open(*opened, std::move(reply.descriptors));
+  } else {
+    if (std::holds_alternative<board::Finalized>(reply.message)) finalized_ = true;
+    notify_observers([&](Observer& observer) { observer.on_reply(reply); });
+  }
+}
+
+void Engine::allow_library_threads() {
+  static ThreadGate* const gate = &thread_gate_;
+  gate->enable();
+  // The program may fork while such a thread holds the lock.
+  ::pthread_atfork(nullptr, nullptr, [] { gate->disable(); });
 }
 
 std::uint64_t Engine::begin_voted_creation() {
@@ -95,7 +107,7 @@ void Engine::finalize() {
     agent_client_->send(board::ToldOfDeaths{{told_of_.begin(), told_of_.end()}});
   is_finalizing_ = true;
   agent_client_->send(board::Finalizing{});
-  wait_until([this] { return finalized_; });
+  wait_until([this] { return finalized_.load(); });
 }
 
 }  // namespace tocsin::messaging

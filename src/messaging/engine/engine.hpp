@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <cstdint>
 #include <functional>
 #include <memory>
@@ -47,7 +48,8 @@ class Observer : public ListHook<Observer> {
 };
 
 // A process's progress engine: moves its messages, and applies the revokes and failures that the
-// agent posts on the board. It runs only inside MPI calls, unless there is a ProgressThread.
+// agent posts on the board. It runs only inside MPI calls, but for a ProgressThread and the
+// Resender.
 class Engine {
  public:
   // Create the initial contexts before the first progress, which drops messages for unknown ones.
@@ -129,12 +131,15 @@ class Engine {
     thread_gate_.enable();
   }
   [[nodiscard]] bool allows_threads() const { return allows_threads_; }
+  // Call it once, without the lock, before a Resender or a SafePoint is used.
+  void allow_library_threads();
   void lock() { thread_gate_.lock(); }
   void unlock() { thread_gate_.unlock(); }
 
  private:
   friend class Context;
   friend class ProgressThread;
+  friend class Resender;
   friend class SafePoint;
   friend class Send;
   friend class Receive;
@@ -160,6 +165,7 @@ class Engine {
   [[nodiscard]] Peer* add_peer(ProcessId process);
   bool finish_round();
   bool read_replies();  // Returns whether there were any.
+  void on_reply(board::ChannelMessage<board::AgentReply>& reply);
   template <typename Call>
   void notify_observers(Call call);
 
@@ -221,7 +227,7 @@ class Engine {
   std::uint64_t last_request_id_ = 0;
   std::uint64_t restore_count_ = 0;
   bool is_finalizing_ = false;
-  bool finalized_ = false;
+  std::atomic<bool> finalized_ = false;
 
   bool allows_threads_ = false;
   ThreadGate thread_gate_;

@@ -1,8 +1,5 @@
 #include "messaging/engine/safe_point.hpp"
 
-#include <pthread.h>
-
-#include <mutex>
 #include <utility>
 
 #include "transport/shared_memory/shared_region.hpp"
@@ -10,13 +7,6 @@
 namespace tocsin::messaging {
 
 using transport::SharedRegion;
-
-void SafePoint::allow(Engine& engine) {
-  static ThreadGate* const gate = &engine.thread_gate_;
-  gate->enable();
-  // The program may fork while a checkpoint holds the lock, and waits for an earlier child.
-  ::pthread_atfork(nullptr, nullptr, [] { gate->disable(); });
-}
 
 SafePoint::SafePoint(Engine& engine) : engine_(engine) {
   engine.thread_gate_.seize();
@@ -64,12 +54,6 @@ void SafePoint::reattach(Descriptor channel) {
   engine_.links_->reconnect();
   ++engine_.restore_count_;
   if (engine_.is_finalizing_) engine_.agent_client().send(board::Finalizing{});
-}
-
-bool SafePoint::resend(Engine& engine) {
-  const std::lock_guard lock(engine);
-  if (engine.agent_client().has_replies()) engine.read_replies();
-  return engine.links_->resend();
 }
 
 }  // namespace tocsin::messaging

@@ -15,9 +15,6 @@ namespace tocsin::messaging {
 // there is a moment at which all are at a safe point, and a restore looks like broken connections.
 class SafePoint final : private Observer {
  public:
-  // Call it once, before the first safe point, and without the library's lock.
-  static void allow(Engine& engine);
-
   // Takes the library's lock as soon as every other thread is outside the library or waiting in it.
   explicit SafePoint(Engine& engine);
   // Lets them go on. If it throws, the process cannot.
@@ -36,9 +33,6 @@ class SafePoint final : private Observer {
   void renew_identity() { engine_.links_->renew_identity(); }
   // In a restored process, once it may allocate. `channel` leads to the new agent.
   void reattach(Descriptor channel);
-  // A send completes once a socket has taken it, and the program may then compute for minutes. So
-  // another thread calls this after `leave`, until it returns false. It takes the lock itself.
-  [[nodiscard]] static bool resend(Engine& engine);
 
  private:
   void on_reply(board::ChannelMessage<board::AgentReply>& reply) override;

@@ -23,18 +23,26 @@ void ThreadGate::enter() {
 
 void ThreadGate::leave() {
   // The call that enabled the lock began without it.
-  if (depth == 0 || --depth > 0) return;
-  wake_sleeper();
-  mutex_.unlock();
+  if (depth == 0) return;
+  if (depth == 1) {
+    wake_sleeper();
+    mutex_.unlock();
+  }
+  --depth;  // Last, so that a signal handler which calls MPI_Abort never waits for its own thread.
 }
 
 void ThreadGate::enable_and_hold() {
   if (!std::exchange(enabled_, true)) enter();
 }
 
-bool ThreadGate::lock_if_unattended() {
-  std::unique_lock lock(mutex_);
-  if (has_sleeper_ || is_wanted_ || contenders_ > 0) return false;
+bool ThreadGate::lock_if_unattended() { return keep_if_unattended(std::unique_lock(mutex_)); }
+
+bool ThreadGate::try_lock_if_unattended() {
+  return keep_if_unattended(std::unique_lock(mutex_, std::try_to_lock));
+}
+
+bool ThreadGate::keep_if_unattended(std::unique_lock<std::mutex> lock) {
+  if (!lock || has_sleeper_ || is_wanted_ || contenders_ > 0) return false;
   ++depth;
   lock.release();
   return true;

@@ -9,7 +9,8 @@
 namespace tocsin::messaging {
 
 // The library's global lock, with leader/followers waiting. It is used under MPI_THREAD_MULTIPLE,
-// in a protected process, whose checkpoint thread takes it, and once there is a ProgressThread.
+// in a protected process, whose checkpoint thread takes it, in a job of several nodes, for the
+// Resender, and once there is a ProgressThread.
 //
 // Only one thread, the leader, can sleep on the process's doorbell. Other waiting threads are
 // followers: they block on a condition variable, and check again whenever the leader wakes. A
@@ -48,6 +49,8 @@ class ThreadGate {
 
   // Takes the lock, unless another thread sleeps as the leader or is waiting for the lock.
   [[nodiscard]] bool lock_if_unattended();
+  // The same, but it does not wait for a thread that holds the lock either.
+  [[nodiscard]] bool try_lock_if_unattended();
   // Takes the lock ahead of all other threads, and returns once none of them is asleep on the
   // doorbell either. Each is then outside the library, or waits for the lock.
   void seize();
@@ -62,6 +65,7 @@ class ThreadGate {
 
  private:
   void await_seizure();
+  bool keep_if_unattended(std::unique_lock<std::mutex> lock);
   void take_mutex();
   void enter();
   void leave();

@@ -8,6 +8,7 @@
 #include <utility>
 
 #include "board/agent_client.hpp"
+#include "messaging/engine/resender.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/join_result.hpp"
@@ -91,7 +92,11 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();
   phase = Phase::running;
-  if (agent_client.startup_info().is_protected) start_checkpoint_thread(engine());
+  if (agent_client.startup_info().is_protected) {
+    start_checkpoint_thread(engine());
+  } else if (agent_client.startup_info().node_count > 1) {
+    messaging::Resender::start_thread(engine());
+  }
 }
 
 Result finalize() {

@@ -11,6 +11,7 @@
 #include "board/checkpoint_channel.hpp"
 #include "board/real_pid.hpp"
 #include "messaging/engine/library_thread.hpp"
+#include "messaging/engine/resender.hpp"
 #include "messaging/engine/safe_point.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
@@ -21,6 +22,7 @@ namespace tocsin::mpi {
 namespace {
 
 using board::CheckpointMessage;
+using messaging::Resender;
 using messaging::SafePoint;
 using transport::SharedRegion;
 namespace family = snapshot::family;
@@ -155,13 +157,21 @@ class Checkpoint {
 // Stops early for the next order, since the checkpoint that follows leads here again.
 void resend(messaging::Engine& engine, const board::CheckpointChannel& orders) {
   pollfd next_order{.fd = orders.descriptor(), .events = POLLIN};
-  for (int pause_ms = 1; SafePoint::resend(engine) && ::poll(&next_order, 1, pause_ms) == 0;) {
+  for (int pause_ms = 1; Resender::resend(engine) && ::poll(&next_order, 1, pause_ms) == 0;) {
     pause_ms = std::min(pause_ms + 1, resend_interval_ms);
   }
 }
 
+std::optional<board::CheckpointChannel::Received> await_order(
+    messaging::Engine& engine, const board::CheckpointChannel& orders) {
+  pollfd next_order{.fd = orders.descriptor(), .events = POLLIN};
+  while (::poll(&next_order, 1, Resender::interval / 1ms) == 0)
+    Resender::resend_if_unattended(engine);
+  return orders.receive();
+}
+
 void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
-  while (const auto order = orders.receive()) {
+  while (const auto order = await_order(engine, orders)) {
     Checkpoint(engine, orders).take(std::chrono::milliseconds(order->message.number));
     resend(engine, orders);
   }
@@ -173,7 +183,7 @@ void start_checkpoint_thread(messaging::Engine& engine) {
   auto [own_end, agent_end] = board::Channel::make_pair();
   engine.agent_client().send(board::OpenCheckpointChannel{}, std::array{agent_end.get()});
   agent_end.reset();
-  SafePoint::allow(engine);
+  engine.allow_library_threads();
 
   messaging::start_library_thread(
       "tocsin",

@@ -38,6 +38,11 @@ void Fabric::on_tick() {
   for (const auto& [number, registration] : links_) registration.link->on_tick();
 }
 
+void Fabric::on_idle_tick() {
+  if (is_held_) return;
+  for (const auto& [number, registration] : links_) registration.link->fall_back_if_stalled();
+}
+
 void Fabric::close() {
   const Bytes name = datagrams_->name();
   close_with_leaked_sockets(name, [this] { datagrams_.reset(); });

@@ -25,6 +25,8 @@ class Fabric final : private Datagrams::Handler {
   bool poll(Instant now);
   // Call a few times a second.
   void on_tick();
+  // The same while the rank computes. It does not call the provider.
+  void on_idle_tick();
   // While it is held, the links give the provider no data, and the provider is not polled. So it
   // stops sending what it has already taken, which for many links is more than a hold can drain.
   void hold(bool is_held) { is_held_ = is_held; }

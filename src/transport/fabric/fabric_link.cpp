@@ -157,15 +157,18 @@ bool FabricLink::send_pending(Instant now) {
   return moved;
 }
 
-void FabricLink::on_tick() {
-  reassembly_.release_buffer();
-  if (delayed_ack_.on_tick()) send_ack();
-
+void FabricLink::fall_back_if_stalled() {
   ticks_stalled_ = on_fabric_ && queue_.cost() > 0 ? ticks_stalled_ + 1 : 0;
   if (ticks_stalled_ > ticks_stalled_max) {
     time_lost_ = fallback_delay;
     fall_back_to_socket();
   }
+}
+
+void FabricLink::on_tick() {
+  reassembly_.release_buffer();
+  if (delayed_ack_.on_tick()) send_ack();
+  fall_back_if_stalled();
 
   const bool heard = std::exchange(heard_, false);
   if (on_fabric_) {

@@ -64,12 +64,14 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   void on_fabric_packet(const FabricPacket& packet);
   void on_corrupt_packet();
   void on_endpoint_closed();
-  // Gives the socket what a closed endpoint may have lost. Returns whether more remains.
+  // Gives the socket what the fabric may have lost. Returns whether more remains.
   bool resend();
   void on_sent(std::uint64_t number, bool succeeded);
   // Sends what is due. Returns whether it made progress.
   bool send_pending(Instant now);
   void on_tick();
+  // The part of a tick that needs no provider.
+  void fall_back_if_stalled();
   [[nodiscard]] bool is_blocked_on_fabric() const { return on_fabric_ && !queue_.all_sent(); }
 
  private:

@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/socket_option.hpp"
+#include "transport/tcp/record.hpp"
 
 namespace tocsin::transport {
 namespace {
@@ -53,6 +54,15 @@ bool is_silent(int socket) {
       info.tcpi_unacked > 0 &&
       std::min(info.tcpi_last_data_sent, info.tcpi_last_ack_recv) > idle_milliseconds_max;
   return info.tcpi_retransmits + info.tcpi_probes >= unanswered_max || awaits_long_timeout;
+}
+
+std::size_t record_size_for(int socket, std::size_t payload_size) {
+  constexpr std::size_t round_trips = 4;
+  if (payload_size <= payload_max) return payload_size;
+  const tcp_info info = tcp_info_of(socket);
+  const std::size_t window = std::size_t{info.tcpi_snd_cwnd} * info.tcpi_snd_mss;
+  const std::size_t wanted = window == 0 ? zero_copy_record_max : round_trips * window;
+  return std::min(payload_size, std::clamp(wanted, payload_max, zero_copy_record_max));
 }
 
 }  // namespace tocsin::transport

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <optional>
 
 #include "base/time.hpp"
@@ -16,10 +17,16 @@ class StallClock {
       since_ = now;
       next_report_ = now + report_interval;
     }
-    if (last_silence_ == Instant::min()) next_redial_ = now + redial_interval;
+    if (last_silence_ == Instant::min()) postpone_redial(now);
     last_silence_ = now;
   }
-  void on_progress() { last_silence_ = Instant::min(); }
+  // Whole records have been acknowledged.
+  void on_progress() {
+    last_silence_ = Instant::min();
+    redial_interval_ = redial_interval_min;
+  }
+  // The connection has carried some bytes, which a new one would have to carry again.
+  void postpone_redial(Instant now) { next_redial_ = now + redial_interval_; }
 
   // How long the stall has lasted, if it is time to report that.
   [[nodiscard]] std::optional<Duration> take_report(Instant now) {
@@ -29,14 +36,19 @@ class StallClock {
   }
   [[nodiscard]] bool take_redial(Instant now) {
     if (last_silence_ != now || now < next_redial_) return false;
-    next_redial_ = now + redial_interval;
+    // Each new connection gets more time, so that one of them lasts for a whole record however
+    // little of a full port is its share.
+    redial_interval_ = std::min(2 * redial_interval_, redial_interval_max);
+    postpone_redial(now);
     return true;
   }
 
  private:
   static constexpr Duration report_interval = 1s;
-  // Longer than a typical transient stall. A needless redial costs only a new connection.
-  static constexpr Duration redial_interval = 4s;
+  // Longer than a typical transient stall.
+  static constexpr Duration redial_interval_min = 4s;
+  // Longer than TCP's longest retransmission timeout.
+  static constexpr Duration redial_interval_max = 128s;
   // The stall continues across a gap this long, which a new connection needs to be found silent
   // too.
   static constexpr Duration silence_gap_max = 3s;
@@ -49,6 +61,7 @@ class StallClock {
   Instant last_silence_ = Instant::min();
   Instant next_report_;
   Instant next_redial_;
+  Duration redial_interval_ = redial_interval_min;
 };
 
 }  // namespace tocsin::transport

@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/send_progress.hpp"
 #include "base/socket_option.hpp"
 #include "transport/tcp/socket_health.hpp"
 
@@ -14,9 +15,6 @@ namespace {
 constexpr std::size_t zero_copy_window = std::size_t{4} << 20;
 // Copied frames take our own memory, so their window is smaller.
 constexpr std::size_t copied_window = std::size_t{1} << 20;
-// Replaced connections stay open until data arrives on a newer one, which in an outage may be
-// never. Closing one loses nothing, since each new one resends all unacknowledged records.
-constexpr std::size_t connections_max = 4;
 
 // After this many bad records in a row the link counts as stalled, and waits for a tick before each
 // new connection.
@@ -38,6 +36,16 @@ TcpLink::~TcpLink() {
 
 void TcpLink::open(const board::LinkOpened& opened, std::vector<Descriptor> descriptors) {
   TOCSIN_ASSERT(descriptors.size() == 1);
+  // Closing a connection loses nothing, since a newer one resends all unacknowledged records. Only
+  // crossed first dials are both kept, so that a first message need not wait for its sender.
+  const bool is_twin =
+      connections_.size() == 1 && opened.dial_number != highest_opened_ &&
+      std::max(opened.dial_number, highest_opened_) <= board::Dial::first_number_max;
+  if (!is_twin) {
+    if (opened.dial_number < highest_opened_) return;
+    for (const Connection& connection : connections_) poller_.remove(connection.socket.get());
+    connections_.clear();
+  }
   const int socket = descriptors[0].get();
   tune_socket(socket);
   poller_.add(socket, *this);
@@ -49,13 +57,14 @@ void TcpLink::open(const board::LinkOpened& opened, std::vector<Descriptor> desc
   const bool replaces_another = highest_opened_ != 0 || received_ != 0;
   highest_opened_ = opened.dial_number;
   socket_ = socket;
+  bytes_acknowledged_ = 0;
   writer_.rewind();
-  // The last ack may have been lost. This one also lets the peer close the old connection.
+  // The last ack may have been lost. This one also lets the peer close a crossed connection.
   if (replaces_another) push(RecordKind::ack);
 }
 
 bool TcpLink::send(const FrameHeader& header, ByteView payload) {
-  if (!has_room(copied_window)) return false;
+  if (!has_room(settings_.is_paced_by_caller ? SIZE_MAX : copied_window)) return false;
   push(RecordKind::copied, header, payload);
   writer_.copy_newest();  // After the write, so that the peer does not wait for it.
   return true;
@@ -63,7 +72,7 @@ bool TcpLink::send(const FrameHeader& header, ByteView payload) {
 
 std::size_t TcpLink::send_zero_copy(const FrameHeader& header, ByteView payload) {
   if (!has_room(zero_copy_window)) return 0;
-  const std::size_t size = std::min(payload.size(), zero_copy_record_max);
+  const std::size_t size = record_size_for(socket_, payload.size());
   push(size == payload.size() ? RecordKind::last_zero_copy : RecordKind::zero_copy, header,
        payload.first(size));
   return size;
@@ -93,29 +102,34 @@ void TcpLink::write() {
 
 void TcpLink::dial() {
   if (highest_dialled_ > highest_opened_) return;
-  highest_dialled_ = highest_opened_ + 1;
+  highest_dialled_ =
+      highest_opened_ == 0 ? 1 : std::max(highest_opened_, board::Dial::first_number_max) + 1;
   if ((highest_dialled_ % 2 == 1) != settings_.dials_odd) ++highest_dialled_;
   handlers_.dial(highest_dialled_);
 }
 
-void TcpLink::check_progress(Instant now) {
-  if (refusals_ > refusals_max) {
-    stall_.on_silence(now);
-  } else if (socket_ >= 0 && !settled_) {
-    limit_unsent_bytes(socket_);
-    settled_ = send_queue_size(socket_) == 0;
-    if (settled_) stall_.on_progress();
-    if (!settled_ && is_silent(socket_)) stall_.on_silence(now);
-    // A slow link is still making progress, so this has its path tested but never grows into a
-    // stall.
-    if (!settled_ && trickle_.check(socket_, now)) handlers_.report_stall(0s);
+void TcpLink::check_socket(Instant now) {
+  if (socket_ < 0 || settled_) return;
+  limit_unsent_bytes(socket_);
+  settled_ = send_queue_size(socket_) == 0;
+  if (settled_) return stall_.on_progress();
+  if (is_silent(socket_)) stall_.on_silence(now);
+  if (const std::optional<SendProgress> sent = send_progress_of(socket_)) {
+    if (std::exchange(bytes_acknowledged_, sent->bytes_acknowledged) != bytes_acknowledged_)
+      stall_.postpone_redial(now);
   }
+  // A slow link is still making progress, so this has its path tested but never grows into a stall.
+  if (trickle_.check(socket_, now)) handlers_.report_stall(0s);
+}
+
+void TcpLink::report_stall(Instant now) {
   if (const std::optional<Duration> length = stall_.take_report(now))
     handlers_.report_stall(*length);
 }
 
 void TcpLink::on_tick(Instant now) {
-  check_progress(now);
+  refusals_ > refusals_max ? stall_.on_silence(now) : check_socket(now);
+  report_stall(now);
   if (socket_ < 0) {
     // Redialling here, not at the break, gives a notice of the peer's death time to arrive first.
     if (highest_opened_ != 0) dial();
@@ -127,6 +141,18 @@ void TcpLink::on_tick(Instant now) {
     dial();
   }
   if (delayed_ack_.on_tick()) push(RecordKind::ack);
+}
+
+// A break that this does not see is seen by the peer, which redials if it waits for anything.
+void TcpLink::on_idle_tick(Instant now) {
+  if (socket_ < 0 || settled_) return;
+  if (tcp_info_of(socket_).tcpi_state != TCP_ESTABLISHED) {
+    socket_ = -1;
+    return;
+  }
+  check_socket(now);
+  report_stall(now);
+  if (!is_held_ && stall_.take_redial(now)) dial();
 }
 
 void TcpLink::list_descriptors(std::vector<int>& descriptors) const {
@@ -191,8 +217,7 @@ std::uint32_t TcpLink::highest_heard() const {
 void TcpLink::close_finished_connections() {
   const std::uint32_t oldest_needed = highest_heard();
   for (auto connection = connections_.begin(); connection != connections_.end();) {
-    const bool is_surplus = connections_.size() > connections_max;
-    if (!connection->ended && connection->number >= oldest_needed && !is_surplus) {
+    if (!connection->ended && connection->number >= oldest_needed) {
       ++connection;
       continue;
     }

@@ -22,8 +22,8 @@ namespace tocsin::transport {
 // message can leave while its receiver is still computing.
 //
 // Dials are numbered too, odd at one end and even at the other. Each end writes to its
-// highest-numbered connection, and keeps reading an older one until data arrives on a newer one. So
-// simultaneous and repeated dials converge on one connection, in whatever order they complete.
+// highest-numbered connection, and closes the others. So simultaneous and repeated dials converge
+// on one connection, in whatever order they complete.
 //
 // A corrupt record ends its connection, and so is sent again like any that a reset has lost.
 class TcpLink final : public Link,
@@ -32,8 +32,9 @@ class TcpLink final : public Link,
                       private RecordReader::Sink {
  public:
   struct Settings {
-    bool dials_odd = false;     // The two ends must differ in this.
-    bool has_checksums = true;  // They must agree in this.
+    bool dials_odd = false;           // The two ends must differ in this.
+    bool has_checksums = true;        // They must agree in this.
+    bool is_paced_by_caller = false;  // The caller has a window of its own for copied frames.
   };
   struct Handlers {
     std::function<void(std::uint32_t number)> dial;
@@ -68,13 +69,16 @@ class TcpLink final : public Link,
 
   // Call a few times a second: replaces a broken or silent connection, and sends overdue acks.
   void on_tick(Instant now);
+  // The same while the rank computes. It reads nothing, and leaves the writing to `resend`.
+  void on_idle_tick(Instant now);
+  // As in LinkManager.
+  bool resend();
   // While it is held, the link writes nothing, not even the rest of a record.
   void hold(bool is_held);
 
   // These are for checkpoints, as in LinkManager. A restore is like the loss of every connection.
   void list_descriptors(std::vector<int>& descriptors) const;
   void reconnect();
-  bool resend();
 
  private:
   struct Connection {
@@ -94,7 +98,8 @@ class TcpLink final : public Link,
   void push(RecordKind kind, const FrameHeader& header = {}, ByteView payload = {});
   void write();
   void dial();
-  void check_progress(Instant now);
+  void check_socket(Instant now);
+  void report_stall(Instant now);
   bool read_connections(bool to_the_end);
   [[nodiscard]] std::uint32_t highest_heard() const;
   void close_finished_connections();
@@ -104,7 +109,7 @@ class TcpLink final : public Link,
   Settings settings_;
   Handlers handlers_;
 
-  std::vector<Connection> connections_;  // Sorted by dial number. Nearly always one.
+  std::vector<Connection> connections_;  // Sorted by dial number. Two after crossed dials.
   int socket_ = -1;                      // The connection to write to, or -1 if it broke.
   std::uint32_t highest_opened_ = 0;
   std::uint32_t highest_dialled_ = 0;
@@ -112,6 +117,7 @@ class TcpLink final : public Link,
   RecordWriter writer_;
   bool is_held_ = false;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.
+  std::uint64_t bytes_acknowledged_ = 0;  // By the peer's kernel, on `socket_`, at the last tick.
   StallClock stall_;
   TrickleDetector trickle_;
 
