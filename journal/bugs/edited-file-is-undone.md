@@ -13,7 +13,11 @@ whose path another node's rename had overtaken.
 
 **Cost.** Format: records of calls by path say which file they found or made.
 
-**Left.** An edit in place that keeps both the size and the time is not noticed (`edit-that-keeps-the-time-is-undone`). The time of the last change of status would
-tell, but a backup's link or a `chmod` moves that too, and would end jobs for nothing.
+**Then.** An edit in place that kept the size and put the time back was still undone. No program can set the ctime back, so each burst, rename and change of
+attributes now notes the state in which it left the inode. A later ctime, with all else the same, ends the job. A new mode, owner or link accounts for one, so
+that a backup or a `chmod` does not. Tests: `test_an_edit_that_keeps_the_size_and_the_time` and `test_a_later_ctime_alone_is_no_edit`. It costs a look at the
+file after each rename or `chmod`, and longer records. Somebody's change of an extended attribute, or a link that they make and remove, now counts as an edit.
 
-Reproducers: edited-file-is-undone, change-in-renamed-folder-is-undone
+**Left.** Such an edit is missed on a file server, in a file with hard links, or together with a new mode.
+
+Reproducers: edited-file-is-undone, change-in-renamed-folder-is-undone, edit-that-keeps-the-time-is-undone

@@ -11,8 +11,11 @@
 **Cost.** Speed: each `mprotect` that allows writing stops for the tracer, as when a thread starts or its heap grows. Files that are mapped to read are no
 longer copied at each checkpoint.
 
-**Left.** While a file is mapped for writing, the job's stores and somebody else's write in place leave the same traces. Nothing short of a fault on every store
-could tell them apart.
-See `edit-of-file-mapped-for-writing-is-undone`.
+**Then.** An edit of a file that was mapped for writing was still undone. But inotify reports a write by a call, and not a store. So a node watches the files
+that it has mapped, and notes a write that was not its own. Unless another node has written to the file, that ends the job. A mapped file's mark is renewed
+every 10 s, so a change over a minute after a crash is noticed too. Tests: `test_an_edit_of_a_file_that_is_mapped_for_writing` and the two after it. It costs
+a tracer one inotify instance.
 
-Reproducers: mapped-file-hides-users-change
+**Left.** Somebody else's store through a mapping of their own, or their write from another host, leaves no trace that the job's stores do not.
+
+Reproducers: mapped-file-hides-users-change, edit-of-file-mapped-for-writing-is-undone

@@ -16,8 +16,11 @@ others as usual, and these by their time.
 are synced: up to a twentieth of the time for exact grants, and twice a second while a node writes. Format: `marks.*` in a journal, and a record in an undo's
 log.
 
-**Left.** A change that adds no bytes is missed if its node was lost inside a write to that file; also within a second of the last write of a job that crashed,
-or a minute on a file server. There, bytes that are appended in that time are missed too if the node was writing too fast for exact grants.
-See `edit-just-after-a-crash-is-undone`.
+**Then.** An edit within a second of a crashed job's last write was still undone, since that write might not have been the last. Within the same budget, a
+mark is now synced before every write, and says so. Such a mark is the last one, whatever the disk has lost. Test: `test_an_edit_just_after_a_crash`. With
+`--checkpoint-dir`, overwrites now pay up to a twentieth of the time for this, as appends did.
 
-Reproducers: resume-undoes-users-change, lost-nodes-file-hides-users-change, interrupted-undo-hides-users-change
+**Left.** A change that adds no bytes is missed if its node was lost inside a write to that file. It is also missed within a second of a crash if the job was
+writing too fast for the budget, and within a minute on a file server, which times a write when it leaves the client's cache.
+
+Reproducers: resume-undoes-users-change, lost-nodes-file-hides-users-change, interrupted-undo-hides-users-change, edit-just-after-a-crash-is-undone

@@ -20,17 +20,21 @@ namespace {
 
 constexpr std::string_view own_descriptors = "/proc/self/fd/";
 
+// Unsigned, since a time that a program has set may overflow.
+std::int64_t in_nanoseconds(const statx_timestamp& time) {
+  return static_cast<std::int64_t>(static_cast<std::uint64_t>(time.tv_sec) * 1'000'000'000 +
+                                   time.tv_nsec);
+}
+
 std::optional<Status> query(int folder, const char* path, int flags) {
   struct statx found {};
   const auto call = [&] { return ::statx(folder, path, flags, STATX_BASIC_STATS, &found); };
   if (with_retries(call) != 0) return std::nullopt;
-  // Unsigned, since a time that a program has set may overflow.
-  const std::uint64_t modified_ns =
-      static_cast<std::uint64_t>(found.stx_mtime.tv_sec) * 1'000'000'000 + found.stx_mtime.tv_nsec;
   return Status{.id = {makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino},
-                .stamp = {static_cast<std::int64_t>(modified_ns), found.stx_size},
+                .stamp = {in_nanoseconds(found.stx_mtime), found.stx_size},
                 .attributes = {found.stx_mode, found.stx_uid, found.stx_gid},
-                .links = found.stx_nlink};
+                .links = found.stx_nlink,
+                .changed_ns = in_nanoseconds(found.stx_ctime)};
 }
 
 bool is_on_networked_device(const std::string& folder) {

@@ -32,6 +32,7 @@ struct Attributes {
   std::uint32_t owner = 0;
   std::uint32_t group = 0;
 
+  friend bool operator==(const Attributes&, const Attributes&) = default;
   static auto fields(auto& self) { return std::tie(self.mode, self.owner, self.group); }
 };
 
@@ -48,6 +49,7 @@ struct Status {
   Stamp stamp;
   Attributes attributes;
   std::uint32_t links = 0;
+  std::int64_t changed_ns = 0;  // The ctime.
 
   [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode); }
   [[nodiscard]] bool is_folder() const { return S_ISDIR(attributes.mode); }

@@ -38,6 +38,10 @@ class TracerProcess {
       if (files_ && files_->contents().has_bursts() && !burst_timer_.running()) {
         burst_timer_.start(Contents::idle_time);
       }
+      if (files_ && !write_watch_ && files_->contents().write_events() >= 0) {
+        write_watch_ = IoWatcher(loop_, files_->contents().write_events(), EPOLLIN,
+                                 [this](std::uint32_t) { note_others_writes(); });
+      }
       schedule_contention();
     }
   }
@@ -77,8 +81,16 @@ class TracerProcess {
   }
 
   void end_idle_bursts() {
+    refuse_on_error([this] { files_->contents().end_idle_bursts(Clock::now()); });
+  }
+
+  void note_others_writes() {
+    refuse_on_error([this] { files_->contents().note_others_writes(); });
+  }
+
+  void refuse_on_error(const std::function<void()>& action) {
     try {
-      files_->contents().end_idle_bursts(Clock::now());
+      action();
     } catch (const Error& error) {
       send(Refusal{0, error.what()});
     }
@@ -154,6 +166,7 @@ class TracerProcess {
   Duration contention_delay_{};
   std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
+  IoWatcher write_watch_;
   std::deque<Request> requests_;
   std::jthread worker_;
 };

@@ -282,3 +282,95 @@ def test_a_file_that_is_written_anew_at_once_after_a_crash(new_node, folder, cha
     first.kill()
     subprocess.run(change, shell=True, cwd=folder, check=True)
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+def overwrite_and_keep_the_time(path):
+    before = path.stat()
+    while path.stat().st_ctime_ns <= before.st_ctime_ns + 2 * 10**7:  # Past any tick of the kernel's clock.
+        with path.open("r+") as file:
+            file.write("THE")
+        os.utime(path, ns=(before.st_atime_ns, before.st_mtime_ns))
+
+
+@pytest.mark.parametrize("ours, then", [
+    ("echo ours > out", ":"),
+    ("echo ours > out", "echo more >> out"),
+    ("echo ours > draft; mv draft out; chmod 600 out", ":"),
+])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_an_edit_that_keeps_the_size_and_the_time(new_cluster, folder, ours, then, is_lost):
+    cluster = new_cluster(2)
+    cluster[1].shell(ours)
+    overwrite_and_keep_the_time(folder / "out")
+    cluster[1].shell(then)
+    if is_lost:
+        cluster[1].kill()
+        cluster.evict(cluster[1], may_wake=False)
+    check_named(cluster, folder, "out")
+
+
+@pytest.mark.parametrize("ours, theirs", [
+    (":", "chmod 600 out"),
+    (":", "ln out ../backup"),
+    ("chmod u+rw out; mv out aside; mv aside out; ln out twin; rm twin", ":"),
+    ("ln out scratch/twin; rm scratch/twin", ":"),
+])
+def test_a_later_ctime_alone_is_no_edit(new_cluster, folder, ours, theirs):
+    (folder / "scratch").mkdir()
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(2, ignored=["scratch"])
+    cluster[0].shell("echo ours >> out; sleep 0.02")
+    cluster[1].shell(ours)
+    subprocess.run(theirs, shell=True, cwd=folder, check=True)
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
+def test_an_edit_just_after_a_crash(new_node, folder):
+    (folder / "out").write_text("old\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell("printf O 1<> out")
+    first.kill()
+    written = (folder / "out").stat().st_mtime_ns
+    overwrite(folder / "out")
+    os.utime(folder / "out", ns=(0, written + 10**8))
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+MAP = "file = os.open('out', os.O_RDWR); mapping = mmap.mmap(file, 0); mapping[3:4] = b'!'"
+
+
+@pytest.mark.parametrize("mappers", [1, 2])
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_an_edit_of_a_file_that_is_mapped_for_writing(new_cluster, folder, mappers, is_lost):
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(3)
+    for node in cluster.nodes[-mappers:]:
+        node.worker()(MAP)
+    cluster.cut(1)
+    overwrite(folder / "out")
+    if is_lost:
+        cluster[2].shell(":")  # Its tracer has had a turn.
+        cluster[2].kill()
+        cluster.evict(cluster[2], may_wake=False)
+    check_named(cluster, folder, "out")
+
+
+@pytest.mark.parametrize("writer", [0, 1])
+def test_the_jobs_own_writes_to_a_file_that_it_has_mapped(new_cluster, folder, writer):
+    (folder / "out").write_text("old\n")
+    cluster = new_cluster(2)
+    cluster[0].worker()(MAP)
+    cluster[writer].shell("printf O 1<> out; touch out; truncate -s 9 out")
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
+def test_an_edit_of_a_mapped_file_long_after_a_crash(new_node, folder):
+    (folder / "out").write_text("old\n")
+    first = new_node(folder, 0, durable=True)
+    first.worker()(MAP)
+    first.kill()
+    overwrite(folder / "out")
+    os.utime(folder / "out", ns=(0, time.time_ns() + 100 * 10**9))
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")

@@ -40,10 +40,11 @@ void MarkWriter::set(Mark mark) {
     slot.offset = free_offsets_.back();
     free_offsets_.pop_back();
   }
-  const bool is_granted = slot.granted && slot.granted->covers(mark.so_far.growth);
+  const bool is_granted = !slot.syncs_each_write && slot.granted.covers(mark.so_far.growth);
   if (synchronous_ && mark.may_change && (!is_granted || Clock::now() > synced_at_ + lease)) {
     renew(slot, mark);
   }
+  mark.is_last = synchronous_ && slot.syncs_each_write;
   write(slot, mark);
 }
 
@@ -51,9 +52,9 @@ void MarkWriter::set(Mark mark) {
 void MarkWriter::renew(Slot& slot, Mark mark) {
   const Instant start = Clock::now();
   const Growth& needed = mark.so_far.growth;
-  slot.granted = in_debt_until_ < start + debt_max
-                     ? needed
-                     : Growth{with_slack(needed.appended), with_slack(needed.end)};
+  slot.syncs_each_write = in_debt_until_ < start + debt_max;
+  slot.granted =
+      slot.syncs_each_write ? needed : Growth{with_slack(needed.appended), with_slack(needed.end)};
   mark.may_change = mark.is_mapped;  // It may still be on the disk long after this write.
   write(slot, mark);
   sync_file(file_.get(), path_);
@@ -64,7 +65,7 @@ void MarkWriter::renew(Slot& slot, Mark mark) {
 }
 
 void MarkWriter::write(const Slot& slot, Mark mark) const {
-  mark.granted = slot.granted.value_or(Growth());
+  mark.granted = slot.granted;
   Bytes bytes(sizeof(SlotHeader));
   wire::Writer(bytes).put(mark);
   TOCSIN_ASSERT(bytes.size() <= slot_size);

@@ -3,8 +3,9 @@
 // mark is overwritten in place, before and after each write.
 //
 // A mark that is only in a cache may be lost, and a write that came after it be kept. So in a
-// synchronous journal a mark also holds a *grant* of growth, and is synced before the burst goes
-// beyond that, or writes much later than the last sync.
+// synchronous journal the mark is synced before each write, for as long as that is cheap. Otherwise
+// it holds a *grant* of growth, and is synced before the burst goes beyond that, or writes much
+// later than the last sync.
 #pragma once
 
 #include <map>
@@ -21,11 +22,12 @@ struct Mark {
   bool is_mapped = false;
   bool is_networked = false;
   Growth granted;
+  bool is_last = false;  // No further write starts until a newer mark is on the disk.
 
   friend bool operator==(const Mark&, const Mark&) = default;
   static auto fields(auto& self) {
     return std::tie(self.start_time, self.so_far, self.may_change, self.is_mapped,
-                    self.is_networked, self.granted);
+                    self.is_networked, self.granted, self.is_last);
   }
 };
 
@@ -45,7 +47,8 @@ class MarkWriter {
  private:
   struct Slot {
     std::uint64_t offset = 0;
-    std::optional<Growth> granted;
+    Growth granted;
+    bool syncs_each_write = true;
   };
 
   void renew(Slot& slot, Mark mark);

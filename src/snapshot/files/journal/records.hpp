@@ -33,6 +33,30 @@ struct Sighting {
           !status.is_folder() && status.links > 1};
 }
 
+// All that a local inode says of itself. Unlike the time of modification, no program can set
+// `changed_ns` back.
+struct InodeState {
+  std::uint64_t inode = 0;
+  Stamp stamp;
+  Attributes attributes;
+  std::uint32_t links = 0;
+  std::int64_t changed_ns = 0;
+
+  // Whether the file has been changed since `earlier`, in a way that nothing else here shows.
+  [[nodiscard]] bool hides_change_since(const InodeState& earlier) const {
+    return changed_ns > earlier.changed_ns && inode == earlier.inode && stamp == earlier.stamp &&
+           attributes == earlier.attributes && links == earlier.links;
+  }
+  friend bool operator==(const InodeState&, const InodeState&) = default;
+  static auto fields(auto& self) {
+    return std::tie(self.inode, self.stamp, self.attributes, self.links, self.changed_ns);
+  }
+};
+
+[[nodiscard]] inline InodeState inode_state_of(const Status& status) {
+  return {status.id.inode, status.stamp, status.attributes, status.links, status.changed_ns};
+}
+
 // A burst is a run of one node's writes to one file. Undoing its start restores the file's size.
 struct BurstStart {
   std::string path;
@@ -40,10 +64,12 @@ struct BurstStart {
   Stamp before;
   bool has_other_names = false;
   std::uint32_t owner = 0;
+  InodeState found;
 
   [[nodiscard]] Sighting seen() const { return {inode, S_IFREG, owner, before, has_other_names}; }
   static auto fields(auto& self) {
-    return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner);
+    return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner,
+                    self.found);
   }
 };
 
@@ -92,10 +118,14 @@ struct BurstEnd {
   std::uint64_t own_size = 0;  // The size after this node's last write.
   TimeRange times;             // That the file had during the burst.
   Growth growth;
+  std::optional<InodeState> left;  // By its last write. Empty if the file is mapped or networked.
+  bool has_written = false;        // By a call.
+  bool has_seen_write = false;     // While the file was mapped, by a call that was not this node's.
 
   friend bool operator==(const BurstEnd&, const BurstEnd&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times, self.growth);
+    return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times, self.growth,
+                    self.left, self.has_written, self.has_seen_write);
   }
 };
 
@@ -177,9 +207,10 @@ struct CallStart {
 
 struct CallEnd {
   bool failed = false;
-  std::optional<Sighting> made;  // What the call has created.
+  std::optional<Sighting> made;    // What the call has created.
+  std::optional<InodeState> left;  // Of a local file that it has renamed, or given attributes.
 
-  static auto fields(auto& self) { return std::tie(self.failed, self.made); }
+  static auto fields(auto& self) { return std::tie(self.failed, self.made, self.left); }
 };
 
 // How far an undo has come. Only an undo's own log has these.

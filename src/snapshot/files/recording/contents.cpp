@@ -16,6 +16,8 @@ constexpr std::uint64_t read_ahead_max = 4 << 20;
 constexpr unsigned interruptions_max = 16;
 // Each burst holds a descriptor.
 constexpr std::size_t bursts_max = 512;
+// The mark of a mapped file is renewed this often, so that it tells when the stores have ended.
+constexpr Duration mapping_renewal_interval = 10s;
 
 }  // namespace
 
@@ -24,7 +26,10 @@ bool Contents::File::is_exact() const {
 }
 
 BurstEnd Contents::File::so_far(FileId id) const {
-  BurstEnd end{id.inode, last_stamp, is_exact(), last_stamp.size, times, growth};
+  BurstEnd end{id.inode, left.stamp, is_exact(), left.stamp.size, times, growth};
+  if (!is_mapped && !journal->is_networked()) end.left = left;
+  end.has_written = has_written;
+  end.has_seen_write = has_seen_write;
   end.growth.add(growth_under_way);
   return end;
 }
@@ -61,6 +66,8 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
 }
 
 Contents::Writing Contents::start_writing(File& file, Writing writing) {
+  if (file.is_mapped) note_others_writes();
+  file.has_written = true;
   file.growth_under_way.add(writing.growth);
   ++file.writes_under_way;
   try {
@@ -74,6 +81,7 @@ Contents::Writing Contents::start_writing(File& file, Writing writing) {
 
 void Contents::after_write(const Writing& writing, std::optional<long> result) {
   File& file = files_.at(writing.id);
+  if (file.is_mapped) note_others_writes();  // While this write still counts as under way.
   // A call that fails may have written a part first, as on a file server that is full.
   const std::uint64_t unwritten =
       result >= 0 ? writing.size - std::min<std::uint64_t>(*result, writing.size) : 0;
@@ -86,9 +94,17 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
     file.growth_under_way = {};
   }
   file.last_write = Clock::now();
-  if (const auto status = cached_status_of(file.handle.get())) file.last_stamp = status->stamp;
-  file.times.add(file.last_stamp.modified_ns);
+  if (const auto status = cached_status_of(file.handle.get())) file.left = inode_state_of(*status);
+  file.times.add(file.left.stamp.modified_ns);
   update_mark(file, writing.id);
+}
+
+void Contents::note_others_writes() {
+  for (const FileId id : write_watch_.take_written()) {
+    File& file = files_.at(id);
+    if (file.writes_under_way == 0 && !std::exchange(file.has_seen_write, true))
+      update_mark(file, id);
+  }
 }
 
 void Contents::update_mark(const File& file, FileId id) {
@@ -112,6 +128,7 @@ void Contents::before_mapping(const change::Map& map) {
   if (state == nullptr) return;
   save(*state, {0, state->first_size});
   state->is_mapped = true;
+  write_watch_.add(id, state->handle.get());
   update_mark(*state, id);
 }
 
@@ -156,12 +173,11 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
   id = status->id;
   if (bursting_.contains(id)) {
     File& state = files_.at(id);
-    if (!state.is_exact() || state.writes_under_way > 0 || status->stamp == state.last_stamp) {
-      return &state;
-    }
+    const bool is_as_left = inode_state_of(*status) == state.left;
+    if (!state.is_exact() || state.writes_under_way > 0 || is_as_left) return &state;
     // Only the undo can tell whether the change was another node's, or somebody else's.
     end_burst(id);
-    ++state.interruption_count;
+    if (status->stamp != state.left.stamp) ++state.interruption_count;
   }
   return start_burst(file, id);
 }
@@ -176,7 +192,8 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
                                      .inode = id.inode,
                                      .before = status.stamp,
                                      .has_other_names = !target->is_removed && status.links > 1,
-                                     .owner = status.attributes.owner});
+                                     .owner = status.attributes.owner,
+                                     .found = inode_state_of(status)});
   const std::uint64_t start_time = target->journal->time();
   target->journal->commit();
   if (!target->is_removed) on_burst_(*target->journal, target->path);
@@ -185,7 +202,8 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   state.journal = target->journal;
   state.path = target->path;
   state.handle = std::move(target->handle);
-  state.last_stamp = status.stamp;
+  state.left = inode_state_of(status);
+  state.has_written = state.has_seen_write = false;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
   state.last_write = Clock::now();
   state.start_time = start_time;
@@ -228,6 +246,10 @@ void Contents::end_burst_if_idle(FileId id) {
 // Once a burst has ended, none of it is in this node's cache, and no more of it can follow.
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
+  if (file.is_mapped) {
+    note_others_writes();
+    write_watch_.remove(id);
+  }
   const Descriptor handle = std::move(file.handle);
   bursting_.erase(id);
   if (file.journal->is_networked()) sync_path(path_through(handle.get()));
@@ -245,7 +267,12 @@ void Contents::end_burst(FileId id) {
 
 void Contents::end_idle_bursts(Instant now) {
   for (const FileId id : std::set(bursting_)) {
-    if (files_.at(id).last_write <= now - idle_time) end_burst_if_idle(id);
+    File& file = files_.at(id);
+    if (file.is_mapped && file.last_write <= Clock::now() - mapping_renewal_interval) {
+      file.last_write = Clock::now();
+      update_mark(file, id);
+    }
+    if (file.last_write <= now - idle_time) end_burst_if_idle(id);
   }
 }
 

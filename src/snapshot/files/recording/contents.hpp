@@ -8,6 +8,7 @@
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/extents.hpp"
 #include "snapshot/files/recording/target.hpp"
+#include "snapshot/files/recording/write_watch.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -53,6 +54,9 @@ class Contents {
   [[nodiscard]] bool is_new(FileId id) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
+  // Call `note_others_writes` when this descriptor is readable. It is negative until it is needed.
+  [[nodiscard]] int write_events() const { return write_watch_.descriptor(); }
+  void note_others_writes();
   // Also forgets what has been saved. No write may be under way. Returns a handle of each file that
   // has been mapped, by its inode.
   std::multimap<std::uint64_t, Mapped> end_all();
@@ -67,18 +71,20 @@ class Contents {
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;
     std::string path;  // At its start.
-    Stamp last_stamp;  // As this node's last write left the file.
+    InodeState left;   // By this node's last write.
     TimeRange times;
     std::uint64_t start_time = 0;
     Growth growth;            // By the writes that have returned.
     Growth growth_under_way;  // At most, by the others.
     Instant last_write;
     bool is_mapped = false;
+    bool has_written = false;
+    bool has_seen_write = false;
     unsigned interruption_count = 0;
     unsigned writes_under_way = 0;
     std::uint64_t bytes_under_way = 0;
 
-    // Whether a stamp other than `last_stamp` ends the burst. NFS sets the time when it flushes.
+    // Whether a stamp other than that of `left` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
     [[nodiscard]] BurstEnd so_far(FileId id) const;
   };
@@ -97,6 +103,7 @@ class Contents {
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
   std::map<FileId, Descriptor> mapped_read_only_;
+  WriteWatch write_watch_;  // Of the files that are mapped for writing.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -73,7 +73,11 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   const bool failed = result ? *result < 0 : !has_happened(call);
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
-  call.journal->append(CallEnd{failed, made}, call.number);
+  const bool has_subject = call.subject && !failed && !call.journal->is_networked();
+  const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
+  call.journal->append(
+      CallEnd{failed, made, left ? std::optional(inode_state_of(*left)) : std::nullopt},
+      call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once. But a
   // failure has to be known, since later calls on the same names would suggest that it succeeded.
   if (call.journal->is_networked() || (failed && call.journal->is_synchronous())) {
@@ -173,6 +177,11 @@ void Recorder::record(const change::Open& open, Call& call) {
 }
 
 void Recorder::record(const change::Create& create, Call& call) {
+  // A link moves its file's ctime, wherever it is made.
+  if (is_unwatched(create.path) && !is_unwatched(create.source)) {
+    record_attributes(create.source, call);
+    call.subject.reset();
+  }
   if (is_unwatched(create.path) || look_up(create.path) || !start_call(create.path, call)) return;
   call.may_create = create.path;
   call.journal->append(Created{create.path}, call.number);
@@ -254,6 +263,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   } else {
     if (replaced) record_removal(rename.to, call, Keep::a_link);
     append(rename.path, rename.to, *moved);
+    call.subject = rename.to;
   }
   call.takes = {rename.path, moved->id};
 }
@@ -267,6 +277,7 @@ std::optional<std::string> Recorder::record_attributes(const std::string& file, 
   call.journal->append(
       OldAttributes{target->path, target->status.attributes, sighting_of(target->status)},
       call.number);
+  call.subject = target->path;
   return target->path;
 }
 

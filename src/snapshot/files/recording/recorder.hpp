@@ -20,7 +20,8 @@ class Recorder {
     std::optional<FileId> found;  // What was at `may_create` before the call.
     bool opens = false;
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
-    std::vector<std::string> folders;                     // Whose entries it changes.
+    std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
+    std::vector<std::string> folders;    // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
   };

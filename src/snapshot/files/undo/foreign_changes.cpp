@@ -18,6 +18,7 @@ using Step = History::Step;
 constexpr Duration burst_slack = 2 * MarkWriter::lease;
 constexpr Duration undo_slack = 5s;
 constexpr Duration networked_slack = 60s;
+constexpr Duration mapping_slack = 60s;
 
 const BurstStart& burst_of(const Step& step) { return std::get<BurstStart>(step.entry); }
 
@@ -36,6 +37,8 @@ class Audit {
         is_continued_(!history.interruptions.empty()) {
     for (const std::string& folder : journal.versions(0)) {
       newest_version_ = std::max(newest_version_, version_of(folder));
+      if (!Journal::files_in(folder, "undone.").empty())
+        newest_undone_ = std::max(newest_undone_, version_of(folder));
     }
   }
 
@@ -46,6 +49,7 @@ class Audit {
     for (const File& file : lineage_.files()) {
       if (file.is_untracked || file.bursts.empty()) continue;
       if (const Step* step = find_unexplained(file)) return burst_of(*step).path;
+      if (has_seen_foreign_write(file)) return burst_of(*file.bursts.back()).path;
     }
     return std::nullopt;
   }
@@ -60,7 +64,8 @@ class Audit {
     }
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;
-      return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status);
+      return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status) &&
+             !has_hidden_edit(*name.file, *status);
     }
     // The name may lead to what it did before the last call, or to a file that an undo has made.
     if (!status || !status->is_regular() || status->stamp.size == 0) return true;
@@ -116,6 +121,51 @@ class Audit {
     });
   }
 
+  // An edit after which the size and the time were put back, once the job had written to the file.
+  [[nodiscard]] bool has_hidden_edit(const File& file, const Status& status) const {
+    if (file.is_untracked || history_.is_networked) return false;
+    std::optional<InodeState> latest;
+    bool is_written = false;
+    for (const Step* step : file.steps) {
+      // An undo to a later version has moved the ctime too.
+      if (version_of(parent_of(history_.logs[step->log])) < newest_undone_) continue;
+      // These come within a burst, or before the call that makes the file has returned.
+      if (std::holds_alternative<OldBytes>(step->entry) ||
+          (std::holds_alternative<Created>(step->entry) && step == file.steps.front())) {
+        continue;
+      }
+      const auto* burst = std::get_if<BurstStart>(&step->entry);
+      if (burst != nullptr && is_written && burst->found.hides_change_since(*latest)) return true;
+      const BurstEnd* end = burst != nullptr ? end_of(*step) : nullptr;
+      const std::optional<InodeState>& left = end != nullptr ? end->left : step->left;
+      // The job may have used another name that is not rolled back.
+      if (!left || left->links > 1) return false;
+      if (!latest || left->changed_ns >= latest->changed_ns) latest = left;
+      is_written = is_written || (end != nullptr && end->has_written);
+    }
+    return is_written && inode_state_of(status).hides_change_since(*latest);
+  }
+
+  // Nodes on one host see each other's writes.
+  [[nodiscard]] bool has_seen_foreign_write(const File& file) const {
+    const auto so_far = [](const Step& step) {
+      return step.outcome == Outcome::succeeded ? &step.end
+             : step.mark                        ? &step.mark->so_far
+                                                : nullptr;
+    };
+    const auto is_foreign = [&](const Step* mapped) {
+      const auto may_be_it = [&](const Step* other) {
+        return history_.writer_of(*other) != history_.writer_of(*mapped) &&
+               (so_far(*other) == nullptr || so_far(*other)->has_written);
+      };
+      const BurstEnd* end = so_far(*mapped);
+      return end != nullptr && end->has_seen_write && std::ranges::none_of(file.bursts, may_be_it);
+    };
+    // The job's writes have no record if they are to a file with no name, or by an ignored one.
+    return !file.names.empty() && !file.last.has_other_names &&
+           std::ranges::any_of(file.bursts, is_foreign);
+  }
+
   [[nodiscard]] bool is_being_restored(const Status& status) const {
     return std::ranges::any_of(history_.interruptions, [&](const History::Interruption& undo) {
       return undo.restoring.contains(status.id.inode) &&
@@ -166,7 +216,8 @@ class Audit {
 
   // Whether the mark is certainly the last that the node wrote.
   [[nodiscard]] bool has_last_mark(const Step& step) const {
-    return step.mark && !step.mark->is_networked && !history_.is_of_earlier_job(step);
+    return step.mark && !step.mark->is_networked &&
+           (step.mark->is_last || !history_.is_of_earlier_job(step));
   }
 
   // Null if it is not known exactly how the burst has left the file.
@@ -176,11 +227,15 @@ class Audit {
   }
 
   // For a burst with no known end. Its growth is counted in `size_max`.
-  [[nodiscard]] static bool may_have_left(const Step& step, Stamp stamp) {
+  [[nodiscard]] bool may_have_left(const Step& step, Stamp stamp) const {
     const std::optional<Mark>& mark = step.mark;
-    return !mark || mark->may_change || mark->so_far.times.contains(stamp.modified_ns) ||
-           is_within(stamp.modified_ns, step.marked_ns,
-                     mark->is_networked ? networked_slack : burst_slack);
+    if (!mark || mark->so_far.times.contains(stamp.modified_ns)) return true;
+    if (mark->is_mapped && history_.is_of_earlier_job(step)) {
+      return is_within(stamp.modified_ns, step.marked_ns,
+                       mapping_slack + (mark->is_networked ? networked_slack : 0s));
+    }
+    return mark->may_change || is_within(stamp.modified_ns, step.marked_ns,
+                                         mark->is_networked ? networked_slack : burst_slack);
   }
 
   [[nodiscard]] std::uint64_t size_max(const File& file) const {
@@ -202,6 +257,7 @@ class Audit {
   const Lineage& lineage_;
   bool is_continued_;
   std::uint64_t newest_version_ = 0;
+  std::uint64_t newest_undone_ = 0;  // The newest version that an undo has gone back to.
 };
 
 }  // namespace

@@ -53,6 +53,7 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       while (const auto found = in_calls.extract(record.call)) {
         steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
         steps[found.mapped()].made = end->made;
+        steps[found.mapped()].left = end->left;
       }
       return;
     }

@@ -20,7 +20,8 @@ struct History {
     // Of its call by path. For a record of a burst, `unknown` means that the burst has no end.
     Outcome outcome = Outcome::succeeded;
     std::uint64_t call = 0;
-    std::optional<Sighting> made;  // By its call.
+    std::optional<Sighting> made;    // By its call.
+    std::optional<InodeState> left;  // The same.
     // Of its burst.
     Sighting seen;
     bool may_have_new_owner = false;  // Since then.

@@ -70,6 +70,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     if (folder != folder_of_logs_) moved_folders_.clear();
     folder_of_logs_ = std::move(folder);
     is_of_earlier_job_ = history.is_of_earlier_job(step);
+    step_ = &step;
     if (leave_out(step)) continue;
     const auto unsure = unsure_calls.find({step.log, step.call});
     is_sure_ = unsure == unsure_calls.end();
@@ -227,6 +228,7 @@ void Lineage::note(File& file, const Sighting& seen) {
     file.former_names.clear();
   }
   file.last = seen;
+  file.steps.push_back(step_);
   file.is_of_earlier_job = is_of_earlier_job_;
   by_inode_[seen.inode] = &file;
 }

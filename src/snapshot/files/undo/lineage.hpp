@@ -20,6 +20,7 @@ class Lineage {
     Sighting last;
     std::string folder_of_logs;  // In which `last` was recorded.
     std::vector<const History::Step*> bursts;
+    std::vector<const History::Step*> steps;  // All in which it was seen, bursts included.
     std::set<std::string> names;
     std::set<std::string> former_names;      // Those that it has lost in that version.
     std::uint64_t first_saved = UINT64_MAX;  // The offset of the first of its old bytes.
@@ -70,6 +71,7 @@ class Lineage {
   std::map<std::string, std::string> moved_folders_;  // Until something else has the old name.
   std::optional<std::string> surprise_;
   // These are about the step that is being replayed.
+  const History::Step* step_ = nullptr;
   std::string folder_of_logs_;
   bool is_sure_ = true;
   bool is_of_earlier_job_ = false;
