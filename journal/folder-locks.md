@@ -21,5 +21,5 @@ still held by other nodes of its job. A node that is paused between this look an
 **Stalled disks.** The lock is taken and renewed on threads of their own, so a frozen disk can still be read, and an exit still lets go of `flock`.
 A renewal that is held up is reported like any wait for the disk.
 
-**What it cannot tell.** With a disk in each machine, a folder has one lock, so a suspended job looks like one frozen node. After 8 s a new job takes the folder, as it
-would from a job that was killed. The old job's flushes then fail, and say why.
+**A disk in each machine.** A folder then has one lock, so a suspended job looks like one frozen node. The new job's nodes therefore announce the locks that they find
+held, and count them all. A job that runs on only a few of a suspended job's machines cannot tell, and takes those folders after 8 s. The old job's flushes there then fail, and say why.

@@ -11,6 +11,7 @@ no record of a protected job, is refused before anything is written.
 
 **Cost.** A change of format: the folder of an older build is refused.
 
-**Left.** A file that the user puts inside the folder of one flush is still removed with it.
+**Then.** A file that the user had put inside the folder of one flush was still removed with it. Now only the parts and the commit record go, and the folder
+stays if it holds more. Test: `test_a_file_of_the_users_inside_a_checkpoint_stays`.
 
-Reproducers: checkpoint-dir-deletes-user-files, checkpoint-dir-removes-users-files
+Reproducers: checkpoint-dir-deletes-user-files, checkpoint-dir-removes-users-files, users-file-inside-a-checkpoint-is-removed

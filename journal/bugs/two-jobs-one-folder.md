@@ -11,6 +11,8 @@
 
 **Cost.** Each node touches one file every 2 s. After a crash, a job on other machines waits 8 s. Under `recovery.h` the folder is made at the start, not at the first flush.
 
-**Left.** With a disk in each machine, a suspended job cannot be told from one frozen node, and loses its folders to a second job after 8 s.
+**Then.** With a disk in each machine, a suspended job looked like one frozen node in each folder, and lost them all. The new job's nodes now announce the
+locks that they find held, and count those of all folders. Test: `test_only_a_suspended_job_keeps_the_folders_on_its_own_disks`. It costs a topic of
+announcements, and a protected job waits 16 s for the lock of a frozen node, where it waited 8.
 
-Reproducers: two-jobs-one-folder, second-job-enters-held-folder
+Reproducers: two-jobs-one-folder, second-job-enters-held-folder, suspended-job-loses-its-own-disks

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "agent/topics.hpp"
+#include "base/checksum.hpp"
 #include "store/server.hpp"
 
 namespace tocsin::agent {
@@ -45,6 +47,23 @@ void CheckpointServerHost::on_eviction(NodeId node) {
   if (server_) server_->on_eviction(node);
 }
 
+void CheckpointServerHost::on_held_lock(const protocol::Announcement& announcement) {
+  const std::lock_guard lock(held_locks_mutex_);
+  if (const auto name = wire::decode<std::string>(announcement.payload)) held_locks_.insert(*name);
+}
+
+std::set<std::string> CheckpointServerHost::pool_held_locks(const std::set<std::string>& held) {
+  const std::lock_guard lock(held_locks_mutex_);
+  for (const std::string& name : held) {
+    if (!held_locks_.insert(name).second) continue;
+    context_.loop.post([this, payload = wire::encode(name)] {
+      context_.node.announce(
+          {{static_cast<std::uint8_t>(Topic::held_lock), checksum(payload)}, payload});
+    });
+  }
+  return held_locks_;
+}
+
 void CheckpointServerHost::dial_server(NodeId node) {
   context_.loop.post([this, node] { connections_.dial(node, CheckpointServerLink{}); });
 }
@@ -73,9 +92,11 @@ store::ServerInterface& CheckpointServerHost::server() {
     const store::FolderUser user{
         .job = settings.job,
         .checked_folder = settings.protect ? settings.protect->checked_folder : "",
-        .on_refusal = [this](const std::string& text) {
-          context_.loop.post([this, text] { stop_job_(text); });
-        }};
+        .on_refusal =
+            [this](const std::string& text) {
+              context_.loop.post([this, text] { stop_job_(text); });
+            },
+        .pool_held_locks = std::bind_front(&CheckpointServerHost::pool_held_locks, this)};
     server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
                                   settings.checkpoint_room, user);
     for (const NodeId node : evicted_) server_->on_eviction(node);

@@ -3,6 +3,8 @@
 #include <atomic>
 #include <functional>
 #include <memory>
+#include <mutex>
+#include <set>
 #include <vector>
 
 #include "agent/context.hpp"
@@ -31,6 +33,8 @@ class CheckpointServerHost final : store::AgentInterface {
   // Starts the server on first use.
   store::ServerInterface& server();
   void on_eviction(NodeId node);
+  // Some node has found another job's lock held in its checkpoint folder (store/lock_files.hpp).
+  void on_held_lock(const protocol::Announcement& announcement);
   void hold_traffic(Instant until) { traffic_held_until_ = until; }
   [[nodiscard]] store::Confirmed confirmed() const {
     return server_ ? server_->confirmed() : store::Confirmed{};
@@ -44,6 +48,7 @@ class CheckpointServerHost final : store::AgentInterface {
 
  private:
   void check_spill_disk();
+  std::set<std::string> pool_held_locks(const std::set<std::string>& held);
   void dial_server(NodeId node) override;
   void on_link_stalled(NodeId node, Instant since) override;
   [[nodiscard]] Instant traffic_held_until() const override { return traffic_held_until_; }
@@ -58,6 +63,8 @@ class CheckpointServerHost final : store::AgentInterface {
   std::function<void(const std::string&)> stop_job_;
   std::atomic<Instant> traffic_held_until_;
   std::vector<NodeId> evicted_;  // In the order of the views.
+  std::mutex held_locks_mutex_;
+  std::set<std::string> held_locks_;
 
   Timer spill_timer_{context_.loop, [this] { check_spill_disk(); }};
   std::atomic<bool> awaits_answer_ = false;

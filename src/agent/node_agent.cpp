@@ -299,6 +299,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     spare_check_.on_code_announced();
   } else if (topic_of(announcement) == Topic::files_visible) {
     spare_check_.on_files_visible();
+  } else if (topic_of(announcement) == Topic::held_lock) {
+    checkpoint_server_.on_held_lock(announcement);
   } else if (topic_of(announcement) == Topic::demand) {
     if (protection_) protection_->demands().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::file_manifest) {

@@ -34,6 +34,7 @@ enum class Topic : std::uint8_t {
   demand,              // protect/demands.hpp
   file_manifest,       // protect/file_rollback.hpp
   journal,             // protect/journal_exchange.hpp
+  held_lock,           // checkpoint_server_host.hpp
 };
 
 // Among announcements with one key, the payload that is least in byte order wins. A number that

@@ -156,7 +156,10 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
         difference, how_to_start_afresh));
   }
   if (folder.has(agent::finished_mark)) throw Error("the job in " + name + " has already finished");
-  for (const std::string& lock : *stale_locks) ::unlinkat(folder.get(), lock.c_str(), 0);
+  // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
+  for (const std::string& lock : *stale_locks) {
+    if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
+  }
 
   for (const CaseMark& mark : case_marks(options))
     options.job.protect->case_marks.push_back(mark.name);

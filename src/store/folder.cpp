@@ -121,17 +121,20 @@ bool take(std::string_view& text, std::string_view prefix, Number& number, int b
   return error == std::errc{};
 }
 
+std::optional<std::uint16_t> parse_part_name(std::string_view name) {
+  std::string_view rest = name;
+  std::uint16_t seat = 0;
+  const bool parsed = take(rest, "part-", seat, 10) && name == fmt::format("part-{}", seat);
+  return parsed && seat < UINT16_MAX ? std::optional(seat) : std::nullopt;
+}
+
 ShardRanges list_seats(const fs::path& folder) {
   ShardRanges seats;
   std::error_code error;
   for (fs::directory_iterator file(folder, error), end; !error && file != end;
        file.increment(error)) {
-    const std::string name = file->path().filename();
-    std::string_view rest = name;
-    std::uint16_t seat = 0;
-    if (take(rest, "part-", seat, 10) && rest.empty() && seat < UINT16_MAX) {
-      seats.push_back({seat, seat});
-    }
+    if (const auto seat = parse_part_name(file->path().filename().string()))
+      seats.push_back({*seat, *seat});
   }
   return unite(std::move(seats), {});
 }
@@ -305,6 +308,7 @@ void Folder::remove(const Flush& flush) const {
     // again, so a node that loses a race for a file can leave the rest to the others.
     for (bool removed_any = true; std::exchange(removed_any, false);) {
       for (const std::string& name : names_in(own.get())) {
+        if (name != commit_record && !parse_part_name(name)) continue;  // It is the user's.
         if (::unlinkat(own.get(), name.c_str(), 0) == 0) {
           removed_any = true;
           on_progress_(0);

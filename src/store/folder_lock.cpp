@@ -22,6 +22,7 @@ namespace {
 // frozen disk can still be read.
 constexpr Duration write_patience = 3s;
 constexpr Duration wait_notice_interval = 250ms;
+constexpr Duration pool_interval = 250ms;
 
 }  // namespace
 
@@ -54,7 +55,7 @@ class FolderLock::Shared {
     const auto must_refuse = [&] { return stage_ == Stage::refused && !has_refused; };
     for (bool is_last = false; !is_last;) {
       std::unique_lock lock(mutex_);
-      changed_.wait_for(lock, lock_renewal_interval,
+      changed_.wait_for(lock, stage_ == Stage::looking ? pool_interval : lock_renewal_interval,
                         [&] { return is_released_ || !obsolete_.empty() || must_refuse(); });
       is_last = is_released_;
       if (must_refuse() && !is_last) {
@@ -64,6 +65,8 @@ class FolderLock::Shared {
                         "  Give each job a folder of its own.",
                         path_));
       }
+      if (stage_ == Stage::looking && !others_held_.empty() && !is_last)
+        others_held_ = user_.pool_held_locks(others_held_);
       std::vector<std::string> obsolete = std::exchange(obsolete_, {});
       const bool is_held = stage_ == Stage::held;
       renewing_since_ = Clock::now();
@@ -152,9 +155,11 @@ class FolderLock::Shared {
     while (true) {
       std::optional<std::vector<std::string>> stale = std::vector<std::string>();
       if (const Descriptor folder = open_route()) {
-        stale = await_vacancy(folder.get(), user_.job, [this] {
+        const auto on_wait = [this] {
           if (!enter(Stage::looking)) throw Error("the job is over");
-        });
+        };
+        stale =
+            await_vacancy(folder.get(), user_.job, on_wait, std::bind_front(&Shared::pool, this));
       }
       if (!enter(stale ? Stage::making : Stage::refused) || !stale) return {};
 
@@ -173,6 +178,13 @@ class FolderLock::Shared {
       enter(Stage::looking);
       std::this_thread::sleep_for(random() % 200 * 1ms);
     }
+  }
+
+  // Only the renewing thread can reach the agent, so the result lags a little.
+  std::set<std::string> pool(const std::set<std::string>& held) {
+    const std::lock_guard lock(mutex_);
+    others_held_.insert(held.begin(), held.end());
+    return others_held_;
   }
 
   // Returns false once the lock is no longer wanted.
@@ -227,6 +239,7 @@ class FolderLock::Shared {
   std::string problem_;
   uid_t owner_ = ::geteuid();
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
+  std::set<std::string> others_held_;  // Another job's locks, as any node of ours has found them.
   bool is_released_ = false;
   std::size_t threads_done_ = 0;
 };

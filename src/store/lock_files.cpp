@@ -68,6 +68,12 @@ Sighting examine(int folder, const std::string& name) {
   return seen;
 }
 
+// Of the job that has made the file `name`.
+std::size_t count_locks(const std::set<std::string>& names, std::string_view name) {
+  const std::string_view prefix = name.substr(0, name.rfind('.') + 1);
+  return std::ranges::count_if(names, [&](const auto& each) { return each.starts_with(prefix); });
+}
+
 }  // namespace
 
 std::string lock_name(JobId job, NodeId node) {
@@ -96,8 +102,11 @@ Descriptor make_lock(int folder, const std::string& name, std::size_t node_count
   return file;
 }
 
+bool is_locked(int folder, const std::string& name) { return examine(folder, name).is_locked; }
+
 std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<JobId> job,
-                                                      const std::function<void()>& on_wait) {
+                                                      const std::function<void()>& on_wait,
+                                                      const LockPool& pool) {
   const Instant began = Clock::now();
   Instant deadline = began;
   std::map<std::string, Sighting> first_seen;
@@ -106,7 +115,7 @@ std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<
     const std::vector<std::string> names = foreign_locks(folder, job);
     const std::size_t stride = names.size() / sample_size_max + 1;
     bool all_are_dead = true;
-    std::size_t locked = 0;
+    std::set<std::string> locked;
     std::size_t node_count = SIZE_MAX;
     for (std::size_t index = 0; index < names.size(); index += stride) {
       const Sighting seen = examine(folder, names[index]);
@@ -115,11 +124,14 @@ std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<
       if (now > began + exit_patience && seen.renewed != first->second.renewed) return std::nullopt;
       if (is_new) deadline = Clock::now() + lease_length;
       all_are_dead = false;
-      if (seen.is_locked) locked += stride;
+      if (seen.is_locked) locked.insert(names[index]);
       node_count = std::min(node_count, seen.node_count);
     }
     if (all_are_dead) return names;
-    if (now > deadline) return 2 * locked > node_count ? std::nullopt : std::optional(names);
+    std::size_t holders = locked.size() * stride;
+    if (pool && !locked.empty() && now > began + exit_patience)
+      holders = std::max(holders, count_locks(pool(locked), *locked.begin()));
+    if (now > deadline) return 2 * holders > node_count ? std::nullopt : std::optional(names);
     on_wait();
     std::this_thread::sleep_for(pause);
   }

@@ -10,12 +10,14 @@
 //   none is, but most of its nodes hold flock: it is suspended  held
 //   none is, for four intervals                                 vacant
 //
-// No clocks are compared. The job that takes the folder removes the old files, and that fences
-// their nodes. These functions block, and throw Error.
+// With a disk in each machine a folder has only some of the files, so the new job's nodes pool what
+// they find. No clocks are compared. The job that takes the folder removes the old files, and that
+// fences their nodes. These functions block, and throw Error.
 #pragma once
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -34,9 +36,16 @@ inline constexpr Duration lock_renewal_interval = 2s;
 // The result holds flock, where the file system has it.
 [[nodiscard]] Descriptor make_lock(int folder, const std::string& name, std::size_t node_count);
 
+// Whether a process that this host can see holds flock on that file.
+[[nodiscard]] bool is_locked(int folder, const std::string& name);
+
+// See FolderUser::pool_held_locks.
+using LockPool = std::function<std::set<std::string>(const std::set<std::string>& held)>;
+
 // Waits until no job but `job` holds the folder, and returns the files that are left of those that
 // did. Returns nothing if one goes on holding it. `on_wait` is called now and then.
 [[nodiscard]] std::optional<std::vector<std::string>> await_vacancy(
-    int folder, std::optional<JobId> job, const std::function<void()>& on_wait = [] {});
+    int folder, std::optional<JobId> job, const std::function<void()>& on_wait = [] {},
+    const LockPool& pool = {});
 
 }  // namespace tocsin::store

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <optional>
+#include <set>
 #include <string>
 
 #include "base/ids.hpp"
@@ -24,6 +25,10 @@ struct FolderUser {
   std::string checked_folder;
   // Another job holds the folder, so this one must end. May be called on any thread.
   std::function<void(const std::string& text)> on_refusal = [](const std::string&) {};
+  // Tells the job's other nodes of lock files that are held here, and returns those that any node
+  // has told of. May be called on any thread.
+  std::function<std::set<std::string>(const std::set<std::string>& held)> pool_held_locks =
+      [](const std::set<std::string>& held) { return held; };
 };
 
 }  // namespace tocsin::store

@@ -52,6 +52,18 @@ def test_the_users_own_files_in_the_folder_stay(job):
     assert not list(job.folder.glob("version-*.ranks-*"))
 
 
+@needs_images
+def test_a_file_of_the_users_inside_a_checkpoint_stays(job, new_job):
+    save(job, "saved")
+    (version, *_) = job.folder.glob("saved/version-*")
+    names = {"notes", "part-0.bak", "part-00"}
+    for name in names:
+        (version / name).write_text("precious")
+    (job.folder / "stop").touch()
+    assert next_run(new_job, job).start(ORDINARY, "files", ranks=2, flags=on_disk("saved")).wait() == 0
+    assert set(os.listdir(version)) == names
+
+
 def test_a_folder_with_an_undo_of_the_users_is_refused(run, tmp_path):
     (tmp_path / "saved").mkdir(mode=0o700)
     (tmp_path / "saved/undo").mkdir()
@@ -180,6 +192,28 @@ def test_a_second_program_that_names_the_folder_is_refused(job, run, tmp_path, i
     second = run(*checkpoints(folder=tmp_path / "saved", steps=10), ranks=3, nodes=3)
     assert second.status != 0 and "held by a job that is running" in second.stderr
     assert not second.records("restored") and len(second.stderr.splitlines()) == 2
+
+
+def start_on_own_disks(job, top, *command, flags=()):
+    job.plan(*command, ranks=3, nodes=3, flags=flags)
+    for node in range(3):
+        (top / f"disk{node}").mkdir(exist_ok=True)
+        job.start_node(node, flags=["--wdir", top / f"disk{node}", "--key-file", job.folder / "key"])
+    return job
+
+
+@pytest.mark.parametrize("frozen", [(0, 1, 2), (1,)], ids=["suspended", "one frozen node"])
+def test_only_a_suspended_job_keeps_the_folders_on_its_own_disks(job, new_job, tmp_path, frozen):
+    start_on_own_disks(job, tmp_path, *checkpoints(folder="saved", wait=2))
+    wait_for_checkpoint(job, "on_disk")
+    job.freeze_nodes(0, 1, 2)
+    job.kill_nodes(*{0, 1, 2} - {*frozen})
+    second = start_on_own_disks(new_job(), tmp_path, *checkpoints(folder="saved", steps=10))
+    if len(frozen) == 1:
+        assert second.wait() == 0
+    else:
+        assert second.wait() != 0 and "held by a job that is running" in second.stderr
+        assert not second.records("restored")
 
 
 RENEWS = """
