@@ -11,6 +11,12 @@ program that `PATH` leads to, for the value of each bare `-x NAME`, and for the 
 
 **Cost.** A change of format. A run must be resumed where it began.
 
-**Left.** Variables that `-x` does not name, or that describe the site as `PATH` does, are not compared, since a scheduler changes them at each run. Nor is input from a pipe.
+**Then.** Cases that differed in an inherited variable, or in piped input, were still taken for one. To compare all variables would refuse every requeued job.
+But a program reads a variable by its name, so those are compared that the command line, or a program or script on it, names (`launch/named_variables.hpp`). A
+pipe's first 32 KiB are compared too, through `tee`. Test: `test_a_case_may_differ_in_what_it_inherits`. With `--checkpoint-dir`, a start now reads the
+program once, and waits up to half a second for a pipe. A resume is refused if such a variable has changed, with the way to go on.
 
-Reproducers: other-case-called-finished, other-case-resumes-this-one, resume-in-copied-folder-writes-the-original
+**Left.** A variable that only a library or an input file names is compared only with `-x`. Nor is a pipe that brings little, and is still open, after half a
+second.
+
+Reproducers: other-case-called-finished, other-case-resumes-this-one, resume-in-copied-folder-writes-the-original, inherited-variable-case-called-finished

@@ -1,6 +1,10 @@
 #include "launch/case_marks.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <fmt/ranges.h>
+#include <poll.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
 
 #include <cstdlib>
@@ -8,11 +12,16 @@
 
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
+#include "base/pipe.hpp"
+#include "launch/named_variables.hpp"
+#include "launch/options.hpp"
 
 namespace tocsin::launch {
 namespace {
 
 constexpr std::size_t input_compared_max = 1 << 20;
+constexpr std::size_t pipe_compared_max = 32 << 10;  // A pipe holds twice that.
+constexpr Duration pipe_patience = 500ms;
 
 std::uint64_t checksum_of(const std::string& text) {
   return checksum(std::as_bytes(std::span(text)));
@@ -23,10 +32,31 @@ CaseMark make_mark(std::string_view kind, std::uint64_t value, std::string diffe
   return {prefix, fmt::format("{}{:016x}", prefix, value), std::move(difference)};
 }
 
-// These are passed on out of habit, and change from one allocation to the next.
-bool describes_the_site(std::string_view name) {
-  return name.ends_with("PATH") || name.starts_with("SLURM_") || name.starts_with("HOST") ||
-         name == "TMPDIR" || name == "DISPLAY";
+// Empty unless the pipe soon has `size` bytes, or has all that it will get.
+std::string peek_at_pipe(std::size_t size) {
+  const Instant deadline = Clock::now() + pipe_patience;
+  for (int ready = 0; std::cmp_less(ready, size);) {
+    pollfd closing{.fd = STDIN_FILENO};
+    if (::poll(&closing, 1, 5) > 0) break;
+    if (::ioctl(STDIN_FILENO, FIONREAD, &ready) < 0 || Clock::now() > deadline) return "";
+  }
+  const Pipe copy = make_pipe();
+  std::string text(
+      std::max<ssize_t>(::tee(STDIN_FILENO, copy.writing.get(), size, SPLICE_F_NONBLOCK), 0), '\0');
+  const bool is_read =
+      !text.empty() && ::read(copy.reading.get(), text.data(), text.size()) == std::ssize(text);
+  return is_read ? text : "";
+}
+
+// The same for a file and for a pipe that brings it.
+std::string start_of_input() {
+  struct stat status {};
+  if (::fstat(STDIN_FILENO, &status) < 0) return "";
+  if (S_ISFIFO(status.st_mode)) return peek_at_pipe(pipe_compared_max);
+  if (!S_ISREG(status.st_mode)) return "";
+  std::string text(pipe_compared_max, '\0');
+  text.resize(std::max<ssize_t>(::pread(STDIN_FILENO, text.data(), text.size(), 0), 0));
+  return text;
 }
 
 }  // namespace
@@ -53,6 +83,31 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
   }
   if (options.input_checksum)
     marks.push_back(make_mark("input", *options.input_checksum, "had another standard input"));
+  marks.insert(marks.end(), options.launcher_marks.begin(), options.launcher_marks.end());
+  return marks;
+}
+
+std::vector<CaseMark> launcher_marks(const RunOptions& options) {
+  std::set<std::string> names = named_variables(options.job.command, options.working_folder);
+  for (const std::string& name : options.passed_variables) names.erase(name);
+  for (const std::string& given : options.job.environment)
+    names.erase(given.substr(0, given.find('=')));
+  const std::string cure = fmt::format("\n  If that does not matter, remove {}/.tocsin-inherited*",
+                                       options.job.protect->folder);
+  std::vector<CaseMark> marks;
+  for (const std::string& name : names) {
+    const char* value = std::getenv(name.c_str());
+    marks.push_back(make_mark(fmt::format("inherited-{:016x}", checksum_of(name)),
+                              checksum_of(value != nullptr ? value : ""),
+                              fmt::format("had another value of {}{}", name, cure)));
+  }
+  const std::string list = fmt::format("{}", fmt::join(names, ", "));
+  marks.push_back(
+      make_mark("inherited", checksum_of(list),
+                fmt::format("had other variables set, of those that the program names (now: {}){}",
+                            names.empty() ? "none" : list, cure)));
+  if (const std::string input = start_of_input(); !input.empty())
+    marks.push_back(make_mark("input-start", checksum_of(input), "had another standard input"));
   return marks;
 }
 

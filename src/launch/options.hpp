@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "launch/case_marks.hpp"
 #include "launch/flags.hpp"
 #include "launch/slurm.hpp"
 
@@ -32,6 +33,7 @@ struct RunOptions {
   std::string working_folder;
   std::vector<std::string> passed_variables;    // Those that -x names without a value.
   std::optional<std::uint64_t> input_checksum;  // Of the launcher's; see case_marks.hpp.
+  std::vector<CaseMark> launcher_marks;
   std::string output_folder;
   Binding binding = default_binding();
   bool libfabric = false;

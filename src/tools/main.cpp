@@ -52,7 +52,10 @@ int run(std::string_view command, launch::Words words) {
   launch::RunOptions options =
       launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
   if (!options.answer.empty()) return show(options.answer);
-  if (has_checkpoint_folder(options.job)) options.input_checksum = launch::identify_input();
+  if (has_checkpoint_folder(options.job)) {
+    options.input_checksum = launch::identify_input();
+    options.launcher_marks = launch::launcher_marks(options);
+  }
   if (launch::has_finished(options)) {
     fmt::print(
         stderr, "{}",

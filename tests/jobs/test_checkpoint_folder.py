@@ -104,6 +104,25 @@ def test_a_case_may_differ_outside_the_command_line(job, start):
 
 
 @needs_images
+@pytest.mark.parametrize("start, command", [
+    ('CASE=$0 exec "$@"', ["sh", "-c", ': "$CASE"']),
+    ('CASE=$0 exec "$@"', ["./script"]),
+    ('[ $0 = one ] || export CASE=$0; exec "$@"', ["sh", "script"]),
+    ('exec < <(echo $0); wait $!; exec "$@"', ["true"]),
+], ids=["command", "script", "unset", "pipe"])
+def test_a_case_may_differ_in_what_it_inherits(job, start, command):
+    (job.folder / "script").write_text('#!/bin/sh\n: "${CASE:-default}" $SLURM_JOB_ID\n')
+    (job.folder / "script").chmod(0o700)
+
+    def run_case(case):
+        site = f"export SLURM_JOB_ID=$$ UNNAMED=$$; {start}"
+        return job.wait_for_exit(job.launch("bash", "-c", site, case, tool("mpiexec"), *on_disk("saved"), *command))
+
+    assert [run_case(case) for case in ("one", "two", "one")] == [0, 1, 0]
+    assert job.stderr.count("belongs to another job") == job.stderr.count("already finished") == 1
+
+
+@needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")
     (job.folder / "stop").touch()

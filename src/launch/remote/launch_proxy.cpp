@@ -46,6 +46,7 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.input_checksum = job_spec.input_checksum;
+    options_.launcher_marks = job_spec.launcher_marks;
     if (job_spec.seconds_left) options_.job.protect->time_limit = *job_spec.seconds_left * 1s;
   }
 

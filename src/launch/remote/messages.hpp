@@ -14,6 +14,7 @@
 #include <vector>
 
 #include "agent/agent.hpp"
+#include "launch/case_marks.hpp"
 #include "launch/checks/check_result.hpp"
 #include "snapshot/image/host.hpp"
 
@@ -39,6 +40,7 @@ struct JobSpec {
   std::vector<std::string> environment;
   std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
   std::optional<std::uint64_t> input_checksum;
+  std::vector<CaseMark> launcher_marks;
   std::optional<std::uint32_t> seconds_left;  // Of the allocation.
   bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
@@ -46,7 +48,7 @@ struct JobSpec {
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
                     self.environment, self.checkpoint_folder, self.input_checksum,
-                    self.seconds_left, self.through_slurm, self.is_check_only);
+                    self.launcher_marks, self.seconds_left, self.through_slurm, self.is_check_only);
   }
 };
 
