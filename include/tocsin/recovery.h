@@ -77,7 +77,8 @@ int tocsin_recover(MPI_Comm* comm, int error);
 
 /* Registers memory that this rank saves and restores as block `id`, replacing any with that id.
  * Ids are global: any rank may restore a block that any rank saved, whatever the rank count was.
- * Several ranks may protect one id if they hold the same bytes in it. Local and cheap. */
+ * Several ranks may protect one id if they hold the same bytes in it, which each checkpoint
+ * checks. Local and cheap. */
 int tocsin_protect(int64_t id, void* data, size_t size);
 
 /* Forgets all protected blocks, as when the work is divided anew after a shrink. */

@@ -23,6 +23,7 @@ constexpr std::uint64_t replication_failures_max = 3;
 std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   const Instant began = Clock::now();
   restored_on_.reset();
+  shared_.forget();
   prepare_restore(comm);
   history_ = recovery::restore(comm, server_, blocks_, scope, history_);
   restored_on_ = comm.context_id();
@@ -94,10 +95,11 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   replication_failures_ = failed ? replication_failures_ + 1 : 0;
 
   const ShardWriter writer(blocks_);
+  const std::vector<BlockRange> ids = writer.summary();
   auto [reservation, file] = server_.call(store::Reserve{writer.size()});
   try {
     const store::Stamp rollback =
-        check_with_all_ranks(comm, label, before, reservation.failure_text);
+        check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
     // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
     // version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
@@ -115,7 +117,7 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   server_.send(store::Publish{reservation.ticket,
                               {version, static_cast<std::uint32_t>(comm.rank())},
                               writer.size(),
-                              wire::encode(writer.summary())});
+                              wire::encode(ids)});
   history_.latest = version;
   saved_since_restore_ = true;
   if (comm.rank() == 0) warn_of_disk(before, false);
@@ -123,12 +125,17 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
 
 // Throws at all ranks, or at none. Returns the stamp of the newest rollback that any has heard of.
 store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                               const std::vector<BlockRange>& ids,
                                                const store::Watermarks& watermarks,
                                                const std::string& no_room) {
   const auto number = static_cast<std::uint64_t>(label);
-  std::array<std::uint64_t, 6> maxima{
-      number,        ~number, replication_failures_, blocks_.size(), watermarks.rollback.next,
-      no_room.size()};
+  std::array<std::uint64_t, 7> maxima{number,
+                                      ~number,
+                                      replication_failures_,
+                                      blocks_.size(),
+                                      watermarks.rollback.next,
+                                      no_room.size(),
+                                      shared_.needs_survey(ids)};
   allreduce(comm, messaging::Operator::maximum, maxima);
   if (label < 0 || maxima[0] != ~maxima[1]) {
     throw RecoveryError(TOCSIN_ERR_USAGE,
@@ -150,6 +157,8 @@ store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t 
                         fmt::format("the last {} checkpoints could not be copied: {}",
                                     replication_failures_max, watermarks.memory_failure.reason));
   }
+  if (maxima[6] != 0) shared_.survey(comm, blocks_, ids);
+  shared_.compare(comm, blocks_);
   return maxima[4];
 }
 

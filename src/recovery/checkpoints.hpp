@@ -6,6 +6,7 @@
 
 #include "recovery/checkpoint_client.hpp"
 #include "recovery/restore.hpp"
+#include "recovery/shared_blocks.hpp"
 #include "store/disk_warnings.hpp"
 
 namespace tocsin::recovery {
@@ -40,12 +41,14 @@ class Checkpoints {
   [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
   [[nodiscard]] std::string claim_store(Communicator& comm);
   [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                                  const std::vector<BlockRange>& ids,
                                                   const store::Watermarks& watermarks,
                                                   const std::string& no_room);
   void warn_of_disk(const store::Watermarks& watermarks, bool is_last);
 
   CheckpointClient server_;
   BlockMap blocks_;
+  SharedBlocks shared_;
   std::optional<ContextId> restored_on_;
   RankHistory history_;
   int whole_size_ = 0;

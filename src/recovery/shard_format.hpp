@@ -23,6 +23,7 @@ using BlockMap = std::map<BlockId, std::span<std::byte>>;
 struct BlockRange {
   BlockId first = 0;
   BlockId last = 0;
+  friend bool operator==(const BlockRange&, const BlockRange&) = default;
   static auto fields(auto& self) { return std::tie(self.first, self.last); }
 };
 

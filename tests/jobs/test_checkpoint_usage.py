@@ -39,3 +39,9 @@ def test_the_ranks_of_a_node_must_name_one_folder(run, tmp_path):
     refused = run_in_own_directories("saved")
     assert refused.status == 3 and "have named different folders" in refused.stderr
     assert [restored(run_in_own_directories("../saved")) for _ in range(2)] == [[-1], [7]]
+
+
+def test_ranks_that_share_an_id_must_hold_the_same_bytes(run):
+    job = run(USAGE, "shares_a_block", "", ranks=5, nodes=2)
+    assert job.status == 3 and "ranks 1 and 4 hold different bytes in block -1" in job.stderr
+    assert [record["version"] for record in job.records("saved")] == [1, 2]

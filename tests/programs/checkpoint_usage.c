@@ -57,6 +57,20 @@ static void saves_late(void) {
   check(tocsin_checkpoint(comm, 1));
 }
 
+/* The ranks from 1 up share block -1 from the second checkpoint on. The last differs in the third.
+ */
+static void shares_a_block(void) {
+  int clock = 0;
+  check(tocsin_protect(rank, &rank, sizeof rank));
+  check(tocsin_restore(comm, &version));
+  for (int step = 1; step <= 3; ++step) {
+    clock = step + (step == 3 && rank == size - 1);
+    check(tocsin_checkpoint(comm, step));
+    if (rank == 0) printf("saved version=%d\n", step), fflush(stdout);
+    if (rank > 0) check(tocsin_protect(-1, &clock, sizeof clock));
+  }
+}
+
 /* The upper half goes first, and `halves` says how many take part. */
 static void saves_in_halves(int halves) {
   MPI_Comm half = MPI_COMM_NULL;
@@ -82,6 +96,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "saves_little") == 0) saves_once(64);
   if (strcmp(argv[1], "saves_much") == 0) saves_once(3 << 20);
   if (strcmp(argv[1], "saves_late") == 0) saves_late();
+  if (strcmp(argv[1], "shares_a_block") == 0) shares_a_block();
   if (strcmp(argv[1], "one_half") == 0) saves_in_halves(1);
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
   check(tocsin_recover(&comm, MPI_SUCCESS));
