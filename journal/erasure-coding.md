@@ -110,7 +110,6 @@ These come from reading alone. None was reproduced or mended.
 | Suspected | Effect |
 |---|---|
 | A node's refusal of a version lasts as long as the version, even if memory becomes free. | It is no heir for that version |
-| A rank that cannot map its buffer fails `tocsin_checkpoint` alone, after the ranks have agreed to go on. | The others wait until it revokes or gives up |
 
 ## Not tried
 

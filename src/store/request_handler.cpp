@@ -46,6 +46,12 @@ void RequestHandler::handle(Requester requester, Operation operation, Responder 
 }
 
 void RequestHandler::advance() {
+  // A search reads only the shards that are missing, so all damage must be found before it does.
+  const Watermarks& watermarks = context_.watermarks();
+  if (std::exchange(search_, watermarks.search.id) != watermarks.search.id &&
+      watermarks.damaged == watermarks.committed.id) {
+    recheck(watermarks.committed.version());
+  }
   waiting_.remove_if([this](const Pending& pending) {
     auto reply = std::holds_alternative<Reserve>(pending.operation) ? reserve(pending)
                                                                     : answer(pending.operation);

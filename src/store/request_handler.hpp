@@ -70,6 +70,7 @@ class RequestHandler {
   std::map<std::uint64_t, Pending> forwarded_;
   std::map<std::uint64_t, Reservation> reservations_;
   Timer reserve_timer_{context_.loop, context_.note_change};
+  Stamp search_ = 0;
   std::uint64_t last_id_ = 0;
   std::atomic<bool> is_relied_on_ = false;
 };

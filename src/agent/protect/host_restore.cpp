@@ -33,14 +33,14 @@ void HostRestore::prepare(Handler done) {
 
 void HostRestore::fetch_roster(bool recheck) {
   const Roster world{services_.context.settings.rank_count};
-  services_.store.fetch(
-      {version_, world.own_shard()}, recheck, lifetime_,
-      [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
-        if (!error.empty()) return fail({PhaseResult::Kind::fatal, error});
-        if (const std::optional<Roster> roster = read_roster(shard)) return start(*roster);
-        if (!recheck) return fetch_roster(true);
-        fail({PhaseResult::Kind::fatal, "the checkpoint's list of processes is damaged"});
-      });
+  services_.store.fetch({version_, world.own_shard()}, recheck, lifetime_,
+                        [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
+                          if (!error.empty()) return give_up_version(error);
+                          if (const std::optional<Roster> roster = read_roster(shard))
+                            return start(*roster);
+                          if (!recheck) return fetch_roster(true);
+                          give_up_version("the checkpoint's list of processes is damaged");
+                        });
 }
 
 void HostRestore::start(const Roster& roster) {
@@ -59,7 +59,7 @@ void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
   services_.store.fetch(
       {version_, part.shard_number}, part.was_damaged, lifetime_,
       [this, &part, next = std::move(next)](ImageStore::Shard image, const std::string& error) {
-        if (!error.empty()) return fail({PhaseResult::Kind::fatal, error});
+        if (!error.empty()) return give_up_version(error);
         part.image = std::move(image);
         next();
       });
@@ -144,6 +144,10 @@ void HostRestore::send_to_all(Kind order) const {
 
 void HostRestore::count_down() {
   if (done_ && --unfinished_ == 0) std::exchange(done_, nullptr)({});
+}
+
+void HostRestore::give_up_version(const std::string& reason) {
+  if (std::exchange(done_, nullptr)) on_unavailable_(reason);
 }
 
 void HostRestore::fail(PhaseResult result) {

@@ -14,8 +14,10 @@ class HostRestore {
  public:
   using Handler = std::function<void(PhaseResult)>;
 
-  HostRestore(const ProtectServices& services, store::Version version)
-      : services_(services), version_(version) {}
+  // `on_unavailable` is called in place of a step's handler, if the store cannot give an image.
+  HostRestore(const ProtectServices& services, store::Version version,
+              std::function<void(const std::string& reason)> on_unavailable)
+      : services_(services), version_(version), on_unavailable_(std::move(on_unavailable)) {}
 
   // Starts a restorer for each process, waits until all are held, and fetches their images
   // meanwhile.
@@ -44,12 +46,14 @@ class HostRestore {
   void send_to_all(board::CheckpointMessage::Kind order) const;
   void count_down();
   void fail(PhaseResult result);
+  void give_up_version(const std::string& reason);
   [[nodiscard]] const protocol::Placement& placement() const {
     return services_.attempt.placement();
   }
 
   ProtectServices services_;
   store::Version version_;
+  std::function<void(const std::string&)> on_unavailable_;
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, Descriptor> regions_;  // A file for the shared regions of each logical node.
   std::vector<ProcessId> unsent_;  // Their images wait for room among the descriptors in flight.

@@ -109,7 +109,10 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   };
   files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
-                              : current_->restore.emplace(services(), settled_).prepare(on_held);
+                              : current_->restore
+                                    .emplace(services(), settled_,
+                                             std::bind_front(&Protection::on_unavailable, this))
+                                    .prepare(on_held);
                  }));
 }
 
@@ -124,8 +127,8 @@ void Protection::undo(const protocol::Plan& plan, const std::function<void(Phase
                     }));
 }
 
-// A host may have been lost since the version was chosen, so the choice is made once more in each
-// view.
+// A host may have been lost since the version was chosen, or an image found damaged. So the choice
+// is made once more in each view, until the job has resumed.
 void Protection::on_unavailable(const std::string& reason) {
   const std::uint32_t view = context_.node.view();
   if (std::exchange(view_of_last_retry_, view) == view) return exits_.fail(reason);
@@ -144,6 +147,7 @@ void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {
     attempt.local_processes().start_ranks();
   }
   current_->restore.reset();
+  view_of_last_retry_.reset();
   parked_since_.reset();
   current_->checkpointer.emplace(
       services(), interval_,
