@@ -10,6 +10,6 @@
 
 **Cost** After a rollback each thread's exit stops for the tracer once more.
 
-The rest of the row: [other processes' ids](old-pid-names-another-process.md).
+The rest of the row: [mutexes that inherit priority](priority-mutex-hangs.md), and [other processes' ids](old-pid-names-another-process.md).
 
 Reproducers: robust-mutex-hangs

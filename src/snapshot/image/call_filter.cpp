@@ -5,6 +5,7 @@
 #include <linux/seccomp.h>
 #include <sys/prctl.h>
 
+#include <algorithm>
 #include <boost/container/static_vector.hpp>
 
 #include "base/unwatched.hpp"
@@ -13,6 +14,10 @@
 
 namespace tocsin::image {
 namespace {
+
+constexpr std::size_t argument_offset(std::size_t index) {
+  return offsetof(seccomp_data, args) + sizeof(std::uint64_t) * index;
+}
 
 class Program {
  public:
@@ -43,6 +48,12 @@ class Program {
     add_body();
     instructions_[jump].jf = instructions_.size() - jump - 1;
   }
+  void if_met(const CallPattern::Condition& condition, const auto& add_body) {
+    if (condition.mask == 0) return add_body();
+    load(argument_offset(condition.index));
+    add(BPF_ALU | BPF_AND | BPF_K, condition.mask);
+    condition.value ? if_equal(*condition.value, add_body) : if_among(1, UINT32_MAX, add_body);
+  }
   void if_among(std::uint64_t first, std::uint64_t count, const auto& add_body) {
     add(BPF_ALU | BPF_SUB | BPF_K, first);
     const std::size_t jump = instructions_.size();
@@ -64,10 +75,6 @@ class Program {
   boost::container::static_vector<sock_filter, 1024> instructions_;
 };
 
-constexpr std::size_t argument_offset(std::size_t index) {
-  return offsetof(seccomp_data, args) + sizeof(std::uint64_t) * index;
-}
-
 // The vDSO asks the kernel for processor time, and on some hosts for any time. The other clocks are
 // shifted once it has returned (clocks.hpp).
 void allow_clocks_of_vdso(Program& program) {
@@ -86,36 +93,44 @@ void allow_marked_usage(Program& program) {
                    [&] { program.allow_if_same(argument_offset(1), argument_offset(4)); });
 }
 
+void trap_unless_ours(Program& program, const CallPattern& pattern, std::uint32_t data) {
+  if (pattern.number == SYS_clock_gettime) allow_clocks_of_vdso(program);
+  if (pattern.number == SYS_getrusage) allow_marked_usage(program);
+  program.load(offsetof(seccomp_data, instruction_pointer));
+  program.allow_if_equal(as_argument(tocsin_system_call_return));
+  program.allow_if_equal(as_argument(tocsin_unblocked_call_return));
+  program.decide(SECCOMP_RET_TRACE | data);
+}
+
 }  // namespace
+
+bool CallPattern::matches(const SystemCall& call) const {
+  return call.number == number && std::ranges::all_of(conditions, [&](const Condition& condition) {
+           const std::uint32_t bits = call.arguments[condition.index] & condition.mask;
+           return condition.mask == 0 || (condition.value ? bits == condition.value : bits != 0);
+         });
+}
 
 void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data) {
   Program program;
   program.load(offsetof(seccomp_data, arch));
   program.allow_unless(BPF_JEQ, AUDIT_ARCH_X86_64);
-  // The call's number comes first, so that the kernel can cache the decision for all the others.
-  program.load(offsetof(seccomp_data, nr));
   for (const CallPattern& pattern : patterns) {
+    // The call's number comes first, so that the kernel can cache the decision for all the others.
+    program.load(offsetof(seccomp_data, nr));
     program.if_equal(pattern.number, [&] {
-      for (const auto [index, mask] : pattern.conditions) {
-        if (mask == 0) continue;
-        program.load(argument_offset(index));
-        program.allow_unless(BPF_JSET, mask);
-      }
-      if (pattern.number == SYS_clock_gettime) allow_clocks_of_vdso(program);
-      if (pattern.number == SYS_getrusage) allow_marked_usage(program);
-      program.load(offsetof(seccomp_data, instruction_pointer));
-      program.allow_if_equal(as_argument(tocsin_system_call_return));
-      program.allow_if_equal(as_argument(tocsin_unblocked_call_return));
-      program.decide(SECCOMP_RET_TRACE | data);
+      program.if_met(pattern.conditions[0], [&] {
+        program.if_met(pattern.conditions[1], [&] { trap_unless_ours(program, pattern, data); });
+      });
     });
   }
   program.decide(SECCOMP_RET_ALLOW);
 
   const sock_fprog filter = program.finish();
   system_call(SYS_prctl, PR_SET_NO_NEW_PRIVS, 1, 0, 0, 0);
-  require_success(
-      system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter),
-      "install a seccomp filter");
+  require_success(system_call(SYS_seccomp, SECCOMP_SET_MODE_FILTER,
+                              SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC, &filter),
+                  "install a seccomp filter");
 }
 
 }  // namespace tocsin::image

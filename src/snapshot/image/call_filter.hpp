@@ -4,16 +4,23 @@
 
 #include <array>
 #include <cstdint>
+#include <optional>
 #include <span>
+
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 
 struct CallPattern {
-  // Some bit of `mask` is set in the argument's lower half. A mask of zero means no condition.
+  // The bits of `mask` in the argument's lower half are `value`, or without one, not all zero. A
+  // mask of zero means no condition.
   struct Condition {
     std::uint32_t index = 0;
     std::uint32_t mask = 0;
+    std::optional<std::uint32_t> value;
   };
+
+  [[nodiscard]] bool matches(const SystemCall& call) const;
 
   long number = 0;
   std::array<Condition, 2> conditions{};
@@ -21,7 +28,7 @@ struct CallPattern {
 
 // Stops the calls that match for the tracer, unless they come from system_call() or
 // call_unblocked(), or are the vDSO's or the library's own readings of the time. The filter applies
-// to the calling thread, and to all that it starts.
+// to all threads of the process, and to all that they start.
 // `data` is what the tracer is shown at each stop.
 void install_call_filter(std::span<const CallPattern> patterns, std::uint32_t data);
 

@@ -13,6 +13,7 @@
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/old_pids.hpp"
+#include "snapshot/image/priority_futex.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
@@ -37,6 +38,7 @@ enum class Use : std::uint8_t {
   takes_path,
   starts_thread,
   ends_thread,
+  uses_priority_futex,
   waits_until,
   sets_timer,
   returns_status,
@@ -54,9 +56,14 @@ constexpr Rule unless_zero(long number, Use use, std::uint32_t index = 0) {
   return {use, index, {number, {{{index, UINT32_MAX}}}}};
 }
 
+constexpr Rule for_priority_futex(std::uint32_t command) {
+  return {Use::uses_priority_futex, 0, {SYS_futex, {{{1, 0x7f, command}}}}};
+}
+
 constexpr std::uint32_t negative = 1U << 31;
 constexpr std::uint32_t futex_bitset_operations = 8;
 
+// The first that matches applies.
 constexpr auto rules = std::to_array<Rule>({
     {Use::returns_pid, 0, {SYS_getpid}},
     {Use::returns_thread_id, 0, {SYS_gettid}},
@@ -89,6 +96,10 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::reads_usage, 0, {SYS_getrusage}},
     {Use::reads_usage, 0, {SYS_times}},
     {Use::takes_clock, 0, {SYS_clock_getres, {{{0, negative}}}}},
+    for_priority_futex(FUTEX_LOCK_PI),
+    for_priority_futex(futex_lock_pi2),
+    for_priority_futex(FUTEX_TRYLOCK_PI),
+    for_priority_futex(FUTEX_UNLOCK_PI),
     {Use::waits_until, 2, {SYS_clock_nanosleep, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
     {Use::waits_until, 3, {SYS_futex, {{{1, futex_bitset_operations}, {3, UINT32_MAX}}}}},
     {Use::sets_timer, 2, {SYS_timer_settime, {{{1, TIMER_ABSTIME}, {2, UINT32_MAX}}}}},
@@ -256,6 +267,8 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       return get_status(call, rule.index);
     case Use::lists_folder:
       return list_folder(call);
+    case Use::uses_priority_futex:
+      return use_priority_futex(call, blocked);
     case Use::waits_until:
       return wait_until(call, rule.index, blocked);
     case Use::sets_timer:
@@ -273,7 +286,7 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
 // With signals blocked, no checkpoint can fall between the translation and the call.
 extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
   const Rule& rule =
-      *std::ranges::find(rules, call->number, [](const Rule& each) { return each.pattern.number; });
+      *std::ranges::find_if(rules, [&](const Rule& each) { return each.pattern.matches(*call); });
   const SignalSet blocked = set_blocked(all_signals);
   const bool is_translated = !is_about_itself(rule) || !is_fork();
   const long result = is_translated ? translate(*call, rule, blocked) : 0;

@@ -123,6 +123,58 @@ TEST_F(Threads, ARobustMutexTellsOfTheEndOfItsRestoredOwner) {
   ::pthread_mutex_unlock(&mutex);
 }
 
+void make_priority_mutex(pthread_mutex_t& mutex, int robustness) {
+  pthread_mutexattr_t attributes;
+  ::pthread_mutexattr_init(&attributes);
+  ::pthread_mutexattr_setprotocol(&attributes, PTHREAD_PRIO_INHERIT);
+  ::pthread_mutexattr_setrobust(&attributes, robustness);
+  ::pthread_mutex_init(&mutex, &attributes);
+}
+
+TEST_F(Threads, AMutexThatInheritsPriorityStillPassesFromThreadToThread) {
+  pthread_mutex_t mutex;
+  make_priority_mutex(mutex, PTHREAD_MUTEX_STALLED);
+  long total = 0;
+  const auto add = [&] {
+    for (int count = 0; count < 200; ++count) {
+      ::pthread_mutex_lock(&mutex);
+      const long before = total;
+      std::this_thread::yield();
+      total = before + 1;
+      ::pthread_mutex_unlock(&mutex);
+    }
+  };
+  ::pthread_mutex_lock(&mutex);
+  std::vector<std::jthread> threads;
+  for (int round = 0; round < 3; ++round) {
+    threads.emplace_back(add);
+    crash_and_restore();
+  }
+  std::thread([&] {
+    const timespec deadline{.tv_sec = std::time(nullptr)};
+    EXPECT_EQ(::pthread_mutex_timedlock(&mutex, &deadline), ETIMEDOUT);
+  }).join();
+  ASSERT_EQ(::pthread_mutex_unlock(&mutex), 0);
+  crash_and_restore();
+  threads.clear();
+  EXPECT_EQ(total, 600);
+}
+
+TEST_F(Threads, AMutexThatInheritsPriorityTellsItsWaiterOfItsOwnersEnd) {
+  pthread_mutex_t mutex;
+  make_priority_mutex(mutex, PTHREAD_MUTEX_ROBUST);
+  std::latch is_locked(1);
+  const std::jthread owner([&] {
+    ::pthread_mutex_lock(&mutex);
+    is_locked.count_down();
+    crash_and_restore();
+  });
+  is_locked.wait();
+  ASSERT_EQ(::pthread_mutex_lock(&mutex), EOWNERDEAD);
+  ::pthread_mutex_consistent(&mutex);
+  EXPECT_EQ(::pthread_mutex_unlock(&mutex), 0);
+}
+
 TEST_F(Threads, LocksThatHoldAThreadIdCanBeUnlocked) {
   pthread_mutex_t recursive = PTHREAD_RECURSIVE_MUTEX_INITIALIZER_NP;
   pthread_mutex_t checked = PTHREAD_ERRORCHECK_MUTEX_INITIALIZER_NP;
