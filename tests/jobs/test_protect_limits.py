@@ -39,3 +39,7 @@ def test_an_open_file_whose_mode_forbids_writing_comes_back(job):
 
 def test_a_restored_thread_can_lock_a_robust_mutex(job):
     roll_back_once(job, RESTORING, "robust_mutex")
+
+
+def test_a_thread_keeps_its_files_in_proc_its_timers_and_its_barriers(job):
+    roll_back_once(job, RESTORING, "thread_state")

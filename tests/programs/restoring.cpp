@@ -1,11 +1,15 @@
 // Ordinary programs that are hard to restore. Each says `ready`, and waits for the file `stop`.
 #include <linux/futex.h>
+#include <linux/membarrier.h>
 #include <pthread.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <sys/sysinfo.h>
+
+#include <array>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -99,10 +103,64 @@ void robust_mutex() {
   CHECK(pthread_mutex_lock(&mutex) == 0 && pthread_mutex_unlock(&mutex) == 0);
 }
 
+long processor_ns(clockid_t clock) {
+  timespec time{};
+  clock_gettime(clock, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+long time_left_ns(timer_t timer) {
+  itimerspec setting{};
+  timer_gettime(timer, &setting);
+  return setting.it_value.tv_sec * 1'000'000'000 + setting.it_value.tv_nsec;
+}
+
+void compute(long nanoseconds) {
+  const long end = processor_ns(CLOCK_THREAD_CPUTIME_ID) + nanoseconds;
+  while (processor_ns(CLOCK_THREAD_CPUTIME_ID) < end) continue;
+}
+
+// What a profiler gives each thread.
+void thread_state() {
+  std::thread([] {
+    constexpr long step_ns = 50'000'000;
+    pthread_setname_np(pthread_self(), "worker");
+    const int name_file = open("/proc/thread-self/comm", O_RDONLY);
+    const long refusal = syscall(SYS_membarrier, MEMBARRIER_CMD_REGISTER_PRIVATE_EXPEDITED, 0);
+    std::array<clockid_t, 3> clocks{CLOCK_THREAD_CPUTIME_ID};
+    pthread_getcpuclockid(pthread_self(), &clocks[1]);
+    clock_getcpuclockid(getpid(), &clocks[2]);
+    std::array<timer_t, 3> timers{};
+    sigevent event{.sigev_signo = SIGURG, .sigev_notify = SIGEV_SIGNAL};
+    itimerspec setting{.it_value = {1000}};
+    for (std::size_t index = 0; index < timers.size(); ++index) {
+      CHECK_EQ(timer_create(clocks[index], &event, &timers[index]), 0);
+      timer_settime(timers[index], 0, &setting, nullptr);
+    }
+    compute(step_ns);
+    await_rollback();
+
+    std::array<char, 16> name{};
+    CHECK(read(name_file, name.data(), name.size()) > 0 && name.data() == std::string("worker\n"));
+    CHECK_EQ(syscall(SYS_membarrier, MEMBARRIER_CMD_PRIVATE_EXPEDITED, 0), refusal);
+    for (const timer_t timer : timers) {
+      const long before = time_left_ns(timer);
+      compute(2 * step_ns);
+      CHECK(before - time_left_ns(timer) >= step_ns);
+    }
+    timer_t later{};
+    CHECK_EQ(timer_create(clocks[1], &event, &later), 0);
+    const long deadline_ns = setting.it_value.tv_sec * 1'000'000'000;
+    const long most_ns = deadline_ns - processor_ns(clocks[1]);
+    timer_settime(later, TIMER_ABSTIME, &setting, nullptr);
+    CHECK(time_left_ns(later) <= most_ns);
+  }).join();
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   return run_scenario(argc, argv,
                       {SCENARIO(raised_limit), SCENARIO(generous_bounds), SCENARIO(many_files),
-                       SCENARIO(read_only_output), SCENARIO(robust_mutex)});
+                       SCENARIO(read_only_output), SCENARIO(robust_mutex), SCENARIO(thread_state)});
 }

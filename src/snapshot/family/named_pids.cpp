@@ -22,6 +22,7 @@ namespace tocsin::snapshot::family {
 namespace {
 
 using image::pidfd_open_number;
+using image::take_prefix;
 
 constexpr long faccessat2_number = 439;  // Older headers lack it.
 
@@ -71,12 +72,6 @@ std::string read_proc_path(pid_t thread, int folder, std::uint64_t address) {
     if (path.size() > PATH_MAX || (path.size() > 8 && !path.starts_with(prefix))) break;
   }
   return "";
-}
-
-bool take_prefix(std::string_view& text, std::string_view prefix) {
-  if (!text.starts_with(prefix)) return false;
-  text.remove_prefix(prefix.size());
-  return true;
 }
 
 // Zero if the text starts with none.

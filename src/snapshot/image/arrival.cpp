@@ -9,6 +9,7 @@
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/running_clock.hpp"
+#include "snapshot/image/thread_files.hpp"
 #include "snapshot/image/vdso.hpp"
 
 namespace tocsin::image {
@@ -79,6 +80,7 @@ void arrive(const Arrival* arrival) {
     }
   }
   departure.state.restore_timers(departure.saver);
+  reopen_thread_files(departure.saver, {arrival->pids.data(), arrival->pids.size()});
   errno = saved_errno;
 
   asm volatile("mov %0, %%rsp; call *%1"

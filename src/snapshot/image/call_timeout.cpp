@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "snapshot/image/clocks.hpp"
+#include "snapshot/image/processor_time.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -19,6 +20,11 @@ struct Place {
   std::uint64_t remainder = 0;  // Where a sleep has put the time that it had left, if anywhere.
 };
 
+clockid_t clock_of(const SystemCall& call) {
+  return call.number == SYS_clock_nanosleep ? static_cast<clockid_t>(call.arguments[0])
+                                            : CLOCK_MONOTONIC;
+}
+
 Place place_of_timeout(const SystemCall& call) {
   const auto& arguments = call.arguments;
   switch (call.number) {
@@ -26,8 +32,8 @@ Place place_of_timeout(const SystemCall& call) {
       return {Form::duration, 0, arguments[1]};
     case SYS_clock_nanosleep: {
       if ((arguments[1] & TIMER_ABSTIME) == 0) return {Form::duration, 2, arguments[3]};
-      const auto clock = static_cast<clockid_t>(arguments[0]);
-      return {clock == CLOCK_MONOTONIC ? Form::monotonic_instant : Form::none, 2};
+      const bool is_time_of_day = clock_of(call) == CLOCK_REALTIME || clock_of(call) == CLOCK_TAI;
+      return {is_time_of_day ? Form::none : Form::monotonic_instant, 2};
     }
     case SYS_futex:
       if ((arguments[1] & 0x7f) == FUTEX_WAIT) return {Form::duration, 3};
@@ -111,7 +117,7 @@ SystemCall CallTimeout::shorten(SystemCall call) {
       break;
     }
     case Form::monotonic_instant:
-      shortened_ = to_host_time(CLOCK_MONOTONIC, to_timespec(deadline_));
+      shortened_ = to_host_time(to_timespec(deadline_), added_to_clock(clock_of(call)));
       argument = as_argument(&shortened_);
       break;
   }

@@ -22,6 +22,7 @@ std::int64_t read(clockid_t clock) {
 
 std::int64_t shift_of(clockid_t clock) {
   if (clock == CLOCK_MONOTONIC_COARSE) clock = CLOCK_MONOTONIC;
+  if (clock == CLOCK_BOOTTIME_ALARM) clock = CLOCK_BOOTTIME;
   const auto* found = std::ranges::find(shifted_clocks, clock);
   return found != shifted_clocks.end() ? current_shifts[found - shifted_clocks.begin()].load() : 0;
 }
@@ -69,12 +70,13 @@ long shifted_clock_gettime(clockid_t clock, timespec* time) {
   }
 }
 
-timespec to_host_time(clockid_t clock, timespec instant) {
+timespec to_host_time(timespec instant, std::int64_t shift) {
   // No host has been up for thirty years, so that is a time of day, or means "never".
   const bool is_valid = instant.tv_sec >= 0 && instant.tv_nsec >= 0 && instant.tv_nsec < second;
   if (!is_valid || instant.tv_sec > 1'000'000'000) return instant;
-  instant = shifted(instant, -shift_of(clock));
-  return instant.tv_sec >= 0 ? instant : timespec{0, 1};
+  instant = shifted(instant, -shift);
+  return instant.tv_sec > 0 || (instant.tv_sec == 0 && instant.tv_nsec > 0) ? instant
+                                                                            : timespec{0, 1};
 }
 
 }  // namespace tocsin::image

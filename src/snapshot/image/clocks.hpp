@@ -38,7 +38,7 @@ void set_shifts(const ClockValues& shifts);
 long shifted_clock_gettime(clockid_t clock, timespec* time);
 inline long (*host_clock_gettime)(clockid_t, timespec*) = nullptr;
 
-// An instant on the process's clock, as an instant on the host's.
-[[nodiscard]] timespec to_host_time(clockid_t clock, timespec instant);
+// An instant on the process's clock, which is ahead by `shift`, as an instant on the host's.
+[[nodiscard]] timespec to_host_time(timespec instant, std::int64_t shift);
 
 }  // namespace tocsin::image

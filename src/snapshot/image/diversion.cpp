@@ -16,6 +16,7 @@
 #include "snapshot/image/priority_futex.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
+#include "snapshot/image/timers.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -34,7 +35,7 @@ enum class Use : std::uint8_t {
   takes_both,
   takes_clock,  // The clock of a thread's processor time is named after its id.
   reads_usage,
-  takes_event,
+  makes_timer,
   takes_path,
   starts_thread,
   ends_thread,
@@ -87,7 +88,7 @@ constexpr auto rules = std::to_array<Rule>({
     unless_zero(SYS_sched_setscheduler, Use::takes_thread_id),
     unless_zero(SYS_getpriority, Use::takes_thread_id, 1),
     unless_zero(SYS_setpriority, Use::takes_thread_id, 1),
-    unless_zero(SYS_timer_create, Use::takes_event, 1),
+    {Use::makes_timer, 1, {SYS_timer_create}},
     unless_zero(SYS_open, Use::takes_path),
     unless_zero(SYS_openat, Use::takes_path, 1),
     unless_zero(SYS_set_robust_list, Use::starts_thread),
@@ -120,8 +121,10 @@ bool is_about_itself(const Rule& rule) {
          rule.use == Use::reads_usage || rule.use == Use::takes_path;
 }
 
-bool is_about_time(const Rule& rule) {
-  return rule.use == Use::waits_until || rule.use == Use::sets_timer;
+// The other calls with a deadline may give it in processor time, which is always behind.
+bool needs_shifted_clocks(const Rule& rule) {
+  return rule.pattern.number == SYS_timerfd_settime ||
+         (rule.use == Use::waits_until && rule.pattern.number == SYS_futex);
 }
 
 bool is_about_relatives(const Rule& rule) {
@@ -146,6 +149,19 @@ long open_file(SystemCall call, std::size_t index, SignalSet blocked) {
   return tocsin_system_call(&call);
 }
 
+clockid_t real_clock(clockid_t clock) {
+  return clock < 0 ? with_owner(clock, real_thread_id(owner_of_clock(clock))) : clock;
+}
+
+std::int64_t lead_of(clockid_t clock) {
+  return is_fork() ? shift_of(clock) : added_to_clock(clock);
+}
+
+clockid_t clock_set_by(const SystemCall& call) {
+  const auto timer = static_cast<int>(call.arguments[0]);
+  return call.number == SYS_timer_settime ? clock_of_timer(timer) : clock_of_timerfd(timer);
+}
+
 long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
   const bool is_futex = call.number == SYS_futex;
   if (is_futex && (call.arguments[1] & 0x7f) == FUTEX_CMP_REQUEUE_PI) {
@@ -154,7 +170,7 @@ long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
   const auto clock = is_futex ? CLOCK_MONOTONIC : static_cast<clockid_t>(call.arguments[0]);
   const timespec deadline = *reinterpret_cast<const timespec*>(call.arguments[index]);
   do {
-    const timespec host_deadline = to_host_time(clock, deadline);
+    const timespec host_deadline = to_host_time(deadline, lead_of(clock));
     call.arguments[index] = as_argument(&host_deadline);
     if (const auto result = call_unblocked(call, blocked)) return *result;
   } while (!claim_pending_signal(blocked).has_handler());
@@ -244,12 +260,14 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       argument = real_thread_id(id);
       break;
     case Use::takes_clock:
-      if (id < 0) argument = as_argument(~real_thread_id(~(id >> 3)) * 8 | (id & 7));
+      argument = as_argument(real_clock(id));
       if (call.number == SYS_clock_getres || (is_fork() && shift_of(id) == 0)) break;
       [[fallthrough]];
     case Use::reads_usage:
       return read_clock(call);
-    case Use::takes_event:
+    case Use::makes_timer:
+      call.arguments[0] = as_argument(real_clock(static_cast<clockid_t>(call.arguments[0])));
+      if (argument == 0) break;
       event = *reinterpret_cast<const sigevent*>(argument);
       if (event.sigev_notify == SIGEV_THREAD_ID)
         event._sigev_un._tid = real_thread_id(event._sigev_un._tid);
@@ -274,7 +292,7 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
     case Use::sets_timer:
       setting = *reinterpret_cast<const itimerspec*>(argument);
       if (setting.it_value.tv_sec == 0 && setting.it_value.tv_nsec == 0) break;  // It disarms.
-      setting.it_value = to_host_time(CLOCK_MONOTONIC, setting.it_value);
+      setting.it_value = to_host_time(setting.it_value, lead_of(clock_set_by(call)));
       argument = as_argument(&setting);
       break;
   }
@@ -347,7 +365,7 @@ void divert_calls() {
     if (is_about_relatives(rule) && !has_relatives()) continue;
     if (rule.use == Use::returns_status && !has_old_inodes()) continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
-    if (!is_about_time(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
+    if (!needs_shifted_clocks(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }
   install_call_filter({patterns.data(), count}, divert_flag);
 }

@@ -18,12 +18,6 @@ std::span<ThreadAlias> aliases;
 // A thread's id has 28 bits in the name of its clock.
 constexpr pid_t renamed_id_limit = 1 << 28;
 
-bool take_prefix(std::string_view& text, std::string_view prefix) {
-  if (!text.starts_with(prefix)) return false;
-  text.remove_prefix(prefix.size());
-  return true;
-}
-
 }  // namespace
 
 void reset_old_ids() { aliases = {}; }

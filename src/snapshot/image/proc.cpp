@@ -55,6 +55,12 @@ std::optional<int> NumberReader::next() {
   }
 }
 
+bool take_prefix(std::string_view& text, std::string_view prefix) {
+  if (!text.starts_with(prefix)) return false;
+  text.remove_prefix(prefix.size());
+  return true;
+}
+
 std::string_view take_word(std::string_view& text) {
   skip_blanks(text);
   const std::string_view word = text.substr(0, text.find_first_of(" \t"));

@@ -59,6 +59,9 @@ class NumberReader {
   alignas(8) std::array<char, 4096> buffer_;
 };
 
+// False if `text` does not start with it.
+bool take_prefix(std::string_view& text, std::string_view prefix);
+
 // Each of these skips blanks, and removes what it returns from the front of `text`.
 std::string_view take_word(std::string_view& text);
 std::uint64_t take_number(std::string_view& text, int base = 10);  // Also removes one separator.

@@ -19,6 +19,22 @@ constexpr int signal_rounds_max = 8;
 constexpr int get_register_permissions = 0x1022;  // ARCH_GET_XCOMP_PERM.
 constexpr int request_register_set = 0x1023;      // ARCH_REQ_XCOMP_PERM.
 
+// Commands of membarrier(2). The one that registers for each is the next bit.
+constexpr int global_barrier = 1 << 1;
+constexpr auto private_barriers = std::to_array({1 << 3, 1 << 5, 1 << 7});
+constexpr int get_barrier_registrations = 1 << 9;
+
+// Before Linux 6.3 only a try tells, which for the global barrier always succeeds.
+long barrier_registrations() {
+  long registrations = system_call(SYS_membarrier, get_barrier_registrations, 0);
+  if (registrations >= 0) return registrations;
+  registrations = global_barrier << 1;
+  for (const int command : private_barriers) {
+    if (system_call(SYS_membarrier, command, 0) == 0) registrations |= command << 1;
+  }
+  return registrations;
+}
+
 }  // namespace
 
 MaybeObstacle ProcessState::save(Thread& saver) {
@@ -27,6 +43,7 @@ MaybeObstacle ProcessState::save(Thread& saver) {
     system_call(SYS_prlimit64, 0, resource, 0, &limits_[resource]);
   }
   save_processor_time();
+  barrier_registrations_ = barrier_registrations();
   creation_mask_ = ::umask(0);
   ::umask(creation_mask_);
 
@@ -88,6 +105,9 @@ void ProcessState::restore_settings() {
     system_call(SYS_prlimit64, 0, resource, &limit, 0);
   }
   ::umask(creation_mask_);
+  for (long rest = barrier_registrations_; rest != 0; rest &= rest - 1) {
+    system_call(SYS_membarrier, rest & -rest, 0);
+  }
   if ((permitted_register_sets_ >> amx_register_set & 1) != 0) {
     system_call(SYS_arch_prctl, request_register_set, amx_register_set);
   }

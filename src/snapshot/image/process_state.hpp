@@ -31,6 +31,7 @@ class ProcessState {
   std::array<rlimit, RLIM_NLIMITS> limits_{};
   mode_t creation_mask_ = 0;
   std::uint64_t permitted_register_sets_ = 0;
+  long barrier_registrations_ = 0;
   Timers timers_;
 };
 

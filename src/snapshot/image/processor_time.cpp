@@ -41,17 +41,6 @@ ProcessorTime added_to_usage(int who) {
   return who == RUSAGE_SELF ? added.own : added.children;
 }
 
-std::int64_t added_to_clock(clockid_t clock) {
-  if (clock == CLOCK_PROCESS_CPUTIME_ID) return added.own.total_ns;
-  if (clock == CLOCK_THREAD_CPUTIME_ID) return added_to_usage(RUSAGE_THREAD).total_ns;
-  if (clock >= 0) return shift_of(clock);
-  const long id = ~(clock >> 3);
-  if ((clock & thread_clock_flag) != 0) {
-    return added_to_thread(id != 0 ? id : system_call(SYS_gettid)).total_ns;
-  }
-  return id == 0 || id == system_call(SYS_getpid) ? added.own.total_ns : 0;
-}
-
 std::int64_t ticks_of(timeval time) {
   return (time.tv_sec * 1'000'000 + time.tv_usec) * 1000 / tick_ns;
 }
@@ -80,6 +69,17 @@ void restore_processor_time() {
 
 void restore_processor_time(pid_t thread, const ProcessorTime& used) {
   threads[thread_count++] = {thread, used};
+}
+
+std::int64_t added_to_clock(clockid_t clock) {
+  if (clock == CLOCK_PROCESS_CPUTIME_ID) return added.own.total_ns;
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return added_to_usage(RUSAGE_THREAD).total_ns;
+  if (clock >= 0) return shift_of(clock);
+  const long id = owner_of_clock(clock);
+  if ((clock & thread_clock_flag) != 0) {
+    return added_to_thread(id != 0 ? id : system_call(SYS_gettid)).total_ns;
+  }
+  return id == 0 || id == system_call(SYS_getpid) ? added.own.total_ns : 0;
 }
 
 long read_clock(const SystemCall& call) {

@@ -11,6 +11,17 @@
 
 namespace tocsin::image {
 
+// A clock of processor time may be named after the id of a thread or a process. Zero for any other
+// clock, and for the caller's own.
+[[nodiscard]] constexpr pid_t owner_of_clock(clockid_t clock) {
+  return clock < 0 ? ~(clock >> 3) : 0;
+}
+[[nodiscard]] constexpr clockid_t with_owner(clockid_t clock, pid_t id) {
+  return ~id * 8 | (clock & 7);
+}
+// CLOCK_THREAD_CPUTIME_ID, named in that way.
+inline constexpr clockid_t own_thread_clock = -2;
+
 struct ProcessorTime {
   // Of the calling thread, as the program sees it.
   [[nodiscard]] static ProcessorTime of_thread();
@@ -24,6 +35,9 @@ void save_processor_time();
 // In a restored process, before any thread goes on. The second is for each thread, by its real id.
 void restore_processor_time();
 void restore_processor_time(pid_t thread, const ProcessorTime& used);
+
+// How far the process sees a clock ahead of the kernel. The id in its name is real.
+[[nodiscard]] std::int64_t added_to_clock(clockid_t clock);
 
 // Makes a call of clock_gettime, getrusage or times, whose ids are real, and adds to its result.
 [[nodiscard]] long read_clock(const SystemCall& call);

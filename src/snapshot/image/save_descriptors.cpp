@@ -15,6 +15,7 @@
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/start.hpp"
+#include "snapshot/image/thread_files.hpp"
 #include "snapshot/image/true_name.hpp"
 
 namespace tocsin::image {
@@ -53,6 +54,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   const Inode inode{status.st_dev, status.st_ino};
   const int inherited_as = start.inherited_as(inode, file.number);
   file.position = std::max<off_t>(raw::lseek(file.number, 0, SEEK_CUR), 0);
+  if (note_thread_file(file, path)) return std::nullopt;
   NameQuery query;
   const NameQuery::Answer name = find_true_name(file.number, status, path, query);
   file.path = add_path(draft, path);
@@ -123,6 +125,7 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
 
 MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int image_file) {
   begin_listings();
+  forget_thread_files();
   // All are listed before any is described, because describing opens more.
   {
     NumberReader numbers("/proc/self/fd");

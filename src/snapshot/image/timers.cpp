@@ -17,7 +17,28 @@ void parse_notification(std::string_view text, sigevent& event) {
   event._sigev_un._tid = static_cast<pid_t>(take_number(text));
 }
 
+const Thread* find_thread(const Thread* threads, pid_t saved_id) {
+  while (threads != nullptr && threads->saved_id != saved_id) threads = threads->next;
+  return threads;
+}
+
 }  // namespace
+
+clockid_t clock_of_timer(int id) {
+  bool is_wanted = false;
+  LineReader lines("/proc/self/timers");
+  while (auto line = lines.next()) {
+    const std::string_view key = take_word(*line);
+    if (key == "ID:") is_wanted = static_cast<int>(take_number(*line)) == id;
+    if (key == "ClockID:" && is_wanted) return static_cast<clockid_t>(take_number(*line));
+  }
+  return CLOCK_MONOTONIC;
+}
+
+clockid_t clock_of_timerfd(int descriptor) {
+  const ShortText path("/proc/self/fdinfo/{}", descriptor);
+  return static_cast<clockid_t>(read_field(path.c_str(), "clockid:").value_or(CLOCK_MONOTONIC));
+}
 
 MaybeObstacle Timers::save() {
   for (std::size_t which = 0; which < interval_timers_.size(); ++which) {
@@ -59,12 +80,15 @@ void Timers::restore(const Thread* threads) const {
   }
   for (PosixTimer timer : std::span(posix_timers_).first(posix_timer_count_)) {
     if (timer.event.sigev_notify == SIGEV_THREAD_ID) {
-      const Thread* thread = threads;
-      while (thread != nullptr && thread->saved_id != timer.event._sigev_un._tid) {
-        thread = thread->next;
-      }
+      const Thread* thread = find_thread(threads, timer.event._sigev_un._tid);
       if (thread == nullptr) timer.event.sigev_notify = SIGEV_NONE;
       if (thread != nullptr) timer.event._sigev_un._tid = thread->restored_id;
+    }
+    if (const pid_t owner = owner_of_clock(timer.clock)) {
+      // A process's clock is named after its main thread. A thread that is gone uses no more time.
+      const Thread* thread = find_thread(threads, owner);
+      timer.clock = with_owner(timer.clock, thread != nullptr ? thread->restored_id : 0);
+      if (thread == nullptr) timer.setting = {};
     }
     // The kernel numbers a process's timers in turn, and the program knows each by its number.
     for (int id = -1; id != timer.id;) {

@@ -12,6 +12,9 @@
 
 namespace tocsin::image {
 
+[[nodiscard]] clockid_t clock_of_timer(int id);
+[[nodiscard]] clockid_t clock_of_timerfd(int descriptor);
+
 class Timers {
  public:
   [[nodiscard]] MaybeObstacle save();

@@ -153,6 +153,13 @@ void on_child_returned(pid_t thread) {
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
 
+void on_timer_created(pid_t thread, user_regs_struct registers) {
+  const auto clock = static_cast<clockid_t>(registers.rdi);
+  if (clock != CLOCK_THREAD_CPUTIME_ID && clock != own_thread_clock) return;
+  registers.rdi = as_argument(with_owner(own_thread_clock, thread));
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
 bool on_seccomp_stop(pid_t thread, std::uint64_t data) {
   if ((data & divert_flag) == 0) return false;
   // A program that the restored process has run inherits the filter, but has no mailbox.

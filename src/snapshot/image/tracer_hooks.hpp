@@ -3,6 +3,7 @@
 #pragma once
 
 #include <sys/types.h>
+#include <sys/user.h>
 
 #include <cstdint>
 #include <optional>
@@ -27,6 +28,10 @@ void on_signal_stop(pid_t thread, int signal);
 [[nodiscard]] bool on_fork_stop(pid_t thread, pid_t child);
 // Call it as such a fork returns, or a sigtimedwait. It gives the child in the result its old id.
 void on_child_returned(pid_t thread);
+
+// Call it at the start of timer_create. /proc does not say whose CLOCK_THREAD_CPUTIME_ID a timer
+// counts, so this names the thread in the call.
+void on_timer_created(pid_t thread, user_regs_struct registers);
 
 // Set in the data of the seccomp stops that a restored process asks for. See diversion.hpp.
 inline constexpr std::uint32_t divert_flag = 0x8000;

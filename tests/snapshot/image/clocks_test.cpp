@@ -1,8 +1,10 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
+#include <sys/timerfd.h>
 #include <sys/times.h>
 
 #include <chrono>
+#include <thread>
 
 #include "base/coarse_clock.hpp"
 #include "harness.hpp"
@@ -65,6 +67,31 @@ TEST_F(Clocks, EveryWayToReadAMonotonicClockGoesOnOnAnotherHost) {
     EXPECT_LT(abs(read(CLOCK_MONOTONIC) - duration_of(by_call)), 1h);
     EXPECT_LT(abs(read(CLOCK_MONOTONIC) - read(CLOCK_MONOTONIC_COARSE)), 1h);
     EXPECT_LT(abs(coarse_now().time_since_epoch() - duration_of(of_host)), 1h);
+  }
+}
+
+TEST_F(Clocks, ADeadlineIsShiftedLikeItsOwnClock) {
+  if (!can_move_to_another_host()) GTEST_SKIP() << "time namespaces cannot be made here";
+  const auto after = [](Duration time) { return timespec{(read(CLOCK_BOOTTIME) + time) / 1s}; };
+  for (int round = 0; round < 2; ++round) {
+    const std::jthread sleeper([end = after(2s)] {
+      ::clock_nanosleep(CLOCK_BOOTTIME, TIMER_ABSTIME, &end, nullptr);
+      EXPECT_GE(read(CLOCK_BOOTTIME), duration_of(end));
+    });
+    move_to_another_host();
+    const itimerspec setting{.it_value = after(2h)};
+    itimerspec left{};
+    const int descriptor = ::timerfd_create(CLOCK_BOOTTIME, 0);
+    ::timerfd_settime(descriptor, TFD_TIMER_ABSTIME, &setting, nullptr);
+    ::timerfd_gettime(descriptor, &left);
+    ::close(descriptor);
+    EXPECT_LT(abs(duration_of(left.it_value) - 2h), 1h);
+    timer_t timer{};
+    ::timer_create(CLOCK_BOOTTIME, nullptr, &timer);
+    ::timer_settime(timer, TIMER_ABSTIME, &setting, nullptr);
+    ::timer_gettime(timer, &left);
+    ::timer_delete(timer);
+    EXPECT_LT(abs(duration_of(left.it_value) - 2h), 1h);
   }
 }
 

@@ -69,8 +69,9 @@ bool shift_clocks_of_children(int seconds) {
   constexpr int new_time_namespace = 0x80;  // CLONE_NEWTIME.
   if (::unshare(new_time_namespace) < 0) return false;
   std::ofstream offsets("/proc/self/timens_offsets");
-  return static_cast<bool>(offsets << fmt::format("monotonic {0} 0\nboottime {0} 0\n", seconds)
-                                   << std::flush);
+  return static_cast<bool>(offsets
+                           << fmt::format("monotonic {} 0\nboottime {} 0\n", seconds, 2 * seconds)
+                           << std::flush);
 }
 
 int supervise(char** arguments) {

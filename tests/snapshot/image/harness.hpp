@@ -37,7 +37,8 @@ std::string checkpoint(const Exclusions& exclusions = {});
 void crash_and_restore(const std::function<void()>& while_parked = {},
                        const Exclusions& exclusions = {});
 
-// A crash after which the host has been up for 30 days longer, or shorter, in turn.
+// A crash after which the host has been up for 30 days longer, or shorter, in turn. It has
+// been suspended for as long again.
 void move_to_another_host();
 [[nodiscard]] bool can_move_to_another_host();
 

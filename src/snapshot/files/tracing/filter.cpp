@@ -77,6 +77,7 @@ Code compile() {
     code.push_back(if_equal(call.number, 0, body.size()));
     code.insert(code.end(), body.begin(), body.end());
   }
+  code.insert(code.end(), {if_equal(SYS_timer_create, 0, 1), trap});
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
   code.insert(code.end(),
               {if_equal(SYS_kill, 0, 3), load_argument(1), if_equal(0, 1, 0), trap, allow});

@@ -125,6 +125,7 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) {
     renaming_.insert(thread);
     return resume_until_return(thread);
