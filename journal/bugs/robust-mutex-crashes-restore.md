@@ -10,6 +10,6 @@
 
 **Cost** One more idle thread in each protected rank.
 
-**Left** `main-thread-exit-is-death`: without `--protect` the main thread still holds the lock, so its `pthread_exit` is a death.
+A main thread that leaves has [a page of its own](main-thread-exit-is-death.md).
 
 Reproducers: robust-mutex-crashes-restore

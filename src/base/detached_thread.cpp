@@ -18,6 +18,8 @@ using Body = std::function<void()>;
 
 constexpr std::size_t stack_size_min = 2 << 20;
 
+constinit DetachedThreads counts;
+
 std::size_t thread_storage_size() {
   std::size_t size = 0;
   const auto add = [](dl_phdr_info* object, std::size_t, void* sum) {
@@ -33,11 +35,15 @@ std::size_t thread_storage_size() {
 
 void* run(void* argument) {
   const std::unique_ptr<Body> body(static_cast<Body*>(argument));
+  ++counts.started;
   (*body)();
+  ++counts.ended;
   return nullptr;
 }
 
 }  // namespace
+
+const DetachedThreads& detached_threads() { return counts; }
 
 void start_detached_thread(Body body) {
   auto owned = std::make_unique<Body>(std::move(body));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <functional>
 
 namespace tocsin {
@@ -8,5 +9,11 @@ namespace tocsin {
 // out of each stack, and a model may have megabytes of it, so this stack is larger by that much.
 // The thread has every signal blocked, so that none meant for the program goes to it.
 void start_detached_thread(std::function<void()> body);
+
+struct DetachedThreads {
+  std::atomic<long> started = 0;
+  std::atomic<long> ended = 0;
+};
+[[nodiscard]] const DetachedThreads& detached_threads();
 
 }  // namespace tocsin

@@ -7,6 +7,7 @@
 #include <thread>
 #include <utility>
 
+#include "base/main_thread.hpp"
 #include "board/agent_client.hpp"
 #include "messaging/engine/resender.hpp"
 #include "mpi/calls/environment.hpp"
@@ -20,6 +21,8 @@ namespace {
 
 int thread_level = MPI_THREAD_SINGLE;
 std::thread::id main_thread;
+
+[[gnu::constructor]] void on_library_loaded() { keep_main_thread(); }
 
 messaging::CommunicatorRef singleton_comm(ContextId key) {
   return std::make_shared<messaging::Communicator>(engine(), key,

@@ -1,0 +1,12 @@
+#pragma once
+
+namespace tocsin {
+
+// Call it on the main thread. If that leaves by pthread_exit, it only seems to: it can be joined,
+// but sleeps on until the program's last thread has ended, and the process then exits with 0.
+//
+// The kernel reaches a process's memory, and its files in /proc, only by way of its main thread.
+// That thread may also hold the liveness lock. And the C library would wait for our threads too.
+void keep_main_thread();
+
+}  // namespace tocsin
