@@ -127,7 +127,8 @@ struct OpenFile {
   std::uint64_t position = 0;
   std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
   std::uint64_t owner = 0;          // Of a named file.
-  std::uint64_t mode = 0;           // Of an unlinked file, which may yet be given a name.
+  // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
+  std::uint64_t mode = 0;
   Slice path;
   Slice details;
 };

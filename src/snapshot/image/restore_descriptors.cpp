@@ -20,6 +20,7 @@
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
+#include "snapshot/image/send_buffer.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -223,12 +224,17 @@ void DescriptorTable::open_pair(const OpenFile& file) {
   const auto refill = [&](const OpenFile* reader, int writer) {
     if (reader == nullptr || reader->details.size == 0) return;
     const ByteView bytes = image_.bytes(reader->details);
+    const LargestSendBuffer room(writer);
     if (::write(writer, bytes.data(), bytes.size()) != std::ssize(bytes)) {
       throw Error("cannot put back the unread bytes of a pipe or a socket");
     }
   };
   refill(&file, ends[1]);
   refill(image_.find_open_file(file.other), ends[0]);
+  if (file.kind == Kind::socket_pair && file.other >= 0) {
+    set_send_buffer(ends[0], static_cast<int>(file.mode));
+    set_send_buffer(ends[1], static_cast<int>(image_.find_open_file(file.other)->mode));
+  }
   hold(file.number, ends[0], action);
   if (file.other >= 0) return hold(file.other, ends[1], action);
   ::close(ends[1]);

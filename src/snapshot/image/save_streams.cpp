@@ -9,9 +9,11 @@
 #include <sys/un.h>
 
 #include <algorithm>
+#include <utility>
 
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/send_buffer.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::image {
@@ -76,8 +78,20 @@ int find_other_socket(Draft& draft, int socket) {
   for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
     draft.add_object(is_candidate(index) ? unread_size(draft.open_files[index].number) : -1);
   }
+  // The bytes that it takes back must fit, or they would be lost.
+  int unsent_size = 0;
+  raw::ioctl(socket, TIOCOUTQ, &unsent_size);
+  draft.overflowed |=
+      std::cmp_greater_equal(unsent_size, draft.blob.capacity() - draft.blob.size());
   int found = -1;
-  if (!draft.overflowed && raw::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1) {
+  const auto send_byte = [&] { return raw::send(socket, "", 1, MSG_DONTWAIT | MSG_NOSIGNAL) == 1; };
+  std::optional<LargestSendBuffer> room;
+  bool is_sent = !draft.overflowed && send_byte();
+  if (!is_sent && !draft.overflowed && errno == EAGAIN) {
+    room.emplace(socket);
+    is_sent = send_byte();
+  }
+  if (is_sent) {
     for (std::size_t index = 0; index < draft.open_files.size() && found < 0; ++index) {
       int size = 0;
       std::memcpy(&size, &draft.blob[offset + index * sizeof size], sizeof size);
@@ -91,6 +105,19 @@ int find_other_socket(Draft& draft, int socket) {
   }
   draft.blob.resize(offset);
   return found;
+}
+
+// A buffer that is full, and as large as it can be, takes no byte. The other way may yet be open.
+int find_socket_that_reaches(Draft& draft, int socket) {
+  for (std::size_t index = 0; index < draft.open_files.size(); ++index) {
+    const int number = draft.open_files[index].number;
+    if (draft.open_inodes[index] != Inode{} && is_of_own_pair(number) &&
+        socket_option<int>(number, SO_TYPE) == SOCK_STREAM && !has_hung_up(number) &&
+        find_other_socket(draft, number) == socket) {
+      return number;
+    }
+  }
+  return -1;
 }
 
 Obstacle socket_obstacle(int socket) {
@@ -159,6 +186,7 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   const int type = socket_option<int>(file.number, SO_TYPE);
   file.kind = OpenFile::Kind::socket_pair;
   file.position = type;
+  file.mode = socket_option<int>(file.number, SO_SNDBUF);
   if (is_connected_to_host_service(file.number)) return std::nullopt;
   if (!is_of_own_pair(file.number) || has_hung_up(file.number)) return socket_obstacle(file.number);
   int unsent_size = 0;
@@ -168,6 +196,7 @@ MaybeObstacle describe_socket(Draft& draft, std::size_t index) {
   if (type != SOCK_STREAM && (size > 0 || unsent_size > 0)) return socket_obstacle(file.number);
 
   file.other = find_other_socket(draft, file.number);
+  if (file.other < 0) file.other = find_socket_that_reaches(draft, file.number);
   if (file.other < 0) return socket_obstacle(file.number);
   file.details = draft.add_room(size);
   if (size > 0 && raw::recv(file.number, draft.at(file.details), file.details.size,

@@ -49,6 +49,39 @@ struct Pair {
   Descriptor second;
 };
 
+// Returns what it has taken.
+std::string fill(const Descriptor& socket, std::size_t piece_size) {
+  std::string all;
+  for (char letter = 0;; ++letter) {
+    const std::string piece(piece_size, letter);
+    const ssize_t size = ::write(socket.get(), piece.data(), piece.size());
+    if (size <= 0) return all;
+    all.append(piece, 0, size);
+  }
+}
+
+TEST_F(Descriptors, FullPairsOfSocketsKeepTheirBytes) {
+  const Pair both_ways(SOCK_STREAM | SOCK_NONBLOCK);
+  const Pair enlarged(SOCK_STREAM | SOCK_NONBLOCK);
+  const int wanted_size = 1 << 20;
+  ::setsockopt(enlarged.first.get(), SOL_SOCKET, SO_SNDBUF, &wanted_size, sizeof wanted_size);
+  const std::string there = fill(both_ways.first, 100'000);
+  const std::string back = fill(both_ways.second, 1);
+  const std::string more = fill(enlarged.first, 4096);
+
+  ASSERT_EQ(checkpoint(), "");
+  for (int round = 0; round < 2; ++round) crash_and_restore();
+  const auto take_all = [](const Descriptor& socket) {
+    std::string bytes(4 << 20, '\0');
+    bytes.resize(std::max<ssize_t>(::read(socket.get(), bytes.data(), bytes.size()), 0));
+    return bytes;
+  };
+  EXPECT_TRUE(take_all(both_ways.second) == there);
+  EXPECT_TRUE(take_all(both_ways.first) == back);
+  EXPECT_TRUE(take_all(enlarged.second) == more);
+  EXPECT_EQ(fill(enlarged.first, 4096).size(), more.size());
+}
+
 TEST_F(Descriptors, FilesKeepTheirOffsetsFlagsAndDuplicates) {
   const Descriptor writer = open(folder / "a file", O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC);
   put(writer, "0123456789");

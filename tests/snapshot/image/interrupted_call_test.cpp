@@ -201,14 +201,13 @@ TEST_F(InterruptedCall, OtherTransfersThatWaitForAllAreNotCutShortEither) {
   std::ranges::generate(text, [count = 0]() mutable { return ++count % 251; });
   const std::array<iovec, 2> pieces{{{text.data(), 1000}, {&text[1000], text.size() - 1000}}};
   auto written = start_call([&] { return ::writev(writer.get(), pieces.data(), pieces.size()); });
-  checkpoint();  // A full socket cannot be saved, but the threads are parked all the same.
+  EXPECT_EQ(checkpoint(), "");
 
   std::string copy(text.size() + 1, '\0');
   auto read =
       start_call([&] { return ::recv(reader.get(), copy.data(), copy.size(), MSG_WAITALL); });
   EXPECT_EQ(written.get(), text.size());
-  // The reader may have yet to make room.
-  while (!checkpoint().empty()) std::this_thread::yield();
+  EXPECT_EQ(checkpoint(), "");
   ASSERT_EQ(::write(writer.get(), "!", 1), 1);
   ::shutdown(writer.get(), SHUT_WR);
   EXPECT_EQ(read.get(), copy.size());
