@@ -16,7 +16,7 @@ permission is lent for an `open` (`snapshot/image/open_again.hpp`). A mapped fil
 **Cost** A rank reads each large file that it has mapped, but not for writing, once at its first checkpoint, and again after each
 rollback. Checking an image copies it.
 
-**Left** A restore still needs about 20 free descriptors under the hard limit. A mapped file over 1 GiB is known by its size and time.
-See `restore-needs-spare-descriptors` and `huge-mapped-file-is-known-by-its-time` in `tests/known_bugs/restoring`.
+**Left** A restore still needs about 20 free descriptors under the hard limit (`tests/known_bugs/restoring/restore-needs-spare-descriptors`).
+Files over 1 GiB have [a page of their own](huge-mapped-file-is-known-by-its-time.md).
 
 Reproducers: restore-exceeds-address-space-limit, large-allocations-cannot-be-restored, restore-needs-twice-the-descriptors, read-only-output-cannot-be-reopened, equal-mapped-file-is-taken-for-another

@@ -3,6 +3,7 @@
 #include <elf.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <span>
@@ -18,67 +19,89 @@ namespace {
 
 // Every checkpoint reads these files again.
 constexpr off_t small_file_size = 1 << 20;
-// The first checkpoint reads these. Hosts have their own copies of some, such as locale-archive.
-constexpr off_t large_file_size = 1 << 30;
+// A larger one is read once. The job is paused meanwhile, so a huge one takes several checkpoints.
+constexpr off_t first_portion = off_t{8} << 30;
+constexpr off_t later_portion = 256 << 20;
 
 bool has_build_id(std::string_view first_page) {
   constexpr std::string_view note("\3\0\0\0GNU\0", 8);  // NT_GNU_BUILD_ID, and the note's owner.
   return first_page.starts_with(ELFMAG) && first_page.find(note) != std::string_view::npos;
 }
 
-// Zero if it would have to cover more than `size_max` bytes.
-std::uint64_t fingerprint(int file, off_t size, off_t size_max) {
-  std::uint64_t hash = 0;
-  for (off_t offset = 0; offset < size; offset += page_size) {
-    std::array<std::uint64_t, page_size / 8> words{};
-    if (system_call(SYS_pread64, file, words.data(), page_size, offset) <= 0) return 0;
-    for (const std::uint64_t word : words)
-      hash = (hash ^ hash >> 29 ^ word) * 0x9e37'79b9'7f4a'7c15;
-    if (offset > 0) continue;
-    if (has_build_id({reinterpret_cast<const char*>(words.data()), page_size})) break;
-    if (size > size_max) return 0;
+class Fingerprint {
+ public:
+  // Goes on for about `portion` bytes. Returns zero until it has covered the file.
+  std::uint64_t extend(int file, off_t size, off_t portion) {
+    static std::array<std::uint64_t, (32 << 10) / 8> words;
+    for (const off_t end = std::min(size, offset_ + portion); offset_ < end;) {
+      const off_t wanted = std::min<off_t>(offset_ == 0 ? page_size : sizeof words, size - offset_);
+      const std::span piece = std::span(words).first((wanted + 7) / 8);
+      piece.back() = 0;
+      if (raw::pread(file, piece.data(), wanted, offset_) != wanted) return 0;
+      for (const std::uint64_t word : piece)
+        hash_ = (hash_ ^ hash_ >> 29 ^ word) * 0x9e37'79b9'7f4a'7c15;
+      const bool is_enough =
+          offset_ == 0 &&
+          has_build_id({reinterpret_cast<const char*>(piece.data()), piece.size_bytes()});
+      offset_ = is_enough ? size : offset_ + wanted;
+    }
+    return offset_ == size ? hash_ | 1 : 0;
   }
-  return hash | 1;
-}
 
-FileIdentity identify_cheaply(int file, const struct stat& status) {
-  return {.size = static_cast<std::uint64_t>(status.st_size),
-          .modified_ns = status.st_mtim.tv_sec * 1'000'000'000ULL + status.st_mtim.tv_nsec,
-          .fingerprint = fingerprint(file, status.st_size, small_file_size)};
-}
-
-struct LargeFile {
-  dev_t device = 0;
-  ino_t inode = 0;
-  FileIdentity identity;
+ private:
+  off_t offset_ = 0;
+  std::uint64_t hash_ = 0;
 };
 
-// Those that this process has read. A restored one may have other files under the same numbers.
+FileIdentity identify_cheaply(int file, const struct stat& status) {
+  const off_t portion = status.st_size <= small_file_size ? small_file_size : 1;
+  return {.size = static_cast<std::uint64_t>(status.st_size),
+          .modified_ns = status.st_mtim.tv_sec * 1'000'000'000ULL + status.st_mtim.tv_nsec,
+          .fingerprint = Fingerprint().extend(file, status.st_size, portion)};
+}
+
+// It may change after a save has listed its page, so it lies within one.
+struct alignas(64) LargeFile {
+  std::size_t path_hash = 0;
+  ino_t inode = 0;
+  unsigned restore_count = 0;
+  FileIdentity identity;  // Without the fingerprint.
+  Fingerprint fingerprint;
+};
+
+// Those that this process has read.
 std::array<LargeFile, 256> large_files;
 std::size_t large_file_count = 0;
-unsigned large_files_restore_count = 0;
 
-std::uint64_t large_fingerprint(int file, const struct stat& status, const FileIdentity& present) {
-  if (std::exchange(large_files_restore_count, running_clock::restore_count) !=
-      running_clock::restore_count) {
-    large_file_count = 0;
+std::uint64_t large_fingerprint(int file, std::string_view path, const struct stat& status,
+                                const FileIdentity& present) {
+  const LargeFile fresh{std::hash<std::string_view>()(path), status.st_ino,
+                        running_clock::restore_count, present};
+  LargeFile* vacant =
+      large_file_count < large_files.size() ? &large_files[large_file_count] : nullptr;
+  for (LargeFile& known : std::span(large_files).first(large_file_count)) {
+    // A restored process may have other files under the same numbers.
+    const bool is_stale = known.restore_count != fresh.restore_count;
+    if (is_stale && vacant == nullptr) vacant = &known;
+    if (known.inode != fresh.inode || known.path_hash != fresh.path_hash) continue;
+    if (known.identity.size == present.size && known.identity.modified_ns == present.modified_ns) {
+      known.restore_count = fresh.restore_count;
+      return known.fingerprint.extend(file, status.st_size, later_portion);
+    }
+    if (!is_stale) return 0;
   }
-  for (const LargeFile& known : std::span(large_files).first(large_file_count)) {
-    if (known.device != status.st_dev || known.inode != status.st_ino) continue;
-    const bool is_unchanged =
-        known.identity.size == present.size && known.identity.modified_ns == present.modified_ns;
-    return is_unchanged ? known.identity.fingerprint : 0;
-  }
-  if (large_file_count == large_files.size()) return 0;
-  LargeFile& added = large_files[large_file_count++] = {status.st_dev, status.st_ino, present};
-  return added.identity.fingerprint = fingerprint(file, status.st_size, large_file_size);
+  if (vacant == nullptr) return 0;
+  large_file_count = std::min(large_file_count + 1, large_files.size());
+  *vacant = fresh;
+  return vacant->fingerprint.extend(file, status.st_size, first_portion);
 }
 
 }  // namespace
 
-FileIdentity identify(int file, const struct stat& status) {
+FileIdentity identify(int file, std::string_view path, const struct stat& status) {
   FileIdentity identity = identify_cheaply(file, status);
-  if (identity.fingerprint == 0) identity.fingerprint = large_fingerprint(file, status, identity);
+  if (identity.fingerprint == 0)
+    identity.fingerprint = large_fingerprint(file, path, status, identity);
   return identity;
 }
 
@@ -90,7 +113,8 @@ bool is_same_file(const FileIdentity& saved, int file) {
   const bool has_same_time = saved.modified_ns == found.modified_ns;
   if (saved.fingerprint == 0) return has_same_time;
   if (found.fingerprint != 0) return saved.fingerprint == found.fingerprint;
-  return has_same_time || saved.fingerprint == fingerprint(file, status.st_size, large_file_size);
+  return has_same_time ||
+         saved.fingerprint == Fingerprint().extend(file, status.st_size, status.st_size);
 }
 
 }  // namespace tocsin::image

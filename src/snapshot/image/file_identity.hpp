@@ -4,14 +4,16 @@
 
 #include <sys/stat.h>
 
+#include <string_view>
+
 #include "snapshot/image/format.hpp"
 
 namespace tocsin::image {
 
 // The fingerprint covers the headers of an ELF file that has a build ID, or else all of the file. A
-// large file is read only once, so it has none if it has changed since. Nor has a huge one, or one
-// that `file` cannot read.
-[[nodiscard]] FileIdentity identify(int file, const struct stat& status);
+// large file is read only once, so it has none if it has changed since. Nor has one that `file`
+// cannot read, or a huge one until enough calls have each read a part of it.
+[[nodiscard]] FileIdentity identify(int file, std::string_view path, const struct stat& status);
 
 [[nodiscard]] bool is_same_file(const FileIdentity& saved, int file);
 

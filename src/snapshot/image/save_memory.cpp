@@ -177,9 +177,11 @@ class MemoryLister {
     // Closing any descriptor of a file would release the program's locks on it.
     const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
     if (open != draft_.open_inodes.end()) {
-      return identify(draft_.open_files[open - draft_.open_inodes.begin()].number, status);
+      return identify(draft_.open_files[open - draft_.open_inodes.begin()].number, mapping_.name,
+                      status);
     }
-    return identify(raw::File(raw::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), status);
+    return identify(raw::File(raw::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), mapping_.name,
+                    status);
   }
 
   [[nodiscard]] bool is_open_for_writing() const {

@@ -124,6 +124,22 @@ TEST_F(Memory, ALargeMappedFileIsKnownByItsContents) {
   ::munmap(file, 2 << 20);
 }
 
+TEST_F(Memory, AHugeMappedFileIsKnownByItsContents) {
+  constexpr off_t size = (1 << 30) + 1;
+  const std::string path = folder / "table";
+  char* file = map_file(path, page_size, MAP_PRIVATE);
+  std::filesystem::resize_file(path, size);  // The rest is a hole.
+  crash_and_restore([&] {
+    ::utimensat(AT_FDCWD, path.c_str(), std::array<timespec, 2>{{{1'000'000}, {1'000'000}}}.data(),
+                0);
+  });
+  EXPECT_EQ(file[0], 'f');
+
+  ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, size - 1), 1);
+  EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);
+  ::munmap(file, page_size);
+}
+
 TEST_F(Memory, AMappingOutlivesItsFile) {
   char* file = map_file(folder / "gone", 2 * page_size, MAP_PRIVATE);
   std::filesystem::remove(folder / "gone");
