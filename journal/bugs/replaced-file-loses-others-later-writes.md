@@ -10,7 +10,10 @@
 
 **Cost.** Availability: such a job ends, unless the file is named with `--protect-ignore`.
 
-**Left.** A writer on another host, of another user, or in another protected job is not seen.
-See `file-is-replaced-under-another-job`.
+**Then.** Every traced process passed for the job's own, so another protected job, or a program under a debugger, was not seen. A tracer's command line now
+names its job. Test: `test_a_file_is_not_replaced_under_another_protected_job`.
 
-Reproducers: replaced-file-loses-others-later-writes
+**Left.** A writer on another host, or of another user, is not seen. No interface shows those descriptors without privilege, and a lease cannot tell them from
+the lost node's. Not to replace the file would let that node write to it when it wakes.
+
+Reproducers: replaced-file-loses-others-later-writes, file-is-replaced-under-another-job

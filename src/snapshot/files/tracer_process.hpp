@@ -2,7 +2,8 @@
 
 namespace tocsin::snapshot::files {
 
-// The Watcher runs its own executable with this one argument, and these two descriptors.
+// The Watcher runs its own executable with this argument and the job's name, by which another
+// tracer knows whose this one is, and with these two descriptors.
 inline constexpr const char* tracer_command = "trace-files";
 inline constexpr int tracer_channel = 3;
 inline constexpr int tracer_enlisting_pipe = 4;

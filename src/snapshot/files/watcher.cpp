@@ -9,6 +9,7 @@
 
 #include "base/overloaded.hpp"
 #include "base/pipe.hpp"
+#include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/tracer_process.hpp"
 #include "snapshot/files/tracing/filter.hpp"
 
@@ -16,7 +17,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 // Returns minus the error number on failure.
-pid_t spawn_tracer(int channel, int enlisting_pipe) {
+pid_t spawn_tracer(JobId job, int channel, int enlisting_pipe) {
   // Copies under high numbers, since either may now have the number that the other is to get.
   const Descriptor first(::fcntl(channel, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
   const Descriptor second(::fcntl(enlisting_pipe, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
@@ -25,7 +26,8 @@ pid_t spawn_tracer(int channel, int enlisting_pipe) {
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, first.get(), tracer_channel);
   ::posix_spawn_file_actions_adddup2(&actions, second.get(), tracer_enlisting_pipe);
-  const std::array<const char*, 3> arguments{"tocsin", tracer_command, nullptr};
+  const std::string name = job_name(job);
+  const std::array<const char*, 4> arguments{"tocsin", tracer_command, name.c_str(), nullptr};
   pid_t tracer = 0;
   const int error = ::posix_spawn(&tracer, "/proc/self/exe", &actions, nullptr,
                                   const_cast<char* const*>(arguments.data()), environ);
@@ -43,12 +45,13 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   // all of its main thread's children after each attempt, does not see it.
   std::promise<pid_t> started;
   std::future<pid_t> tracer = started.get_future();
-  parent_thread_ = std::thread([started = std::move(started), channel = theirs.get(),
-                                enlisting_pipe = pipe.reading.get()]() mutable {
-    const pid_t child = spawn_tracer(channel, enlisting_pipe);
-    started.set_value(child);
-    if (child > 0) ::waitpid(child, nullptr, 0);
-  });
+  parent_thread_ =
+      std::thread([started = std::move(started), job = settings.job, channel = theirs.get(),
+                   enlisting_pipe = pipe.reading.get()]() mutable {
+        const pid_t child = spawn_tracer(job, channel, enlisting_pipe);
+        started.set_value(child);
+        if (child > 0) ::waitpid(child, nullptr, 0);
+      });
   const pid_t pid = tracer.get();
   if (pid < 0) {
     parent_thread_.join();

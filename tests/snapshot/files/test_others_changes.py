@@ -5,7 +5,7 @@ import subprocess
 import time
 
 import pytest
-from nodes import Cluster, Refused, tree, wait_until
+from nodes import JOURNAL, Cluster, Refused, tree, wait_until
 
 
 def postdate(path):
@@ -257,6 +257,17 @@ def test_a_file_is_not_replaced_under_another_writer(new_cluster, folder):
             cluster.roll_back(0)
         theirs.write("theirs")
     assert (folder / "log").read_text() == "ours\ntheirs"
+
+
+def test_a_file_is_not_replaced_under_another_protected_job(new_cluster, new_node, folder):
+    theirs = new_node(folder, 0, job=2, journal=f"{JOURNAL}-other").worker()
+    theirs("log = open('log', 'a')")
+    cluster = new_cluster(2)
+    cluster[1].shell("echo ours >> log")
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=True)
+    with pytest.raises(Refused, match=f"{folder}/log has to be replaced .* process {theirs.pid} "):
+        cluster.roll_back(0)
 
 
 @pytest.mark.parametrize("is_made_writable", [False, True])

@@ -1,17 +1,31 @@
 #include "snapshot/files/undo/other_writers.hpp"
 
+#include <algorithm>
 #include <csignal>
+#include <fstream>
 
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/tracer_process.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
+// A tracer that is on its way out has no command line, and takes its processes with it.
+bool may_trace_for(const std::string& tracer, const std::vector<std::string>& writers) {
+  std::ifstream line("/proc/" + tracer + "/cmdline");
+  std::vector<std::string> words;
+  for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
+  if (words.empty()) return true;
+  return words.size() == 3 && words[1] == tracer_command &&
+         std::ranges::any_of(writers, [&](const auto& each) { return each.starts_with(words[2]); });
+}
+
 // The job's processes are traced. Those of a lost node may be on their way out, with their tracer
 // gone: then they have SIGKILL pending, or no memory.
-bool is_outsider(pid_t process) {
-  if (proc_field(process, "status", "TracerPid") != "0") return false;
+bool is_outsider(pid_t process, const std::vector<std::string>& writers) {
+  const std::string tracer = proc_field(process, "status", "TracerPid");
+  if (tracer != "0" && may_trace_for(tracer, writers)) return false;
   const auto is_killed = [&](std::string_view set) {
     const auto bits = std::strtoull(proc_field(process, "status", set).c_str(), nullptr, 16);
     return (bits >> (SIGKILL - 1) & 1) != 0;
@@ -24,18 +38,18 @@ bool is_outsider(pid_t process) {
 
 // No file is examined, since it may be on a server that has stalled. The mode of a link in
 // /proc/PID/fd shows how the file was opened.
-std::map<std::string, pid_t> find_other_writers() {
-  std::map<std::string, pid_t> writers;
+std::map<std::string, pid_t> find_other_writers(const std::vector<std::string>& writers) {
+  std::map<std::string, pid_t> found;
   for (const std::string& name : list_folder("/proc")) {
     const pid_t process = std::atoi(name.c_str());
-    if (process <= 0 || !is_outsider(process)) continue;
+    if (process <= 0 || !is_outsider(process, writers)) continue;
     for (const std::string& descriptor : descriptors_of(process)) {
       struct stat link {};
       if (::lstat(descriptor.c_str(), &link) != 0 || (link.st_mode & S_IWUSR) == 0) continue;
-      if (const auto path = read_link(descriptor)) writers.emplace(*path, process);
+      if (const auto path = read_link(descriptor)) found.emplace(*path, process);
     }
   }
-  return writers;
+  return found;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -4,11 +4,13 @@
 
 #include <map>
 #include <string>
+#include <vector>
 
 namespace tocsin::snapshot::files {
 
-// The files that processes outside any protected job have open for writing, each with one such
-// process. Only this host's can be seen, and only this user's.
-[[nodiscard]] std::map<std::string, pid_t> find_other_writers();
+// The files that processes outside the jobs of these `writers` have open for writing, each with one
+// such process. Only this host's can be seen, and only this user's.
+[[nodiscard]] std::map<std::string, pid_t> find_other_writers(
+    const std::vector<std::string>& writers);
 
 }  // namespace tocsin::snapshot::files

@@ -163,7 +163,7 @@ void Pass::replace(const Step& step, const std::string& path, std::uint64_t size
 
 // Such a process would go on writing to the original, which no longer has a name.
 void Pass::check_no_other_writer(const std::string& path) {
-  if (!other_writers_) other_writers_ = find_other_writers();
+  if (!other_writers_) other_writers_ = find_other_writers(journal_.writers());
   const auto writer = other_writers_->find(path);
   if (writer == other_writers_->end()) return;
   throw Error(fmt::format(
