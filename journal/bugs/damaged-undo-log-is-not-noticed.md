@@ -11,7 +11,8 @@ one had been committed.
 
 **Cost.** Format: eight more bytes for each record.
 
-**Left.** Damage to a log's last commit, with nothing whole after it, looks like a torn write.
-See `wiped-end-of-undo-log-is-not-noticed`.
+**Then.** A log that had lost its end, or had gone, still looked like a torn write. After each synced commit a second file now notes the log's size. It is not
+waited for, so after a loss of power it may lag by the last commit. Test: `test_a_log_whose_synced_end_is_lost_is_named`. It costs a small write for each
+synced commit, and `size.*` in a journal.
 
-Reproducers: damaged-undo-log-is-not-noticed
+Reproducers: damaged-undo-log-is-not-noticed, wiped-end-of-undo-log-is-not-noticed

@@ -203,3 +203,17 @@ def test_a_nodes_last_rename_of_a_folder_has_happened_if_others_went_on_from_it(
         node.kill()
     Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)
     assert tree(folder) == {}
+
+
+@pytest.mark.parametrize("damage", [lambda log: log.write_bytes(bytes(log.stat().st_size)),
+                                    lambda log: os.truncate(log, log.stat().st_size // 2), os.unlink],
+                         ids=["zeroed", "cut short", "removed"])
+def test_a_log_whose_synced_end_is_lost_is_named(new_node, folder, damage):
+    (folder / "out").write_text("day 1\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell("echo day 2 >> out; echo DAY 1<> out")
+    first.kill()
+    (log,) = (folder / JOURNAL / "0").glob("log.*")
+    damage(log)
+    with pytest.raises(Refused, match=f"the undo log {log} is (damaged|missing)"):
+        Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)

@@ -45,6 +45,7 @@ void Journal::start_log(std::uint64_t version) {
   if (log_) log_->commit();
   log_.reset();
   marks_.reset();
+  size_note_.reset();
   version_ = version;
 }
 
@@ -53,6 +54,8 @@ void Journal::append(Entry entry, std::uint64_t call) {
     check_fence();
     const std::string name = fmt::format("log.{}.{}", writer_, log_count_++);
     log_.emplace(join(make_version_folder(version_), name), is_synchronous());
+    if (is_synchronous())
+      size_note_ = open_file(sibling_of(log_->path(), "size"), O_WRONLY | O_CREAT);
   }
   // These two need no place among the records of other nodes.
   if (!std::holds_alternative<CallStart>(entry) && !std::holds_alternative<CallEnd>(entry)) {
@@ -64,7 +67,7 @@ void Journal::append(Entry entry, std::uint64_t call) {
 }
 
 MarkWriter& Journal::marks() {
-  if (!marks_) marks_.emplace(marks_of(log_.value().path()), is_synchronous());
+  if (!marks_) marks_.emplace(sibling_of(log_.value().path(), "marks"), is_synchronous());
   return *marks_;
 }
 
@@ -74,7 +77,10 @@ void Journal::on_folder_changed(std::string folder) {
 
 void Journal::commit() {
   std::ranges::for_each(std::exchange(unsynced_, {}), sync_path);
-  log_ ? commit(*log_) : check_fence();
+  if (!log_) return check_fence();
+  commit(*log_);
+  if (size_note_)
+    write_log_size(size_note_.get(), log_->committed(), sibling_of(log_->path(), "size"));
 }
 
 // A node that undoes sets the fence and then reads the logs. This node writes its log and then
@@ -205,8 +211,8 @@ std::string Journal::kept_path(const std::string& version_folder, std::uint64_t 
   return join(version_folder, fmt::format("kept.{}", inode));
 }
 
-std::string Journal::marks_of(const std::string& log) {
-  return join(parent_of(log), "marks" + log.substr(log.find('.', log.rfind('/'))));
+std::string Journal::sibling_of(const std::string& path, std::string_view kind) {
+  return join(parent_of(path), std::string(kind) + path.substr(path.find('.', path.rfind('/'))));
 }
 
 std::string Journal::writer_of(std::string_view path) {

@@ -21,6 +21,7 @@ namespace tocsin::snapshot::files {
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
+//   VERSION/size.WRITER.N    How much of its log has been synced.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   oldest.VERSION           The records before that version are gone.
@@ -81,7 +82,8 @@ class Journal {
                                                          std::string_view prefix);
   [[nodiscard]] static std::string kept_path(const std::string& version_folder,
                                              std::uint64_t inode);
-  [[nodiscard]] static std::string marks_of(const std::string& log);
+  // The log, the marks or the size that belongs with another of those three.
+  [[nodiscard]] static std::string sibling_of(const std::string& path, std::string_view kind);
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
@@ -99,6 +101,7 @@ class Journal {
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
   std::optional<MarkWriter> marks_;
+  Descriptor size_note_;
   std::set<std::string> unsynced_;
 };
 

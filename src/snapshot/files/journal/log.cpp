@@ -48,16 +48,32 @@ void LogWriter::retract() {
   checked(::ftruncate(file_.get(), size_), "shorten " + shown(path_));
 }
 
+void write_log_size(int file, std::uint64_t size, std::string_view path) {
+  const std::array note{size, ~size};
+  write_at(file, 0, std::as_bytes(std::span(note)), path);
+  ::sync_file_range(file, 0, 0, SYNC_FILE_RANGE_WRITE);
+}
+
+std::uint64_t read_log_size(const std::string& path) {
+  if (!look_up(path)) return 0;
+  std::array<std::uint64_t, 2> note{};
+  const Bytes bytes = read_at(open_file(path, O_RDONLY).get(), 0, sizeof note, path);
+  std::ranges::copy(bytes, std::as_writable_bytes(std::span(note)).begin());
+  return note[0] == ~note[1] ? note[0] : 0;
+}
+
 LogReader::LogReader(std::string path) : path_(std::move(path)), file_(open_file(path_, O_RDONLY)) {
   std::ignore = status_of(file_.get());  // A size that this node has cached would hide records.
 }
 
-void LogReader::for_each(const std::function<void(Record, std::uint64_t)>& visit) const {
+void LogReader::for_each(const std::function<void(Record, std::uint64_t)>& visit,
+                         std::uint64_t committed) const {
   std::uint64_t torn_at = 0;
   while (std::optional<Frame> frame = frame_at(torn_at)) {
     visit(std::move(frame->record), torn_at);
     torn_at = frame->end;
   }
+  if (torn_at < committed) throw_damaged();
   // The damage may be in a header, so later frames are searched for at every byte.
   constexpr std::size_t overlap = sizeof(FrameHeader::offset) - 1;
   for (std::uint64_t start = torn_at + 1;; start += old_bytes_max) {

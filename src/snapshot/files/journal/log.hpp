@@ -18,6 +18,7 @@ class LogWriter {
   LogWriter(std::string path, bool synchronous);
 
   [[nodiscard]] const std::string& path() const { return path_; }
+  [[nodiscard]] std::uint64_t committed() const { return committed_; }
   void append(std::uint64_t time, std::uint64_t call, Entry entry);
   void commit();
   // Takes back the records that were committed last.
@@ -32,14 +33,21 @@ class LogWriter {
   std::uint64_t committed_before_ = 0;
 };
 
+// A log cannot show that its own end has been lost, so a second file notes how much of it has been
+// synced. That file is never waited for, and may lag. These throw Error.
+void write_log_size(int file, std::uint64_t size, std::string_view path);
+// Zero if the note is missing or torn.
+[[nodiscard]] std::uint64_t read_log_size(const std::string& path);
+
 // Throws Error.
 class LogReader {
  public:
   explicit LogReader(std::string path);
 
   // Visits the records, each with its offset, up to the first that a crash has torn. Throws if one
-  // that had been committed is damaged.
-  void for_each(const std::function<void(Record, std::uint64_t offset)>& visit) const;
+  // that had been committed is damaged, as later records or `committed` show.
+  void for_each(const std::function<void(Record, std::uint64_t offset)>& visit,
+                std::uint64_t committed = 0) const;
   [[nodiscard]] Record record_at(std::uint64_t offset) const;
 
  private:

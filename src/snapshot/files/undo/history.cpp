@@ -39,7 +39,7 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
 }
 
 std::vector<Mark> marks_beside(const std::string& log) {
-  const std::string path = Journal::marks_of(log);
+  const std::string path = Journal::sibling_of(log, "marks");
   return look_up(path) ? read_marks(path) : std::vector<Mark>();
 }
 
@@ -48,7 +48,8 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
   // The steps that wait for an end, by call and by inode.
   std::multimap<std::uint64_t, std::size_t> in_calls;
   std::multimap<std::uint64_t, std::size_t> in_bursts;
-  LogReader(log).for_each([&](Record record, std::uint64_t offset) {
+  const std::uint64_t committed = read_log_size(Journal::sibling_of(log, "size"));
+  const auto on_record = [&](Record record, std::uint64_t offset) {
     if (const auto* end = std::get_if<CallEnd>(&record.entry)) {
       while (const auto found = in_calls.extract(record.call)) {
         steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
@@ -83,12 +84,13 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       step.outcome = Outcome::succeeded;
     }
     steps.push_back(std::move(step));
-  });
+  };
+  LogReader(log).for_each(on_record, committed);
   history.logs.push_back(log);
   if (in_bursts.empty()) return;
 
   const std::vector<Mark> marks = marks_beside(log);
-  const Status marked = look_up(Journal::marks_of(log)).value_or(Status());
+  const Status marked = look_up(Journal::sibling_of(log, "marks")).value_or(Status());
   for (const Mark& mark : marks) {
     for (auto [open, end] = in_bursts.equal_range(mark.so_far.inode); open != end; ++open) {
       History::Step& step = steps[open->second];
@@ -96,6 +98,15 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
       step.mark = mark;
       step.marked_ns = marked.stamp.modified_ns;
     }
+  }
+}
+
+// An undo removes the notes before the logs.
+void check_no_log_is_missing(const std::string& folder) {
+  for (const std::string& note : Journal::files_in(folder, "size.")) {
+    const std::string log = Journal::sibling_of(note, "log");
+    if (!look_up(log) && read_log_size(note) > 0)
+      throw Error(fmt::format("the undo log {} is missing", shown(log)));
   }
 }
 
@@ -107,6 +118,7 @@ History read_history(const Journal& journal, std::uint64_t version) {
   if (const auto own = cached_status_of(journal.path())) history.user = own->attributes.owner;
   const Remainders remainders = read_progress(journal, version, history);
   for (const std::string& folder : journal.versions(version)) {
+    if (history.interruptions.empty()) check_no_log_is_missing(folder);
     for (const std::string& log : Journal::files_in(folder, "log.")) {
       const auto found = remainders.find(journal.name_of(log));
       read_log(log, found == remainders.end() ? UINT64_MAX : found->second, history);

@@ -208,7 +208,7 @@ void Pass::log_progress() {
 
 void Pass::remove_history() {
   for (const std::string& folder : journal_.versions(version_)) {
-    for (const std::string_view kind : {"log.", "marks.", "kept."}) {
+    for (const std::string_view kind : {"size.", "log.", "marks.", "kept."}) {
       for (const std::string& path : Journal::files_in(folder, kind)) {
         if (::unlink(path.c_str()) != 0 && errno != ENOENT)
           throw_system_error("remove " + shown(path));
