@@ -12,7 +12,9 @@ lock, so the other name cannot go meanwhile.
 **Cost.** Speed: the removal of a file with hard links lists up to 4,096 entries of its folder. If somebody else removes the other name, a rollback ends the
 job.
 
-**Left.** A name in another folder that this node has not made may be somebody's backup, and is not relied on. Such a file still gets the extra link.
-See `link-in-another-folder-makes-gzip-refuse`.
+**Then.** An older name in another folder was not found. The search now goes through the working folder, the nearest first, for up to 16,384 entries at each
+such removal. Test: `test_a_file_with_a_name_in_another_folder_gets_no_further_link`.
 
-Reproducers: kept-link-makes-gzip-refuse
+**Left.** A name beyond that may be somebody's backup, and is not relied on. Such a file still gets the extra link.
+
+Reproducers: kept-link-makes-gzip-refuse, link-in-another-folder-makes-gzip-refuse

@@ -175,3 +175,26 @@ def test_a_file_that_still_has_a_name_gets_no_further_link(new_cluster, folder, 
     cluster[0].shell(then)
     cluster.roll_back(1)
     assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("first, second", [("restart", "archive/restart"), ("archive/restart", "restart"), ("a/restart", "b/c/old")])
+def test_a_file_with_a_name_in_another_folder_gets_no_further_link(new_cluster, folder, first, second):
+    for name in first, second:
+        (folder / name).parent.mkdir(parents=True, exist_ok=True)
+    (folder / first).write_text("day 1")
+    (folder / second).hardlink_to(folder / first)
+    before = tree(folder, times=True)
+    cluster = new_cluster()
+    cluster[0].shell(f"echo day 2 > new; mv new {first}; gzip {second}")
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+def test_a_backup_outside_the_working_folder_is_not_relied_on(new_cluster, folder, tmp_path):
+    (folder / "restart").write_text("day 1")
+    (tmp_path / "backup").hardlink_to(folder / "restart")
+    cluster = new_cluster()
+    cluster[0].shell("rm restart")
+    (tmp_path / "backup").unlink()
+    cluster.roll_back(0)
+    assert (folder / "restart").read_text() == "day 1"

@@ -11,7 +11,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::size_t entries_searched_max = 1 << 20;
-constexpr std::size_t entries_beside_max = 1 << 12;  // This search may come with every removal.
+constexpr std::size_t entries_nearby_max = 1 << 14;  // This search may come with every removal.
 constexpr ino_t unknown_inode = 0xffff'ffff;         // As FUSE lists it.
 constexpr std::size_t names_noted_max = 1 << 14;
 
@@ -30,8 +30,8 @@ class Searcher {
  public:
   explicit Searcher(FileId id) : id_(id) {}
 
-  std::optional<std::string> search_around(std::string searched) {
-    while (searched != "/" && budget_ > 0) {
+  std::optional<std::string> search_around(std::string searched, const std::string& highest = "/") {
+    while (searched != highest && budget_ > 0) {
       const std::string top = parent_of(searched);
       const std::optional<Status> status = cached_status_of(top);
       if (status && status->id.device != id_.device) break;
@@ -43,8 +43,10 @@ class Searcher {
     return std::nullopt;
   }
 
-  std::optional<std::string> search_beside(const std::string& path) {
-    budget_ = entries_beside_max;
+  std::optional<std::string> search_nearby(const std::string& path) {
+    budget_ = entries_nearby_max;
+    const std::string working = read_link("/proc/self/cwd").value_or(path);
+    if (is_at_or_under(parent_of(path), working)) return search_around(path, working);
     return search_in(parent_of(path), path);
   }
 
@@ -127,7 +129,7 @@ std::optional<std::string> find_twin(FileId id, const std::string& path) {
   if (noted != noted_names().end() && noted->second != path && leads_to(noted->second, id)) {
     return noted->second;
   }
-  return Searcher(id).search_beside(path);
+  return Searcher(id).search_nearby(path);
 }
 
 void note_other_name(FileId id, const std::string& path) {

@@ -17,7 +17,8 @@ namespace tocsin::snapshot::files {
 enum class Search { unless_tried, again };
 [[nodiscard]] std::optional<std::string> find_other_name(FileId id, const std::string& old_path,
                                                          Search search);
-// Another name of the file at `path`: one that this node has linked, or one in the same folder.
+// Another name of the file at `path`: one that this node has linked, or one nearby: in the same
+// folder, or elsewhere in the working folder. Any other may be somebody's backup.
 [[nodiscard]] std::optional<std::string> find_twin(FileId id, const std::string& path);
 // Spares the search, for a link that this node has made.
 void note_other_name(FileId id, const std::string& path);
