@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import struct
 
 import operations
 import pytest
@@ -217,3 +218,31 @@ def test_a_log_whose_synced_end_is_lost_is_named(new_node, folder, damage):
     damage(log)
     with pytest.raises(Refused, match=f"the undo log {log} is (damaged|missing)"):
         Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)
+
+
+def test_a_copy_that_fails_is_not_left_behind(new_node, folder):
+    (folder / "history").write_bytes(bytes(2 << 20))
+    cluster = Cluster([new_node(folder, 0, enter=["prlimit", f"--fsize={1 << 20}"]), new_node(folder, 1)])
+    cluster[1].shell("echo record >> history")
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=True)
+    with pytest.raises(Refused, match="File too large"):
+        cluster.roll_back(0)
+    assert set(tree(folder)) == {"history"}
+
+
+def test_what_an_undo_makes_inherits_no_access_control_list(new_cluster, folder):
+    (folder / "private").write_text("old")
+    (folder / "removed").mkdir()
+    owner, user, group, mask, others, nobody = 1, 2, 4, 16, 32, 0xFFFFFFFF
+    entries = [(owner, 7, nobody), (user, 7, 61002), (group, 5, nobody), (mask, 7, nobody), (others, 0, nobody)]
+    try:
+        os.setxattr(folder, "system.posix_acl_default", struct.pack("I", 2) + b"".join(struct.pack("HHI", *e) for e in entries))
+    except OSError:
+        pytest.skip("this file system has no access control lists")
+    cluster = new_cluster(2)
+    cluster[1].shell("rmdir removed; echo more >> private")
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=True)
+    cluster.roll_back(0)
+    assert not [name for path in ("private", "removed") for name in os.listxattr(folder / path) if "acl" in name]

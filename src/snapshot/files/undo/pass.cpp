@@ -154,10 +154,15 @@ void Pass::replace(const Step& step, const std::string& path, std::uint64_t size
   const Place copy(temporary_beside(path));
   progress_->append(0, 0, Copying{copy.name()});
   journal_.commit(*progress_);
-  const FileId id = make_copy(hold(step, path).get(), copy, size_needed).id;
-  copies_.insert(id);
-  log_restoring(id);
-  by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
+  try {
+    const FileId id = make_copy(hold(step, path).get(), copy, size_needed).id;
+    copies_.insert(id);
+    log_restoring(id);
+    by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
+  } catch (const Error&) {
+    ::unlink(copy.c_str());  // It may be what has filled the disk.
+    throw;
+  }
   unsynced_.insert(parent_of(path));
 }
 

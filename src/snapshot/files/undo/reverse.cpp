@@ -57,6 +57,9 @@ void make_anew(const Place& place, const Removed& record) {
           : S_ISREG(mode) ? ::close(create(place).release())
                           : ::mknod(place.c_str(), mode, 0),
           "restore " + record.path);
+  // It has inherited these from its folder. The records before this one give back its own.
+  for (const char* list : {"system.posix_acl_access", "system.posix_acl_default"})
+    ::lremovexattr(place.c_str(), list);
 }
 
 void copy_bytes(int from, int to, std::uint64_t size, const std::string& path) {
@@ -72,6 +75,8 @@ void copy_bytes(int from, int to, std::uint64_t size, const std::string& path) {
 }
 
 void copy_extended_attributes(int from, int to) {
+  // A new file inherits its folder's default access control list, which may let others in.
+  ::fremovexattr(to, "system.posix_acl_access");
   std::string names(XATTR_LIST_MAX, '\0');
   names.resize(std::max<ssize_t>(::flistxattr(from, names.data(), names.size()), 0));
   std::string value(XATTR_SIZE_MAX, '\0');
