@@ -74,7 +74,7 @@ Hashing what the job wrote would be exact on any file system, but would read eve
   original back too soon, and a new file's record then truncated it. A record of contents now goes to its inode's link in the journal, and never to another's.
 - **An exchange that was killed before it ran was undone all the same**, since both names exist either way. It is now told by its inode.
 - **A lost node kept its locks.** The history checker split off a node that held an `flock` on a file which it had not written since the checkpoint, and the restored
-  rank could not take the lock. Exclusive locks are now recorded, again at each cut, and those files are replaced too.
+  rank could not take the lock. Locks are now recorded, again at each cut, and those files are replaced too.
 - **Found by reading:** a wrapper's background process could write during the undo, into a log that the undo then removed, and all later records of that node
   would have been lost. Changes are now held until the undo is over. And a durable journal did not sync its clock, so after a loss of power
   the next job's records could have come before the old ones.

@@ -10,6 +10,9 @@
 
 **Cost.** None.
 
-**Left.** `lost-nodes-shared-lock-stays`.
+**Then.** A frozen node kept its shared locks, so a restored rank could not lock the file exclusively. Those are now recorded too, on files that the user
+could replace, and the undo replaces such a file if it is the user's and still locked. Test: `test_a_frozen_nodes_shared_lock_does_not_outlast_the_rollback`.
+It costs a record for each such file and checkpoint, and the copy, which may be of a large input. If there is no room for it, the job goes on with the lock in
+place.
 
-Reproducers: removed-folder-loses-its-attributes
+Reproducers: removed-folder-loses-its-attributes, lost-nodes-shared-lock-stays

@@ -100,6 +100,26 @@ def test_a_frozen_nodes_lock_does_not_outlast_the_rollback(new_cluster, folder, 
     assert tree(folder, times=True) == before
 
 
+@pytest.mark.parametrize("lock", ["flock", "lockf"])
+@pytest.mark.parametrize("cuts_since", [0, 2])
+def test_a_frozen_nodes_shared_lock_does_not_outlast_the_rollback(new_cluster, folder, lock, cuts_since):
+    for name in "data", "released":
+        (folder / name).write_text("old")
+    before, inode = tree(folder, times=True), (folder / "released").stat().st_ino
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    worker = frozen.worker()
+    assert worker(f"file = open('data'); fcntl.{lock}(file, fcntl.LOCK_SH)") is None
+    for version in range(1, cuts_since + 1):
+        cluster.cut(version)
+    assert worker(f"with open('released') as other: fcntl.{lock}(other, fcntl.LOCK_SH)") is None
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(cuts_since)
+    assert cluster[0].worker()(f"file = open('data', 'r+'); fcntl.{lock}(file, fcntl.LOCK_EX | fcntl.LOCK_NB)") is None
+    assert tree(folder, times=True) == before and (folder / "released").stat().st_ino == inode
+
+
 def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
     cluster = new_cluster(2)
     frozen = cluster[1]

@@ -159,8 +159,10 @@ struct OldExtendedAttribute {
 // If its node is lost, it may go on holding the lock that a restored process needs.
 struct Locked {
   std::string path;
+  std::uint64_t inode = 0;
+  bool is_shared = false;
 
-  static auto fields(auto& self) { return std::tie(self.path); }
+  static auto fields(auto& self) { return std::tie(self.path, self.inode, self.is_shared); }
 };
 
 struct Created {

@@ -41,9 +41,10 @@ struct Unprotect {
   std::function<bool()> is_shared;
 };
 
-// An exclusive lock, on the whole file or a part.
+// On the whole file or a part.
 struct Lock {
   std::string file;
+  bool is_shared = false;
 };
 
 struct Open {

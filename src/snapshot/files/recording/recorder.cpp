@@ -31,6 +31,13 @@ std::vector<std::string> extended_attribute_names(const std::string& path) {
   return names;
 }
 
+// Libraries lock their inputs too, which may be other people's, on a disk that has no journal.
+bool can_be_replaced(const std::string& descriptor) {
+  const std::optional<std::string> path = read_link(descriptor);
+  return path && ::access(descriptor.c_str(), W_OK) == 0 &&
+         ::access(parent_of(*path).c_str(), W_OK) == 0;
+}
+
 // Its names are still locked, so they show whether the call ran.
 bool has_happened(const Recorder::Call& call) {
   if (!call.takes) return !call.may_create || look_up(*call.may_create);
@@ -139,16 +146,23 @@ void Recorder::record(const change::Unprotect& unprotect, Call&) {
   contents_.before_unprotecting(unprotect);
 }
 
-void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock.file); }
+void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 
-void Recorder::record_lock(const std::string& file) {
-  const std::optional<Status> status = examine(file);
+std::set<FileId> Recorder::take_locked() {
+  locked_exclusively_.clear();
+  return std::exchange(locked_, {});
+}
+
+void Recorder::record_lock(const change::Lock& lock) {
+  const std::optional<Status> status = examine(lock.file);
   if (!status || !status->is_regular()) return;
   // A new file may have the inode of one that was locked, but an undo would remove it anyway.
-  if (!locked_.insert(status->id).second) return;
-  const std::optional<Target> target = find_target(file, journals_);
+  const bool is_first = locked_.insert(status->id).second;
+  if (lock.is_shared ? !is_first : !locked_exclusively_.insert(status->id).second) return;
+  if (lock.is_shared && !can_be_replaced(lock.file)) return;
+  const std::optional<Target> target = find_target(lock.file, journals_);
   if (!target || target->is_removed || target->status.links > 1) return;
-  target->journal->append(Locked{target->path});
+  target->journal->append(Locked{target->path, target->status.id.inode, lock.is_shared});
   target->journal->commit();
 }
 

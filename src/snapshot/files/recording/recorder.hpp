@@ -41,8 +41,8 @@ class Recorder {
   void after(const Call& call, std::optional<long> result);
 
   // The files that have been locked since the last call.
-  std::set<FileId> take_locked() { return std::exchange(locked_, {}); }
-  void record_lock(const std::string& file);
+  std::set<FileId> take_locked();
+  void record_lock(const change::Lock& lock);
   [[nodiscard]] Journals& journals() { return journals_; }
   [[nodiscard]] Contents& contents() { return contents_; }
 
@@ -76,6 +76,7 @@ class Recorder {
   std::function<void(Journal&, const std::string&)> on_change_;
   Contents contents_;
   std::set<FileId> locked_;
+  std::set<FileId> locked_exclusively_;
   std::uint64_t call_count_ = 0;
   bool is_in_call_by_path_ = false;
 };

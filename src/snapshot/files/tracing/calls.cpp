@@ -107,12 +107,14 @@ Decoded unprotect(const Tracee& t) {
 }
 
 Decoded lock_whole(const Tracee& t) {
-  return (t.integer(1) & LOCK_EX) != 0 ? make<Lock>(descriptor(t)) : std::nullopt;
+  if ((t.integer(1) & (LOCK_EX | LOCK_SH)) == 0) return std::nullopt;
+  return make<Lock>(descriptor(t), (t.integer(1) & LOCK_EX) == 0);
 }
 
 Decoded lock_part(const Tracee& t) {
   const auto lock = t.read<struct flock>(t.argument(2));
-  return lock && lock->l_type == F_WRLCK ? make<Lock>(descriptor(t)) : std::nullopt;
+  if (!lock || lock->l_type == F_UNLCK) return std::nullopt;
+  return make<Lock>(descriptor(t), lock->l_type == F_RDLCK);
 }
 
 Decoded open(const Tracee& t, int folder, std::size_t index, int flags) {

@@ -173,9 +173,11 @@ std::vector<std::string> descriptors_of(pid_t thread) {
   return descriptors;
 }
 
-bool holds_exclusive_lock(pid_t thread, std::string_view descriptor) {
+HeldLock lock_held_by(pid_t thread, std::string_view descriptor) {
   const std::string_view number = descriptor.substr(descriptor.rfind('/') + 1);
-  return read_proc(thread, fmt::format("fdinfo/{}", number)).find(" WRITE ") != std::string::npos;
+  const std::string text = read_proc(thread, fmt::format("fdinfo/{}", number));
+  if (text.find(" WRITE ") != std::string::npos) return HeldLock::exclusive;
+  return text.find(" READ ") != std::string::npos ? HeldLock::shared : HeldLock::none;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -57,7 +57,8 @@ class Tracee {
 [[nodiscard]] pid_t process_of(pid_t thread);
 // As /proc/THREAD/fd/NUMBER.
 [[nodiscard]] std::vector<std::string> descriptors_of(pid_t thread);
-// Whether one of those holds an exclusive lock.
-[[nodiscard]] bool holds_exclusive_lock(pid_t thread, std::string_view descriptor);
+// The strongest lock that one of those holds.
+enum class HeldLock { none, shared, exclusive };
+[[nodiscard]] HeldLock lock_held_by(pid_t thread, std::string_view descriptor);
 
 }  // namespace tocsin::snapshot::files

@@ -1,6 +1,8 @@
 #include "snapshot/files/undo/pass.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <cstdio>
@@ -13,6 +15,20 @@
 namespace tocsin::snapshot::files {
 
 using Step = History::Step;
+
+namespace {
+
+// The job's live nodes have no processes now, so they hold none.
+bool is_locked(int handle) {
+  const Descriptor file(::open(path_through(handle).c_str(), O_RDWR | O_NONBLOCK | O_CLOEXEC));
+  struct flock whole {
+    .l_type = F_WRLCK
+  };
+  return (::fcntl(file.get(), F_OFD_GETLK, &whole) == 0 && whole.l_type != F_UNLCK) ||
+         (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK);
+}
+
+}  // namespace
 
 Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
            std::uint64_t round, std::set<std::string> may_wake)
@@ -59,7 +75,7 @@ void Pass::undo(const Step& step) {
   std::visit(Overloaded{
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
                  [&](const OldBytes&) { undo_bytes(step); },
-                 [&](const Locked& locked) { free_lock(step, locked.path); },
+                 [&](const Locked& locked) { free_lock(step, locked); },
                  [&](Removed removed) {
                    if (removed.kept) removed.kept = journal_.reach(*removed.kept);
                    // The file was never removed, and the link that was kept is to the original.
@@ -129,10 +145,25 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
   replace(step, path, size_needed);
 }
 
-void Pass::free_lock(const Step& step, const std::string& path) {
+void Pass::free_lock(const Step& step, const Locked& locked) {
+  const std::string& path = locked.path;
   if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
   const std::optional<Status> status = Place(path).status();
-  if (status && status->is_regular()) replace(step, path, UINT64_MAX);
+  if (!status || !status->is_regular()) return;
+  if (!locked.is_shared) return replace(step, path, UINT64_MAX);
+
+  // Most such files are inputs that nobody will lock exclusively. So one is copied only if it must
+  // be, and the job goes on if it cannot be.
+  const bool is_same = history_.is_networked || status->id.inode == locked.inode;
+  if (!is_same || status->links > 1 || status->attributes.owner != history_.user ||
+      !is_locked(hold(step, path).get())) {
+    return;
+  }
+  try {
+    replace(step, path, UINT64_MAX);
+  } catch (const Error&) {
+    journal_.check_fence();
+  }
 }
 
 // The audit has looked at this file, but another user may have swapped it since.

@@ -13,7 +13,7 @@ namespace tocsin::snapshot::files {
 //
 // A lost node may still write to the files that it had open, when it wakes or from its cache. Each
 // of those is replaced by a copy, which leaves the node writing to a file with no name. So is
-// each that it had locked.
+// each that it had locked exclusively, or still has a shared lock on.
 class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.
@@ -34,7 +34,7 @@ class Pass {
                      const std::function<void(int file)>& restore);
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
-  void free_lock(const History::Step& step, const std::string& path);
+  void free_lock(const History::Step& step, const Locked& locked);
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
   void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
   void check_no_other_writer(const std::string& path);
