@@ -4,6 +4,11 @@
 // that shares its parent's memory and thread-local storage, errno included.
 #define TOCSIN_FREESTANDING __attribute__((no_sanitize("address", "thread", "undefined")))
 
+// The C library's other name for `clone`. ThreadSanitizer intercepts the usual one, takes it for a
+// fork, and has the child reset the sanitizer's state, in memory that the parent still uses.
+extern "C" int unintercepted_clone(int (*run)(void*), void* stack, int flags, void* argument,
+                                   ...) asm("__clone");
+
 namespace tocsin {
 
 // Returns minus the error number on failure.

@@ -6,8 +6,10 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "base/same_user_peer.hpp"
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
+#include "board/exit_witness.hpp"
 #include "board/fatal_signals.hpp"
 #include "board/lease_watchdog.hpp"
 #include "board/real_pid.hpp"
@@ -111,6 +113,14 @@ void AgentClient::reattach(Descriptor channel) {
 void AgentClient::report_loaded_code() {
   std::vector<CodeFile> files = loaded_code_.take_new();
   if (!files.empty()) send(CodeLoaded{std::move(files)});
+}
+
+void AgentClient::report_finalizing() {
+  // The channel was made by the agent, or by a singleton itself. Under --protect, the tracer sees
+  // every exit.
+  const pid_t maker = same_user_peer_pid(channel_.descriptor()).value_or(0);
+  const bool is_wrapped = maker != 0 && maker != ::getppid() && maker != ::getpid();
+  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0});
 }
 
 std::vector<ProcessId> AgentClient::first_processes() const {

@@ -137,7 +137,10 @@ struct Spawn {
 };
 
 // Answered by Finalized, once every live process of the job has sent it.
-struct Finalizing {};
+struct Finalizing {
+  std::int32_t witness = 0;  // See exit_witness.hpp. Zero if there is none.
+  static auto fields(auto& self) { return std::tie(self.witness); }
+};
 
 struct Abort {
   std::int32_t status = 1;

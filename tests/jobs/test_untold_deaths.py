@@ -31,3 +31,9 @@ def test_a_node_with_only_spawned_processes_is_no_spare(job):
     job.wait_for_output("^working node=1")
     job.kill_nodes(1)
     assert job.wait() == 1 and "with spawned processes" in job.stderr
+
+
+@pytest.mark.parametrize("how, status", [
+    ("kill", 137), ("kill_at_exit", 137), ("return", 0), ("_exit", 0), ("exec", 0), ("error", 0)])
+def test_a_wrapper_cannot_hide_a_kill_after_finalize(run, how, status):
+    assert run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), how, ranks=4, nodes=2).status == status

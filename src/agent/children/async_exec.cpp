@@ -19,11 +19,6 @@
 #include "base/pipe.hpp"
 #include "base/raw_system_call.hpp"
 
-// The C library's other name for `clone`. ThreadSanitizer intercepts the usual one, takes it for a
-// fork, and has the child reset the sanitizer's state, in memory that the parent still uses.
-extern "C" int unintercepted_clone(int (*run)(void*), void* stack, int flags, void* argument,
-                                   ...) asm("__clone");
-
 namespace tocsin::agent {
 namespace {
 

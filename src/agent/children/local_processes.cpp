@@ -397,7 +397,7 @@ void LocalProcesses::update_oversubscribed() {
 
 void LocalProcesses::on_child_change(const ChildChange& change) {
   const auto found = children_.find(change.pid);
-  if (found == children_.end()) return;  // An orphan that we adopted.
+  if (found == children_.end()) return on_other_change(change);
   Process& process = *found->second;
   if (!change.exit) {
     process.on_child_stopped();
@@ -409,6 +409,14 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
   }
   children_.erase(found);
   process.on_child_reaped(*change.exit);
+}
+
+// Of a witness, or of an orphan that we adopted.
+void LocalProcesses::on_other_change(const ChildChange& change) {
+  for (Process& process : processes_ | std::views::values) {
+    if (process.witness() != change.pid) continue;
+    change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
+  }
 }
 
 void LocalProcesses::on_descendant_exit(const snapshot::files::Exit& exit) {

@@ -111,6 +111,7 @@ class LocalProcesses {
   [[nodiscard]] Descriptor open_input(const Process& process);
   void execute(Start& start);
   void on_executed(pid_t child, int error);
+  void on_other_change(const ChildChange& change);
   [[nodiscard]] bool is_starting() const;
   void renew_start_timeout();
   void tick();

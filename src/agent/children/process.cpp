@@ -163,6 +163,19 @@ void Process::note_exit(const snapshot::files::Exit& exit) {
   }
 }
 
+bool Process::watch_exit(pid_t witness) {
+  if (child_ == 0) return true;
+  if (child_above(witness) == child_ && trace_thread(witness)) witness_ = witness;
+  // Otherwise tracing is forbidden here, or a debugger has come first.
+  return witness_ != 0 || has_memory(witness);
+}
+
+// The wrapper cannot reap the program before this, so its own status is yet to come.
+void Process::on_witness_reaped(ExitStatus status) {
+  witness_ = 0;
+  if (status.signal != 0) failure_behind_wrapper_ = status;
+}
+
 void Process::on_descendant_exit(const snapshot::files::Exit& exit) {
   if (exit.first != child_) return;
   if (stage() == Stage::started) drain();
@@ -234,7 +247,8 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
                    exit_record_.status = ExitStatus{.signal = dying.signal};
                    end();
                  },
-                 [&](const board::Finalizing&) {
+                 [&](const board::Finalizing& finalizing) {
+                   if (finalizing.witness != 0 && !watch_exit(finalizing.witness)) return;
                    exit_record_.stage = Stage::finalizing;
                    if (released_) release();
                  },

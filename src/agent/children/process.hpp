@@ -60,6 +60,7 @@ class Process {
   void on_adopted(pid_t pid) { exit_record_.pid = pid; }
   void on_child_stopped();
   void on_child_reaped(ExitStatus status);
+  void on_witness_reaped(ExitStatus status);
   // The program is not the agent's child, but `pid`.
   void on_program_found(pid_t pid);
   // Under --protect, for any process on this host that is not the agent's child.
@@ -93,6 +94,8 @@ class Process {
   [[nodiscard]] ProcessId id() const { return exit_record_.process; }
   [[nodiscard]] std::optional<std::uint32_t> rank() const { return exit_record_.rank; }
   [[nodiscard]] pid_t pid() const { return exit_record_.pid; }
+  // See board/exit_witness.hpp. Zero unless that thread is being traced.
+  [[nodiscard]] pid_t witness() const { return witness_; }
   [[nodiscard]] const board::ProcessSlot& slot() const { return slot_; }
   [[nodiscard]] int doorbell() const { return doorbell_.get(); }
   // The process's own end of the channel, until it has attached. After that, -1.
@@ -122,6 +125,8 @@ class Process {
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
   void note_exit(const snapshot::files::Exit& exit);
+  // False if the program has died already.
+  [[nodiscard]] bool watch_exit(pid_t witness);
   void on_stalled();
   void on_liveness_lock_released();
   void start_wrapper_grace();
@@ -151,6 +156,7 @@ class Process {
   bool is_doomed_ = false;  // That was a fault, of the program or of any process around it.
   pid_t first_pid_ = 0;     // What `child_` is, or was.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
+  pid_t witness_ = 0;
   Instant attached_at_;
   Duration stuck_for_{};
   Duration processor_time_{};

@@ -4,6 +4,7 @@
 #include <fmt/format.h>
 #include <poll.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -88,6 +89,14 @@ std::optional<ChildChange> next_child_change() {
   if (WIFSTOPPED(status)) return ChildChange{pid, std::nullopt};
   if (WIFSIGNALED(status)) return ChildChange{pid, ExitStatus{.signal = WTERMSIG(status)}};
   return ChildChange{pid, ExitStatus{.code = WEXITSTATUS(status)}};
+}
+
+bool trace_thread(pid_t thread) { return ::ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0; }
+
+void pass_on_stop(pid_t thread) {
+  // That fails if this thread is the one that has taken the signal, which is yet to be delivered.
+  if (::ptrace(PTRACE_LISTEN, thread, nullptr, nullptr) < 0)
+    ::ptrace(PTRACE_CONT, thread, nullptr, long{SIGSTOP});
 }
 
 bool has_children() { return could_wait_for(P_ALL, 0); }

@@ -106,7 +106,7 @@ void Engine::finalize() {
   if (!told_of_.empty())
     agent_client_->send(board::ToldOfDeaths{{told_of_.begin(), told_of_.end()}});
   is_finalizing_ = true;
-  agent_client_->send(board::Finalizing{});
+  agent_client_->report_finalizing();
   wait_until([this] { return finalized_.load(); });
 }
 

@@ -1,0 +1,19 @@
+# Without `--protect`, a wrapper hid a kill after `MPI_Finalize`
+
+**Showed.** With `sh -c './model; true'`, a program that was killed after `MPI_Finalize`, as it wrote its results, gave status 0.
+
+**Cause.** Only a parent learns how a process has ended, and the agent saw the wrapper's status alone.
+
+**Fix.** In `MPI_Finalize` a wrapped program starts one idle thread, which the agent traces (`board/exit_witness.hpp`). A thread ends with
+the status of its process, and the wrapper cannot reap the program until the agent has seen that. A fatal signal is then a death, whatever the wrapper
+makes of it. An exit status is still the wrapper's to forgive. A mark set by an exit handler would have taken `_exit` and `exec` for kills,
+and tracing the program's own threads would have broken LeakSanitizer.
+
+**Test.** `test_a_wrapper_cannot_hide_a_kill_after_finalize` in tests/jobs/test_untold_deaths.py.
+
+**Cost.** One thread in each wrapped rank, from `MPI_Finalize` on. A script that itself kills its finalized program now fails the job.
+The message `Finalizing` has a new field.
+
+**Left.** Where the agent may not trace (Yama's scopes 2 and 3, a debugger, or a wrapper that makes a pid namespace), the wrapper's status stands.
+
+Reproducers: unprotected-wrapper-hides-late-kill

@@ -1,0 +1,18 @@
+/* After MPI_Finalize, ends in the way that its argument names. */
+#include <mpi.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <string.h>
+#include <unistd.h>
+
+static void die(void) { raise(SIGKILL); }
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Finalize();
+  if (strcmp(argv[1], "kill") == 0) die();
+  if (strcmp(argv[1], "kill_at_exit") == 0) atexit(die);
+  if (strcmp(argv[1], "_exit") == 0) _exit(0);
+  if (strcmp(argv[1], "exec") == 0) execlp("true", "true", (char*)NULL);
+  return strcmp(argv[1], "error") == 0;
+}
