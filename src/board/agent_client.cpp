@@ -45,10 +45,12 @@ ChannelMessage<AgentReply> receive_startup_info(Channel& channel) {
 }
 
 Descriptor find_channel() {
-  const char* variable = std::getenv(channel_variable);
+  char* variable = std::getenv(channel_variable);
   if (variable == nullptr) return start_singleton_agent();
   const std::string locator = variable;
-  // A program that this one runs is not a member of the job.
+  // A program that this one runs is not a member of the job. The preloaded library, which would put
+  // the variable back, sees that its value is gone.
+  *variable = '\0';
   unsetenv(channel_variable);
   return claim_channel(locator);
 }

@@ -1,6 +1,6 @@
-add_library(tocsin-preload MODULE preload.cpp)
+add_library(tocsin-preload MODULE preload.cpp job_variables.cpp)
 # It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.
-target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions)
+target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)
 target_link_options(tocsin-preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
 target_link_libraries(tocsin-preload PRIVATE ${CMAKE_DL_LIBS})
 

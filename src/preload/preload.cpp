@@ -152,6 +152,7 @@ int find_other_in_use(dl_phdr_info* object, std::size_t /*size*/, void* found) {
 
 }  // namespace
 
-// AddressSanitizer would refuse to start behind any preloaded library. This one replaces nothing.
+// AddressSanitizer would refuse to start behind any preloaded library. This one passes on all the
+// calls that it takes.
 extern "C" [[gnu::visibility("default")]] const char* asan_options() asm("__asan_default_options");
 const char* asan_options() { return "verify_asan_link_order=0"; }

@@ -61,3 +61,22 @@ def test_one_that_is_opened_by_its_path_fails_the_job(run):
 def test_a_program_with_address_sanitizer_still_starts(run, tmp_path):
     subprocess.run(["cc", "-fsanitize=address", "-x", "c", "-", "-o", tmp_path / "checked"], input=b"int main() {}", check=True)
     assert run(tmp_path / "checked").status == 0
+
+
+@pytest.mark.parametrize("wrapper", [
+    ["env", "-u", "LD_PRELOAD", "-u", "LD_LIBRARY_PATH"],
+    ["env", "-i"],
+    ["bash", "-c", 'unset LD_LIBRARY_PATH; LD_PRELOAD=libm.so.6 "$0"; true'],
+    ["/usr/bin/python3", "-c", "import subprocess, sys; subprocess.run(sys.argv[1], env={})"],
+    ["/usr/bin/python3", "-c", "import os, sys; os.environ.clear(); os.system(sys.argv[1])"],
+], ids=["unset", "cleared", "replaced", "subprocess", "system"])
+def test_a_wrapper_may_clear_the_environment(run, tmp_path, wrapper):
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
+    job = run(*wrapper, tmp_path / "program", ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_what_a_rank_runs_gets_the_environment_that_it_is_given(run):
+    job = run("/usr/bin/python3", "-c", BY_NAME + "import subprocess; subprocess.run('/usr/bin/env', env={})",
+              "libmpich.so.12", ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")

@@ -1,0 +1,198 @@
+// A wrapper may clear its environment, or set an LD_PRELOAD of its own. The program would then run
+// without this library, or without its way to the agent, and each rank would be a job of one. So
+// until MPI_Init, the calls that execute a program put back what is missing.
+//
+// They may be made after vfork, and so allocate only on the stack.
+#include <alloca.h>
+#include <dlfcn.h>
+#include <spawn.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdarg>
+#include <cstdio>
+#include <cstdlib>
+#include <cstring>
+#include <span>
+#include <string_view>
+#include <utility>
+
+namespace {
+
+constexpr std::string_view preload_prefix = "LD_PRELOAD=";
+constexpr std::string_view size_prefix = "TOCSIN_SIZE=";
+constexpr std::string_view channel_prefix = "TOCSIN_CHANNEL=";
+
+const char* own_path = nullptr;
+const char* channel_entry = nullptr;  // MPI_Init empties its value, in place.
+std::array<char*, 32> job_entries{};  // The TOCSIN_ variables with which this process began.
+std::size_t job_entry_count = 0;
+
+std::span<char* const> entries_of(char* const* environment) {
+  std::size_t count = 0;
+  while (environment != nullptr && environment[count] != nullptr) ++count;
+  return {environment, count};
+}
+
+char* find_entry(std::span<char* const> entries, std::string_view prefix) {
+  const auto found = std::ranges::find_if(
+      entries, [&](std::string_view entry) { return entry.starts_with(prefix); });
+  return found != entries.end() ? *found : nullptr;
+}
+
+// Calls `start` with the environment, or with a mended copy.
+template <typename Start>
+auto with_job_variables(char* const* environment, Start start) {
+  if (channel_entry == nullptr || channel_entry[channel_prefix.size()] == '\0')
+    return start(environment);
+  const std::span<char* const> entries = entries_of(environment);
+  char* const preload = find_entry(entries, preload_prefix);
+  const bool has_library = preload != nullptr && std::strstr(preload, own_path) != nullptr;
+  // A wrapper that drops the channel alone wants a job of one, as for a tool that uses MPI.
+  const bool has_variables = find_entry(entries, size_prefix) != nullptr;
+  if (has_library && has_variables) return start(environment);
+
+  auto** const mended =
+      static_cast<char**>(alloca((entries.size() + job_entry_count + 2) * sizeof(char*)));
+  char** end = std::ranges::remove_copy(entries, mended, has_library ? nullptr : preload).out;
+  if (!has_variables) end = std::copy_n(job_entries.begin(), job_entry_count, end);
+  if (!has_library) {
+    const char* others = preload != nullptr ? preload + preload_prefix.size() : "";
+    const std::size_t size =
+        preload_prefix.size() + std::strlen(others) + std::strlen(own_path) + 2;
+    *end = static_cast<char*>(alloca(size));
+    std::snprintf(*end++, size, "LD_PRELOAD=%s%s%s", others, *others != '\0' ? ":" : "", own_path);
+  }
+  *end = nullptr;
+  return start(mended);
+}
+
+// For the C library's calls that pass `environ` to a shell by themselves.
+template <typename Start>
+auto with_job_environ(Start start) {
+  return with_job_variables(environ, [&](char* const* environment) {
+    if (environment == environ) return start();
+    char** const given = std::exchange(environ, const_cast<char**>(environment));
+    const auto result = start();
+    environ = given;
+    return result;
+  });
+}
+
+// The definitions that ours hide.
+struct Next {
+  template <typename Function>
+  static Function* find(Function* /*ours*/, const char* name) {
+    return reinterpret_cast<Function*>(::dlsym(RTLD_NEXT, name));
+  }
+
+  decltype(&::execve) execve = find(::execve, "execve");
+  decltype(&::execvpe) execvpe = find(::execvpe, "execvpe");
+  decltype(&::posix_spawn) posix_spawn = find(::posix_spawn, "posix_spawn");
+  decltype(&::posix_spawnp) posix_spawnp = find(::posix_spawnp, "posix_spawnp");
+  decltype(&::system) system = find(::system, "system");
+  decltype(&::popen) popen = find(::popen, "popen");
+};
+
+// Another library's constructor may need it before ours has run.
+const Next& next() {
+  static const Next functions;
+  return functions;
+}
+
+// Collects the arguments of execl or execlp.
+int execute_list(decltype(&::execv) execute, const char* path, const char* first, va_list rest) {
+  va_list counted;
+  va_copy(counted, rest);
+  std::size_t count = 1;
+  while (va_arg(counted, char*) != nullptr) ++count;
+  va_end(counted);
+  auto** const arguments = static_cast<char**>(alloca((count + 1) * sizeof(char*)));
+  arguments[0] = const_cast<char*>(first);
+  for (char*& argument : std::span(arguments + 1, count)) argument = va_arg(rest, char*);
+  return execute(path, arguments);
+}
+
+[[gnu::constructor]] void note_job_variables(int /*count*/, char** /*arguments*/,
+                                             char** environment) {
+  next();
+  const std::span<char* const> entries = entries_of(environment);
+  const char* size = find_entry(entries, size_prefix);
+  const char* channel = find_entry(entries, channel_prefix);
+  Dl_info own{};
+  if (size == nullptr || channel == nullptr || ::dladdr(&own_path, &own) == 0) return;
+  own_path = own.dli_fname;
+  channel_entry = channel;
+  for (char* entry : entries) {
+    if (std::string_view(entry).starts_with("TOCSIN_") && job_entry_count < job_entries.size())
+      job_entries[job_entry_count++] = entry;
+  }
+}
+
+}  // namespace
+
+// NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
+#pragma GCC visibility push(default)
+extern "C" {
+
+int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
+  return with_job_variables(
+      environment, [&](char* const* mended) { return next().execve(path, arguments, mended); });
+}
+
+int execvpe(const char* file, char* const* arguments, char* const* environment) noexcept {
+  return with_job_variables(
+      environment, [&](char* const* mended) { return next().execvpe(file, arguments, mended); });
+}
+
+int execv(const char* path, char* const* arguments) noexcept {
+  return execve(path, arguments, environ);
+}
+
+int execvp(const char* file, char* const* arguments) noexcept {
+  return execvpe(file, arguments, environ);
+}
+
+int execl(const char* path, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = execute_list(execv, path, first, rest);
+  va_end(rest);
+  return result;
+}
+
+int execlp(const char* file, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = execute_list(execvp, file, first, rest);
+  va_end(rest);
+  return result;
+}
+
+int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
+                const posix_spawnattr_t* attributes, char* const* arguments,
+                char* const* environment) {
+  return with_job_variables(environment, [&](char* const* mended) {
+    return next().posix_spawn(pid, path, actions, attributes, arguments, mended);
+  });
+}
+
+int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
+                 const posix_spawnattr_t* attributes, char* const* arguments,
+                 char* const* environment) {
+  return with_job_variables(environment, [&](char* const* mended) {
+    return next().posix_spawnp(pid, file, actions, attributes, arguments, mended);
+  });
+}
+
+int system(const char* command) {
+  return with_job_environ([&] { return next().system(command); });
+}
+
+FILE* popen(const char* command, const char* mode) {
+  return with_job_environ([&] { return next().popen(command, mode); });
+}
+}
+#pragma GCC visibility pop
+// NOLINTEND(readability-inconsistent-declaration-parameter-name)
