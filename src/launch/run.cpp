@@ -31,12 +31,12 @@ namespace {
 
 constexpr std::size_t fresh_key_size = 32;
 
-// The parent may have closed a standard stream, whose number a socket would then reuse.
+// The parent may have closed a standard stream, whose number a socket would then reuse. Output must
+// go on failing, so it gets a folder, to which nothing can be written.
 void open_standard_streams() {
-  while (true) {
-    Descriptor null(checked(::open("/dev/null", O_RDWR), "open /dev/null"));
-    if (null.get() > STDERR_FILENO) return;
-    (void)null.release();
+  for (const int number : {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}) {
+    if (::fcntl(number, F_GETFD) >= 0) continue;
+    checked(::open(number == STDIN_FILENO ? "/dev/null" : "/", O_RDONLY), "open a standard stream");
   }
 }
 

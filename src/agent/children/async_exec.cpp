@@ -33,7 +33,9 @@ struct ExecPlan {
   char* const* shell_arguments;
   char* const* environment;
   AsyncExec::Streams streams;
-  const int* kept;  // Descriptors to leave open, in rising order, and then INT_MAX.
+  const int* kept;      // Descriptors to leave open, in rising order, and then INT_MAX.
+  const int* withheld;  // Ends with INT_MAX too.
+  int placeholder;
   const cpu_set_t* cores;
   const snapshot::files::Enlistment* enlistment;
   pid_t parent;
@@ -68,6 +70,9 @@ TOCSIN_FREESTANDING long prepare_and_execute(const ExecPlan& plan) {
   const int sources[] = {streams.input, streams.output, streams.errors};
   for (int target = STDIN_FILENO; target <= STDERR_FILENO && result >= 0; ++target) {
     if (sources[target] >= 0) result = raw_system_call(SYS_dup2, sources[target], target);
+  }
+  for (const int* number = plan.withheld; *number != INT_MAX && result >= 0; ++number) {
+    result = raw_system_call(SYS_dup2, plan.placeholder, *number);
   }
   if (result >= 0) result = raw_system_call(SYS_fcntl, streams.channel, F_SETFD);
   if (result < 0) return result;
@@ -131,6 +136,7 @@ AsyncExec::AsyncExec(EventLoop& loop, Request request, std::function<void(pid_t,
   kept.insert(kept.end(), {owned.streams.channel, pipe.writing.get(), INT_MAX});
   if (owned.enlistment) kept.push_back(owned.enlistment->pipe);
   std::ranges::sort(kept);
+  owned.withheld.push_back(INT_MAX);
   child_->shell_arguments.front() = owned.executable.data();
   child_->shell_arguments.insert(child_->shell_arguments.begin(), const_cast<char*>("/bin/sh"));
   child_->plan = {.executable = owned.executable.c_str(),
@@ -139,6 +145,8 @@ AsyncExec::AsyncExec(EventLoop& loop, Request request, std::function<void(pid_t,
                   .environment = child_->environment.data(),
                   .streams = owned.streams,
                   .kept = kept.data(),
+                  .withheld = owned.withheld.data(),
+                  .placeholder = owned.placeholder,
                   .cores = owned.cores ? &*owned.cores : nullptr,
                   .enlistment = owned.enlistment ? &*owned.enlistment : nullptr,
                   .parent = ::getpid(),

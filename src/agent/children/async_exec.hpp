@@ -35,7 +35,9 @@ class AsyncExec {
     std::vector<std::string> arguments;
     std::vector<std::string> environment;
     Streams streams;
-    std::vector<int> inherited;                             // Further descriptors to leave open.
+    std::vector<int> inherited;  // Further descriptors to leave open.
+    std::vector<int> withheld;   // Those of them that become copies of `placeholder`.
+    int placeholder = -1;
     std::optional<cpu_set_t> cores;                         // To bind it to.
     std::optional<snapshot::files::Enlistment> enlistment;  // To have its files watched.
   };

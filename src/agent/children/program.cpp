@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +10,7 @@
 #include <string_view>
 #include <system_error>
 
+#include "base/error.hpp"
 #include "board/priority.hpp"
 
 namespace tocsin::agent {
@@ -40,17 +42,21 @@ std::string value_of(std::string_view prefix, std::span<const std::string> envir
 
 // What has gone through a pipe or a socket cannot be rolled back. Most are only left open by
 // whatever started mpiexec, such as make, and must not keep the ranks from being saved.
-std::vector<int> descriptors_to_pass_on(const AgentSettings& settings) {
-  std::vector<int> numbers = inheritable_descriptors();
-  if (!settings.protect) return numbers;
+std::vector<int> streams_among(std::vector<int> numbers) {
   std::erase_if(numbers, [](int number) {
     struct stat status {};
-    const bool is_stream =
-        ::fstat(number, &status) == 0 && (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
-    // Old kernels leave it to execve to close what a child is not to have.
-    return is_stream && ::fcntl(number, F_SETFD, FD_CLOEXEC) == 0;
+    return ::fstat(number, &status) < 0 || !(S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode));
   });
   return numbers;
+}
+
+// It acts as a closed descriptor does: it cannot be read, written, or opened again by /dev/fd. But
+// it keeps its number from being given to another file, where the program's writes would land.
+Descriptor make_placeholder() {
+  constexpr std::string_view action = "withhold a pipe from the ranks";
+  const Descriptor socket(checked(::socket(AF_UNIX, SOCK_STREAM | SOCK_CLOEXEC, 0), action));
+  const std::string path = fmt::format("/proc/self/fd/{}", socket.get());
+  return Descriptor(checked(::open(path.c_str(), O_PATH | O_CLOEXEC), action));
 }
 
 }  // namespace
@@ -59,7 +65,9 @@ Program::Program(const AgentContext& context)
     : started_(context.started),
       name_(context.settings.command.front()),
       environment_(own_environment_with(context.settings.environment)),
-      inherited_(descriptors_to_pass_on(context.settings)),
+      inherited_(inheritable_descriptors()),
+      withheld_(context.settings.protect ? streams_among(inherited_) : std::vector<int>()),
+      placeholder_(withheld_.empty() ? Descriptor() : make_placeholder()),
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
@@ -109,7 +117,9 @@ AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std:
   AsyncExec::Request request{.executable = plan.executable,
                              .arguments = std::move(command),
                              .environment = environment_,
-                             .inherited = inherited_};
+                             .inherited = inherited_,
+                             .withheld = withheld_,
+                             .placeholder = placeholder_.get()};
   set_variables(request.environment, plan.variables);
   set_variables(request.environment, variables);
   return request;

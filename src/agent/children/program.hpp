@@ -49,6 +49,8 @@ class Program {
   std::string name_;
   std::vector<std::string> environment_;
   std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
+  std::vector<int> withheld_;   // Those of them for which processes get `placeholder_`.
+  Descriptor placeholder_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;
   CodeRegistry code_;
