@@ -16,7 +16,6 @@ has no writer when the ranks are in `MPI_Finalize` does not count.
 
 **Cost.** A daemon that reads a pipe of the ranks' and never exits holds the job's end for `--outage-timeout`, and then fails it.
 
-**Left.** A background step that reads no pipe, and that the script does not wait for, is still killed with status 0. It cannot be
-told from a monitor.
+A background step that reads no pipe has [its own page](background-step-killed-at-end.md).
 
 Reproducers: output-filter-killed-at-end

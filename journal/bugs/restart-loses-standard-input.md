@@ -20,7 +20,6 @@ only peeks at a stream, until rank 0 has read some of it.
 **Cost.** Piped input passes through the agent in every job, which reads up to 128 KiB ahead of a rank 0 that reads at all. The first bytes may be followed by a pause of 100 ms. With `--max-restarts` all
 of it stays in memory on every host; otherwise 1 MiB at most. A launcher sends that much to every host.
 
-**Left.** Hosts that are started one by one with inputs that differ, and are not empty, are compared only by the length that has
-been read.
+Hosts with [inputs that differ](other-input-on-another-host.md), and [terminals](terminal-input-lost.md), have their own pages.
 
 Reproducers: restart-loses-standard-input, lost-launcher-cuts-input, fortran-rereads-standard-input, input-ends-early-on-another-host

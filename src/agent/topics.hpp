@@ -21,7 +21,7 @@ enum class Topic : std::uint8_t {
   bad_exit,
   blamed_death,
   lost_output,
-  empty_input,
+  input,
 
   told_of_death,       // job/death_ledger.hpp
   residents,           // job/death_ledger.hpp

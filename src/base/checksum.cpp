@@ -34,9 +34,10 @@ void RunningChecksum::add(ByteView piece) {
   fastest_variant().update(state_.get(), piece.data(), piece.size());
 }
 
-std::uint64_t RunningChecksum::finish() {
-  const auto state = std::exchange(state_, {});
-  return state ? XXH3_64bits_digest(state.get()) : checksum({});
+std::uint64_t RunningChecksum::value() const {
+  return state_ ? XXH3_64bits_digest(state_.get()) : checksum({});
 }
+
+std::uint64_t RunningChecksum::finish() { return std::exchange(*this, {}).value(); }
 
 }  // namespace tocsin

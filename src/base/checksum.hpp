@@ -14,6 +14,8 @@ namespace tocsin {
 class RunningChecksum {
  public:
   void add(ByteView piece);
+  // The checksum of all that has been added so far.
+  [[nodiscard]] std::uint64_t value() const;
   // Returns the checksum of all that was added, and starts again.
   [[nodiscard]] std::uint64_t finish();
 

@@ -195,6 +195,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
   const auto spool = std::make_shared<const agent::InputSpool>(agent::InputSpool::Settings{
       .keeps_all = keeps_all_input(options.job),
       .is_lazy = !options.job.protect,
+      .is_compared = !relay && nodes.size() < options.job.nodes.size(),
       .may_be_other = !relay && first != 0,
       .cut_signal = relay ? std::move(relay->input_cut) : Descriptor()});
   for (agent::Resources& node : nodes) node.input_spool = spool;

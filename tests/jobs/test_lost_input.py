@@ -1,7 +1,10 @@
 """Rank 0 gets all of the job's standard input once, or the job fails and says so."""
 
+import fcntl
+import os
 import signal
 import subprocess
+import termios
 import time
 
 import pytest
@@ -91,3 +94,40 @@ def test_the_loss_of_the_launcher_is_not_the_end_of_the_input(new_site, job):
     site.wait_until_clean()
     ends = job.events("agent_end")
     assert [end["status"] for end in ends] == [1, 1] and MISSING in ends[0]["cause"]
+
+
+@pytest.mark.parametrize("flags", [["--max-restarts", 1], pytest.param(PROTECT, marks=protected)], ids=["restart", "rollback"])
+@pytest.mark.parametrize("kind", ["file", "pipe"])
+@pytest.mark.parametrize("number", [100_000, 100_001], ids=["same", "other"])
+def test_the_inputs_of_hosts_are_compared_by_their_contents(job, flags, kind, number):
+    job.plan(SUMS, ranks=3, nodes=3, flags=flags)
+    for node in range(3):
+        path = job.folder / f"input.{node}"
+        path.write_text("1\n" * 9_999 + f"{number if node else 100_000}\n" + "1\n" * 90_000)
+        with open(path) if kind == "file" else subprocess.Popen(["cat", path], stdout=subprocess.PIPE).stdout as source:
+            job.start_node(node, stdin=source)
+    wait_for_a_later_checkpoint(job) if flags is PROTECT else job.wait_for_output("^waiting")
+    job.kill_nodes(0)
+    go_on(job)
+    job.wait()
+    result = (job.launchers[1].returncode, "sum 199999" in job.stdout, MISSING in job.stderr)
+    reopens_its_file = kind == "file" and flags is PROTECT
+    assert result == ((0, True, False) if number == 100_000 or reopens_its_file else (1, False, True))
+
+
+@pytest.mark.parametrize("flags", [["--max-restarts", 1], ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "marks"]],
+                         ids=["restart", "rollback"])
+def test_what_was_typed_is_read_again(job, flags):
+    if SANITIZED and "--protect" in flags:
+        pytest.skip("a process under a sanitizer cannot be saved")
+    keyboard, terminal = os.openpty()
+    job.start(SUMS, ranks=2, nodes=2, flags=flags, stdin=terminal, preexec_fn=lambda: fcntl.ioctl(0, termios.TIOCSCTTY, 0))
+    os.write(keyboard, b"1\n" * 100)
+    job.wait_for_output("^waiting")
+    job.kill_nodes(0)
+    job.wait_until(lambda: job.events("restart") or job.events("rollback"), "the job to go back")
+    go_on(job)
+    os.write(keyboard, b"5\n\x04")
+    assert job.wait() == 0 and "sum 105" in job.stdout
+    os.close(keyboard)
+    os.close(terminal)

@@ -116,3 +116,37 @@ def test_one_that_never_ends_is_killed_and_fails_the_job(run):
 def test_a_monitor_that_was_fed_by_a_pipe_is_no_filter(run):
     script = 'echo fed | { cat >new; mv new fed; exec sleep 1000; } & until [ -e fed ]; do sleep 0.01; done; "$@"'
     assert run("sh", "-c", script, "wrapper", program("rank_failure"), "wait", 0, "after_init", "never").status == 0
+
+
+@pytest.mark.parametrize("closing, status", [(">&-", 1), (">&- 2>/dev/null", 1), ("2>&-", 0), ("<&-", 0)])
+def test_output_to_a_closed_stream_fails_the_job(run, closing, status):
+    assert run("echo", "result", under=["sh", "-c", f'exec "$@" {closing}', "sh"]).status == status
+
+
+@protected
+def test_a_pipe_that_is_withheld_from_the_ranks_refuses_writes(job):
+    script = 'test -L /proc/self/fd/3 && ! echo lost >&3 && ! cat /dev/fd/3 && "$@" && ! echo lost >&3'
+    job.start("sh", "-c", script, "wrapper", program("sums_input"), flags=PROTECT,
+              under=["sh", "-c", 'true | "$@" 3<&0 </dev/null', "sh"])
+    assert job.wait() == 0
+
+
+QUICK = [program("rank_failure"), "wait", 0, "after_init", "never"]
+
+
+@pytest.mark.parametrize("flags", [[], pytest.param(PROTECT, marks=protected)], ids=["plain", "protected"])
+@pytest.mark.parametrize("script", ['"$@"; sleep 0.1; (sleep 5; touch copied) &', "(sleep 5; touch copied) &"],
+                         ids=["after_the_program", "with_no_program"])
+def test_a_background_step_is_waited_for(run, script, flags):
+    job = run("sh", "-c", script, "wrapper", *QUICK, flags=flags)
+    assert job.status == 0 and (job.folder / "copied").exists()
+
+
+def test_a_step_that_never_ends_is_killed_and_fails_the_job(run):
+    job = run("sh", "-c", "(sleep 1000; touch copied) &", flags=["--outage-timeout", "5s"])
+    assert job.status == 1 and "left running" in job.stderr
+
+
+def test_a_monitor_is_killed_and_named(run):
+    job = run("sh", "-c", 'while sleep 1000; do :; done & "$@"', "wrapper", *QUICK)
+    assert job.status == 0 and job.stderr.count("killed as a monitor") == 1

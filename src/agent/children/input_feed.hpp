@@ -3,6 +3,7 @@
 #include <functional>
 
 #include "agent/children/input_spool.hpp"
+#include "base/checksum.hpp"
 #include "base/event_loop.hpp"
 
 namespace tocsin::agent {
@@ -13,16 +14,19 @@ namespace tocsin::agent {
 // If the rest of the job's input is not to be had here, closing the pipe would pass for its end.
 // But most programs never read that far, and must go on. So the pipe stays open, and once it is
 // empty it gets one newline as bait. A rank that takes the bait has needed what is missing.
+//
+// Where each host has its own input, the feeding host announces a digest of what it has given. The
+// next one gives nothing unless its own input begins in the same way.
 class InputFeed {
  public:
   struct Handlers {
-    // Asked at the end of an empty input that may not be the job's: is the job's empty too?
-    std::function<bool()> is_job_input_empty;
-    std::function<void()> on_empty;    // This is the job's input, and it is empty.
+    // The most that any rank 0 is known to have been given. These two serve a compared spool.
+    std::function<InputDigest()> job_input;
+    std::function<void(InputDigest)> on_given;
     std::function<void()> on_missing;  // The job has to stop.
   };
 
-  // The spool is a stream, or else is empty.
+  // The spool is a stream, or else is not known to be the job's input.
   InputFeed(EventLoop& loop, const InputSpool& spool, Handlers handlers = {});
 
   [[nodiscard]] int reading_end() const { return reading_.get(); }
@@ -37,7 +41,12 @@ class InputFeed {
 
  private:
   void feed();
+  void compare();
+  void on_compared(std::uint64_t checksum);
   void offer();
+  std::size_t give(std::string_view text);
+  void hash_next_block(std::uint64_t end);
+  void announce();
   void await_source();
   void on_end();
 
@@ -48,11 +57,16 @@ class InputFeed {
   IoWatcher writing_;  // Closed at the end of the input.
   IoWatcher source_;   // Watched only when all that was spooled has been fed.
   std::uint64_t fed_ = 0;
-  bool lacks_start_;
+  InputDigest expected_;
+  bool lacks_input_;  // This host has not kept the job's input, or was given another.
+  bool is_comparing_;
+  std::uint64_t hashed_ = 0;
+  RunningChecksum hash_;
   bool has_bait_ = false;
   Duration offer_interval_ = 1ms;
-  Timer offer_timer_;  // Runs until the rank has read some of the first bytes.
-  Timer bait_timer_;   // Runs while the rest is missing.
+  Timer offer_timer_;     // Runs until the rank has read some of the first bytes.
+  Timer announce_timer_;  // Runs for a while after each announcement.
+  Timer bait_timer_;      // Runs while the rest is missing.
 };
 
 }  // namespace tocsin::agent

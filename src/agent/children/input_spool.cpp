@@ -5,6 +5,9 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
+#include <termios.h>
+
+#include "base/checksum.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -18,6 +21,29 @@ struct stat status_of(int file) {
   return status;
 }
 
+std::string read_block(int file, off_t offset) {
+  std::string block(block_size, '\0');
+  block.resize(checked(::pread(file, block.data(), block.size(), offset), "read standard input"));
+  return block;
+}
+
+InputDigest digest_of_file(int file, off_t offset) {
+  RunningChecksum hash;
+  for (std::uint64_t length = 0;;) {
+    const std::string block = read_block(file, offset + static_cast<off_t>(length));
+    if (block.empty()) return {length, true, hash.finish()};
+    hash.add(std::as_bytes(std::span(block)));
+    length += block.size();
+  }
+}
+
+// Others share the terminal, and need it to stay blocking. So it is opened anew.
+Descriptor open_terminal_again() {
+  const bool is_controlling = ::tcgetsid(STDIN_FILENO) >= 0;
+  return Descriptor(::open(is_controlling ? "/dev/tty" : "/proc/self/fd/0",
+                           O_RDONLY | O_NONBLOCK | O_NOCTTY | O_CLOEXEC));
+}
+
 }  // namespace
 
 InputSpool::InputSpool() : InputSpool(Settings{}) {}
@@ -25,14 +51,26 @@ InputSpool::InputSpool() : InputSpool(Settings{}) {}
 InputSpool::InputSpool(Settings settings)
     : settings_(std::move(settings)),
       source_(checked(::fcntl(STDIN_FILENO, F_DUPFD_CLOEXEC, 0), "keep standard input")) {
+  if (settings_.keeps_all && ::isatty(source()) != 0) {
+    if (Descriptor terminal = open_terminal_again()) {
+      source_ = std::move(terminal);
+      is_terminal_ = true;
+      settings_.is_lazy = false;  // There is no way to peek at it.
+    }
+  }
   const mode_t mode = status_of(source()).st_mode;
   if (S_ISREG(mode)) {
     kind_ = Kind::file;
     first_offset_ = ::lseek(source(), 0, SEEK_CUR);
-  } else if (S_ISFIFO(mode) || S_ISSOCK(mode)) {
+    if (is_compared()) digest_ = digest_of_file(source(), first_offset_);
+  } else if (S_ISFIFO(mode) || S_ISSOCK(mode) || is_terminal_) {
     kind_ = Kind::stream;
     relay_ = make_pipe();
-    kept_.reset(checked(::memfd_create("tocsin-input", MFD_CLOEXEC), "keep standard input"));
+    kept_.reset(checked(::memfd_create("tocsin-input", MFD_CLOEXEC | MFD_ALLOW_SEALING),
+                        "keep standard input"));
+  } else {
+    // No other input can stand in for that of a device.
+    digest_ = is_empty() ? InputDigest{.is_whole = true} : InputDigest{.length = UINT64_MAX};
   }
 }
 
@@ -52,18 +90,37 @@ Descriptor InputSpool::reopen() const {
   return input;
 }
 
-std::size_t InputSpool::peek(int pipe) const {
-  std::array<char, block_size> block;
+bool InputSpool::is_in_background() const {
+  const pid_t foreground = is_terminal_ ? ::tcgetpgrp(source()) : -1;
+  return foreground > 0 && foreground != ::getpgrp();
+}
+
+std::string InputSpool::peek() const {
+  std::string block(block_size, '\0');
   ssize_t size = ::recv(source(), block.data(), block.size(), MSG_PEEK | MSG_DONTWAIT);
-  if (size > 0) {
-    size = ::write(pipe, block.data(), size);
-  } else if (size < 0 && errno == ENOTSOCK) {
-    size = ::tee(source(), pipe, block_size, SPLICE_F_NONBLOCK);
+  if (size < 0 && errno == ENOTSOCK) {
+    const Pipe copy = make_pipe();
+    size = ::tee(source(), copy.writing.get(), block_size, SPLICE_F_NONBLOCK);
+    if (size > 0) size = ::read(copy.reading.get(), block.data(), block.size());
   }
-  return std::max<ssize_t>(size, 0);
+  block.resize(std::max<ssize_t>(size, 0));
+  return block;
+}
+
+// A terminal tells of the end only once, so the seal keeps that for this machine's other agents.
+bool InputSpool::fill_from_terminal() const {
+  if ((::fcntl(kept_.get(), F_GET_SEALS) & F_SEAL_GROW) != 0) return false;
+  if (is_in_background()) return true;
+  std::array<char, block_size> block;
+  const ssize_t size = ::read(source(), block.data(), block.size());
+  if (size > 0) checked(::write(kept_.get(), block.data(), size), "keep standard input in memory");
+  if (size > 0 || (size < 0 && errno == EAGAIN)) return true;
+  ::fcntl(kept_.get(), F_ADD_SEALS, F_SEAL_GROW);
+  return false;
 }
 
 bool InputSpool::fill() const {
+  if (is_terminal_) return fill_from_terminal();
   empty_relay();  // Another agent may have died before it could.
   const ssize_t size =
       ::splice(source(), nullptr, relay_.writing.get(), nullptr, block_size, SPLICE_F_NONBLOCK);
@@ -92,10 +149,8 @@ void InputSpool::forget_before(std::uint64_t offset) const {
               static_cast<off_t>(offset));
 }
 
-std::size_t InputSpool::copy(std::uint64_t offset, int pipe) const {
-  std::array<char, block_size> block;
-  const ssize_t size = ::pread(kept_.get(), block.data(), block.size(), static_cast<off_t>(offset));
-  return std::max<ssize_t>(::write(pipe, block.data(), checked(size, "read standard input")), 0);
+std::string InputSpool::read(std::uint64_t offset) const {
+  return read_block(kept_.get(), static_cast<off_t>(offset));
 }
 
 }  // namespace tocsin::agent

@@ -5,7 +5,9 @@
 #include <sys/types.h>
 
 #include <cstdint>
+#include <string>
 
+#include "agent/children/input_digest.hpp"
 #include "base/descriptor.hpp"
 #include "base/pipe.hpp"
 
@@ -16,8 +18,8 @@ class InputSpool {
  public:
   enum class Kind : std::uint8_t {
     file,    // It keeps itself.
-    stream,  // A pipe or a socket.
-    device,  // /dev/null needs no keeping, and a terminal's user can type again.
+    stream,  // A pipe or a socket, or the terminal of a job that keeps all of its input.
+    device,  // Such as /dev/null, which needs no keeping.
   };
 
   // A job that can neither roll back nor restart keeps only a stream that is no longer than this.
@@ -28,31 +30,40 @@ class InputSpool {
     // Nothing is taken from a stream until rank 0 reads it, since a loop around mpiexec may be
     // reading it too. A checkpoint, though, should hold a short input whole.
     bool is_lazy = false;
-    // This machine was started by itself, and is not the first. Its input may not be the job's.
+    // The job's machines were started one by one, each with its own input.
+    bool is_compared = false;
+    // And this is not the first, so an empty input may only mean that it was given none.
     bool may_be_other = false;
     // Becomes readable before the stream is closed, if that is not the end of the job's input.
     Descriptor cut_signal;
   };
 
-  // For the calling process's standard input, of which it reads nothing yet. Throws Error.
+  // For the calling process's standard input, of which it takes nothing yet. Throws Error.
   InputSpool();
   explicit InputSpool(Settings settings);
 
   [[nodiscard]] Kind kind() const { return kind_; }
   [[nodiscard]] int source() const { return source_.get(); }
 
+  [[nodiscard]] bool keeps_all() const { return settings_.keeps_all; }
+  [[nodiscard]] bool is_compared() const { return settings_.is_compared; }
   [[nodiscard]] bool may_be_other() const { return settings_.may_be_other; }
 
   // Not for a stream. False for a terminal.
   [[nodiscard]] bool is_empty() const;
+  // Not for a stream, and only if it is compared.
+  [[nodiscard]] InputDigest digest() const { return digest_; }
   // Not for a stream. A file is opened anew, at the offset at which the job found it.
   [[nodiscard]] Descriptor reopen() const;
 
   // The rest is for a stream, and never blocks.
 
   [[nodiscard]] bool is_untouched() const { return settings_.is_lazy && size() == 0; }
-  // Copies what has arrived into the pipe, and leaves it in the stream. Returns its size.
-  [[nodiscard]] std::size_t peek(int pipe) const;
+  [[nodiscard]] bool is_terminal() const { return is_terminal_; }
+  // Whether it is a terminal whose keys now belong to another command, or to the shell.
+  [[nodiscard]] bool is_in_background() const;
+  // A block of what has arrived, which stays in the stream.
+  [[nodiscard]] std::string peek() const;
   // Keeps what has arrived. Returns false once the stream has ended.
   bool fill() const;
   [[nodiscard]] std::uint64_t size() const;
@@ -62,16 +73,19 @@ class InputSpool {
   [[nodiscard]] bool is_whole() const { return settings_.keeps_all || size() <= short_size_max; }
   // Frees the memory of what has been read, unless it is to be kept.
   void forget_before(std::uint64_t offset) const;
-  // Returns how much the pipe took.
-  [[nodiscard]] std::size_t copy(std::uint64_t offset, int pipe) const;
+  // A block of what has been kept.
+  [[nodiscard]] std::string read(std::uint64_t offset) const;
 
  private:
   void empty_relay() const;
+  bool fill_from_terminal() const;
 
   Settings settings_;
   Descriptor source_;
   Kind kind_ = Kind::device;
+  bool is_terminal_ = false;
   off_t first_offset_ = 0;
+  InputDigest digest_;
   // Bytes move by splice(2), which needs a pipe at one end. They are thus never in an agent's own
   // memory, and an agent that is killed loses none.
   Pipe relay_;

@@ -3,21 +3,21 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-
-#include "agent/children/process_table.hpp"
+#include <csignal>
 
 namespace tocsin::agent {
 namespace {
 
 constexpr Duration grace = 500ms;
 constexpr Duration sweep_interval = 20ms;
-constexpr Duration filter_interval = 250ms;
+constexpr Duration waiting_interval = 250ms;
+constexpr Duration companion_idle_max = 3s;
 
 }  // namespace
 
-Leftovers::Leftovers(const AgentContext& context, Handler on_filters_killed)
+Leftovers::Leftovers(const AgentContext& context, Handler on_work_killed)
     : context_(context),
-      on_filters_killed_(std::move(on_filters_killed)),
+      on_work_killed_(std::move(on_work_killed)),
       timer_(context.loop, [this] { sweep(); }) {}
 
 void Leftovers::on_finalizing() { ended_pipes_ = ended_inputs_below(::getpid()); }
@@ -26,7 +26,8 @@ void Leftovers::begin_sweeping(int input) {
   if (!has_children()) return stop_sweeping();
   if (timer_.running()) return;
   timer_.start(is_abandoned_ ? sweep_interval : grace);
-  idle_for_ = {};
+  waited_for_ = {};
+  activities_.clear();
   if (is_abandoned_) return;
   given_pipes_ = pipes_read_by(::getpid());
   struct stat status {};
@@ -45,10 +46,43 @@ void Leftovers::abandon() {
   groups_.clear();
 }
 
-bool Leftovers::is_filter(pid_t pid) const {
-  return std::ranges::any_of(pipes_read_by(pid), [&](ino_t pipe) {
+Leftovers::Kind Leftovers::kind_of(pid_t pid) const {
+  const auto is_jobs_own = [&](ino_t pipe) {
     return std::ranges::count(given_pipes_, pipe) + std::ranges::count(ended_pipes_, pipe) == 0;
-  });
+  };
+  if (std::ranges::any_of(pipes_read_by(pid), is_jobs_own)) return Kind::filter;
+  if (command_of(pid) == "sleep") return Kind::sleeper;
+  const bool is_daemon = ::getsid(pid) != ::getsid(0);
+  return is_daemon || start_time_of(pid) <= last_init_ ? Kind::companion : Kind::step;
+}
+
+bool Leftovers::spares(pid_t pid, const Offspring& offspring) {
+  const Kind kind = kind_of(pid);
+  if (kind == Kind::sleeper) return false;
+  Activity& activity = activities_[pid];
+  // A monitor runs now and then too, but is seldom caught at it twice in a row.
+  const bool was_busy = std::exchange(activity.was_busy, offspring.is_busy);
+  const bool is_working = offspring.is_busy && (was_busy || kind == Kind::filter);
+  activity.idle_for = is_working ? Duration::zero() : activity.idle_for + waiting_interval;
+
+  const std::string name = name_of_process(pid);
+  if (kind == Kind::companion && activity.idle_for >= companion_idle_max) {
+    if (!std::exchange(has_named_companion_, true)) {
+      context_.print(fmt::format(
+          "{}, which a rank on {} left running, is idle, and is killed as a monitor would be\n"
+          "If it has work to finish, have the script `wait` for it.",
+          name, context_.describe(context_.settings.self)));
+    }
+    return false;
+  }
+  if ((kind == Kind::companion ? waited_for_ : activity.idle_for) >=
+      context_.settings.outage_timeout) {
+    abandon();
+    on_work_killed_(name);
+    return false;
+  }
+  if (!wait_) wait_ = context_.waits.add(WaitKind::program, name + ", which a rank left running");
+  return true;
 }
 
 // Some file systems keep a process in the kernel, whatever signal it gets.
@@ -57,30 +91,31 @@ void Leftovers::await_killed() {
   wait_.reset();
   if (!exit_wait_)
     exit_wait_ = context_.waits.add(WaitKind::program, "a process that it has killed to exit");
-  const Duration interval = stuck_for_ < 1s ? sweep_interval : filter_interval;
+  const Duration interval = stuck_for_ < 1s ? sweep_interval : waiting_interval;
   stuck_for_ += interval;
   timer_.start(interval);
 }
 
 void Leftovers::sweep() {
   if (!has_children()) return stop_sweeping();
-  std::vector<pid_t> filters;
-  kill_children([&](pid_t pid) {
-    if (is_abandoned_ || !is_filter(pid)) return false;
-    filters.push_back(pid);
-    return true;
-  });
-  if (filters.empty()) return await_killed();
+  if (is_abandoned_) {
+    kill_children();
+    return await_killed();
+  }
+  bool is_waiting = false;
+  for (const auto& [pid, offspring] : offspring_of_children()) {
+    if (spares(pid, offspring)) {
+      is_waiting = true;
+      continue;
+    }
+    // All at once, since the children of a monitor would pass for steps.
+    for (const pid_t doomed : offspring.pids) ::kill(doomed, SIGKILL);
+  }
+  if (!is_waiting) return await_killed();
   exit_wait_.reset();
   stuck_for_ = {};
-  timer_.start(filter_interval);
-  const std::string name = name_of_process(filters.front());
-  if (!wait_)
-    wait_ = context_.waits.add(WaitKind::program, name + ", which a rank left reading a pipe");
-  idle_for_ = is_any_descendant_busy() ? Duration::zero() : idle_for_ + filter_interval;
-  if (idle_for_ < context_.settings.outage_timeout) return;
-  abandon();
-  on_filters_killed_(name);
+  waited_for_ += waiting_interval;
+  timer_.start(waiting_interval);
 }
 
 }  // namespace tocsin::agent

@@ -1,27 +1,38 @@
 #pragma once
 
+#include <cstdint>
 #include <functional>
+#include <map>
 #include <string>
 #include <vector>
 
 #include "agent/children/kill_guard.hpp"
+#include "agent/children/process_table.hpp"
 #include "agent/context.hpp"
 
 namespace tocsin::agent {
 
-// Ends what a node's processes have left running, once they are gone.
+// Waits for what a node's processes have left running, once they are gone, or ends it. Some of it
+// has work to finish, and some would run for ever, as a monitor does.
 //
-// Most of it would run for ever, as a monitor does, and is killed after a moment. But a filter,
-// which reads a pipe that the job has made, holds results, and ends by itself when its writers
-// have. So it is waited for, unless it stays idle for the outage timeout.
+//   A leftover that                             is a       and is killed when it has been idle for
+//   reads a pipe that the job has made          filter     the outage timeout, and fails the job
+//   is sleep(1), with nobody waiting for it     sleeper    a moment
+//   began before MPI_Init, or is a daemon       companion  a few seconds, with a message
+//   is anything else, such as `cp a b &`        step       the outage timeout, and fails the job
+//
+// A companion that stays busy for the outage timeout fails the job too.
 class Leftovers {
  public:
-  using Handler = std::function<void(const std::string& names)>;
+  // Gets the name of a process whose work may have been cut short.
+  using Handler = std::function<void(const std::string& name)>;
 
-  Leftovers(const AgentContext& context, Handler on_filters_killed);
+  Leftovers(const AgentContext& context, Handler on_work_killed);
 
   // Keeps the process group of an ended process alive until then.
   void add_group(KillGuard group) { groups_.push_back(std::move(group)); }
+  // A process that has ended had called MPI_Init at that time.
+  void note_init(Instant time) { last_init_ = std::max(last_init_, time); }
   // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the
   // like.
   void on_finalizing();
@@ -34,18 +45,29 @@ class Leftovers {
   [[nodiscard]] bool is_stuck() const { return stuck_for_ >= context_.settings.outage_timeout; }
 
  private:
+  enum class Kind : std::uint8_t { filter, sleeper, companion, step };
+  struct Activity {
+    Duration idle_for{};
+    bool was_busy = false;  // At the last sweep.
+  };
+
   void sweep();
   void await_killed();
-  [[nodiscard]] bool is_filter(pid_t pid) const;
+  // Whether to wait for it any longer.
+  [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
+  [[nodiscard]] Kind kind_of(pid_t pid) const;
 
   const AgentContext& context_;
-  Handler on_filters_killed_;
+  Handler on_work_killed_;
   std::vector<KillGuard> groups_;
   std::vector<ino_t> ended_pipes_;
   std::vector<ino_t> given_pipes_;
+  std::map<pid_t, Activity> activities_;
   bool is_abandoned_ = false;
+  bool has_named_companion_ = false;
+  Instant last_init_;
   // Sums of intervals, so that a pause of the agent adds nothing.
-  Duration idle_for_{};
+  Duration waited_for_{};
   Duration stuck_for_{};
   WaitRegistry::Registration wait_;
   WaitRegistry::Registration exit_wait_;

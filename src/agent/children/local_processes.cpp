@@ -57,7 +57,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
                                const protocol::Placement& placement, std::uint16_t attempt,
                                Process::Observer& observer, FailureHandler on_start_failure,
                                InputFeed::Handlers input_handlers,
-                               Leftovers::Handler on_filters_killed)
+                               Leftovers::Handler on_work_killed)
     : context_(context),
       resources_(resources),
       program_(program),
@@ -79,7 +79,7 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
             on_start_failure_({"the file system that holds the program does not answer"});
           }),
       interrupted_starts_expiry_(context.loop, [this] { interrupted_starts_.clear(); }),
-      leftovers_(context, std::move(on_filters_killed)) {
+      leftovers_(context, std::move(on_work_killed)) {
   ticker_.start(tick_interval);
 }
 
@@ -234,13 +234,21 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
 
 Descriptor LocalProcesses::open_input(const Process& process) {
   const InputSpool* spool = resources_.input_spool.get();
-  if (process.rank() != 0 || spool == nullptr) {
+  const InputDigest expected = input_handlers_.job_input();
+  if (process.rank() != 0 || spool == nullptr ||
+      (spool->may_be_other() && expected.is_of_empty_input())) {
     return Descriptor(checked(::open("/dev/null", O_RDONLY | O_CLOEXEC), "open /dev/null"));
   }
   if (spool->kind() != InputSpool::Kind::stream) {
-    if (spool->is_empty() && !spool->may_be_other()) input_handlers_.on_empty();
-    if (!spool->is_empty() || !spool->may_be_other() || input_handlers_.is_job_input_empty())
+    if (!spool->is_compared()) return spool->reopen();
+    const InputDigest own = spool->digest();
+    const bool is_the_jobs =
+        expected.length > 0 ? own.length == expected.length && own.checksum == expected.checksum
+                            : !spool->is_empty() || !spool->may_be_other();
+    if (is_the_jobs) {
+      input_handlers_.on_given(own);
       return spool->reopen();
+    }
   }
   input_reader_ = process.id();
   input_feed_ = std::make_unique<InputFeed>(context_.loop, *spool, input_handlers_);
@@ -441,6 +449,7 @@ void LocalProcesses::remove_exited() {
       // It must not take input from a replacement's feed, on another node of this machine.
       if (process.stage() != ExitRecord::Stage::finalized) input_feed_.reset();
     }
+    if (process.is_gone()) leftovers_.note_init(process.attached_at());
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
       leftovers_.add_group(process.take_group());
     }

@@ -34,7 +34,7 @@ class LocalProcesses {
   LocalProcesses(const AgentContext& context, Resources& resources, Program& program,
                  const protocol::Placement& placement, std::uint16_t attempt,
                  Process::Observer& observer, FailureHandler on_start_failure,
-                 InputFeed::Handlers input_handlers, Leftovers::Handler on_filters_killed);
+                 InputFeed::Handlers input_handlers, Leftovers::Handler on_work_killed);
 
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
   // responsive.

@@ -18,6 +18,7 @@
 #include <filesystem>
 #include <fstream>
 #include <iterator>
+#include <sstream>
 
 #include "base/close_descriptors.hpp"
 #include "base/descriptor.hpp"
@@ -180,19 +181,47 @@ std::vector<ino_t> ended_inputs_below(pid_t pid) {
   return pipes;
 }
 
-bool is_any_descendant_busy() {
-  return std::ranges::any_of(list_ids("/proc"), [](pid_t pid) {
-    const char state = read_status(pid).state;
-    return (state == 'R' || state == 'D') && has_memory(pid) &&
-           could_wait_for(P_PID, child_above(pid));
-  });
+std::map<pid_t, Offspring> offspring_of_children() {
+  std::multimap<pid_t, pid_t> children;
+  for (const pid_t pid : list_ids("/proc")) children.emplace(parent_of(pid), pid);
+  const auto is_busy = [](pid_t thread) {
+    const ProcStatus status = read_status(thread);
+    return (status.state == 'R' || status.state == 'D') && status.has_memory;
+  };
+  std::map<pid_t, Offspring> all;
+  for (const pid_t child : list_children()) {
+    Offspring& offspring = all[child] = {.pids = {child}};
+    for (std::size_t next = 0; next < offspring.pids.size(); ++next) {
+      const pid_t pid = offspring.pids[next];
+      offspring.is_busy |= std::ranges::any_of(threads_of(pid), is_busy);
+      while (const auto entry = children.extract(pid)) offspring.pids.push_back(entry.mapped());
+    }
+  }
+  return all;
 }
 
-std::string name_of_process(pid_t pid) {
+Instant start_time_of(pid_t pid) {
+  constexpr int fields_between = 19;  // From the command's name to the start time, in proc(5).
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int field = 0; field < fields_between; ++field) fields >> line;
+  std::int64_t ticks = 0;
+  fields >> ticks;
+  timespec uptime{};
+  ::clock_gettime(CLOCK_BOOTTIME, &uptime);
+  const Instant boot =
+      Clock::now() - std::chrono::seconds(uptime.tv_sec) - std::chrono::nanoseconds(uptime.tv_nsec);
+  return boot + ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+}
+
+std::string command_of(pid_t pid) {
   std::string name;
   std::getline(std::ifstream(fmt::format("/proc/{}/comm", pid)), name);
-  return fmt::format("{} (pid {})", name, pid);
+  return name;
 }
+
+std::string name_of_process(pid_t pid) { return fmt::format("{} (pid {})", command_of(pid), pid); }
 
 std::vector<pid_t> threads_of(pid_t process) {
   return list_ids(fmt::format("/proc/{}/task", process));

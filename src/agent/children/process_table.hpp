@@ -6,6 +6,7 @@
 #include <cstddef>
 #include <cstdint>
 #include <functional>
+#include <map>
 #include <optional>
 #include <string>
 #include <vector>
@@ -60,8 +61,16 @@ std::vector<pid_t> end_children();
 [[nodiscard]] std::vector<ino_t> pipes_read_by(pid_t pid);
 // The inodes of the pipes that are some descendant's standard input, and have no writer left.
 [[nodiscard]] std::vector<ino_t> ended_inputs_below(pid_t pid);
-// Whether any descendant of ours is running, or waiting for a disk.
-[[nodiscard]] bool is_any_descendant_busy();
+// A child of ours, and all that descends from it.
+struct Offspring {
+  std::vector<pid_t> pids;
+  bool is_busy = false;  // Some thread of theirs is running, or waiting for a disk.
+};
+[[nodiscard]] std::map<pid_t, Offspring> offspring_of_children();
+// Up to a tick of the kernel's clock too early.
+[[nodiscard]] Instant start_time_of(pid_t pid);
+[[nodiscard]] std::string command_of(pid_t pid);
+// Such as "xz (pid 123)".
 [[nodiscard]] std::string name_of_process(pid_t pid);
 
 [[nodiscard]] std::vector<pid_t> threads_of(pid_t process);

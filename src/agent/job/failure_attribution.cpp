@@ -21,6 +21,14 @@ std::string ranks_in_words(const std::vector<protocol::Placement::Block>& blocks
   return fmt::format("with {} {}", is_one ? "rank" : "ranks", fmt::join(ranges, " and "));
 }
 
+// The first two fields let the digest that says most win.
+struct InputReport {
+  BigEndian shortness{};
+  bool may_go_on = false;
+  InputDigest digest;
+  static auto fields(auto& self) { return std::tie(self.shortness, self.may_go_on, self.digest); }
+};
+
 }  // namespace
 
 void FailureAttribution::on_exit_record(const ExitRecord& record) {
@@ -55,17 +63,24 @@ void FailureAttribution::on_flushed(const FlushReply& reply) {
   publish(key_of(Topic::lost_output), make_report(wall_clock_ns(), why.status, why.text));
 }
 
+void FailureAttribution::on_input(const InputDigest& given) {
+  if (!given.extends(job_input_)) return;
+  job_input_ = given;
+  const InputReport report{big_endian(~given.length), !given.is_whole, given};
+  context_.node.announce({key_of(Topic::input), wire::encode(report)});
+}
+
 void FailureAttribution::on_missing_input() {
   stop({1, fmt::format("rank 0 needs more of its standard input than {} has\n"
-                       "The launcher was lost, or this host was given less, or the input was too "
+                       "The launcher was lost, or this host was given other input, or it was too "
                        "long to keep. Have the program open a file instead.",
                        context_.describe(context_.settings.self))});
 }
 
-void FailureAttribution::on_filter_killed(const std::string& name) {
+void FailureAttribution::on_leftover_killed(const std::string& name) {
   const std::string text = fmt::format(
-      "{}, which a rank on {} left reading a pipe, was killed since it stayed idle for "
-      "--outage-timeout\nWhat it had read may be lost.",
+      "{}, which a rank on {} left running, was killed since it did not end within "
+      "--outage-timeout\nIts work may be unfinished. Have the script `wait` for it, or kill it.",
       name, context_.describe(context_.settings.self));
   publish(key_of(Topic::bad_exit), make_report(wall_clock_ns(), 1, text));
 }
@@ -94,6 +109,11 @@ void FailureAttribution::on_announced(const protocol::Announcement& announcement
   const Topic topic = topic_of(announcement);
   if (topic == Topic::told_of_death || topic == Topic::residents) {
     return ledger_.on_announced(announcement);
+  }
+  if (topic == Topic::input) {
+    const auto report = wire::decode<InputReport>(announcement.payload);
+    if (report && report->digest.extends(job_input_)) job_input_ = report->digest;
+    return;
   }
   // protocol::Node reports only a payload that beats the previous one, so the latest is the winner.
   if (auto report = wire::decode<FailureReport>(announcement.payload)) {
@@ -199,7 +219,7 @@ std::string FailureAttribution::crash() const {
 
 protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subject) const {
   const bool outlasts_attempt =
-      topic == Topic::stop || topic == Topic::lost_output || topic == Topic::empty_input;
+      topic == Topic::stop || topic == Topic::lost_output || topic == Topic::input;
   subject.attempt = outlasts_attempt ? 0 : attempt_;
   return key_for(topic, subject);
 }

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "agent/children/exit_record.hpp"
+#include "agent/children/input_digest.hpp"
 #include "agent/context.hpp"
 #include "agent/job/death_ledger.hpp"
 #include "agent/topics.hpp"
@@ -42,10 +43,10 @@ class FailureAttribution {
   // Lost output fails the job, whichever attempt printed it.
   void on_flushed(const FlushReply& reply);
   // See InputFeed.
-  void on_empty_input() { publish(key_of(Topic::empty_input), {}); }
-  [[nodiscard]] bool is_input_empty() const { return known(Topic::empty_input) != nullptr; }
+  void on_input(const InputDigest& given);
+  [[nodiscard]] InputDigest job_input() const { return job_input_; }
   void on_missing_input();
-  void on_filter_killed(const std::string& name);
+  void on_leftover_killed(const std::string& name);
   void abort(const board::Abort& request);
   // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
   void interrupt();
@@ -101,6 +102,7 @@ class FailureAttribution {
   std::map<protocol::AnnouncementKey, FailureReport> announced_;
   std::map<ProcessId, FailureReport> local_ends_;
   std::map<NodeId, FailureReport> evictions_;
+  InputDigest job_input_;
   StatusFlags seen_here_;
   DeathLedger ledger_;
   std::optional<ProcessId> untold_death_;
