@@ -1,7 +1,10 @@
 """A death is handled only if a survivor was told of it, or a restart made up for it."""
 
+import subprocess
+import time
+
 import pytest
-from harness import program
+from harness import SANITIZED, program
 
 UNTOLD = program("untold_deaths")
 
@@ -37,3 +40,27 @@ def test_a_node_with_only_spawned_processes_is_no_spare(job):
     ("kill", 137), ("kill_at_exit", 137), ("return", 0), ("_exit", 0), ("exec", 0), ("error", 0)])
 def test_a_wrapper_cannot_hide_a_kill_after_finalize(run, how, status):
     assert run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), how, ranks=4, nodes=2).status == status
+
+
+SLOW_CLOCK = """
+#include <sys/syscall.h>
+#include <time.h>
+#include <unistd.h>
+int clock_gettime(clockid_t clock, struct timespec* time) {
+  const int result = syscall(SYS_clock_gettime, clock, time);
+  if (clock == CLOCK_REALTIME) time->tv_sec -= 3600;
+  return result;
+}
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="the sanitizer's library must be loaded first")
+def test_a_slow_clock_does_not_make_a_later_death_the_first(job):
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", job.folder / "slow.so"], input=SLOW_CLOCK.encode(), check=True)
+    job.plan(program("dies_in_turn"), ranks=2, nodes=2)
+    job.start_node(0)
+    job.start_node(1, env={"LD_PRELOAD": str(job.folder / "slow.so")})
+    job.wait_until(lambda: job.events("death"), "rank 0 to die")
+    time.sleep(2)  # Nothing shows when the report has reached the other node.
+    (job.folder / "go").touch()
+    assert job.wait() == 137

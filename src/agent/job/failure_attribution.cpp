@@ -117,6 +117,10 @@ void FailureAttribution::on_announced(const protocol::Announcement& announcement
   }
   // protocol::Node reports only a payload that beats the previous one, so the latest is the winner.
   if (auto report = wire::decode<FailureReport>(announcement.payload)) {
+    if (announcement.key == key_of(Topic::first_death) &&
+        report->origin != context_.settings.self && !heard_of_death_at_) {
+      heard_of_death_at_ = big_endian(wall_clock_ns());
+    }
     announced_.insert_or_assign(announcement.key, std::move(*report));
     report_blamed_death();
   }
@@ -234,11 +238,13 @@ void FailureAttribution::publish(protocol::AnnouncementKey key, const FailureRep
   // A report that is already known is earlier, or nearly so, and replacing it is not worth a flood.
   // The exception is this node's own report: processes may be reaped out of order, and times from
   // one clock can be compared exactly. So is the first death, which gives the job's status, and
-  // whose report waits for a process that may take long to exit.
+  // whose report waits for a process that may take long to exit. But hosts' clocks differ, and a
+  // death after another host's report has arrived is certainly the later.
   const auto [held, is_new] = announced_.emplace(key, report);
   const bool came_first =
-      report.time < held->second.time &&
-      (held->second.origin == report.origin || key == key_of(Topic::first_death));
+      report.time < held->second.time && (held->second.origin == report.origin ||
+                                          (key == key_of(Topic::first_death) &&
+                                           report.time < heard_of_death_at_.value_or(BigEndian{})));
   if (!is_new && !came_first) return;
   held->second = report;
   context_.node.announce({key, wire::encode(report)});

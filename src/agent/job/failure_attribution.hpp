@@ -102,6 +102,7 @@ class FailureAttribution {
   std::map<protocol::AnnouncementKey, FailureReport> announced_;
   std::map<ProcessId, FailureReport> local_ends_;
   std::map<NodeId, FailureReport> evictions_;
+  std::optional<BigEndian> heard_of_death_at_;  // From another host, by this one's clock.
   InputDigest job_input_;
   StatusFlags seen_here_;
   DeathLedger ledger_;
