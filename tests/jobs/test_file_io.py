@@ -8,6 +8,8 @@ import subprocess
 import pytest
 from harness import program, tool
 from harness.job import ROOT
+from harness.power import PoweredDisk
+from harness.shared_folder import Mount
 
 
 @pytest.mark.parametrize("ranks, nodes", [(1, 1), (4, 1), (7, 3)])
@@ -89,6 +91,29 @@ def test_no_rank_reads_old_bytes_from_its_nodes_cache(job):
                'for m in mount0 mount1; do bindfs -o attr_timeout=600 server $m; done; "$@"', "sh"]
     job.start(program("file_io"), "caching_mounts", ranks=2, nodes=2, under=mounted)
     assert job.wait() == 0 and len(job.records("passed")) == 2
+
+
+@pytest.mark.parametrize("scenario", ["preallocates_over_anothers_data", "threads_append_at_once",
+                                      "appends_while_rank_0_computes", "sees_the_file_grow_in_atomic_mode"])
+def test_nodes_that_share_neither_sizes_nor_locks(job, scenario):
+    server, folder = job.folder / "server", job.folder / "mount"
+    server.mkdir()
+    folder.mkdir()
+    with Mount(server, folder) as first, Mount(server, folder) as second:
+        job.plan("env", "--chdir", folder, program("file_io"), scenario, ranks=4, nodes=2)
+        for node, mount in enumerate((first, second)):
+            job.start_node(node, prefix=mount.enter(job.folder))
+        assert job.wait() == 0 and len(job.records("passed")) == 4
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_closed_file_survives_a_power_cut(job, tmp_path):
+    with PoweredDisk(tmp_path / "disk") as disk:
+        job.start("env", "--chdir", disk.folder, program("file_io"), "closes_without_a_sync", ranks=2, nodes=2,
+                  under=disk.enter(job.folder))
+        assert job.wait() == 0
+        disk.cut_power()
+        assert (disk.view / "data").read_text() == "a" * 5000 + "b" * 5000
 
 
 def test_fortran_writes_external32(job):

@@ -5,6 +5,7 @@
 #include <cstring>
 #include <fstream>
 #include <iterator>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -539,16 +540,94 @@ void caching_mounts() {
   CHECK_OK(MPI_File_close(&file));
 }
 
+// The test cuts the power once the job has ended.
+void closes_without_a_sync() {
+  MPI_File file = open_file("data");
+  const std::string own(5000, static_cast<char>('a' + world_rank));
+  CHECK_OK(MPI_File_write_ordered(file, own.data(), 5000, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_close(&file));
+}
+
+// In these four each node has its own mount, which keeps its locks to itself, and believes a size
+// until the file is opened again.
+void preallocates_over_anothers_data() {
+  MPI_File file = open_file("data");
+  const std::string own(20'000, 'x');
+  synchronize();
+  if (world_rank == world_size - 1)
+    CHECK_OK(MPI_File_write(file, own.data(), 20'000, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_preallocate(file, 30'000));
+  CHECK_OK(MPI_File_close(&file));
+  CHECK(contents_of("data") == own + std::string(10'000, '\0'));
+}
+
+void sees_the_file_grow_in_atomic_mode() {
+  MPI_File file = open_file("data");
+  CHECK_OK(MPI_File_set_atomicity(file, 1));
+  const auto grow = [&](MPI_Offset offset) {
+    synchronize();
+    if (world_rank == 0)
+      CHECK_OK(MPI_File_write_at(file, offset, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    synchronize();
+  };
+  grow(10'000);
+  char found = 0;
+  CHECK_OK(MPI_File_read_at(file, 10'000, &found, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_EQ(found, 'x');
+  grow(20'000);
+  MPI_Offset size = 0;
+  CHECK_OK(MPI_File_get_size(file, &size));
+  CHECK_EQ(size, 20'001);
+  CHECK_OK(MPI_File_close(&file));
+}
+
+void threads_append_at_once() {
+  MPI_File file = open_file("data");
+  const char letter = static_cast<char>('a' + world_rank);
+  const auto append = [&] {
+    for (int count = 0; count < 25; ++count) {
+      CHECK_OK(MPI_File_write_shared(file, &letter, 1, MPI_CHAR, MPI_STATUS_IGNORE));
+    }
+  };
+  synchronize();
+  std::thread other(append);
+  append();
+  other.join();
+  CHECK_OK(MPI_File_close(&file));
+  CHECK_EQ(std::ranges::count(contents_of("data"), letter), 50);
+}
+
+void appends_while_rank_0_computes() {
+  MPI_File file = open_file("data");
+  if (world_rank == 0) await_file("../appended");
+  CHECK_OK(MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  if (world_rank == world_size - 1) signal_file("../appended");
+  CHECK_OK(MPI_File_close(&file));
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv,
-      {SCENARIO(random_views), SCENARIO(shared_pointer),
-       SCENARIO(nonblocking_collectives_do_not_wait), SCENARIO(atomic_mode),
-       SCENARIO(representations), SCENARIO(errors), SCENARIO(death_while_writing),
-       SCENARIO(revoke_ends_a_collective), SCENARIO(large_etype), SCENARIO(writes_after_a_restart),
-       SCENARIO(caching_mounts), SCENARIO(holder_of_a_lock_is_lost),
-       SCENARIO(holder_of_a_lock_is_lost_before_a_restart), SCENARIO(ranks_share_a_region),
-       SCENARIO(external32_displacements), SCENARIO(file_ends_within_an_item)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(random_views),
+                       SCENARIO(shared_pointer),
+                       SCENARIO(nonblocking_collectives_do_not_wait),
+                       SCENARIO(atomic_mode),
+                       SCENARIO(representations),
+                       SCENARIO(errors),
+                       SCENARIO(death_while_writing),
+                       SCENARIO(revoke_ends_a_collective),
+                       SCENARIO(large_etype),
+                       SCENARIO(writes_after_a_restart),
+                       SCENARIO(caching_mounts),
+                       SCENARIO(sees_the_file_grow_in_atomic_mode),
+                       SCENARIO(closes_without_a_sync),
+                       SCENARIO(preallocates_over_anothers_data),
+                       SCENARIO(threads_append_at_once),
+                       SCENARIO(appends_while_rank_0_computes),
+                       SCENARIO(holder_of_a_lock_is_lost),
+                       SCENARIO(holder_of_a_lock_is_lost_before_a_restart),
+                       SCENARIO(ranks_share_a_region),
+                       SCENARIO(external32_displacements),
+                       SCENARIO(file_ends_within_an_item)});
 }

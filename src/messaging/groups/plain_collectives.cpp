@@ -6,6 +6,20 @@ namespace tocsin::messaging {
 
 using collectives::Collective;
 
+namespace {
+
+Status allreduce_value(Communicator& comm, Operator operation, std::int64_t& value) {
+  const Datatype& type = predefined(Predefined::int64);
+  Collective collective(comm.collectives());
+  collective.schedule().use_shared_reduction(comm.collectives().shared_reduction());
+  collective.schedule().reduce_with(*Reduction::of(operation, type));
+  // The shared reduction is among the ranks of one home node, so the layout must be that one too.
+  allreduce(collective.schedule(), comm.collectives().by_home(), &value, {&value, 1, &type});
+  return collective.run();
+}
+
+}  // namespace
+
 Status synchronize(Communicator& comm) {
   Collective collective(comm.collectives());
   barrier(collective.schedule(), comm.collectives().everyone());
@@ -19,13 +33,11 @@ Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes)
 }
 
 Status allreduce_maximum(Communicator& comm, std::int64_t& value) {
-  const Datatype& type = predefined(Predefined::int64);
-  Collective collective(comm.collectives());
-  collective.schedule().use_shared_reduction(comm.collectives().shared_reduction());
-  collective.schedule().reduce_with(*Reduction::of(Operator::maximum, type));
-  // The shared reduction is among the ranks of one home node, so the layout must be that one too.
-  allreduce(collective.schedule(), comm.collectives().by_home(), &value, {&value, 1, &type});
-  return collective.run();
+  return allreduce_value(comm, Operator::maximum, value);
+}
+
+Status allreduce_bits(Communicator& comm, std::int64_t& value) {
+  return allreduce_value(comm, Operator::bitwise_or, value);
 }
 
 Status allgather_bytes(Communicator& comm, ByteView own, std::span<std::byte> all) {

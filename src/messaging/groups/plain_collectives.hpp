@@ -16,6 +16,8 @@ namespace tocsin::messaging {
 [[nodiscard]] Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes);
 [[nodiscard]] Status allgather_bytes(Communicator& comm, ByteView own, std::span<std::byte> all);
 [[nodiscard]] Status allreduce_maximum(Communicator& comm, std::int64_t& value);
+// The bitwise OR.
+[[nodiscard]] Status allreduce_bits(Communicator& comm, std::int64_t& value);
 
 // Broadcasts anything that `wire` can encode. On failure `value` is unchanged.
 template <typename Value>

@@ -7,6 +7,8 @@
 #include <cerrno>
 #include <cstring>
 
+#include "messaging/io/client_cache.hpp"
+
 namespace tocsin::io {
 namespace {
 
@@ -43,7 +45,11 @@ std::size_t count_sieved(std::span<const Extent> extents) {
 }  // namespace
 
 Outcome read(int file, std::int64_t offset, std::span<std::byte> data) {
-  return transfer_all(file, offset, data, ::pread);
+  const Outcome first = transfer_all(file, offset, data, ::pread);
+  if (!first.ok() || first.size == std::ssize(data)) return first;
+  revalidate_size(file);
+  const Outcome rest = transfer_all(file, offset + first.size, data.subspan(first.size), ::pread);
+  return {first.size + rest.size, rest.error};
 }
 
 Outcome write(int file, std::int64_t offset, ByteView data) {

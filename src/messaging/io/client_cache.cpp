@@ -1,13 +1,19 @@
 #include "messaging/io/client_cache.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <fstream>
+#include <sstream>
+
+#include "base/descriptor.hpp"
 
 namespace tocsin::io {
 namespace {
@@ -20,6 +26,26 @@ constexpr auto coherent =
     std::to_array<long>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                          TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC, zfs, lustre, gpfs, ceph});
 
+void refresh_attributes(int file) {
+  struct statx ignored {};
+  ::statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &ignored);
+}
+
+// The options of the file's file system, with a comma before and after each.
+std::string mount_options(int file) {
+  struct stat status {};
+  if (::fstat(file, &status) < 0) return {};
+  const std::string wanted = fmt::format("{}:{}", major(status.st_dev), minor(status.st_dev));
+  std::ifstream mounts("/proc/self/mountinfo");
+  for (std::string line; std::getline(mounts, line);) {
+    std::string skipped;
+    std::string device;
+    std::istringstream(line) >> skipped >> skipped >> device;
+    if (device == wanted) return fmt::format(",{},", line.substr(line.rfind(' ') + 1));
+  }
+  return {};
+}
+
 }  // namespace
 
 bool may_cache_old_bytes(const std::string& path) {
@@ -31,9 +57,26 @@ bool may_cache_old_bytes(const std::string& path) {
 
 // The time of a file is too coarse to show every change, so new attributes alone are not enough.
 void drop_client_cache(int file) {
-  struct statx ignored {};
-  ::statx(file, "", AT_EMPTY_PATH | AT_STATX_FORCE_SYNC, STATX_BASIC_STATS, &ignored);
+  refresh_attributes(file);
   ::posix_fadvise(file, 0, 0, POSIX_FADV_DONTNEED);
+}
+
+void revalidate_size(int file) {
+  struct statfs found {};
+  if (::fstatfs(file, &found) == 0 && std::ranges::count(coherent, found.f_type) > 0) return;
+  const std::string path = fmt::format("/proc/self/fd/{}", file);
+  const Descriptor again(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  refresh_attributes(file);
+}
+
+bool may_keep_locks_local(int file) {
+  struct statfs found {};
+  if (::fstatfs(file, &found) < 0) return true;
+  if (found.f_type != NFS_SUPER_MAGIC && found.f_type != lustre) {
+    return std::ranges::count(coherent, found.f_type) == 0;
+  }
+  const char* shared = found.f_type == lustre ? ",flock," : ",local_lock=none,";
+  return mount_options(file).find(shared) == std::string::npos;
 }
 
 }  // namespace tocsin::io

@@ -13,5 +13,12 @@ namespace tocsin::io {
 
 // Makes this node ask the server again for the file's size and contents.
 void drop_client_cache(int file);
+// Does the same for the size alone, even where the server is asked only when a file is opened. That
+// costs more, so it is for when the end of the file matters. It does nothing if nothing is cached.
+void revalidate_size(int file);
+
+// Whether an fcntl lock on the file may fail to exclude other nodes. This takes no lock to find
+// out, since that hangs where NFS's lock manager cannot be reached.
+[[nodiscard]] bool may_keep_locks_local(int file);
 
 }  // namespace tocsin::io

@@ -12,6 +12,10 @@
 namespace tocsin::io {
 namespace {
 
+using messaging::one_sided::LockMode;
+
+constexpr int server = 0;
+
 // The kernel does not say who holds a lock. After a death, a live holder has this long to finish.
 constexpr Duration patience_after_death = 2s;
 
@@ -27,17 +31,44 @@ Extent shifted_for(Generation attempt, Extent range) {
 
 }  // namespace
 
-RangeLock::RangeLock(messaging::Communicator& comm, int file, Extent range, bool is_exclusive)
-    : file_(file),
-      range_(shifted_for(comm.engine().self().attempt, range)),
-      outcome_(take(comm, is_exclusive ? F_WRLCK : F_RDLCK)) {}
+Locks::Locks(messaging::Communicator& comm, bool by_messages) : comm_(comm) {
+  if (by_messages) window_.emplace(comm, /*is_target=*/comm.rank() == server);
+}
+
+messaging::Status Locks::lock_at_server() {
+  comm_.engine().wait_until([this] { return !is_busy_; });
+  is_busy_ = true;
+  const messaging::Status status = window_->lock(server, LockMode::exclusive);
+  is_busy_ = status.ok();
+  return status;
+}
+
+// The access is over, so a fault that the flush meets is for the next call to report.
+void Locks::unlock_at_server() {
+  window_->unlock(server, LockMode::exclusive);
+  static_cast<void>(window_->flush(server));
+  is_busy_ = false;
+}
+
+RangeLock::RangeLock(Locks& locks, int file, Extent range, bool is_exclusive)
+    : locks_(locks), file_(file), range_(shifted_for(locks.comm_.engine().self().attempt, range)) {
+  if (range_.size == 0) return;
+  outcome_ = locks.window_ ? Outcome{.status = locks.lock_at_server()}
+                           : take(is_exclusive ? F_WRLCK : F_RDLCK);
+}
 
 RangeLock::~RangeLock() {
-  if (outcome_.ok()) static_cast<void>(set(F_UNLCK));
+  if (range_.size == 0 || !outcome_.ok()) return;
+  if (locks_.window_) {
+    locks_.unlock_at_server();
+  } else {
+    static_cast<void>(set(F_UNLCK));
+  }
 }
 
 // Only a signal could end a wait in the kernel, and the signals are the program's. So this polls.
-Outcome RangeLock::take(messaging::Communicator& comm, short type) const {
+Outcome RangeLock::take(short type) const {
+  messaging::Communicator& comm = locks_.comm_;
   std::optional<Instant> deadline;
   for (Duration pause = pause_min;; pause = std::min(pause + pause / 4, pause_max)) {
     const int error = set(type);
@@ -54,7 +85,6 @@ Outcome RangeLock::take(messaging::Communicator& comm, short type) const {
 
 // The lock belongs to this opening of the file, so closing another descriptor does not release it.
 int RangeLock::set(short type) const {
-  if (range_.size == 0) return 0;
   struct flock lock {
     .l_type = type, .l_whence = SEEK_SET, .l_start = range_.offset, .l_len = range_.size
   };

@@ -1,9 +1,30 @@
 #pragma once
 
+#include <optional>
+
 #include "messaging/groups/communicator.hpp"
 #include "messaging/io/access.hpp"
+#include "messaging/one_sided/message_window.hpp"
 
 namespace tocsin::io {
+
+// How the ranks that have opened a file exclude each other: by fcntl, or, where its locks may not
+// reach other nodes, by one lock that rank 0 serves for the whole file. A window's rule then holds,
+// that any member's death fails it.
+class Locks {
+ public:
+  Locks(messaging::Communicator& comm, bool by_messages);
+
+ private:
+  friend class RangeLock;
+
+  [[nodiscard]] messaging::Status lock_at_server();
+  void unlock_at_server();
+
+  messaging::Communicator& comm_;
+  std::optional<messaging::one_sided::MessageWindow> window_;
+  bool is_busy_ = false;  // Some thread of this process holds the window's lock, or waits for it.
+};
 
 // An advisory lock on part of a file, among the members of a communicator.
 //
@@ -13,7 +34,7 @@ namespace tocsin::io {
 // attempt.
 class RangeLock {
  public:
-  RangeLock(messaging::Communicator& comm, int file, Extent range, bool is_exclusive);
+  RangeLock(Locks& locks, int file, Extent range, bool is_exclusive);
   RangeLock(const RangeLock&) = delete;
   RangeLock& operator=(const RangeLock&) = delete;
   ~RangeLock();
@@ -22,10 +43,11 @@ class RangeLock {
   [[nodiscard]] const Outcome& outcome() const { return outcome_; }
 
  private:
-  [[nodiscard]] Outcome take(messaging::Communicator& comm, short type) const;
+  [[nodiscard]] Outcome take(short type) const;
   // Does not wait. Returns an errno value.
   [[nodiscard]] int set(short type) const;
 
+  Locks& locks_;
   int file_;
   Extent range_;
   Outcome outcome_;

@@ -6,7 +6,6 @@
 #include <cerrno>
 
 #include "messaging/io/client_cache.hpp"
-#include "messaging/io/range_lock.hpp"
 
 namespace tocsin::io {
 
@@ -20,7 +19,7 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }
-  const RangeLock lock(*comm_, file_.get(), {0, sizeof(Record)}, true);
+  const RangeLock lock(*locks_, file_.get(), {0, sizeof(Record)}, true);
   if (!lock.outcome().ok()) return lock.outcome();
 
   if (is_cached_) drop_client_cache(file_.get());

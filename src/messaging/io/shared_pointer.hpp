@@ -4,19 +4,17 @@
 #include <string>
 
 #include "base/descriptor.hpp"
-#include "messaging/groups/communicator.hpp"
-#include "messaging/io/access.hpp"
+#include "messaging/io/range_lock.hpp"
 
 namespace tocsin::io {
 
 // The file pointer that all ranks share. It lives in a small hidden file, so moving it needs no
-// other rank to be in MPI, or alive. That file is made only when a rank first moves the pointer by
+// other rank to be in MPI. That file is made only when a rank first moves the pointer by
 // itself.
 class SharedPointer {
  public:
   SharedPointer() = default;
-  SharedPointer(messaging::Communicator& comm, std::string path)
-      : comm_(&comm), path_(std::move(path)) {}
+  SharedPointer(Locks& locks, std::string path) : locks_(&locks), path_(std::move(path)) {}
 
   // Every rank calls this with the same value, once all have ended their earlier moves.
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
@@ -32,7 +30,7 @@ class SharedPointer {
     std::int64_t value = 0;
   };
 
-  messaging::Communicator* comm_ = nullptr;
+  Locks* locks_ = nullptr;
   std::string path_;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.

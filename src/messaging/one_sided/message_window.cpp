@@ -14,9 +14,9 @@ constexpr std::size_t backlog_max = 256;
 
 }  // namespace
 
-MessageWindow::MessageWindow(Communicator& comm) : Window(comm) {
+MessageWindow::MessageWindow(Communicator& comm, bool is_target) : Window(comm) {
   comm.engine().add(*this);
-  if (comm.size() > 1) progress_thread_.emplace(comm.engine());
+  if (is_target && comm.size() > 1) progress_thread_.emplace(comm.engine());
 }
 
 std::shared_ptr<Request> MessageWindow::start(const Access& access) {

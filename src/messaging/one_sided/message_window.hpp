@@ -16,7 +16,8 @@ namespace tocsin::messaging::one_sided {
 // the members that this one has dealt with.
 class MessageWindow final : public Window, private Observer {
  public:
-  explicit MessageWindow(Communicator& comm);
+  // A member that no other accesses needs no thread.
+  explicit MessageWindow(Communicator& comm, bool is_target = true);
 
   std::shared_ptr<Request> start(const Access& access) override;
   Status flush(int rank) override;

@@ -4,7 +4,6 @@
 
 #include "messaging/engine/engine.hpp"
 #include "messaging/groups/plain_collectives.hpp"
-#include "messaging/io/range_lock.hpp"
 #include "mpi/requests/status.hpp"
 
 namespace tocsin::mpi {
@@ -70,7 +69,7 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
 
   io::Outcome result;
   {
-    const io::RangeLock lock(*file.comm, descriptor,
+    const io::RangeLock lock(*file.locks, descriptor,
                              file.is_atomic ? io::span_of(extents) : io::Extent(), !is_read);
     if (is_read) see_others_writes(file);
     result = lock.outcome();

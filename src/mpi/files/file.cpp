@@ -149,6 +149,11 @@ void see_others_writes(const File& file) {
   }
 }
 
+io::Outcome current_size(const File& file) {
+  if (file.is_cached_here) io::revalidate_size(file.descriptor.get());
+  return io::size_of(file.descriptor.get());
+}
+
 void apply_hints(File& file, const Info& info) {
   io::Buffering& buffering = file.buffering;
   const auto is_wanted = info.get("collective_buffering");

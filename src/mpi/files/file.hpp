@@ -8,6 +8,7 @@
 
 #include "base/descriptor.hpp"
 #include "messaging/groups/communicator.hpp"
+#include "messaging/io/range_lock.hpp"
 #include "messaging/io/shared_pointer.hpp"
 #include "messaging/io/two_phase.hpp"
 #include "messaging/io/view.hpp"
@@ -39,6 +40,7 @@ struct File {
   std::string path;  // Absolute.
   int amode = 0;
   Descriptor descriptor;
+  std::unique_ptr<io::Locks> locks;
   io::SharedPointer shared_pointer;
   MPI_Offset individual_pointer = 0;
   FileView view{0, MPI_BYTE, MPI_BYTE, find_representation("native")};
@@ -66,9 +68,11 @@ inline constexpr int null_file_handle = 0x10000000;
 // The handler of MPI_FILE_NULL, which takes the errors that have no file, and which files inherit.
 [[nodiscard]] Errhandler& default_file_errhandler();
 
-// Comes before each read of the file or of its size. Another rank may have changed an open file
+// Comes before each read of the file. Another rank may have changed an open file
 // only if it is writable, or else before MPI_File_sync.
 void see_others_writes(const File& file);
+// `Outcome::size` is the size of the file.
+[[nodiscard]] io::Outcome current_size(const File& file);
 
 void apply_hints(File& file, const Info& info);
 

@@ -25,8 +25,7 @@ template <typename Current>
 io::Outcome origin_of(const File& file, int whence, Current current) {
   if (whence == MPI_SEEK_SET) return {};
   if (whence == MPI_SEEK_CUR) return current();
-  see_others_writes(file);
-  io::Outcome end = io::size_of(file.descriptor.get());
+  io::Outcome end = current_size(file);
   const FileView& view = file.view;
   end.size = (view.bytes.position_of(end.size) + view.etype_size - 1) / view.etype_size;
   return end;

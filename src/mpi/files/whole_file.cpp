@@ -63,6 +63,20 @@ int open_here(File& file, bool may_create) {
   return 0;
 }
 
+// Collective. The file system may be mounted differently on each node.
+messaging::Status examine_file_system(File& file) {
+  constexpr std::int64_t cached = 1;
+  constexpr std::int64_t locks_are_local = 2;
+  const bool spans_nodes = file.comm->group()->nodes().size() > 1;
+  std::int64_t traits = file.is_cached_here ? cached : 0;
+  if (spans_nodes && io::may_keep_locks_local(file.descriptor.get())) traits |= locks_are_local;
+  const messaging::Status status = allreduce_bits(*file.comm, traits);
+  if (!status.ok()) return status;
+  file.is_cached_anywhere = (traits & cached) != 0;
+  file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0);
+  return status;
+}
+
 // What rank 0 tells the others, once it has opened the file.
 struct Opening {
   int amode = 0;
@@ -71,17 +85,42 @@ struct Opening {
   std::uint64_t nonce = 0;  // Names the file of the shared pointer.
 };
 
-Result resize(File& file, MPI_Offset size, int (*call)(int descriptor, MPI_Offset size)) {
+// The ranks then wait for each other, so that a slow one's earlier write cannot undo a truncation.
+io::Outcome begin_resizing(File& file, MPI_Offset size) {
   if (size < 0) reject(MPI_ERR_ARG, "size is {}, but must not be negative", size);
   require_writable(file);
-  // Waiting first keeps a slow rank's earlier write from undoing a truncation.
-  io::Outcome result = io::share_error(*file.comm, 0);
-  if (result.ok()) {
-    see_others_writes(file);  // The C library may preallocate by writing what it takes for zeros.
-    result =
-        io::share_error(*file.comm, file.comm->rank() == 0 ? call(file.descriptor.get(), size) : 0);
+  return io::share_error(*file.comm, 0);
+}
+
+// `Outcome::size` is the greatest size that any rank finds, which a writer's own node never
+// understates.
+io::Outcome size_at_any_rank(File& file) {
+  io::Outcome size = current_size(file);
+  size.status = allreduce_maximum(*file.comm, size.size);
+  if (!size.status.ok()) return size;
+  const io::Outcome all = io::share_error(*file.comm, size.error);
+  return {size.size, all.error, all.status};
+}
+
+// Where the file system cannot allocate, the C library writes a zero in each block that seems to be
+// empty. It may do that only from `first_writable` on. Returns an errno value.
+int allocate(int file, MPI_Offset size, MPI_Offset first_writable) {
+  if (size == 0 || ::fallocate(file, 0, 0, size) == 0) return 0;
+  if (errno != EOPNOTSUPP) return errno;
+  return size > first_writable ? ::posix_fallocate(file, first_writable, size - first_writable) : 0;
+}
+
+// Returns an errno value.
+int sync_here(File& file) {
+  int error = (file.amode & MPI_MODE_RDONLY) != 0 ? 0 : error_of(::fsync(file.descriptor.get()));
+  if (error == EINVAL) error = 0;  // A device, such as /dev/null.
+  if (std::exchange(file.has_unsynced_name, false)) {
+    // Not every folder can be opened, nor can every file system sync one.
+    const Descriptor folder(
+        ::open(fs::path(file.path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
+    if (folder && ::fsync(folder.get()) < 0 && errno != EINVAL) error = std::max(error, errno);
   }
-  return outcome(file, result);
+  return error;
 }
 
 }  // namespace
@@ -110,13 +149,11 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
-  std::int64_t is_cached = file->is_cached_here ? 1 : 0;
-  status = allreduce_maximum(*file->comm, is_cached);
+  status = examine_file_system(*file);
   if (!status.ok()) return outcome(*file->comm, status);
-  file->is_cached_anywhere = is_cached != 0;
 
   file->shared_pointer = io::SharedPointer(
-      *file->comm,
+      *file->locks,
       fs::path(file->path).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
@@ -125,12 +162,14 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   return {};
 }
 
-// The file is closed even if a member has died. Then every survivor removes the files that are to
-// go, since rank 0 may be the dead one.
+// The file is synced and closed even if a member has died. Then every survivor removes the files
+// that are to go, since rank 0 may be the dead one.
 Result file_close(MPI_File& fh) {
   const std::unique_ptr<File> file = remove_file(fh);
-  io::Outcome result = io::share_error(*file->comm, error_of(::close(file->descriptor.release())));
   const bool is_deleted = (file->amode & MPI_MODE_DELETE_ON_CLOSE) != 0;
+  const int sync_error = is_deleted ? 0 : sync_here(*file);
+  const int close_error = error_of(::close(file->descriptor.release()));
+  io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
   if (file->comm->rank() == 0 || !result.status.ok()) {
     file->shared_pointer.remove_file();
     if (is_deleted) ::unlink(file->path.c_str());
@@ -146,32 +185,31 @@ Result file_delete(std::string_view filename, const Info& /*info*/) {
 }
 
 Result file_set_size(File& fh, MPI_Offset size) {
-  return resize(fh, size, [](int file, MPI_Offset to) { return error_of(::ftruncate(file, to)); });
+  const io::Outcome begun = begin_resizing(fh, size);
+  if (!begun.ok()) return outcome(fh, begun);
+  see_others_writes(fh);
+  const int error = fh.comm->rank() == 0 ? error_of(::ftruncate(fh.descriptor.get(), size)) : 0;
+  return outcome(fh, io::share_error(*fh.comm, error));
 }
 
+// A node that caches the file may take another's data for a hole, or for the end.
 Result file_preallocate(File& fh, MPI_Offset size) {
-  return resize(fh, size, [](int file, MPI_Offset to) {
-    return to > 0 ? ::posix_fallocate(file, 0, to) : 0;
-  });
+  io::Outcome kept = begin_resizing(fh, size);
+  if (kept.ok() && fh.is_cached_anywhere) kept = size_at_any_rank(fh);
+  if (!kept.ok()) return outcome(fh, kept);
+  const int error = fh.comm->rank() == 0 ? allocate(fh.descriptor.get(), size, kept.size) : 0;
+  return outcome(fh, io::share_error(*fh.comm, error));
 }
 
 Result file_get_size(File& fh, MPI_Offset& size) {
-  see_others_writes(fh);
-  const io::Outcome result = io::size_of(fh.descriptor.get());
+  const io::Outcome result = current_size(fh);
   size = result.size;
   return outcome(fh, result);
 }
 
 // It waits for all ranks, because an aggregator may hold this rank's bytes.
 Result file_sync(File& fh) {
-  int error = (fh.amode & MPI_MODE_RDONLY) != 0 ? 0 : error_of(::fsync(fh.descriptor.get()));
-  if (error == EINVAL) error = 0;  // A device, such as /dev/null.
-  if (std::exchange(fh.has_unsynced_name, false)) {
-    // Not every folder can be opened, nor can every file system sync one.
-    const Descriptor folder(::open(fs::path(fh.path).parent_path().c_str(), O_RDONLY | O_CLOEXEC));
-    if (folder && ::fsync(folder.get()) < 0 && errno != EINVAL) error = std::max(error, errno);
-  }
-  const io::Outcome synced = io::share_error(*fh.comm, error);
+  const io::Outcome synced = io::share_error(*fh.comm, sync_here(fh));
   if (fh.is_cached_here) io::drop_client_cache(fh.descriptor.get());
   return outcome(fh, synced);
 }
