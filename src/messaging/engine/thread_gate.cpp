@@ -1,12 +1,6 @@
 #include "messaging/engine/thread_gate.hpp"
 
 namespace tocsin::messaging {
-namespace {
-
-// The calling thread's recursion depth. The program's callbacks may call MPI again.
-thread_local int depth = 0;
-
-}  // namespace
 
 void ThreadGate::take_mutex() {
   if (mutex_.try_lock()) return;
@@ -16,19 +10,15 @@ void ThreadGate::take_mutex() {
 }
 
 void ThreadGate::enter() {
-  if (depth++ > 0) return;
   take_mutex();
+  caller_.holds = true;
   give_way();
 }
 
 void ThreadGate::leave() {
-  // The call that enabled the lock began without it.
-  if (depth == 0) return;
-  if (depth == 1) {
-    wake_sleeper();
-    mutex_.unlock();
-  }
-  --depth;  // Last, so that a signal handler which calls MPI_Abort never waits for its own thread.
+  caller_.holds = false;
+  wake_sleeper();
+  mutex_.unlock();
 }
 
 void ThreadGate::enable_and_hold() {
@@ -43,14 +33,14 @@ bool ThreadGate::try_lock_if_unattended() {
 
 bool ThreadGate::keep_if_unattended(std::unique_lock<std::mutex> lock) {
   if (!lock || has_sleeper_ || is_wanted_ || contenders_ > 0) return false;
-  ++depth;
+  caller_ = {caller_.depth + 1, true};
   lock.release();
   return true;
 }
 
 void ThreadGate::seize() {
   is_wanted_ = true;
-  ++depth;
+  caller_ = {caller_.depth + 1, true};
   mutex_.lock();
   while (has_sleeper_) {
     wake_sleeper_();
@@ -65,7 +55,7 @@ void ThreadGate::await_seizure() {
 }
 
 void ThreadGate::run_unlocked(const std::function<void()>& pause) {
-  const bool held = enabled_ && depth > 0;
+  const bool held = enabled_ && caller_.holds;
   if (held) mutex_.unlock();
   pause();
   if (held) take_mutex();

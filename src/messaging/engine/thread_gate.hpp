@@ -22,7 +22,7 @@ class ThreadGate {
 
   // Until this is called there is one thread, and the lock costs nothing.
   void enable() { enabled_ = true; }
-  // The same from within an MPI call, which then holds the lock until it returns.
+  // The same from within an MPI call, which then holds the lock until the outermost call returns.
   void enable_and_hold();
   // For the child of a fork, which has none of the threads that held the lock or waited for it.
   void disable() {
@@ -30,11 +30,14 @@ class ThreadGate {
     is_wanted_ = false;
   }
 
+  // Calls are counted even while the lock is disabled, since a nested one may enable it.
   void lock() {
-    if (enabled_) enter();
+    if (caller_.depth++ == 0 && enabled_) enter();
   }
   void unlock() {
-    if (enabled_) leave();
+    if (caller_.holds && caller_.depth == 1) leave();
+    // Last, so that a signal handler which calls MPI_Abort never waits for its own thread.
+    --caller_.depth;
   }
 
   [[nodiscard]] bool has_sleeper() const { return has_sleeper_; }
@@ -64,11 +67,18 @@ class ThreadGate {
   }
 
  private:
+  struct Caller {
+    int depth;  // The program's callbacks may call MPI again.
+    bool holds;
+  };
+
   void await_seizure();
   bool keep_if_unattended(std::unique_lock<std::mutex> lock);
   void take_mutex();
   void enter();
   void leave();
+
+  static inline thread_local constinit Caller caller_{};
 
   std::function<void()> wake_sleeper_;
   bool enabled_ = false;
