@@ -84,6 +84,5 @@ price is that a rank tells its agent the members when it requests an id, and not
 
 ## Costs
 
-- A creation that is left pending (an unfinished `MPI_Comm_idup`, say) holds up the reclaiming of every group
-  that the same rank makes meanwhile. A node owns at least 16,384 ids; when all are in use, creation fails.
+- A node owns at least 16,384 ids; when all are in use, creation fails.
 - The ids of an evicted node are never reused.

@@ -34,7 +34,6 @@ gain of several times. For 256 MB it went from 237 ms to 192, as medians of five
 
 - A spawned process that has disconnected still waits in `MPI_Finalize` for the whole job. After 100 spawns
   in turn, 101 processes were alive. A farm of thousands will run out of descriptors.
-- A rank's own unfinished `MPI_Comm_idup` still holds up the ids of the groups that it makes meanwhile.
 - The limit on crashes without a new checkpoint goes by the program's number for it. One that always uses
   the same number is stopped at a rank's tenth crash, however far it has come.
 - Each dial walks all of the agent's destinations. That is quadratic in an all-to-all, and was not measured.

@@ -1,5 +1,7 @@
 #include "protocol/context_ids/tracker.hpp"
 
+#include <algorithm>
+
 namespace tocsin::protocol {
 
 void ContextIdTracker::on_creation_began(ProcessId process, std::uint64_t request_id) {
@@ -8,7 +10,7 @@ void ContextIdTracker::on_creation_began(ProcessId process, std::uint64_t reques
 
 void ContextIdTracker::on_creation_ended(ProcessId process, std::uint64_t request_id,
                                          std::optional<ContextId> joined) {
-  if (joined) references_.emplace(*joined, process);
+  if (joined) note_delivery(process, *joined);
   const auto creation = open_creations_.find({process, request_id});
   if (creation != open_creations_.end()) end(creation);
 }
@@ -46,22 +48,47 @@ bool ContextIdTracker::on_channels_drained() {
   return !awaiting_drain_.empty();
 }
 
+void ContextIdTracker::note_delivery(ProcessId process, ContextId context_id) {
+  references_.emplace(context_id, process);
+  std::vector<PendingReclaim> unblocked;
+  for (auto& [key, creation] : creations_of(process)) {
+    creation.ruled_out.insert(context_id);
+    std::vector<PendingReclaim>& blocked = creation.blocked_reclaims;
+    const auto found = std::ranges::find(blocked, context_id, [](const PendingReclaim& pending) {
+      return pending.request.context_id;
+    });
+    if (found == blocked.end()) continue;
+    unblocked.push_back(std::move(*found));
+    blocked.erase(found);
+  }
+  for (PendingReclaim& pending : unblocked) review(std::move(pending));
+}
+
+std::ranges::subrange<ContextIdTracker::Creations::iterator> ContextIdTracker::creations_of(
+    ProcessId process) {
+  return {open_creations_.lower_bound({process, 0}),
+          open_creations_.upper_bound({process, UINT64_MAX})};
+}
+
 void ContextIdTracker::end(Creations::iterator creation) {
   const auto ended = open_creations_.extract(creation);
   for (PendingReclaim& pending : ended.mapped().blocked_reclaims) review(std::move(pending));
 }
 
 void ContextIdTracker::review(PendingReclaim pending) {
+  const ContextId context_id = pending.request.context_id;
   for (const ProcessId member : pending.request.members) {
-    for (auto open = open_creations_.lower_bound({member, 0});
-         open != open_creations_.end() && open->first.first == member; ++open) {
-      Creation& creation = open->second;
-      if (creation.number >= pending.creations_begun) continue;
+    for (auto& [key, creation] : creations_of(member)) {
+      if (creation.number >= pending.creations_begun || creation.ruled_out.contains(context_id))
+        continue;
       return creation.blocked_reclaims.push_back(std::move(pending));
     }
   }
-  awaiting_release_.emplace(pending.request.context_id, pending.allocator);
-  return_if_unheld(pending.request.context_id);
+  for (const ProcessId member : pending.request.members) {
+    for (auto& [key, creation] : creations_of(member)) creation.ruled_out.erase(context_id);
+  }
+  awaiting_release_.emplace(context_id, pending.allocator);
+  return_if_unheld(context_id);
 }
 
 bool ContextIdTracker::is_held(ContextId context_id) const {
@@ -78,7 +105,8 @@ void ContextIdTracker::return_if_unheld(ContextId context_id) {
 std::size_t ContextIdTracker::size() const {
   std::size_t count = references_.size() + awaiting_next_drain_.size() + awaiting_drain_.size() +
                       awaiting_release_.size();
-  for (const auto& [key, open] : open_creations_) count += 1 + open.blocked_reclaims.size();
+  for (const auto& [key, open] : open_creations_)
+    count += 1 + open.blocked_reclaims.size() + open.ruled_out.size();
   return count;
 }
 

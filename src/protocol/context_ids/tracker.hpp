@@ -4,6 +4,7 @@
 #include <cstdint>
 #include <map>
 #include <optional>
+#include <ranges>
 #include <set>
 #include <span>
 #include <utility>
@@ -23,7 +24,7 @@ namespace tocsin::protocol {
 // drained its channels from the local processes, it therefore knows of the creation. The id is
 // returned when every creation that its local members had open at that point has ended, and no
 // process holds the id. Later creations do not delay it. Nor do those of other processes, which may
-// stay open for hours.
+// stay open for hours. Nor does any creation of a member to which another has delivered the id.
 class ContextIdTracker {
  public:
   void on_creation_began(ProcessId process, std::uint64_t request_id);
@@ -58,10 +59,13 @@ class ContextIdTracker {
   struct Creation {
     std::uint64_t number = 0;  // Creations are numbered as they begin.
     std::vector<PendingReclaim> blocked_reclaims;
+    std::set<ContextId> ruled_out;  // Other creations of the process have delivered these since.
   };
   using Creations = std::map<std::pair<ProcessId, std::uint64_t>, Creation>;
 
   [[nodiscard]] bool is_held(ContextId context_id) const;
+  [[nodiscard]] std::ranges::subrange<Creations::iterator> creations_of(ProcessId process);
+  void note_delivery(ProcessId process, ContextId context_id);
   void end(Creations::iterator creation);
   // Parks the request on an open creation that could still deliver its id. If there is none, the
   // request goes on to wait until every local holder has released the id.

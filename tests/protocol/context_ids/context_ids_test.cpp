@@ -88,6 +88,24 @@ TEST(ContextIdTracker, WaitsForEachMembersCreationAndForNobodyElses) {
   EXPECT_TRUE(tracker.has_returns());
 }
 
+TEST(ContextIdTracker, AnUnfinishedCreationHoldsUpNoIdThatAnotherHasDelivered) {
+  ContextIdTracker tracker;
+  for (const std::uint64_t request_id : {1, 2}) {
+    for (const ProcessId process : {quick, slow}) tracker.on_creation_began(process, request_id);
+  }
+  tracker.on_creation_ended(quick, 2, context_id);
+  tracker.release(quick, context_id);
+  ASSERT_TRUE(tracker.on_reclaim_requests(owner, reclaim_request_for(context_id)));
+  ASSERT_FALSE(tracker.on_channels_drained());
+  EXPECT_FALSE(tracker.has_returns());
+  tracker.on_creation_ended(slow, 2, context_id);
+  EXPECT_FALSE(tracker.has_returns());
+
+  tracker.release(slow, context_id);
+  EXPECT_TRUE(tracker.has_returns());
+  EXPECT_EQ(tracker.size(), 2) << "only the unfinished creations are left";
+}
+
 TEST(ContextIdTracker, AReclaimDuringADrainNeedsADrainOfItsOwn) {
   ContextIdTracker tracker;
   ASSERT_TRUE(tracker.on_reclaim_requests(owner, reclaim_request_for(context_id)));
