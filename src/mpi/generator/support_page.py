@@ -23,6 +23,10 @@ and the linker names the call.
 but for `MPI_Comm_spawn`, `MPI_Grequest_start` and `MPI_Type_get_contents` in Fortran. Open MPI's `mpi_f08`, the C++ bindings of MPI 2
 and `tocsin/recovery.h` are not there. `MPI_Comm_split_type` by a part of a node, such as `OMPI_COMM_TYPE_SOCKET`, leaves each rank alone.
 
+## Datatypes
+
+A resized member sets the bounds of its struct, as the standard says and as in Open MPI. In MPICH the other members count too.
+
 ## Windows
 
 The members of a window that is allocated within one node map each other's memory. Any other window is served by
