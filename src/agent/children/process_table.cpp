@@ -57,6 +57,11 @@ ProcStatus read_status(pid_t pid) {
   return status;
 }
 
+bool is_busy(pid_t thread) {
+  const ProcStatus status = read_status(thread);
+  return (status.state == 'R' || status.state == 'D') && status.has_memory;
+}
+
 bool could_wait_for(idtype_t kind, pid_t pid) {
   siginfo_t unused{};
   return ::waitid(kind, pid, &unused, WEXITED | WNOHANG | WNOWAIT | own_children) == 0;
@@ -184,10 +189,6 @@ std::vector<ino_t> ended_inputs_below(pid_t pid) {
 std::map<pid_t, Offspring> offspring_of_children() {
   std::multimap<pid_t, pid_t> children;
   for (const pid_t pid : list_ids("/proc")) children.emplace(parent_of(pid), pid);
-  const auto is_busy = [](pid_t thread) {
-    const ProcStatus status = read_status(thread);
-    return (status.state == 'R' || status.state == 'D') && status.has_memory;
-  };
   std::map<pid_t, Offspring> all;
   for (const pid_t child : list_children()) {
     Offspring& offspring = all[child] = {.pids = {child}};
@@ -213,6 +214,23 @@ Instant start_time_of(pid_t pid) {
   const Instant boot =
       Clock::now() - std::chrono::seconds(uptime.tv_sec) - std::chrono::nanoseconds(uptime.tv_nsec);
   return boot + ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
+}
+
+Activity activity_from(pid_t pid) {
+  Activity activity;
+  clockid_t clock = 0;
+  timespec time{};
+  if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
+  activity.processor_time = time.tv_sec * 1s + time.tv_nsec * 1ns;
+  for (const pid_t thread : threads_of(pid)) {
+    activity.is_busy |= is_busy(thread);
+    for (const pid_t child : children_of_thread(thread)) {
+      const Activity below = activity_from(child);
+      activity.is_busy |= below.is_busy;
+      activity.processor_time += below.processor_time;
+    }
+  }
+  return activity;
 }
 
 std::string command_of(pid_t pid) {

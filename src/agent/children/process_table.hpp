@@ -13,6 +13,8 @@
 
 #include "base/time.hpp"
 
+#include "base/time.hpp"
+
 namespace tocsin::snapshot::files {
 class Watcher;
 }
@@ -70,6 +72,12 @@ struct Offspring {
 // Up to a tick of the kernel's clock too early.
 [[nodiscard]] Instant start_time_of(pid_t pid);
 [[nodiscard]] std::string command_of(pid_t pid);
+struct Activity {
+  bool is_busy = false;  // Some thread is running, or waiting for a core or a disk.
+  Duration processor_time{};
+};
+// Of the process and its live descendants.
+[[nodiscard]] Activity activity_from(pid_t pid);
 // Such as "xz (pid 123)".
 [[nodiscard]] std::string name_of_process(pid_t pid);
 

@@ -5,8 +5,6 @@
 namespace tocsin::agent {
 namespace {
 
-// How long the ranks have, after one has called MPI_Abort, to print why and call it too.
-constexpr Duration abort_grace = 1s;
 // How long a job that has failed for good waits for a silent node, or for a late failure report.
 constexpr Duration explanation_timeout = 1s;
 // How long a program has, after a death and after MPI_Init, to show that it handles errors.
@@ -22,7 +20,7 @@ Termination::Termination(const AgentContext& context, const protocol::Recovery& 
       recovery_(recovery),
       local_processes_(local_processes),
       attribution_(attribution),
-      abort_grace_(context.loop, [this] { local_processes_.terminate(); }),
+      abort_grace_(context.loop, local_processes),
       explanation_timer_(context.loop, [this] { explanation_timed_out_ = true; }),
       backstop_(context.loop, [this] { check_backstop(); }),
       notice_timer_(context.loop, [this] { write_notice(); }) {}
@@ -31,8 +29,7 @@ void Termination::advance() {
   if (job_result_) return;
   const StatusFlags flags = attribution_.status_flags();
   if (!local_processes_.is_terminated()) {
-    if (attribution_.has_abort_with_grace() && !abort_grace_.running())
-      abort_grace_.start(abort_grace);
+    if (attribution_.has_abort_with_grace()) abort_grace_.start();
   } else if (recovery_.is_final(flags) && !final_flags_) {
     if (explanation_timed_out_) {
       const NodeId origin = *attribution_.abort_origin();

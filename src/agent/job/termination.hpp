@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "agent/children/local_processes.hpp"
+#include "agent/job/abort_grace.hpp"
 #include "agent/job/failure_attribution.hpp"
 #include "agent/messages.hpp"
 #include "protocol/recovery/recovery.hpp"
@@ -46,7 +47,7 @@ class Termination {
   std::optional<StatusFlags> final_flags_;  // Set once the attempt is known to be the last.
   NodeId reporter_{};
   std::optional<JobResult> job_result_;
-  Timer abort_grace_;
+  AbortGrace abort_grace_;
   Timer explanation_timer_;
   bool explanation_timed_out_ = false;
 
