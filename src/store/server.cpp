@@ -247,10 +247,11 @@ void CheckpointServer::step() {
 }
 
 void CheckpointServer::carry_out(CommitProtocol::Effects effects) {
+  // First, so that the log never shows a consequence before its cause.
+  for (LogEvent& event : effects.events) agent_.log(std::move(event));
   if (effects.report) peers_.send(effects.report->first, std::move(effects.report->second), {});
   for (const NodeId child : effects.send_watermarks_to)
     peers_.send(child, commit_.watermarks(), {});
-  for (LogEvent& event : effects.events) agent_.log(std::move(event));
   if (effects.step_again && *effects.step_again <= Clock::now()) {
     has_changed_ = true;
   } else if (effects.step_again) {
