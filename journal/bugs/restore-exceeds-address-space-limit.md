@@ -16,7 +16,6 @@ permission is lent for an `open` (`snapshot/image/open_again.hpp`). A mapped fil
 **Cost** A rank reads each large file that it has mapped, but not for writing, once at its first checkpoint, and again after each
 rollback. Checking an image copies it.
 
-**Left** A restore still needs about 20 free descriptors under the hard limit (`tests/known_bugs/restoring/restore-needs-spare-descriptors`).
-Files over 1 GiB have [a page of their own](huge-mapped-file-is-known-by-its-time.md).
+The [last few descriptors](restore-needs-spare-descriptors.md) and [files over 1 GiB](huge-mapped-file-is-known-by-its-time.md) have pages of their own.
 
 Reproducers: restore-exceeds-address-space-limit, large-allocations-cannot-be-restored, restore-needs-twice-the-descriptors, read-only-output-cannot-be-reopened, equal-mapped-file-is-taken-for-another

@@ -2,6 +2,7 @@
 
 import os
 
+import pytest
 from harness import program
 from protecting import finish, kill_rank, needs_images, tocsin
 
@@ -28,6 +29,11 @@ def test_allocations_that_together_exceed_the_hosts_memory_come_back(job):
 
 def test_a_rank_that_uses_nearly_all_of_its_descriptors_comes_back(job):
     roll_back_once(job, RESTORING, "many_files", under=["prlimit", "--nofile=256"])
+
+
+@pytest.mark.parametrize("wrapper", [[], ["sh", "-c", '"$@" || exit', "sh"]], ids=["plain", "wrapped"])
+def test_a_rank_that_has_run_out_of_descriptors_comes_back(job, wrapper):
+    roll_back_once(job, *wrapper, RESTORING, "all_descriptors", under=["prlimit", "--nofile=256"])
 
 
 def test_an_open_file_whose_mode_forbids_writing_comes_back(job):

@@ -79,6 +79,15 @@ void many_files() {
   }
 }
 
+void all_descriptors() {
+  CHECK(dup2(STDOUT_FILENO, 70) >= 0);
+  int last = -1;
+  for (int file = 0; (file = open("/dev/zero", O_RDONLY)) >= 0;) last = file;
+  await_rollback();
+  char byte = 1;
+  CHECK(read(last, &byte, 1) == 1 && byte == 0 && write(70, "\n", 1) == 1);
+}
+
 // All ranks write to one file, whose mode then forbids it.
 void read_only_output() {
   const int file = open("result", O_CREAT | O_WRONLY, 0644);
@@ -162,5 +171,6 @@ void thread_state() {
 int main(int argc, char** argv) {
   return run_scenario(argc, argv,
                       {SCENARIO(raised_limit), SCENARIO(generous_bounds), SCENARIO(many_files),
-                       SCENARIO(read_only_output), SCENARIO(robust_mutex), SCENARIO(thread_state)});
+                       SCENARIO(all_descriptors), SCENARIO(read_only_output),
+                       SCENARIO(robust_mutex), SCENARIO(thread_state)});
 }

@@ -13,6 +13,7 @@
 #include "messaging/engine/library_thread.hpp"
 #include "messaging/engine/resender.hpp"
 #include "messaging/engine/safe_point.hpp"
+#include "mpi/protect/descriptor_reserve.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/raw.hpp"
@@ -170,9 +171,12 @@ std::optional<board::CheckpointChannel::Received> await_order(
   return orders.receive();
 }
 
-void serve(messaging::Engine& engine, const board::CheckpointChannel& orders) {
+void serve(messaging::Engine& engine, const board::CheckpointChannel& orders,
+           DescriptorReserve reserve) {
   while (const auto order = await_order(engine, orders)) {
+    reserve.release();
     Checkpoint(engine, orders).take(std::chrono::milliseconds(order->message.number));
+    reserve.take();
     resend(engine, orders);
   }
 }
@@ -186,8 +190,8 @@ void start_checkpoint_thread(messaging::Engine& engine) {
   engine.allow_library_threads();
 
   messaging::start_library_thread(
-      "tocsin",
-      [&engine, orders = board::CheckpointChannel(std::move(own_end))] { serve(engine, orders); });
+      "tocsin", [&engine, orders = board::CheckpointChannel(std::move(own_end)),
+                 reserve = DescriptorReserve()] { serve(engine, orders, reserve); });
 }
 
 }  // namespace tocsin::mpi

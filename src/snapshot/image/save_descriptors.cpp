@@ -1,6 +1,7 @@
 #include "snapshot/image/save_descriptors.hpp"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
 
@@ -121,6 +122,20 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
   return device_obstacle(name);
 }
 
+// A restore has its own descriptors open beside the image's, and one more of each that is shared.
+MaybeObstacle check_room_for_restore(const Draft& draft) {
+  constexpr std::size_t restore_needs = 22;
+  const auto is_shared = [&](Inode inode) {
+    return std::ranges::count(draft.shared_inodes, inode) > 0;
+  };
+  const std::size_t needed =
+      draft.open_files.size() + std::ranges::count_if(draft.open_inodes, is_shared) + restore_needs;
+  rlimit limit{};
+  system_call(SYS_prlimit64, 0, RLIMIT_NOFILE, 0, &limit);
+  if (needed <= limit.rlim_max) return std::nullopt;
+  return passing("has too many files open to be restored under its limit; raise `ulimit -Hn`");
+}
+
 }  // namespace
 
 MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int image_file) {
@@ -152,7 +167,7 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
     if (auto obstacle = describe(draft, index, status)) return obstacle;
   }
   end_listings();
-  return std::nullopt;
+  return check_room_for_restore(draft);
 }
 
 }  // namespace tocsin::image
