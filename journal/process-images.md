@@ -38,8 +38,8 @@ A handler sees that a call failed with `EINTR`, but not which call: the kernel h
 | **Ask the tracer**, which is there for the files | Exact. It puts the number in the signal's `siginfo` |
 
 The handler then finishes the call itself. `restart_syscall` does that on time, but only until the handler returns, so a second
-checkpoint jumps out of its handler into the first one's. Nothing tells when an `epoll_wait` began. Trapping each one would, at 10 µs or so for every
-wait of the library too; we let it end late, once, instead.
+checkpoint jumps out of its handler into the first one's. Nothing tells when an `epoll_wait` began. So the tracer
+[traps each one](bugs/checkpoint-stretches-timeouts.md) that has a timeout, but for the library's own.
 
 The signal is the one that glibc keeps for `setuid`, because a program cannot block it. A thread that is inside the vDSO declines, and is asked
 again: its code might not exist under the next kernel.

@@ -2,6 +2,7 @@
 // from an eventfd. The library's own wake-ups are too frequent for that, and carry a mark.
 #pragma once
 
+#include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/syscall.h>
 #include <unistd.h>
@@ -17,6 +18,12 @@ inline constexpr std::uint32_t unwatched_mark = 0x7c51'9e3d;
 inline void signal_eventfd(int eventfd) {
   const std::uint64_t increment = 1;
   ::syscall(SYS_write, eventfd, &increment, sizeof increment, 0, eventfd, unwatched_mark);
+}
+
+// The start of a wait with a timeout stops too, so that a checkpoint does not stretch it.
+inline int unwatched_epoll_wait(int set, epoll_event* events, int count, int timeout_ms) {
+  return static_cast<int>(
+      ::syscall(SYS_epoll_wait, set, events, count, timeout_ms, set, unwatched_mark));
 }
 
 // After a restore getrusage stops too, to have the old processor time added. A waiting rank often

@@ -2,6 +2,7 @@
 
 import os
 import signal
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 
@@ -98,6 +99,36 @@ def test_a_rank_that_has_been_asked_to_end_is_not_saved(job, wrapper):
     await_rollback(job, (job.folder / "stepped").touch)
     finish(job, 1)
     assert generation(job) == 1
+
+
+def test_a_rank_that_has_taken_a_request_to_end_by_sigwait_is_not_saved(job):
+    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
+    job.start(sys.executable, "-c", blocker, PARKING, "awaited_death", flags=PROTECT)
+    job.wait_for_output("^ready")
+    await_fresh_checkpoint(job)
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    job.wait_for_output("^flagged")
+    time.sleep(1)  # Several checkpoints fall due.
+    await_rollback(job, (job.folder / "stepped").touch)
+    finish(job, 1)
+    assert generation(job) == 1
+
+
+def test_a_checkpoint_does_not_stretch_a_timeout(job):
+    """A wait that began again would take at least 6 + 8 s. A loaded machine has that difference to spare."""
+    job.start(PARKING, "timed_waits", 8, flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    time.sleep(6)
+    tocsin(job, "checkpoint")
+    finish(job, 1)
+    took = [value for record in job.records("took") for value in record.values()]
+    assert len(took) == 2 and 8000 <= min(took) and max(took) < 13_900
+
+
+@pytest.mark.parametrize("flags", [ON_DEMAND, PROTECT], ids=["alone", "with-checkpoints"])
+def test_ignored_signals_neither_stretch_a_wait_nor_cut_a_write_short(job, flags):
+    job.start(PARKING, "ignored_signals", flags=flags)
+    finish(job, 1)
 
 
 def test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it(job):

@@ -1,10 +1,14 @@
 // Ordinary programs that are hard to park, or to save at one moment.
+#include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <ucontext.h>
 
 #include <algorithm>
 #include <array>
+#include <atomic>
+#include <thread>
 
 #include "scenario.hpp"
 
@@ -126,6 +130,76 @@ void deferred_death() {
   kill(getpid(), SIGTERM);
 }
 
+// The same, by a thread that waits for the signal. The job's command has blocked it.
+void awaited_death() {
+  static std::atomic<bool> is_asked = false;
+  std::thread([] {
+    sigset_t signals;
+    sigemptyset(&signals);
+    sigaddset(&signals, SIGTERM);
+    for (int number = 0; sigwait(&signals, &number) == 0;) is_asked = true;
+  }).detach();
+  say("ready");
+  while (!is_asked && !exists("stop")) usleep(1000);
+  if (!is_asked) return;
+  say("flagged");
+  while (!exists("stepped")) usleep(1000);
+  std::raise(SIGKILL);
+}
+
+// Says how long each wait took, in milliseconds. The scenario's number is their timeout in seconds.
+void timed_waits() {
+  const auto time = [](const char* name, const auto& wait) {
+    const double began = MPI_Wtime();
+    wait();
+    std::printf("took %s=%ld\n", name, static_cast<long>(1000 * (MPI_Wtime() - began)));
+  };
+  const std::jthread other([&] {
+    sigset_t none;
+    sigemptyset(&none);
+    const timespec timeout{numbers[0]};
+    time("sigtimedwait",
+         [&] { CHECK(sigtimedwait(&none, nullptr, &timeout) < 0 && errno == EAGAIN); });
+  });
+  const int set = epoll_create1(0);
+  epoll_event event{};
+  say("ready");
+  time("epoll_wait",
+       [&] { CHECK_EQ(epoll_wait(set, &event, 1, 1000 * static_cast<int>(numbers[0])), 0); });
+}
+
+// Signals that it ignores keep coming while the main thread waits, and while it fills a pipe.
+void ignored_signals() {
+  std::array<int, 2> ends{};
+  CHECK(pipe(ends.data()) == 0);
+  std::string sent(1 << 20, '\0');
+  std::ranges::generate(sent, [count = 0]() mutable { return ++count % 251; });
+  std::string received;
+  std::atomic<int> stage = 0;
+  std::thread reader([&, writer = pthread_self()] {
+    for (; stage == 0; usleep(1000)) pthread_kill(writer, SIGWINCH);
+    std::array<char, 16 << 10> piece{};
+    for (ssize_t size = 0; (size = read(ends[0], piece.data(), piece.size())) > 0; usleep(200)) {
+      received.append(piece.data(), size);
+      pthread_kill(writer, SIGWINCH);
+    }
+  });
+  epoll_event event{};
+  CHECK_EQ(epoll_wait(epoll_create1(0), &event, 1, 500), 0);
+  sigset_t none;
+  sigemptyset(&none);
+  const timespec timeout{.tv_nsec = 500'000'000};
+  CHECK(sigtimedwait(&none, nullptr, &timeout) < 0 && errno == EAGAIN);
+  stage = 1;
+  CHECK_EQ(write(ends[1], sent.data(), sent.size()), std::ssize(sent));
+  const std::array<iovec, 2> pieces{
+      {{sent.data(), 300'000}, {&sent[300'000], sent.size() - 300'000}}};
+  CHECK_EQ(writev(ends[1], pieces.data(), pieces.size()), std::ssize(sent));
+  close(ends[1]);
+  reader.join();
+  CHECK(received == sent + sent);
+}
+
 // The coroutine computes, and then sleeps, with a kilobyte of stack to spare.
 void small_stack() {
   static struct {
@@ -194,6 +268,7 @@ int main(int argc, char** argv) {
   return run_scenario(argc, argv,
                       {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle),
                        SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
-                       SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(small_stack),
+                       SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(awaited_death),
+                       SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(small_stack),
                        SCENARIO(forking), SCENARIO(window_with_new_child)});
 }

@@ -73,7 +73,7 @@ timespec to_timespec(nanoseconds time) { return {time / 1s, (time % 1s).count()}
 
 }  // namespace
 
-CallTimeout::CallTimeout(const SystemCall& call) {
+CallTimeout::CallTimeout(const SystemCall& call, nanoseconds waited) {
   const Place place = place_of_timeout(call);
   const std::uint64_t argument = call.arguments[place.index];
   const auto count = static_cast<int>(argument);
@@ -82,7 +82,7 @@ CallTimeout::CallTimeout(const SystemCall& call) {
   }
   form_ = place.form;
   index_ = place.index;
-  deadline_ = running_clock::now();
+  deadline_ = running_clock::now() - waited;
   if (form_ == Form::milliseconds) {
     deadline_ += milliseconds(count);
   } else if (form_ == Form::countdown_in_microseconds) {

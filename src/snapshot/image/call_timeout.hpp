@@ -24,8 +24,8 @@ class CallTimeout {
   };
 
   CallTimeout() = default;
-  // For a call that has just been interrupted.
-  explicit CallTimeout(const SystemCall& call);
+  // For a call that has just been interrupted, and had `waited` without counting that.
+  CallTimeout(const SystemCall& call, running_clock::Nanoseconds waited);
 
   // The call with the time that it has left. It may point into this object.
   [[nodiscard]] SystemCall shorten(SystemCall call);

@@ -30,9 +30,11 @@ bool disarm(siginfo_t& info) {
   return true;
 }
 
+bool is_disarmed(const siginfo_t& info) { return info.si_errno == disarmed_mark; }
+
 bool is_disarmed(pid_t thread) {
   siginfo_t info{};
-  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 || info.si_errno != disarmed_mark) {
+  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 || !is_disarmed(info)) {
     return false;
   }
   const auto caught = read_field(ShortText("/proc/{}/status", thread).c_str(), "SigCgt:", 16);

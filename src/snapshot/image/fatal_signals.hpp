@@ -34,6 +34,7 @@ inline constexpr SignalSet termination_signals =
 [[nodiscard]] bool disarm(siginfo_t& info);
 // For the tracer, when `thread` is about to be given a signal: whether it must drop that one.
 [[nodiscard]] bool is_disarmed(pid_t thread);
+[[nodiscard]] bool is_disarmed(const siginfo_t& info);
 
 // The frame of a fatal signal, which the tracer has found on the stack of a thread that parks.
 struct FatalHandler {

@@ -34,7 +34,8 @@ InterruptedCall::InterruptedCall(const siginfo_t& info, ucontext_t& context,
       context_(context),
       program_stack_(program_stack),
       call_(call_in(context, interruption_)) {
-  if (has_failed(interruption_)) timeout_ = CallTimeout(call_);
+  if (has_failed(interruption_))
+    timeout_ = CallTimeout(call_, std::chrono::milliseconds(info.si_pid));
 }
 
 bool InterruptedCall::is_abandoned() const {

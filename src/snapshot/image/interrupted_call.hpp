@@ -4,13 +4,12 @@
 // and starting it again would never end if checkpoints came more often than it lasts. So the signal
 // handler finishes the call itself, and returns its result to the program.
 //
-// | The call                        | In the same process       | After a restore |
-// |---------------------------------|---------------------------|----------------------------------|
-// | sleep, select, ppoll, deadlines | ends on time              | gets the time that it had left |
-// | usleep, poll, a relative futex  | ends on time, by the      | gets its whole timeout, less the
-// | |                                 | kernel's restart block    | time since its first checkpoint
-// | | epoll_wait, sigtimedwait        | the same as after a restore: the kernel tells nobody its
-// start |
+// | The call                        | In the same process   | After a restore                    |
+// |---------------------------------|-----------------------|------------------------------------|
+// | sleep, select, ppoll, deadlines | ends on time          | gets the time that it had left     |
+// | epoll_wait, sigtimedwait        | the same, since the tracer has noted when it began         |
+// | usleep, poll, a relative futex  | ends on time, by the  | gets its whole timeout, less the   |
+// |                                 | kernel's restart block| time since its first checkpoint    |
 #pragma once
 
 #include <ucontext.h>
@@ -23,7 +22,8 @@
 
 namespace tocsin::image {
 
-// What the tracer saw of the thread, which it passes on in the signal's `si_errno`.
+// What the tracer saw of the thread, which it passes on in the signal's `si_errno`. In `si_pid` it
+// passes the milliseconds that the call had waited, if it has noted its start.
 struct Interruption {
   enum class Kind : std::int16_t {
     none,       // The thread was in no call.

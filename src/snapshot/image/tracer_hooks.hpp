@@ -9,13 +9,15 @@
 #include <optional>
 #include <vector>
 
+#include "base/time.hpp"
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_pids.hpp"
 
 namespace tocsin::image {
 
 // Call it when `thread` is about to be given `signal`, and with 0 when it joins a group stop.
-void on_signal_stop(pid_t thread, int signal);
+// `waited` is how long ago its call began, for one whose timeout the kernel does not count down.
+void on_signal_stop(pid_t thread, int signal, Duration waited = {});
 
 // Empty unless `thread` is of a process that has been restored, and not of a fork of one.
 [[nodiscard]] std::optional<PidAliases> pid_aliases_of(pid_t thread);

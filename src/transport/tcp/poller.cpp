@@ -4,6 +4,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/unwatched.hpp"
 
 namespace tocsin::transport {
 
@@ -34,7 +35,8 @@ void Poller::wait(Duration limit) {
   if (event_count_ > 0) return;
   const auto timeout =
       static_cast<int>(std::chrono::ceil<std::chrono::milliseconds>(limit).count());
-  event_count_ = std::max(0, epoll_wait(epoll_.get(), events_.data(), events_.size(), timeout));
+  event_count_ =
+      std::max(0, unwatched_epoll_wait(epoll_.get(), events_.data(), events_.size(), timeout));
 }
 
 bool Poller::dispatch() {

@@ -58,7 +58,21 @@ bool Families::is_from_outside(pid_t thread, int signal) {
   if (found == processes_.end()) return !processes_.contains(info.si_pid);
   const bool was_sent = (found->second.sent_by_job & image::set_of(signal)) != 0;
   found->second.sent_by_job &= ~image::set_of(signal);
-  return !was_sent && !processes_.contains(info.si_pid);
+  return !was_sent && !is_of_job(*found->second.family, info.si_pid);
+}
+
+bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
+  const image::SignalSet signal = image::set_of(std::clamp(info.si_signo, 1, image::signal_count));
+  if (info.si_code != SI_USER || (signal & image::termination_signals) == 0) return false;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && (found->second.sent_by_job & signal) == 0 &&
+         !found->second.family->is_being_saved(found->first) &&
+         !is_of_job(*found->second.family, info.si_pid);
+}
+
+// A signal that has waited through a rollback may name its sender by the old pid.
+bool Families::is_of_job(Family& receiver, pid_t sender) const {
+  return processes_.contains(sender) || processes_.contains(real_id(receiver, sender));
 }
 
 void Families::on_signal_from_outside(pid_t thread, int signal) {

@@ -28,6 +28,8 @@ class Families {
   // Call it once for each signal that `thread` stops for, and the second if that is passed on.
   [[nodiscard]] bool is_from_outside(pid_t thread, int signal);
   void on_signal_from_outside(pid_t thread, int signal);
+  // Whether a signal that the program has taken by sigwait is a request to end from outside.
+  [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
   struct Ending {
     pid_t first = 0;        // Of its family.
     bool is_fault = false;  // It has died of a signal that no process of the job has sent.
@@ -45,6 +47,7 @@ class Families {
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);
 
  private:
+  [[nodiscard]] bool is_of_job(Family& receiver, pid_t sender) const;
   void add(pid_t process, pid_t parent);
   void on_kill(pid_t thread, pid_t target, int signal);
   [[nodiscard]] Family* find(pid_t process) const;

@@ -7,10 +7,12 @@
 #include <sys/mman.h>
 #include <sys/syscall.h>
 
+#include <array>
 #include <vector>
 
 #include "base/unwatched.hpp"
 #include "snapshot/files/tracing/calls.hpp"
+#include "snapshot/image/call_timeout.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -77,7 +79,18 @@ Code compile() {
     code.push_back(if_equal(call.number, 0, body.size()));
     code.insert(code.end(), body.begin(), body.end());
   }
-  code.insert(code.end(), {if_equal(SYS_timer_create, 0, 1), trap});
+  for (const long number :
+       std::array<long, 3>{SYS_timer_create, SYS_rt_sigtimedwait, image::epoll_pwait2_number}) {
+    code.insert(code.end(), {if_equal(number, 0, 1), trap});
+  }
+  // Only with a timeout that is neither zero nor endless.
+  const Code unless_marked = verdict(WatchedCall::When::unless_marked);
+  for (const long number : {SYS_epoll_wait, SYS_epoll_pwait}) {
+    code.insert(code.end(),
+                {if_equal(number, 0, 4 + unless_marked.size()), load_argument(3),
+                 BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, 1U << 31, 1, 0), if_equal(0, 0, 1), allow});
+    code.insert(code.end(), unless_marked.begin(), unless_marked.end());
+  }
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
   code.insert(code.end(),
               {if_equal(SYS_kill, 0, 3), load_argument(1), if_equal(0, 1, 0), trap, allow});

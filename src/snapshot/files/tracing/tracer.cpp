@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/interrupted_call.hpp"
+#include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
@@ -120,11 +121,13 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 }
 
 void Tracer::on_trap(pid_t thread) {
+  if (cut_writes_.is_rest(thread)) return resume_until_return(thread);
   const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  timed_waits_.on_call(thread, r);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) {
     renaming_.insert(thread);
@@ -200,6 +203,8 @@ void Tracer::release_names(pid_t thread) {
 void Tracer::on_call_returned(pid_t thread) {
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (registers && cut_writes_.is_rest(thread)) cut_writes_.on_rest_returned(thread, *registers);
+  if (registers && registers->orig_rax == SYS_rt_sigtimedwait) on_signal_taken(thread, *registers);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
         edit_listing(thread, *registers,
                      families_.view_for_listing(thread, static_cast<int>(registers->rdi)));
@@ -228,8 +233,9 @@ void Tracer::retry_waiting() {
 }
 
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
-// such as epoll_wait, which never restart by themselves.
+// such as epoll_wait, which never restart by themselves, and cuts writes short.
 void Tracer::on_signal(pid_t thread, int received) {
+  cut_writes_.on_signal(thread);
   const std::optional<int> passed_on = families_.on_signal(thread, received);
   if (!passed_on) return;
   const int signal = *passed_on;
@@ -238,12 +244,29 @@ void Tracer::on_signal(pid_t thread, int received) {
                           image::is_disarmed(thread);
   if (is_foreign && !is_dropped) families_.on_signal_from_outside(thread, signal);
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
-  image::on_signal_stop(thread, is_dropped ? 0 : signal);
   attempt(thread, [&] {
-    if (has_interrupted_call(thread) && (is_dropped || is_ignored(thread, signal)))
-      restart_interrupted_call(thread);
+    const bool has_no_effect =
+        is_dropped || (signal != image::park_signal && is_ignored(thread, signal));
+    const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
+    image::on_signal_stop(thread, is_dropped ? 0 : signal, waited);
+    if (has_no_effect) restart_interrupted_call(thread);
+    if (has_no_effect && signal != SIGPIPE) cut_writes_.on_ignored_signal(thread);
     resume(thread, is_dropped ? 0 : signal);
   });
+}
+
+// sigwait takes a signal without a stop for it. One that is to be dropped has the call made again.
+void Tracer::on_signal_taken(pid_t thread, user_regs_struct registers) {
+  constexpr int call_instruction_size = 2;
+  const auto info = static_cast<long>(registers.rax) > 0
+                        ? family::read_remote<siginfo_t>(thread, registers.rsi)
+                        : std::nullopt;
+  if (!info || !families_.asks_to_end(thread, *info)) return;
+  if (!image::is_disarmed(*info) && (info->si_signo != SIGTERM || !drops_sigterm_))
+    return families_.on_signal_from_outside(thread, info->si_signo);
+  registers.rax = registers.orig_rax;
+  registers.rip -= call_instruction_size;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
 
 // A new thread or process also begins with this kind of stop.
@@ -265,6 +288,8 @@ void Tracer::on_gone(pid_t thread) {
   std::erase(waiting_, thread);
   processes_.erase(thread);
   fatal_deliveries_.on_gone(thread);
+  timed_waits_.on_gone(thread);
+  cut_writes_.on_gone(thread);
   renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, std::nullopt);

@@ -6,6 +6,7 @@
 
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 
 namespace tocsin::snapshot::files {
@@ -62,6 +63,7 @@ class Tracer {
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
+  void on_signal_taken(pid_t thread, user_regs_struct registers);
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, std::optional<long> result);
@@ -75,6 +77,8 @@ class Tracer {
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;
   image::FatalDeliveries fatal_deliveries_;
+  TimedWaits timed_waits_;
+  CutWrites cut_writes_;
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;
