@@ -82,6 +82,21 @@ def test_another_host_needs_the_same_input(job, flags, others):
     assert (status, "sum 5000050000" in job.stdout, MISSING in job.stderr) == ((0, True, False) if others else (1, False, True))
 
 
+@protected
+def test_a_job_that_resumes_with_less_input_than_it_had_read_says_so(job, new_job):
+    flags = [*PROTECT, "--checkpoint-dir", job.folder / "saved"]
+    command = ["sh", "-c", f"head -c 300000 >/dev/null; exec {SUMS}"]
+    job.start(*command, flags=flags, stdin=numbers(100_000))
+    wait_for_a_later_checkpoint(job)
+    job.launchers[0].send_signal(signal.SIGTERM)
+    assert job.wait() == 85
+    go_on(job)
+    resumed = new_job()
+    resumed.folder = job.folder
+    resumed.start(*command, flags=flags, stdin=numbers(40_000))
+    assert resumed.wait() == 1 and "standard input" in resumed.stderr
+
+
 def test_the_loss_of_the_launcher_is_not_the_end_of_the_input(new_site, job):
     site = new_site(2).start_sshd()
     launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "--events", "events.jsonl", SUMS, stdin=subprocess.PIPE)

@@ -178,6 +178,31 @@ sys.exit(signal.sigwaitinfo([signal.SIGCHLD]).si_pid != child.pid or child.wait(
     finish(job, 1)
 
 
+@pytest.mark.parametrize("before, after", [("make()", ""), ("", "select.select([child.stdout], [], []); make()")],
+                         ids=["made-before", "made-after"])
+def test_a_wrapper_knows_its_child_in_a_signalfd(job, before, after):
+    supervisor = f"""import ctypes, os, select, signal, struct, subprocess, sys
+def make():
+    global signals
+    signals = ctypes.CDLL(None).signalfd(-1, struct.pack("Q120x", 1 << signal.SIGCHLD - 1), 0)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])
+{before}
+child = subprocess.Popen(["sh", "-c", 'exec "$@" 3>&1 >log', "sh", *sys.argv[1:]], stdout=subprocess.PIPE)
+{after}
+sys.exit(struct.unpack_from("12xi", os.read(signals, 128))[0] != child.pid or child.wait())"""
+    job.start(sys.executable, "-c", supervisor, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    assert end(job) == 0
+
+
+def test_only_the_run_of_a_program_that_was_saved_is_restored(job):
+    """The first loads the MPI library and exits, as `model --version` does."""
+    start(job, f'''{sys.executable} -c 'import ctypes; ctypes.CDLL("{LIBRARY}"); print("tried")' >>steps; "$@" >log''')
+    kill_twice(job)
+    assert end(job) == 0 and text(job, "steps") == "tried\n"
+    check_log(text(job, "log"))
+
+
 def test_a_wrapper_may_wait_on_a_pidfd(job):
     """So does asyncio since Python 3.12, if the kernel has them."""
     supervisor = """import contextlib, os, select, subprocess, sys
@@ -206,6 +231,19 @@ def test_a_script_may_follow_its_log(job, follow):
     kill_twice(job)
     assert end(job) == 0
     check_log(text(job, "copy"))
+
+
+@pytest.mark.parametrize("script", [
+    'mkfifo pipe; cat pipe >log & "$@" >pipe; wait; rm pipe',
+    'mkfifo pipe; cat pipe >log & exec 3>pipe; rm pipe; "$@" >&3; exec 3>&-; wait',
+    'mkfifo pipe; cat pipe >log & "$@" >first; cat first >pipe; wait',
+    'mkfifo pipe; exec 3<>pipe; echo token >&3; "$@" >log; echo last >pipe; read a <&3; read b <&3; [ $a$b = tokenlast ]',
+], ids=["filter", "unlinked", "waits-to-open", "tokens"])
+def test_a_script_may_use_a_named_pipe(job, script):
+    start(job, script)
+    kill_twice(job)
+    assert end(job) == 0
+    check_log(text(job, "log"))
 
 
 def test_a_step_in_the_background_runs_once(job):

@@ -13,6 +13,7 @@
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/old_pids.hpp"
+#include "snapshot/image/old_senders.hpp"
 #include "snapshot/image/priority_futex.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/processor_time.hpp"
@@ -44,6 +45,8 @@ enum class Use : std::uint8_t {
   sets_timer,
   returns_status,
   lists_folder,
+  makes_signalfd,
+  reads_signalfd,
 };
 
 struct Rule {
@@ -112,6 +115,8 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::returns_status, 4, {SYS_statx}},
     {Use::lists_folder, 1, {SYS_getdents64}},
     {Use::lists_folder, 1, {SYS_getdents}},
+    {Use::makes_signalfd, 0, {SYS_signalfd4}},
+    {Use::reads_signalfd, 0, {SYS_read}},
 });
 
 // A child that was forked has the filter, the translator and the clocks, and knows other processes
@@ -232,6 +237,33 @@ long wait_for_child(SystemCall call, std::size_t index, SignalSet blocked) {
   }
 }
 
+void divert_reads(std::uint32_t descriptor) {
+  const CallPattern pattern{SYS_read, {{{0, UINT32_MAX, descriptor}}}};
+  install_call_filter({&pattern, 1}, divert_flag);
+}
+
+long make_signalfd(const SystemCall& call) {
+  const long result = tocsin_system_call(&call);
+  SignalDescriptors& numbers = signal_descriptors();
+  if (static_cast<std::size_t>(result) < numbers.size() && !numbers[result]) {
+    numbers.set(result);
+    divert_reads(result);
+  }
+  return result;
+}
+
+long read_signalfd(const SystemCall& call, SignalSet blocked) {
+  std::optional<long> result;
+  while (!(result = call_unblocked(call, blocked))) {
+    const SignalAction action = claim_pending_signal(blocked);
+    if (action.has_handler() && (action.flags & SA_RESTART) == 0) return -EINTR;
+  }
+  const auto size = static_cast<std::size_t>(std::max(*result, 0L));
+  show_old_senders(static_cast<int>(call.arguments[0]),
+                   {reinterpret_cast<std::byte*>(call.arguments[1]), size});
+  return *result;
+}
+
 long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
   std::uint64_t& argument = call.arguments[rule.index];
   const auto id = static_cast<pid_t>(argument);
@@ -283,6 +315,10 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       break;
     case Use::returns_status:
       return get_status(call, rule.index);
+    case Use::makes_signalfd:
+      return make_signalfd(call);
+    case Use::reads_signalfd:
+      return read_signalfd(call, blocked);
     case Use::lists_folder:
       return list_folder(call);
     case Use::uses_priority_futex:
@@ -362,12 +398,16 @@ void divert_calls() {
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {
+    if (rule.use == Use::reads_signalfd) continue;
     if (is_about_relatives(rule) && !has_relatives()) continue;
     if (rule.use == Use::returns_status && !has_old_inodes()) continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!needs_shifted_clocks(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }
   install_call_filter({patterns.data(), count}, divert_flag);
+  for (std::uint32_t number = 0; number < signal_descriptors().size(); ++number) {
+    if (signal_descriptors()[number]) divert_reads(number);
+  }
 }
 
 }  // namespace tocsin::image

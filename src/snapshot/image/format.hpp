@@ -59,6 +59,8 @@ struct Region {
     no_dump = 1 << 7,
     may_write = 1 << 8,  // For a shared mapping: its file was opened for writing.
     guard = 1 << 9,      // A part of a mapping, under MADV_GUARD_INSTALL.
+    locked = 1 << 10,
+    locked_on_fault = 1 << 11,
   };
 
   Range range;
@@ -68,6 +70,9 @@ struct Region {
   std::uint32_t run_count = 0;
   std::uint64_t file = 0;  // An index among the mapped files.
   std::uint64_t file_offset = 0;
+  // As mbind(2) has set them.
+  std::int64_t memory_policy = 0;
+  std::uint64_t memory_nodes = 0;
 
   [[nodiscard]] bool writes_to_file() const {
     return kind == Kind::file && (flags & shared) != 0 && (flags & may_write) != 0;
@@ -97,6 +102,7 @@ struct OpenFile {
     named,        // As `inherited`, or -1; the offset; an array of struct flock.
     unlinked,     // A lower number that has the same file open, or -1; the offset.
     pipe,         // The other end, or -1 if that is closed; the capacity; the unread bytes.
+                  // A named one has its `path`.
     socket_pair,  // As `pipe`; the socket's type; the unread bytes.
     event,        // 1 for a semaphore; the count.
     timer,        // The clock; the expirations not yet read; a struct itimerspec.

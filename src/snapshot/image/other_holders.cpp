@@ -31,16 +31,28 @@ bool holds(int pid, Inode inode, std::string_view path) {
   return false;
 }
 
+std::optional<pid_t> find_holder(Inode inode, std::string_view path,
+                                 std::span<const pid_t> exempt) {
+  const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
+  NumberReader pids("/proc");
+  while (const auto pid = pids.next()) {
+    if (*pid == start.pid || *pid == tracer || std::ranges::count(exempt, *pid) > 0) continue;
+    if (holds(*pid, inode, path)) return pid;
+  }
+  return std::nullopt;
+}
+
 }  // namespace
+
+std::optional<pid_t> find_stranger_with(Inode inode, std::string_view path) {
+  return find_holder(inode, path, {start.relatives.data(), start.relatives.size()});
+}
 
 MaybeObstacle check_for_other_holders(Inode inode, std::string_view path) {
   const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number;
   if (std::ranges::count(cleared_keys, key) > 0) return std::nullopt;
 
-  const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
-  NumberReader pids("/proc");
-  while (const auto pid = pids.next()) {
-    if (*pid == start.pid || *pid == tracer || !holds(*pid, inode, path)) continue;
+  if (const std::optional<pid_t> pid = find_holder(inode, path, {})) {
     return passing(
         "shares {} with another process (pid {}), and a file without a name cannot be shared again "
         "after a rollback; have the program remove it only when it is done",

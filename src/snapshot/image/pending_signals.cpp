@@ -1,5 +1,6 @@
 #include "snapshot/image/pending_signals.hpp"
 
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -24,9 +25,23 @@ struct Held {
   siginfo_t info{};
 };
 
-// Any more stay in the kernel, and a restored process does not get them.
-std::array<Held, 1024> table;
+// A sender outside the job could keep signals coming for ever.
+constexpr std::size_t held_count_max = 1 << 20;
+
+std::span<Held> table;  // A mapping.
 std::size_t held_count = 0;
+
+bool make_room() {
+  if (held_count < table.size()) return true;
+  if (held_count >= held_count_max) return false;
+  const std::size_t count = std::max<std::size_t>(2 * table.size(), 64);
+  void* moved = table.empty() ? raw::mmap(nullptr, count * sizeof(Held), PROT_READ | PROT_WRITE,
+                                          MAP_PRIVATE | MAP_ANONYMOUS, -1, 0)
+                              : raw::mremap(table.data(), table.size_bytes(), count * sizeof(Held),
+                                            MREMAP_MAYMOVE);
+  if (moved != MAP_FAILED) table = {static_cast<Held*>(moved), count};
+  return moved != MAP_FAILED;
+}
 
 bool is_from_outside(const siginfo_t& info) {
   constexpr SignalSet of_timers = set_of(SIGALRM) | set_of(SIGVTALRM) | set_of(SIGPROF);
@@ -43,14 +58,15 @@ SignalSet pending_for(pid_t target) {
       target == whole_process
           ? read_field("/proc/self/status", "ShdPnd:", 16)
           : read_field(ShortText("/proc/self/task/{}/status", target).c_str(), "SigPnd:", 16);
-  return signals.value_or(0) & ~(set_of(park_signal) | set_of(SIGKILL) | set_of(SIGSTOP));
+  // The park signal is among them, since the C library's setuid waits until each thread has got it.
+  return signals.value_or(0) & ~(set_of(SIGKILL) | set_of(SIGSTOP));
 }
 
 void hold_signals(pid_t target, SignalSet signals) {
   while (held_count > 0 && !table[held_count - 1].is_used) --held_count;
   const timespec no_wait{};
   // Only while the target has some, or a thread would go on to take those of the whole process.
-  for (; signals != 0 && held_count < table.size(); signals &= pending_for(target)) {
+  for (; signals != 0 && make_room(); signals &= pending_for(target)) {
     Held& held = table[held_count];
     if (system_call(SYS_rt_sigtimedwait, &signals, &held.info, &no_wait, sizeof signals) < 0)
       return;
@@ -73,13 +89,15 @@ void hold_signals(pid_t target, SignalSet signals) {
 void requeue_signals(pid_t saved_id) {
   const pid_t pid = real_pid();
   const long id = system_call(SYS_gettid);
-  for (Held& held : std::span(table).first(held_count)) {
+  for (Held& held : table.first(held_count)) {
     if (!held.is_used || (held.target == whole_process ? id != pid : held.target != saved_id)) {
       continue;
     }
     const bool is_restored = held.restore_count != running_clock::restore_count;
     if (is_restored && held.relative != 0) held.info.si_pid = real_pid_of(held.relative);
-    if (!is_restored || !held.is_from_outside || disarm(held.info)) {
+    const bool is_void =
+        is_restored && (is_park_request(held.info) || (held.is_from_outside && !disarm(held.info)));
+    if (!is_void) {
       held.target == whole_process
           ? system_call(SYS_rt_sigqueueinfo, pid, held.info.si_signo, &held.info)
           : system_call(SYS_rt_tgsigqueueinfo, pid, id, held.info.si_signo, &held.info);
@@ -104,7 +122,7 @@ bool hold_all_signals(Thread& saver) {
 
 void requeue_all_signals(Thread& saver) {
   const auto holds = [](auto is_wanted) {
-    return std::ranges::any_of(std::span(table).first(held_count),
+    return std::ranges::any_of(table.first(held_count),
                                [&](const Held& held) { return held.is_used && is_wanted(held); });
   };
   // Those that have come meanwhile must stay behind the held ones of their number.

@@ -1,6 +1,7 @@
 #include "snapshot/image/process_state.hpp"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -8,6 +9,7 @@
 #include "snapshot/image/host.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/range.hpp"
 #include "snapshot/image/raw.hpp"
 
 namespace tocsin::image {
@@ -23,6 +25,18 @@ constexpr int request_register_set = 0x1023;      // ARCH_REQ_XCOMP_PERM.
 constexpr int global_barrier = 1 << 1;
 constexpr auto private_barriers = std::to_array({1 << 3, 1 << 5, 1 << 7});
 constexpr int get_barrier_registrations = 1 << 9;
+
+// The flags that mlockall(2) has left for new mappings. The kernel discards no page that is locked.
+int future_locking() {
+  void* page =
+      raw::mmap(nullptr, page_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  if (page == MAP_FAILED) return 0;
+  unsigned char is_present = 0;
+  system_call(SYS_mincore, page, page_size, &is_present);
+  const bool is_locked = system_call(SYS_madvise, page, page_size, MADV_DONTNEED) == -EINVAL;
+  raw::munmap(page, page_size);
+  return is_locked ? MCL_FUTURE | (is_present != 0 ? 0 : MCL_ONFAULT) : 0;
+}
 
 // Before Linux 6.3 only a try tells, which for the global barrier always succeeds.
 long barrier_registrations() {
@@ -43,6 +57,7 @@ MaybeObstacle ProcessState::save(Thread& saver) {
     system_call(SYS_prlimit64, 0, resource, 0, &limits_[resource]);
   }
   save_processor_time();
+  future_locking_ = future_locking();
   barrier_registrations_ = barrier_registrations();
   creation_mask_ = ::umask(0);
   ::umask(creation_mask_);
@@ -105,6 +120,7 @@ void ProcessState::restore_settings() {
     system_call(SYS_prlimit64, 0, resource, &limit, 0);
   }
   ::umask(creation_mask_);
+  if (future_locking_ != 0) system_call(SYS_mlockall, future_locking_);
   for (long rest = barrier_registrations_; rest != 0; rest &= rest - 1) {
     system_call(SYS_membarrier, rest & -rest, 0);
   }

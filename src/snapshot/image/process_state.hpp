@@ -32,6 +32,7 @@ class ProcessState {
   mode_t creation_mask_ = 0;
   std::uint64_t permitted_register_sets_ = 0;
   long barrier_registrations_ = 0;
+  int future_locking_ = 0;
   Timers timers_;
 };
 

@@ -17,6 +17,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
+#include "base/pipe.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
@@ -50,6 +51,19 @@ bool is_heir(const Description& image, const OpenFile& file) {
   const OpenFile* in_place = image.find_open_file(file.other);
   if (in_place != nullptr && is_rival(*in_place)) return in_place->number == file.number;
   return std::ranges::find_if(image.open_files, is_rival)->number == file.number;
+}
+
+// For reading and writing, which never waits for another end. An empty path stands for a new pipe.
+Descriptor open_pipe(const std::string& path) {
+  const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
+  const Descriptor entry =
+      path.empty() ? make_pipe().reading
+                   : Descriptor(checked(::open(path.c_str(), O_PATH | O_NOFOLLOW), action));
+  struct stat status {};
+  if (::fstat(entry.get(), &status) < 0 || !S_ISFIFO(status.st_mode))
+    throw Error(fmt::format("somebody else has changed {}: it is no longer a pipe", path));
+  const ShortText link("/proc/self/fd/{}", entry.get());
+  return Descriptor(checked(::open(link.c_str(), O_RDWR | O_NONBLOCK), action));
 }
 
 }  // namespace
@@ -213,15 +227,6 @@ void DescriptorTable::open_pair(const OpenFile& file) {
     return hold(file.number, ::open(link.c_str(), (file.status_flags & O_ACCMODE) | O_NONBLOCK),
                 action);
   }
-  std::array<int, 2> ends{};
-  if (file.kind == Kind::pipe) {
-    checked(::pipe2(ends.data(), O_NONBLOCK), action);
-    ::fcntl(ends[0], F_SETPIPE_SZ, static_cast<int>(file.position));
-    if ((file.status_flags & O_ACCMODE) != O_RDONLY) std::swap(ends[0], ends[1]);
-  } else {
-    const int type = static_cast<int>(file.position) | SOCK_NONBLOCK;
-    checked(::socketpair(AF_UNIX, type, 0, ends.data()), action);
-  }
   const auto refill = [&](const OpenFile* reader, int writer) {
     if (reader == nullptr || reader->details.size == 0) return;
     const ByteView bytes = image_.bytes(reader->details);
@@ -230,8 +235,25 @@ void DescriptorTable::open_pair(const OpenFile& file) {
       throw Error("cannot put back the unread bytes of a pipe or a socket");
     }
   };
-  refill(&file, ends[1]);
-  refill(image_.find_open_file(file.other), ends[0]);
+  std::array<int, 2> ends{};
+  if (file.kind == Kind::pipe) {
+    const Descriptor pipe = open_pipe(image_.text(file.path));
+    ::fcntl(pipe.get(), F_SETPIPE_SZ, static_cast<int>(file.position));
+    const ShortText link("/proc/self/fd/{}", pipe.get());
+    const OpenFile* other = image_.find_open_file(file.other);
+    // Each end that can read has a copy of the same bytes.
+    const OpenFile& reader = file.details.size > 0 || other == nullptr ? file : *other;
+    refill(&reader, pipe.get());
+    const int access = file.status_flags & O_ACCMODE;
+    const int other_access = other != nullptr ? other->status_flags & O_ACCMODE : O_WRONLY;
+    ends[0] = checked(::open(link.c_str(), access | O_NONBLOCK), action);
+    ends[1] = checked(::open(link.c_str(), other_access | O_NONBLOCK), action);
+  } else {
+    const int type = static_cast<int>(file.position) | SOCK_NONBLOCK;
+    checked(::socketpair(AF_UNIX, type, 0, ends.data()), action);
+    refill(&file, ends[1]);
+    refill(image_.find_open_file(file.other), ends[0]);
+  }
   if (file.kind == Kind::socket_pair && file.other >= 0) {
     set_send_buffer(ends[0], static_cast<int>(file.mode));
     set_send_buffer(ends[1], static_cast<int>(image_.find_open_file(file.other)->mode));

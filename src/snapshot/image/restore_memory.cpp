@@ -49,15 +49,29 @@ class MemorySteps {
                                     total_size(runs) >= range.size() / 16 * 15 &&
                                     (region.flags & Region::huge_pages) == 0;
     advise_as_saved(region);
+    if (region.memory_policy != 0) bind_as_saved(region);
     if (borrows_huge_pages) advise(range, MADV_HUGEPAGE);
     read_runs(runs, offset);
     if (borrows_huge_pages) advise(range, MADV_NOHUGEPAGE);
     if (protection != region.protection) {
       script_.call(SYS_mprotect, {range.start, range.size(), region.protection});
     }
+    if ((region.flags & Region::locked) != 0) {
+      const std::uint64_t flags = (region.flags & Region::locked_on_fault) != 0 ? MLOCK_ONFAULT : 0;
+      script_.call_and_ignore_result(SYS_mlock2, {range.start, range.size(), flags});
+    }
   }
 
  private:
+  // This host may lack those nodes, as it may have a lower limit on locked memory. Either costs
+  // only speed.
+  void bind_as_saved(const Region& region) {
+    const std::uint64_t nodes = script_.keep(std::as_bytes(std::span(&region.memory_nodes, 1)));
+    script_.call_and_ignore_result(SYS_mbind, {region.range.start, region.range.size(),
+                                               static_cast<std::uint64_t>(region.memory_policy),
+                                               nodes, 8 * sizeof region.memory_nodes + 1});
+  }
+
   // Under an older kernel, pages with no access do the same.
   void add_guard(const Region& region) {
     const bool has_guards = ::madvise(nullptr, 0, guard_install) == 0;
@@ -150,7 +164,7 @@ std::uint64_t size_of_memory_steps(const Description& image) {
   const std::uint64_t read_count = image.runs.size() + total_size(image.runs) / read_size_max;
   std::uint64_t size = page_size + 2 * read_count * sizeof(Script::Step);
   for (const Region& region : image.regions) {
-    size += (11 + region.range.size() / request_size(region)) * sizeof(Script::Step);
+    size += (14 + region.range.size() / request_size(region)) * sizeof(Script::Step);
     if (region.kind == Region::Kind::file) size += image.mapped_files[region.file].path.size + 16;
   }
   return size;

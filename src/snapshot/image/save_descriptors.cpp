@@ -11,6 +11,7 @@
 #include "snapshot/image/fdinfo.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
+#include "snapshot/image/old_senders.hpp"
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
@@ -118,6 +119,7 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
   if (is_kernel_object) return describe_kernel_object(draft, file, name);
   if (is_file || is_stateless_device(status)) return describe_file(draft, file, status, name);
   if (name.starts_with("pipe:")) return describe_pipe(draft, index);
+  if (S_ISFIFO(status.st_mode)) return describe_named_pipe(draft, index, name);
   if (S_ISSOCK(status.st_mode)) return describe_socket(draft, index);
   return device_obstacle(name);
 }
@@ -167,6 +169,7 @@ MaybeObstacle list_descriptors(Draft& draft, std::span<const int> excluded, int 
     if (auto obstacle = describe(draft, index, status)) return obstacle;
   }
   end_listings();
+  note_signal_descriptors(draft);
   return check_room_for_restore(draft);
 }
 

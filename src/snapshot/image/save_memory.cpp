@@ -58,6 +58,17 @@ std::uint64_t end_of_readable(Range range) {
   return range.start;
 }
 
+// Only the first 64 NUMA nodes are kept, but the kernel may want room for more.
+void note_memory_policy(Region& region) {
+  constexpr int of_address = 2;  // MPOL_F_ADDR.
+  int policy = 0;
+  std::array<std::uint64_t, 16> nodes{};
+  system_call(SYS_get_mempolicy, &policy, nodes.data(), 8 * sizeof nodes, region.range.start,
+              of_address);
+  region.memory_policy = policy;
+  region.memory_nodes = nodes[0];
+}
+
 class MemoryLister {
  public:
   MemoryLister(Draft& draft, const Exclusions& exclusions)
@@ -74,6 +85,7 @@ class MemoryLister {
         has_written_pages_ |= take_number(rest) > 0;
       } else if (key == "VmFlags:") {  // The last line about a mapping.
         mapping_.region.flags |= parse_flags(rest);
+        note_memory_policy(mapping_.region);
         is_marked_guarded_ = rest.find(" gu") != std::string_view::npos;
         if (auto obstacle = add_mapping()) return obstacle;
       }

@@ -12,6 +12,8 @@
 #include <utility>
 
 #include "snapshot/image/host_services.hpp"
+#include "snapshot/image/other_holders.hpp"
+#include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/send_buffer.hpp"
 #include "snapshot/image/start.hpp"
@@ -157,7 +159,8 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   file.kind = OpenFile::Kind::pipe;
   file.other = other_end_of_pipe(draft, index);
   const bool is_shared = std::ranges::count(draft.shared_inodes, draft.open_inodes[index]) > 0;
-  if (file.other < 0 && !is_shared && !has_hung_up(file.number)) {
+  const int access = file.status_flags & O_ACCMODE;
+  if (file.other < 0 && access != O_RDWR && !is_shared && !has_hung_up(file.number)) {
     return passing(
         "has a pipe to or from a process outside its rank (descriptor {}), which cannot be saved; "
         "use a file",
@@ -166,7 +169,7 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
   const int capacity = raw::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;
   const int size = unread_size(file.number);
-  if ((file.status_flags & O_ACCMODE) != O_RDONLY || size == 0) return std::nullopt;
+  if (access == O_WRONLY || size == 0) return std::nullopt;
 
   std::array<int, 2> ends{};
   if (raw::pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) < 0) return cannot("copy a pipe");
@@ -179,6 +182,22 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
     return cannot("copy a pipe");
   }
   return std::nullopt;
+}
+
+MaybeObstacle describe_named_pipe(Draft& draft, std::size_t index, std::string_view path) {
+  if (const std::optional<pid_t> stranger = find_stranger_with(draft.open_inodes[index], path)) {
+    return passing(
+        "shares the named pipe {} with a process outside its rank (pid {}), which cannot be saved; "
+        "use a file",
+        path, *stranger);
+  }
+  // Only a reader can copy them.
+  const OpenFile& file = draft.open_files[index];
+  if ((file.status_flags & O_ACCMODE) == O_WRONLY && has_hung_up(file.number) &&
+      unread_size(file.number) > 0)
+    return passing("has written to the named pipe {}, which nobody has open to read", path);
+  if (!path.ends_with(deleted_suffix)) draft.open_files[index].path = draft.add_text(path);
+  return describe_pipe(draft, index);
 }
 
 MaybeObstacle describe_socket(Draft& draft, std::size_t index) {

@@ -14,6 +14,8 @@ namespace tocsin::image {
 [[nodiscard]] bool can_be_inherited_again(const Draft& draft, std::size_t index);
 
 [[nodiscard]] MaybeObstacle describe_pipe(Draft& draft, std::size_t index);
+[[nodiscard]] MaybeObstacle describe_named_pipe(Draft& draft, std::size_t index,
+                                                std::string_view path);
 [[nodiscard]] MaybeObstacle describe_socket(Draft& draft, std::size_t index);
 
 }  // namespace tocsin::image

@@ -1,6 +1,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
 
 #include <cfenv>
 #include <fstream>
@@ -138,6 +139,23 @@ TEST_F(Memory, AHugeMappedFileIsKnownByItsContents) {
   ASSERT_EQ(::pwrite(Descriptor(::open(path.c_str(), O_WRONLY)).get(), "g", 1, size - 1), 1);
   EXPECT_THROW(restore(image_file(), 0, {}), HostMismatch);
   ::munmap(file, page_size);
+}
+
+TEST_F(Memory, PagesStayLockedAndBoundToTheirNodes) {
+  constexpr int bind = 2;        // MPOL_BIND.
+  constexpr int of_address = 2;  // MPOL_F_ADDR.
+  char* pages = map(2 * page_size, MAP_PRIVATE | MAP_ANONYMOUS);
+  const std::uint64_t first_node = 1;
+  const bool is_bound = ::syscall(SYS_mbind, pages, page_size, bind, &first_node, 64, 0) == 0;
+  const bool is_locked = ::mlock(pages + page_size, page_size) == 0;
+
+  crash_and_restore();
+  int policy = 0;
+  ::syscall(SYS_get_mempolicy, &policy, nullptr, 0, pages, of_address);
+  EXPECT_EQ(policy, is_bound ? bind : 0);
+  EXPECT_EQ(::madvise(pages, page_size, MADV_DONTNEED), 0);
+  EXPECT_EQ(::madvise(pages + page_size, page_size, MADV_DONTNEED), is_locked ? -1 : 0);
+  ::munmap(pages, 2 * page_size);
 }
 
 TEST_F(Memory, AMappingOutlivesItsFile) {

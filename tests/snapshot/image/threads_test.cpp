@@ -11,7 +11,9 @@
 #include <shared_mutex>
 #include <thread>
 
+#include "base/time.hpp"
 #include "harness.hpp"
+#include "snapshot/image/proc.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::image {
@@ -281,6 +283,52 @@ TEST_F(Threads, WaitingSignalsKeepTheirOrderAndTheirValues) {
     values.push_back(info.si_value.sival_int);
   }
   EXPECT_THAT(values, testing::ElementsAre(1, 2, 3));
+}
+
+TEST_F(Threads, ThousandsOfSignalsMayWait) {
+  sigset_t signals;
+  ::sigemptyset(&signals);
+  ::sigaddset(&signals, SIGRTMIN);
+  ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
+  int sent = 0;
+  while (sent < 1500 && ::pthread_sigqueue(::pthread_self(), SIGRTMIN, {.sival_int = sent}) == 0)
+    ++sent;
+
+  crash_and_restore();
+  int count = 0;
+  const timespec no_wait{};
+  for (siginfo_t info{}; ::sigtimedwait(&signals, &info, &no_wait) > 0; ++count) {
+    EXPECT_EQ(info.si_value.sival_int, count);
+  }
+  EXPECT_EQ(count, sent);
+}
+
+// The C library has every thread make the call, and waits for them. Here it begins when the main
+// thread is parked already, in a thread that the park has yet to find.
+TEST_F(Threads, ASetuidThatIsUnderWayIsFinished) {
+  const ShortText main_status("/proc/self/task/{}/status", real_pid());
+  const auto is_main_parked = [&] {
+    return (read_field(main_status.c_str(), "SigBlk:", 16).value_or(0) & set_of(park_signal)) != 0;
+  };
+  const auto linger = [] {
+    for (const Instant end = Clock::now() + 50ms; Clock::now() < end;) std::this_thread::yield();
+  };
+  std::atomic<bool> is_blocked = false;
+  const std::jthread creator([&] {
+    const SignalSet before = set_blocked(all_signals);
+    is_blocked = true;
+    while (!is_main_parked()) std::this_thread::yield();
+    // By then the park looks only now and again.
+    linger();
+    const std::jthread changer([&] {
+      set_blocked(before);
+      EXPECT_EQ(::setuid(::getuid()), 0);
+    });
+    linger();
+    set_blocked(before);
+  });
+  while (!is_blocked) std::this_thread::yield();
+  crash_and_restore();
 }
 
 TEST_F(Threads, ATimerThatExpiresDuringAParkIsNotLost) {

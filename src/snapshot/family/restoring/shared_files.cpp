@@ -24,8 +24,8 @@ class SharedFiles {
     // best whether standard input has ended.
     std::vector<SharedDescriptor> order = manifest_.shared;
     std::ranges::stable_sort(order, {}, [this](const SharedDescriptor& shared) {
-      return std::pair((original_of(shared).status_flags & O_ACCMODE) != O_RDONLY,
-                       shared.member != manifest_.rank);
+      const int access = original_of(shared).status_flags & O_ACCMODE;
+      return std::tuple(access == O_WRONLY, access != O_RDONLY, shared.member != manifest_.rank);
     });
     for (const SharedDescriptor& shared : order) {
       if (!descriptions_.contains(shared.description))

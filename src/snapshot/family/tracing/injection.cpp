@@ -17,16 +17,33 @@
 namespace tocsin::snapshot::family {
 namespace {
 
-constexpr auto waiting_calls =
-    std::to_array<long>({SYS_wait4,     SYS_waitid,          SYS_read,
-                         SYS_readv,     SYS_writev,          SYS_splice,
-                         SYS_pause,     SYS_rt_sigsuspend,   SYS_rt_sigtimedwait,
-                         SYS_poll,      SYS_ppoll,           SYS_select,
-                         SYS_pselect6,  SYS_epoll_wait,      SYS_epoll_pwait,
-                         SYS_nanosleep, SYS_clock_nanosleep, SYS_restart_syscall,
-                         SYS_futex,     SYS_flock,           SYS_fcntl,
-                         SYS_recvfrom,  SYS_recvmsg,         SYS_accept,
-                         SYS_accept4});
+constexpr auto waiting_calls = std::to_array<long>({SYS_wait4,
+                                                    SYS_waitid,
+                                                    SYS_read,
+                                                    SYS_readv,
+                                                    SYS_writev,
+                                                    SYS_splice,
+                                                    SYS_pause,
+                                                    SYS_rt_sigsuspend,
+                                                    SYS_rt_sigtimedwait,
+                                                    SYS_poll,
+                                                    SYS_ppoll,
+                                                    SYS_select,
+                                                    SYS_pselect6,
+                                                    SYS_epoll_wait,
+                                                    SYS_epoll_pwait,
+                                                    SYS_nanosleep,
+                                                    SYS_clock_nanosleep,
+                                                    SYS_restart_syscall,
+                                                    SYS_futex,
+                                                    SYS_flock,
+                                                    SYS_fcntl,
+                                                    SYS_recvfrom,
+                                                    SYS_recvmsg,
+                                                    SYS_accept,
+                                                    SYS_accept4,
+                                                    SYS_open,
+                                                    SYS_openat});
 
 // The kernel's results for a call that a signal has interrupted, from ERESTART_RESTARTBLOCK on.
 bool is_interrupted(long result) { return result == -EINTR || (result >= -516 && result <= -512); }

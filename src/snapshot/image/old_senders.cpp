@@ -1,0 +1,45 @@
+#include "snapshot/image/old_senders.hpp"
+
+#include <sys/signalfd.h>
+
+#include <algorithm>
+#include <csignal>
+#include <cstring>
+
+#include "snapshot/image/old_pids.hpp"
+#include "snapshot/image/proc.hpp"
+
+namespace tocsin::image {
+
+SignalDescriptors& signal_descriptors() {
+  static constinit SignalDescriptors numbers;
+  return numbers;
+}
+
+void note_signal_descriptors(const Draft& draft) {
+  SignalDescriptors& numbers = signal_descriptors();
+  for (const OpenFile& file : draft.open_files) {
+    if (static_cast<std::size_t>(file.number) >= numbers.size()) break;
+    if (file.kind == OpenFile::Kind::signals ||
+        (file.kind == OpenFile::Kind::duplicate && numbers[file.other]))
+      numbers.set(file.number);
+  }
+}
+
+void show_old_senders(int descriptor, std::span<std::byte> bytes) {
+  std::array<char, 32> name;
+  if (bytes.size() % sizeof(signalfd_siginfo) != 0 ||
+      read_link(ShortText("/proc/self/fd/{}", descriptor).c_str(), name) !=
+          "anon_inode:[signalfd]") {
+    return;
+  }
+  for (signalfd_siginfo info{}; !bytes.empty(); bytes = bytes.subspan(sizeof info)) {
+    std::memcpy(&info, bytes.data(), sizeof info);
+    if (info.ssi_signo != SIGCHLD && info.ssi_code != SI_USER && info.ssi_code != SI_TKILL)
+      continue;
+    info.ssi_pid = pid_aliases().known_id(static_cast<pid_t>(info.ssi_pid));
+    std::memcpy(bytes.data(), &info, sizeof info);
+  }
+}
+
+}  // namespace tocsin::image
