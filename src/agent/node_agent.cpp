@@ -308,7 +308,7 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
   } else if (topic_of(announcement) == Topic::journal) {
     if (protection_) protection_->files().journals().on_announced(announcement);
   } else {
-    job_.attempt().attribution().on_announced(announcement);
+    job_.attempt().on_announced(announcement);
   }
 }
 

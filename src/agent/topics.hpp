@@ -25,6 +25,7 @@ enum class Topic : std::uint8_t {
 
   told_of_death,       // job/death_ledger.hpp
   residents,           // job/death_ledger.hpp
+  departure,           // job/early_exits.hpp
   unconfirmed_output,  // output/flusher.hpp
   stopped_alone,       // job/shutdown_handshake.hpp
   exclusion,           // job/host_health.hpp

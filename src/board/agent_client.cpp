@@ -117,12 +117,12 @@ void AgentClient::report_loaded_code() {
   if (!files.empty()) send(CodeLoaded{std::move(files)});
 }
 
-void AgentClient::report_finalizing() {
+void AgentClient::report_finalizing(bool departs) {
   // The channel was made by the agent, or by a singleton itself. Under --protect, the tracer sees
   // every exit.
   const pid_t maker = same_user_peer_pid(channel_.descriptor()).value_or(0);
   const bool is_wrapped = maker != 0 && maker != ::getppid() && maker != ::getpid();
-  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0});
+  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0, departs});
 }
 
 std::vector<ProcessId> AgentClient::first_processes() const {

@@ -43,7 +43,7 @@ class AgentClient {
 
   // Tells the agent of any library that has been loaded since the last call.
   void report_loaded_code();
-  void report_finalizing();
+  void report_finalizing(bool departs);
 
   [[nodiscard]] bool has_replies() const {
     return slot_->reply_count.load(std::memory_order_acquire) !=

@@ -17,6 +17,8 @@ namespace tocsin::board {
 struct FailureRecord {
   // Every process of `death.process.node` is dead, and their collective counts are unknown.
   bool whole_node = false;
+  // No failure: a spawned process has disconnected, and has finished MPI_Finalize before the rest.
+  bool has_departed = false;
   // If a process's collective counts are invalidated, it is logged again without them.
   Death death;
 };

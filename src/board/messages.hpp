@@ -139,7 +139,8 @@ struct Spawn {
 // Answered by Finalized, once every live process of the job has sent it.
 struct Finalizing {
   std::int32_t witness = 0;  // See exit_witness.hpp. Zero if there is none.
-  static auto fields(auto& self) { return std::tie(self.witness); }
+  bool departs = false;      // It is connected to no other process, and need not wait for any.
+  static auto fields(auto& self) { return std::tie(self.witness, self.departs); }
 };
 
 struct Abort {

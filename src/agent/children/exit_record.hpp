@@ -32,6 +32,7 @@ struct ExitRecord {
   bool is_status_the_programs = false;  // Although it was wrapped.
   bool is_restored = false;             // Its program called MPI_Init in an earlier generation.
   bool is_spawned = false;              // As a replacement is.
+  bool has_departed = false;            // Its MPI_Finalize returned before the job's.
   std::uint64_t collectives = 0;        // Completed, on the groups that it used last.
   std::optional<ExitStatus> status;     // Empty if the agent could not learn it.
 

@@ -20,11 +20,14 @@ class KillGuard {
   [[nodiscard]] static KillGuard to_group(pid_t leader);
 
   void kill() { pipe_ = {}; }
+  // Whether any of its targets still exists.
+  [[nodiscard]] bool has_target() const;
 
  private:
   KillGuard(int owner_type, pid_t owner);
 
   Pipe pipe_;
+  pid_t target_ = 0;  // As kill(2) takes it.
 };
 
 }  // namespace tocsin::agent

@@ -20,6 +20,15 @@ Leftovers::Leftovers(const AgentContext& context, Handler on_work_killed)
       on_work_killed_(std::move(on_work_killed)),
       timer_(context.loop, [this] { sweep(); }) {}
 
+void Leftovers::add_group(KillGuard group) {
+  if (group.has_target()) groups_.push_back(std::move(group));
+}
+
+bool Leftovers::has_groups() {
+  std::erase_if(groups_, [](const KillGuard& group) { return !group.has_target(); });
+  return !groups_.empty();
+}
+
 void Leftovers::on_finalizing() { ended_pipes_ = ended_inputs_below(::getpid()); }
 
 void Leftovers::begin_sweeping(int input) {

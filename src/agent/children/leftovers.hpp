@@ -30,7 +30,8 @@ class Leftovers {
   Leftovers(const AgentContext& context, Handler on_work_killed);
 
   // Keeps the process group of an ended process alive until then.
-  void add_group(KillGuard group) { groups_.push_back(std::move(group)); }
+  void add_group(KillGuard group);
+  [[nodiscard]] bool has_groups();
   // A process that has ended had called MPI_Init at that time.
   void note_init(Instant time) { last_init_ = std::max(last_init_, time); }
   // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the

@@ -494,6 +494,21 @@ void LocalProcesses::release() {
   for (auto& [slot, process] : processes_) process.release();
 }
 
+std::vector<ProcessId> LocalProcesses::release_disconnected() {
+  std::vector<ProcessId> released;
+  for (Process& process : processes_ | std::views::values) {
+    if (!process.may_depart()) continue;
+    process.depart();
+    released.push_back(process.id());
+  }
+  return released;
+}
+
+bool LocalProcesses::is_any_departing() {
+  return std::ranges::any_of(processes_ | std::views::values, &Process::has_departed) ||
+         leftovers_.has_groups();
+}
+
 void LocalProcesses::terminate() {
   if (std::exchange(terminated_, true)) return;
   for (Start& start : std::exchange(unstarted_, {})) {

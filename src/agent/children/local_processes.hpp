@@ -76,10 +76,14 @@ class LocalProcesses {
   void on_lease(Instant until);
   void drain();
   void release();
+  // Lets the processes go that may depart, and returns them.
+  [[nodiscard]] std::vector<ProcessId> release_disconnected();
   void terminate();
 
   [[nodiscard]] bool is_released() const { return released_; }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
+  // Some process has departed, and it or something that it started has yet to exit.
+  [[nodiscard]] bool is_any_departing();
   [[nodiscard]] bool all_finalizing_or_ended() const;
   // Nothing that was started for this attempt still exists, not even a grandchild.
   [[nodiscard]] bool is_gone() const;

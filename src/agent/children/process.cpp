@@ -249,6 +249,7 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
                  },
                  [&](const board::Finalizing& finalizing) {
                    if (finalizing.witness != 0 && !watch_exit(finalizing.witness)) return;
+                   is_disconnected_ = finalizing.departs;
                    exit_record_.stage = Stage::finalizing;
                    if (released_) release();
                  },
@@ -342,6 +343,11 @@ void Process::release() {
   if (stage() != Stage::finalizing || has_ended()) return;
   exit_record_.stage = Stage::finalized;
   send(board::Finalized{});
+}
+
+void Process::depart() {
+  exit_record_.has_departed = true;
+  release();
 }
 
 void Process::terminate() {

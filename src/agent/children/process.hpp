@@ -86,6 +86,8 @@ class Process {
   void drain();
   // Lets its MPI_Finalize return, now or whenever it is called.
   void release();
+  // The same, for one that `may_depart`, while the rest of the job goes on.
+  void depart();
   // Kills it because the attempt is over. One that has already ended may finish dumping core.
   void terminate();
   // Kills it, and ends it at once, since the kernel may hold it for long. It counts as a death.
@@ -112,6 +114,11 @@ class Process {
   [[nodiscard]] bool is_stuck() const {
     return exit_wait_ && stuck_for_ >= context_.settings.outage_timeout;
   }
+  [[nodiscard]] bool may_depart() const {
+    return is_disconnected_ && stage() == ExitRecord::Stage::finalizing && !has_ended() &&
+           !terminated_;
+  }
+  [[nodiscard]] bool has_departed() const { return exit_record_.has_departed; }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool has_ended() const { return !channel_; }
   [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
@@ -165,6 +172,7 @@ class Process {
   bool has_dump_stalled_ = false;
   bool has_reported_code_ = false;
   bool released_ = false;
+  bool is_disconnected_ = false;
   bool terminated_ = false;
   bool dumping_core_ = false;
   bool exit_reported_ = false;

@@ -82,6 +82,11 @@ void Attempt::on_decided(const protocol::Decided& decided) {
   }
 }
 
+void Attempt::on_announced(const protocol::Announcement& announcement) {
+  topic_of(announcement) == Topic::departure ? early_exits_.on_announced(announcement)
+                                             : attribution_.on_announced(announcement);
+}
+
 void Attempt::wake() {
   agreement_proxy_.end_batch();
   if (!std::exchange(has_events_, false)) return;
@@ -300,7 +305,8 @@ void Attempt::stop_for_host(const std::string& error) {
 void Attempt::on_code_loaded(const Process& process, std::span<const board::CodeFile> files) {
   CodeRegistry& code = services_.program.code();
   const bool is_original = number_ == 0 && placement_.rank_of(process.id());
-  const bool may_replace = number_ > 0 || !local_processes_.board().failures().empty();
+  const bool may_replace = number_ > 0 || !std::ranges::all_of(local_processes_.board().failures(),
+                                                               &board::FailureRecord::has_departed);
   const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files, may_replace);
   if (other == nullptr) return code.add(files);
 
@@ -365,11 +371,20 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   if (ended_after_abort_.contains(record.process)) return;
   attribution_.on_exit_record(record);
   if (!placement_.rank_of(record.process)) spawner_.on_exit_record(record);
-  if (record.kind() == ExitRecord::Kind::succeeded) return;
+  if (record.kind() == ExitRecord::Kind::succeeded) {
+    if (record.has_departed)
+      flush_output([this, done = record.process] { attribution_.ledger().on_finished(done); });
+    return;
+  }
   const bool died = record.kind() == ExitRecord::Kind::died;
   LogEvent event{died ? "death" : "exit", record.cause(), {{"pid", record.pid}}};
   describe(record.process, record.rank, event);
   context_.log.record(std::move(event), record.time_ns);
+  // A later checkpoint would not hold that failure, so a rollback would turn it into success.
+  if (!died && record.has_departed && context_.settings.protect) {
+    attribution_.abort(
+        {.reason = "that exit is the program's own failure.", .victim = record.process});
+  }
   if (!died) return;
   if (record.rank) deaths_here_[*record.rank] = record;
   services_.host_health.on_exit_record(record);

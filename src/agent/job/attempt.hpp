@@ -4,6 +4,7 @@
 #include "agent/children/local_processes.hpp"
 #include "agent/job/agreement_proxy.hpp"
 #include "agent/job/crash_loop_detector.hpp"
+#include "agent/job/early_exits.hpp"
 #include "agent/job/failure_attribution.hpp"
 #include "agent/job/host_health.hpp"
 #include "agent/job/spawner.hpp"
@@ -41,6 +42,7 @@ class Attempt final : Process::Observer {
   void on_eviction(const protocol::Eviction& eviction);
   void on_lease(Instant until) { local_processes_.on_lease(until); }
   void on_decided(const protocol::Decided& decided);
+  void on_announced(const protocol::Announcement& announcement);
   void wake();
 
   // This host cannot run its ranks. Ends the attempt, or the job if no other host would do better.
@@ -75,6 +77,7 @@ class Attempt final : Process::Observer {
   }
   [[nodiscard]] LocalProcesses& local_processes() { return local_processes_; }
   [[nodiscard]] Spawner& spawner() { return spawner_; }
+  [[nodiscard]] EarlyExits& early_exits() { return early_exits_; }
   [[nodiscard]] FailureAttribution& attribution() { return attribution_; }
   [[nodiscard]] Termination& termination() { return termination_; }
   [[nodiscard]] ProgressMonitor& progress_monitor() { return progress_monitor_; }
@@ -114,6 +117,7 @@ class Attempt final : Process::Observer {
   LocalProcesses local_processes_;
   AgreementProxy agreement_proxy_;
   Spawner spawner_;
+  EarlyExits early_exits_{context_, local_processes_, number_};
   FailureAttribution attribution_;
   Termination termination_;
   ProgressMonitor progress_monitor_{context_, local_processes_, number_};

@@ -40,6 +40,11 @@ void DeathLedger::on_exit_record(const ExitRecord& record) {
   if (counts && record.kind() == ExitRecord::Kind::died) deaths_.dead.insert(record.process);
 }
 
+void DeathLedger::on_finished(ProcessId spawned) {
+  if (residents_[context_.settings.self].erase(spawned) > 0)
+    residents_timer_.start(Duration::zero());
+}
+
 void DeathLedger::on_told(std::span<const ProcessId> dead) {
   for (const ProcessId process : dead) {
     if (deaths_.told.insert(process).second) unannounced_.insert(process);

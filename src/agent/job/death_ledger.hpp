@@ -25,6 +25,8 @@ class DeathLedger {
   // Local events.
   void on_joined(ProcessId spawned);
   void on_exit_record(const ExitRecord& record);
+  // It has succeeded and its output is safe, so the loss of its node would cost nothing of it.
+  void on_finished(ProcessId spawned);
   void on_told(std::span<const ProcessId> dead);
 
   // Events from any node.

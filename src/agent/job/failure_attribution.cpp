@@ -34,7 +34,8 @@ struct InputReport {
 void FailureAttribution::on_exit_record(const ExitRecord& record) {
   ledger_.on_exit_record(record);
   const ExitRecord::Kind kind = record.kind();
-  seen_here_.set(StatusFlag::succeeded, kind == ExitRecord::Kind::succeeded);
+  seen_here_.set(StatusFlag::succeeded,
+                 kind == ExitRecord::Kind::succeeded && !record.has_departed);
   if (kind == ExitRecord::Kind::succeeded) return;
 
   const std::string who = placement_.rank_of(record.process) ? fmt::format("rank {}", *record.rank)

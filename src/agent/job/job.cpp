@@ -31,6 +31,7 @@ void Job::advance() {
         "systems may not be answering.");
   }
   recovery_.advance();
+  attempt_->early_exits().advance();
   attempt_->termination().advance();
 }
 
@@ -129,7 +130,7 @@ void Job::replace_attempt() {
   const auto replay = Overloaded{
       [&](ContextId group) { attempt_->on_revoked(group); },
       [&](const Death& death) { attempt_->on_died(death); },
-      [&](const protocol::Announcement& known) { attempt_->attribution().on_announced(known); },
+      [&](const protocol::Announcement& known) { attempt_->on_announced(known); },
   };
   for (const protocol::Fact& fact : context_.node.facts()) std::visit(replay, fact);
   const bool is_stopped = attempt_->attribution().status_flags().has(protocol::StatusFlag::stopped);

@@ -21,6 +21,15 @@ constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t knows_why_to_halt = 2;
 constexpr std::uint64_t has_parked = 4;
 
+// A host's note when it is ready. No image may hold a link to a process that has departed, whose
+// announcement may still be on its way.
+struct Population {
+  std::vector<ProcessId> spawned;
+  std::vector<ProcessId> departed;
+
+  static auto fields(auto& self) { return std::tie(self.spawned, self.departed); }
+};
+
 Duration processor_time() {
   timespec time{};
   ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
@@ -77,11 +86,16 @@ void Checkpointer::begin() {
   if (label_of(next_stamp()) == 0) {
     return services_.attempt.attribution().interrupt({1, "the numbers of checkpoints begin again"});
   }
-  if (!is_ready()) {
+  // Otherwise one process after another could put the checkpoint off.
+  const bool is_any_departing = services_.attempt.local_processes().is_any_departing();
+  const bool may_begin = !is_any_departing && is_ready();
+  services_.attempt.early_exits().hold(may_begin || is_any_departing);
+  if (!may_begin) {
     if (!readiness_wait_) {
       readiness_wait_ = context_.waits.add_indirect(
           WaitKind::program,
-          "a chance to take a checkpoint: a process has yet to finish MPI_Init, or to answer");
+          "a chance to take a checkpoint: a process has yet to finish MPI_Init, to answer, or to "
+          "exit");
     }
     return timer_.start(readiness_interval);
   }
@@ -109,7 +123,8 @@ bool Checkpointer::is_past_finalize() const {
 
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle) return note(*obstacle);
-  vote({.notes = {wire::encode(snapshot_->spawned())}});
+  vote({.notes = {wire::encode(
+            Population{snapshot_->spawned(), services_.attempt.early_exits().take_recent()})}});
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
@@ -137,8 +152,10 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   parked_at_ = Clock::now();
   roster_ = {context_.settings.rank_count};
   for (const Bytes& note : decision.notes) {
-    const auto spawned = wire::decode<std::vector<ProcessId>>(note);
-    if (spawned) roster_.spawned.insert(roster_.spawned.end(), spawned->begin(), spawned->end());
+    const auto host = wire::decode<Population>(note);
+    if (!host) continue;
+    roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
+    for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
   }
   std::ranges::sort(roster_.spawned);
 

@@ -131,6 +131,7 @@ void HostSnapshot::resume() {
     services_.channels.send(id, {Kind::resume});
   }
   services_.attempt.release_new_links();
+  services_.attempt.early_exits().hold(false);
 }
 
 void HostSnapshot::publish(const store::Version& version, const Roster& roster, Handler done) {

@@ -1,4 +1,5 @@
 // How the engine handles what the agent posts on the board: revokes, failures and the lease.
+#include <algorithm>
 #include <thread>
 #include <vector>
 
@@ -39,9 +40,12 @@ void Engine::read_board_events() {
 void Engine::read_failures(std::span<const board::FailureRecord> failures) {
   // The dead process may have sent a last message on a link whose LinkOpened is still unread.
   if (agent_client_->has_replies()) read_replies();
-  wait_policy_.on_death(Clock::now());
   const std::size_t known_before = failed_set_.count();
-  for (const board::FailureRecord& failure : failures) failed_set_.add(failure);
+  for (const board::FailureRecord& failure : failures) {
+    failure.has_departed ? on_departure(failure.death.process) : failed_set_.add(failure);
+  }
+  if (std::ranges::all_of(failures, &board::FailureRecord::has_departed)) return;
+  wait_policy_.on_death(Clock::now());
   std::vector<Peer*> dead_peers;
   for (auto& [process, peer] : peers_) {
     if (is_dead(process)) dead_peers.push_back(&peer);
@@ -63,6 +67,23 @@ void Engine::read_failures(std::span<const board::FailureRecord> failures) {
     if (Context* context = matcher_.context(context_id)) context->on_member_failed(process);
   }
   notify_observers([](Observer& observer) { observer.on_deaths(); });
+}
+
+// Only a collective that the process had finished can still involve it.
+void Engine::on_departure(ProcessId process) {
+  departed_.insert(process);
+  connections_.forget({&process, 1});
+  std::vector<ContextId> shared;
+  for (const auto& [context_id, context] : matcher_.contexts()) {
+    const bool is_member = std::ranges::count(context->members(), process) > 0;
+    if (is_member && !context->revoked_ && !is_revoked_on_board(context_id) &&
+        !is_private(context_id))
+      shared.push_back(context_id);
+  }
+  for (const ContextId context_id : shared) {
+    if (Context* context = matcher_.context(context_id)) fail_transfers(*context);
+  }
+  if (Peer* gone = find_peer(process)) close_peer(*gone);
 }
 
 // Delivers what had arrived from a dead process, fails its other transfers, and closes the link.
@@ -93,10 +114,14 @@ void Engine::revoke(Context& context) {
 void Engine::revoke_locally(Context& context) {
   const ScopedValue scope(in_callback_, true);
   if (context.revoked_) return;
+  fail_transfers(context);
+  context.on_revoked();
+}
+
+void Engine::fail_transfers(Context& context) {
   context.revoked_ = true;
   matcher_.on_revoked(context);
   for (auto& [process, peer] : peers_) peer.fail(Status::revocation(), context.context_id());
-  context.on_revoked();
 }
 
 }  // namespace tocsin::messaging

@@ -39,6 +39,7 @@ Context::Context(Engine& engine, ContextId context_id, ProcessList local, int ra
 
 Context::~Context() {
   engine_.matcher().remove(*this);
+  engine_.connections().on_freed(*this);
   if (context_id_.id >= first_dynamic_context_id && !engine_.finalized_) {
     engine_.agent_client().send(board::ReleaseContextId{context_id_});
   }

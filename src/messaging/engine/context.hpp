@@ -65,6 +65,10 @@ class Context {
   void revoke();
   [[nodiscard]] bool revoked() const { return revoked_; }
 
+  // Every member has finished with it, so it connects nobody once it is destroyed.
+  void mark_disconnected() { is_disconnected_ = true; }
+  [[nodiscard]] bool is_disconnected() const { return is_disconnected_; }
+
   // The failed members of both groups, in the order in which this process learned of them.
   [[nodiscard]] std::span<const ProcessId> failed() const { return failed_; }
   // How many of `failed`, from the first, the program has acknowledged.
@@ -105,6 +109,7 @@ class Context {
   int rank_;
   int local_offset_ = 0;
   bool revoked_ = false;
+  bool is_disconnected_ = false;
   std::vector<ProcessId> failed_;
   std::size_t acknowledged_ = 0;
   std::array<Queues, match_class_count> queues_;

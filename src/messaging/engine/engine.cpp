@@ -18,7 +18,7 @@ Engine::Engine(board::AgentClient& agent_client, std::unique_ptr<transport::Link
 }
 
 Peer* Engine::add_peer(ProcessId process) {
-  if (is_dead(process)) return nullptr;
+  if (is_dead(process) || has_departed(process)) return nullptr;
   Peer& added = peers_.try_emplace(process, process, matcher_, busy_peers_).first->second;
   added.attach(links_->make_link(process, added));
   return &added;
@@ -101,12 +101,13 @@ void Engine::end_creation(std::uint64_t request_id, std::optional<ContextId> gro
   agent_client_->send(board::CreationEnded{request_id, group});
 }
 
-void Engine::finalize() {
+void Engine::finalize(bool departs) {
   agent_client_->report_loaded_code();
   if (!told_of_.empty())
     agent_client_->send(board::ToldOfDeaths{{told_of_.begin(), told_of_.end()}});
   is_finalizing_ = true;
-  agent_client_->report_finalizing();
+  departs_ = departs;
+  agent_client_->report_finalizing(departs);
   wait_until([this] { return finalized_.load(); });
 }
 

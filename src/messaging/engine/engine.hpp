@@ -14,6 +14,7 @@
 #include "base/death.hpp"
 #include "base/intrusive_list.hpp"
 #include "board/agent_client.hpp"
+#include "messaging/engine/connections.hpp"
 #include "messaging/engine/context.hpp"
 #include "messaging/engine/failed_set.hpp"
 #include "messaging/engine/home_nodes.hpp"
@@ -61,6 +62,8 @@ class Engine {
   // For the start-up info, the process's slot, and requests. Replies go to the observers.
   [[nodiscard]] board::AgentClient& agent_client() const { return *agent_client_; }
   [[nodiscard]] HomeNodes& homes() { return homes_; }
+  [[nodiscard]] Connections& connections() { return connections_; }
+  [[nodiscard]] const auto& contexts() const { return matcher_.contexts(); }
   // How often the process has been restored from an image.
   [[nodiscard]] std::uint64_t restore_count() const { return restore_count_; }
 
@@ -98,6 +101,8 @@ class Engine {
   void yield_if_single_core();
 
   [[nodiscard]] bool is_dead(ProcessId process) const { return failed_set_.contains(process); }
+  // See spawn/disconnection.hpp. That is no failure.
+  [[nodiscard]] bool has_departed(ProcessId process) const { return departed_.contains(process); }
   // Grows with each death or eviction, but not when completed-collective counts are invalidated.
   [[nodiscard]] std::size_t failure_count() const { return failed_set_.count(); }
   // Empty if the process is alive, was lost with its node, or had its counts invalidated.
@@ -122,7 +127,8 @@ class Engine {
   void end_voted_creation(std::uint64_t request_id) { matcher_.end_creation(request_id); }
 
   // Tells the agent, and keeps making progress until every live process of the job is finalizing.
-  void finalize();
+  // One that `departs` does not wait for the others.
+  void finalize(bool departs);
 
   // One recursive lock guards the whole library, and is released while waiting. Locking does
   // nothing until `allow_threads` is called, or another thread of the library needs it.
@@ -180,10 +186,12 @@ class Engine {
   void on_tick(Instant now);
   void read_board_events();
   void read_failures(std::span<const board::FailureRecord> failures);
+  void on_departure(ProcessId process);
   void close_peer(Peer& dead);
   [[nodiscard]] bool is_revoked_on_board(ContextId context_id) const;
   void revoke(Context& context);
   void revoke_locally(Context& context);
+  void fail_transfers(Context& context);
 
   // waiting.cpp
   void block(const std::function<bool()>& condition);
@@ -218,6 +226,8 @@ class Engine {
 
   FailedSet failed_set_;
   std::set<ProcessId> told_of_;
+  std::set<ProcessId> departed_;
+  Connections connections_;
   Instant last_tick_;
   Instant first_failed_test_;  // Of the current run.
   Instant last_failed_test_;
@@ -227,6 +237,7 @@ class Engine {
   std::uint64_t last_request_id_ = 0;
   std::uint64_t restore_count_ = 0;
   bool is_finalizing_ = false;
+  bool departs_ = false;
   std::atomic<bool> finalized_ = false;
 
   bool allows_threads_ = false;

@@ -10,6 +10,8 @@ using transport::SharedRegion;
 
 SafePoint::SafePoint(Engine& engine) : engine_(engine) {
   engine.thread_gate_.seize();
+  // The next board will not tell of the processes that have departed.
+  if (engine.has_board_events()) engine.read_board_events();
   engine.add(*this);
   engine.links_->suspend();
 }
@@ -50,10 +52,12 @@ void SafePoint::reattach(Descriptor channel) {
   engine_.agent_client().reattach(std::move(channel));
   engine_.generation_seen_ = 0;
   engine_.failures_seen_ = 0;
+  engine_.departed_.clear();  // Their logical ids may be given out again.
   engine_.next_call_note_ = engine_.last_failed_test_ = {};  // They are on the old host's clock.
   engine_.links_->reconnect();
   ++engine_.restore_count_;
-  if (engine_.is_finalizing_) engine_.agent_client().send(board::Finalizing{});
+  if (engine_.is_finalizing_)
+    engine_.agent_client().send(board::Finalizing{.departs = engine_.departs_});
 }
 
 }  // namespace tocsin::messaging

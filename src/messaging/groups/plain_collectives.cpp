@@ -26,6 +26,14 @@ Status synchronize(Communicator& comm) {
   return collective.run();
 }
 
+Status maximum_among_all(Communicator& comm, std::int64_t& value) {
+  const Datatype& type = predefined(Predefined::int64);
+  Collective collective(comm.collectives());
+  collective.schedule().reduce_with(*Reduction::of(Operator::maximum, type));
+  allreduce(collective.schedule(), comm.collectives().everyone(), &value, {&value, 1, &type});
+  return collective.run();
+}
+
 Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes) {
   Collective collective(comm.collectives());
   broadcast(collective.schedule(), comm.collectives().local(), writable_buffer_of(bytes), root);

@@ -11,6 +11,8 @@ namespace tocsin::messaging {
 
 // A barrier among all members, including an intercommunicator's remote group.
 [[nodiscard]] Status synchronize(Communicator& comm);
+// The same, and `value` becomes the greatest of theirs.
+[[nodiscard]] Status maximum_among_all(Communicator& comm, std::int64_t& value);
 
 // These involve only the local group.
 [[nodiscard]] Status broadcast_bytes(Communicator& comm, int root, std::span<std::byte> bytes);

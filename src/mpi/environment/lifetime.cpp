@@ -10,6 +10,7 @@
 #include "base/main_thread.hpp"
 #include "board/agent_client.hpp"
 #include "messaging/engine/resender.hpp"
+#include "messaging/spawn/disconnection.hpp"
 #include "mpi/calls/environment.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/join_result.hpp"
@@ -41,6 +42,7 @@ messaging::CommunicatorRef find_world() {
   messaging::JoinResult join = messaging::await_join(engine());
   if (join.world) {
     open_parent(std::move(join.joined));
+    engine().connections().begin(join.world->local());
     return join.world;
   }
   join_result() = std::move(join);
@@ -108,7 +110,7 @@ Result finalize() {
     Result result = metadata(to_comm(handle, "comm")).attributes.clear(handle);
     if (result.failed()) return result;
   }
-  engine().finalize();
+  engine().finalize(agree_to_depart(to_comm(MPI_COMM_WORLD, "comm")));
   phase = Phase::finalized;
   return {};
 }

@@ -3,8 +3,8 @@
 #include <filesystem>
 #include <utility>
 
-#include "messaging/groups/plain_collectives.hpp"
 #include "messaging/spawn/children.hpp"
+#include "messaging/spawn/disconnection.hpp"
 #include "mpi/calls/processes.hpp"
 #include "mpi/errors/outcome.hpp"
 
@@ -62,10 +62,12 @@ Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info /*inf
 
 void comm_get_parent(MPI_Comm& parent) { parent = parent_handle(); }
 
-// A failure of the barrier is ignored: a death or a revoke has ended the pending communication.
 Result comm_disconnect(MPI_Comm& comm) {
   messaging::Communicator& leaving = to_comm(comm, "comm");
-  if (comm != MPI_COMM_WORLD) static_cast<void>(synchronize(leaving));
+  // Each request holds a share. So does the handle, and with threads this call.
+  const long idle_count = leaving.engine().allows_threads() ? 2 : 1;
+  if (comm != MPI_COMM_WORLD)
+    disconnect(leaving, leaving.weak_from_this().use_count() > idle_count);
   return remove_comm(comm);
 }
 
