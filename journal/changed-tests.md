@@ -351,3 +351,22 @@ A reader who had written none of the fixes read what `git diff b32fbab -- tests 
 | 894baea9: three tests of departures wait until their rank has stopped; the test of two runs keeps one disk of the second, not two | Yes: the fault could come late, and two disks hold a whole version if it is in copies | Yes: the same assertions, and the older run is still whole |
 
 That covers the commits up to 2360439a.
+
+### The same, by file, and up to 002aaea7
+
+A second reader, who had written none of the fixes either, read the larger of those files again, and the rest of the commits.
+
+| File | What it loses or changes | As strict? |
+|---|---|---|
+| `jobs/test_protect_wrappers.py` | Three tests of a log that the undo took from a wrapper. Only a wrapper's second run could cause that, and the refusal is gone from the source | Stricter: a log must now hold every step once, where it needed only a first and a last line. The file of a silent node, and a script's unlinked file, each have a successor |
+| `jobs/test_protect_files.py` | A writer beside a rank is no longer named; `--protect-ignore` is tried through a rollback to the start | Yes. The same loop now runs in `test_a_script_can_signal_and_wait_for_what_it_started_before`, and its file must be exact |
+| `jobs/test_protect_planned.py` | A lock holds the restore open | Yes: all six ranks are held, as before |
+| `jobs/test_protect_processes.py` | A pipeline is no longer refused; one test is renamed | Yes for the pipeline, which must now work. **No test is left of the refusal of a pipe that does lead out of the rank** |
+| `snapshot/files/test_watching.py` | The writer that lives through an undo; a journal's name is matched by its start | The match is stricter. The writer has no successor, as the table above says |
+| `snapshot/files/nodes.py`, `node.cpp` | Three fields that the messages no longer have | Yes: only that writer's test depended on one |
+| `programs/windows.cpp`, `jobs/test_open_mpi_binaries.py` | A scenario is added, and a compiler's command moves into a function | Yes: every old scenario and assertion stays |
+| `jobs/test_stalled_disks.py`, **after it hung** | The test of a stalled spill disk is not run | **No.** The test was right, and the bug was listed as known. The test runs again, unchanged, since d109b58f mended it |
+| `jobs/test_leases.py` | Its protected half is skipped under sanitizers | Yes, as all protected tests are. It still runs optimised |
+| `jobs/test_protect_departures.py`, `test_protect_history.py` | See 894baea9 above | Confirmed |
+| `scripts/test` | The tests with a delay line run beside the others again; the known issues are a stage of their own | Stricter. An expected failure is counted apart from passes and skips |
+| `fuzz/checkpoint_server.cpp` | A renamed field | Yes |
