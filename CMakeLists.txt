@@ -2,7 +2,13 @@ cmake_minimum_required(VERSION 3.25)
 project(Tocsin VERSION 0.1.0 LANGUAGES C CXX Fortran)
 
 option(TOCSIN_EXAMPLES "Build the examples and the flood model" ON)
+# The tests are off because users need not build them or install their packages. Turn them on to
+# change the code, as scripts/test does. The build time that this costs was not measured. See
+# journal/bugs-found.md for what they have found.
 option(TOCSIN_TESTS "Build the simulator and the tests, which need the examples" OFF)
+# Sanitizers find memory errors and races that tests alone pass over. They are off because they slow
+# a job, by a factor that was not measured, and --protect cannot save a sanitized rank. Turn them on
+# in a build of their own, to test a change. See journal/security.md.
 set(TOCSIN_SANITIZE "" CACHE STRING "Sanitizers to build with, such as address,undefined")
 
 include(cmake/toolchain.cmake)

@@ -26,7 +26,10 @@ struct Options {
   Tunnels::Shape tunnels;
   Costs costs;
   Duration channel_delay = 0us;  // An agent takes up to this long to notice a rank's request.
-  bool trace = false;            // Print every event and fault.
+  // Prints every event and fault, to explain a run; no gain was measured. It is off because that
+  // buries the result. Turn it on to replay one failing seed. No journal entry is about it; see
+  // docs/simulator.md.
+  bool trace = false;
 };
 
 // The seed for a scenario test: $TOCSIN_SEED, or else 1.

@@ -15,8 +15,14 @@ struct Options {
   std::int64_t steps = 4000;
   std::string bathymetry;
 
+  // Going on without the dead needs no replacement; that gain was not measured. It is off because
+  // each survivor then has more work. Turn it on if there is no room to start replacements. See
+  // journal/flood-model.md and journal/repair.md.
   bool shrink = false;
   std::int64_t checkpoint_every = 100;
+  // Lets a run resume after all its nodes are lost; the work that this saves was not measured. It
+  // is off because it needs a folder, and a flushed checkpoint took 5.5 s of processor time against
+  // 2.5. Set it for a run that is too dear to repeat. See journal/checkpoints.md.
   std::string checkpoint_folder;
 
   double step_ms = 0;

@@ -99,6 +99,8 @@ void add_evict(CLI::App& app) {
   command.add_option("fault", trials->fault)->check(CLI::IsMember(faults()));
   add_cluster_options(command, trials->options);
   command.add_option("--victims", trials->victims, "At most half of the nodes");
+  // The detector's worst case, with no gain to measure. It is off because real faults do not follow
+  // the random overlay. Turn it on after changing who witnesses whom. See journal/detector.md.
   command.add_flag("--with-witnesses", trials->with_witnesses, "Their overlay neighbors fail too");
   command.add_option("--runs", trials->runs, "Each has the next seed")->check(CLI::PositiveNumber);
   command.add_option("--jobs", trials->jobs, "How many threads")->check(CLI::PositiveNumber);
@@ -153,6 +155,9 @@ void add_endure(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("endure", "Check that a long run evicts no healthy node");
   add_cluster_options(command, run->options);
   command.add_option("--minutes", run->minutes, "Of simulated time");
+  // Shows that tolerated pauses evict nobody, with no gain to measure. It is off so that the plain
+  // run counts only what the network causes. Turn it on after changing a timer. See
+  // journal/detector.md.
   command.add_flag("--pauses", run->has_pauses, "Pause some node for 3 s in every minute");
   command.callback([run] { endure(*run); });
 }

@@ -78,6 +78,8 @@ void add_flood(CLI::App& app) {
 void add_storm(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("storm", "Measure the revokes that follow a crash");
   const auto trials = add_trial_options(command);
+  // A baseline, which gains nothing: 29,789,067 notices against 7,617 on 512 nodes, which is why it
+  // is off. Turn it on to repeat that comparison. See journal/overlay.md.
   command.add_flag("--naive", trials->is_naive, "Give each revoker a flood of its own; slow");
   command.callback([trials] {
     const auto storm = [&](std::string_view label, Revokers revokers) {
@@ -92,6 +94,8 @@ void add_storm(CLI::App& app) {
 void add_grid(CLI::App& app) {
   CLI::App& command = *app.add_subcommand("grid", "Measure the revoke of every row and column");
   const auto trials = add_trial_options(command);
+  // Another workload, with no gain to measure. It is off because a recovering program revokes at
+  // every rank. Turn it on to see floods that cannot merge. See journal/many-groups.md.
   command.add_flag("--diagonal", trials->only_diagonal, "One rank of each revokes, not all");
   add_milliseconds(command, "--skew-ms", trials->skew, "From the first call to the last");
   command.callback([trials] {

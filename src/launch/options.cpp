@@ -115,6 +115,9 @@ std::vector<Flag> flags_for(Given& given) {
      }},
     {{"--interface", "-iface"}, {"NAME"}, "The network to run on, such as ib0 (that of the hosts' names)",
      text_into(options.interface)},
+    // libfabric reaches InfiniBand, Slingshot and EFA. That gain was not measured: no such hardware
+    // has been tried. It is off because over TCP it is slower (8 B in 16 us against 7.6) and needs
+    // a library. Try it on such a fabric. See journal/libfabric.md.
     {{"--transport"}, {"NAME"}, "Between nodes: tcp or libfabric, with FI_PROVIDER ($TOCSIN_TRANSPORT, or tcp)",
      [&](Words values) { options.libfabric = means_libfabric(values[0]); }},
     {{"--checksums"}, {"on|off"}, "Check messages between nodes from end to end (on)",
@@ -141,10 +144,21 @@ std::vector<Flag> flags_for(Given& given) {
      [&](Words values) { job.checkpoint_room.memory_max = values[0] == "auto" ? UINT64_MAX : parse_size(values[0]); }},
     {{"--checkpoint-spill"}, {"FOLDER"}, "On each node's own disk, for what does not fit; or `none` ($TMPDIR or /var/tmp)",
      [&](Words values) { job.checkpoint_room.spill_folder = values[0] == "none" ? "" : values[0]; }},
+    // A spare takes a lost node's ranks, which otherwise crowd the others. The time that it saves
+    // was not measured. It is off because a spare idles until then. Ask for some when a job is long
+    // and fills its nodes. See journal/repair.md and journal/real-machines.md.
     {{"--spare-nodes"}, {"COUNT"}, "The last nodes start with no ranks (0)",
      number_into(job.spare_nodes, 0, node_count_max)},
+    // Starts a crashed job again without a new allocation: 128 small ranks on 16 nodes ran again
+    // after 40 ms. It is off because nothing puts the program's files back. Turn it on for a
+    // program that resumes safely from restart files of its own. See journal/job-end.md.
     {{"--max-restarts"}, {"COUNT"}, "After a fatal crash, start all ranks again on the live nodes (0)",
      number_into(job.max_restarts, 0, 65534)},
+    // Takes an unchanged program through the loss of ranks and nodes: 8 ranks of 16 MiB rolled back
+    // in 61 ms. It is off because it holds copies of their memory, pauses them for each checkpoint
+    // (25 ms there), traces writes, and refuses revoke and agreement. Turn it on for a long run of
+    // a program that cannot recover by itself. See journal/whole-job-checkpoints.md and
+    // journal/cost-of-fixes.md.
     {{"--protect"}, {}, "Checkpoint the whole program, and roll it and its files back after a fault",
      [&](Words) { given.protect = true; }},
     {{"--checkpoint-every"}, {"TIME"}, "With --protect; `auto` spends 1.5% of the time, and waits at least 10s (auto)",
@@ -152,11 +166,18 @@ std::vector<Flag> flags_for(Given& given) {
        given.needs_protect = "--checkpoint-every";
        given.protection.interval = values[0] == "auto" ? std::nullopt : std::optional(parse_duration(values[0]));
      }},
+    // Lets a job outlive a power cut or its allocation; the work that this saves was not measured.
+    // It is off because it needs a folder, and syncs each undo record: replacing a file took 8.6 ms
+    // against 3.6. Turn it on if a run may outlast its time limit, or is too dear to repeat. See
+    // journal/watching-files.md.
     {{"--checkpoint-dir"}, {"FOLDER"}, "With --protect: keep checkpoints there too, and resume from there; SIGTERM saves the job",
      [&](Words values) {
        given.needs_protect = "--checkpoint-dir";
        given.protection.folder = store::resolve_folder(values[0]);
      }},
+    // Spares the undo records of files that need not go back; the time saved was not measured. It
+    // is off because such a file keeps what a lost attempt wrote. Use it for logs and caches that
+    // no result depends on. See journal/undo-log.md.
     {{"--protect-ignore"}, {"PATH"}, "With --protect: do not roll back files at or under this path; may be repeated",
      [&](Words values) {
        given.needs_protect = "--protect-ignore";
@@ -164,10 +185,19 @@ std::vector<Flag> flags_for(Given& given) {
      }},
     {{"--bind-to"}, {"WHAT"}, "If cores suffice: an equal `share` of them, one `core`, or `none` (share if NUMA)",
      [&](Words values) { options.binding = parse_binding(values[0]); }},
+    // Makes a small job forward notices as a large one does, and gains a user nothing. It is off
+    // because a sparse overlay has fewer witnesses, and can miss a bad port. Set it only in tests.
+    // See journal/overlay.md and journal/last-resort.md.
     {{"--overlay-degree"}, {"LINKS"}, "For tests: limit each node's overlay links, so that notices take many hops",
      number_into(job.overlay_degree, 2, node_count_max)},
+    // Keeps the history that `tocsin report` draws. Neither its gain nor its cost was measured. It
+    // is off because it writes a file that the user must name. Turn it on to learn afterwards what
+    // a job survived, and why. See journal/status.md.
     {{"--events"}, {"FILE"}, "Log every suspicion, death, eviction and revoke as JSON lines",
      text_into(job.events_path)},
+    // Keeps output that would be lost with the launcher or its connection. Neither its gain nor its
+    // cost was measured. It is off because it writes all output a second time. Turn it on for a
+    // long job on several machines whose output matters. See journal/launching.md.
     {{"--output-dir"}, {"FOLDER"}, "Also keep each node's output there, on the node's own machine",
      text_into(options.output_folder)},
     {{"-x"}, {"NAME=VALUE"}, "Set a variable for the ranks, which inherit all others",
@@ -175,6 +205,9 @@ std::vector<Flag> flags_for(Given& given) {
        const bool has_value = values[0].find('=') != std::string::npos;
        (has_value ? job.environment : options.passed_variables).push_back(values[0]);
      }},
+    // With mpi_errors_return, a death fails calls from MPI_Init on, and does not end the job. No
+    // gain was measured. It is off because MPI prescribes the fatal handler, and most programs
+    // check no result. Turn it on for one that handles every error. See journal/job-end.md.
     {{"--initial-errhandler"}, {"NAME"}, "The error handler that MPI_Init gives the world (mpi_errors_are_fatal)",
      [&](Words values) { job.environment.push_back(initial_errhandler_setting(values[0])); }},
     {{"--wdir", "-wd"}, {"FOLDER"}, "Run in this folder", text_into(options.working_folder)},

@@ -17,7 +17,10 @@ namespace tocsin::launch {
 enum class Binding { share, core, none };
 
 // A bound rank cannot migrate away from another process on its core, and the whole job then waits
-// for it. So binding is the default only on NUMA machines, where it keeps ranks near their memory.
+// for it: 28 ranks beside 2 busy processes took 53 us for an allreduce, against 2.2 unbound. So
+// binding is the default only on NUMA machines, where it keeps ranks near their memory. That gain
+// was not measured. Elsewhere, bind only if the job has its cores to itself. See
+// journal/placement.md and journal/waiting.md.
 [[nodiscard]] Binding default_binding();
 
 struct RunOptions {

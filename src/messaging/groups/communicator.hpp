@@ -22,9 +22,20 @@ struct FaultPolicy {
   // Which calls end with an agreement, so that they fail at every member or at none.
   enum class Uniform : std::uint8_t { none, creation, collectives };
 
+  // mpi_error_range. With `group`, ranks that do not need the dead one hear at once: after 0.95 ms,
+  // not 182, while its neighbors computed. It is off, as ULFM prescribes, since some programs go on
+  // with the same communicator. Turn it on if all ranks recover together, as tocsin_start does. See
+  // journal/revoke-on-death.md.
   Range range = Range::operation;
+  // mpi_error_uniform. Spares the program an agreement of its own after such calls; no gain was
+  // measured. It is off, as ULFM prescribes, since each call then costs an agreement. Turn it on if
+  // members must take the same branch after one. See journal/agreement.md.
   Uniform uniform = Uniform::none;
-  bool revokes_derived = false;  // Revoking it also revokes its derived communicators.
+  // tocsin_revoke_derived: revoking it also revokes its derived communicators and windows, whose
+  // ranks could otherwise wait for ever. One notice served 36 groups; the time saved was not
+  // measured. It is off since ULFM's revoke touches no other group. Turn it on if a recovery
+  // rebuilds them all, as with tocsin_start. See journal/revoke-on-death.md.
+  bool revokes_derived = false;
 
   static auto fields(auto& self) {
     return std::tie(self.range, self.uniform, self.revokes_derived);

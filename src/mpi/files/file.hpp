@@ -45,6 +45,9 @@ struct File {
   MPI_Offset individual_pointer = 0;
   FileView view{0, MPI_BYTE, MPI_BYTE, find_representation("native")};
   io::Buffering buffering;
+  // MPI_File_set_atomicity: overlapping accesses then do not interleave. It is off, as MPI
+  // prescribes, since each access takes a lock; neither gain nor cost was measured. Turn it on if
+  // ranks touch the same bytes with no sync between. See journal/file-io.md.
   bool is_atomic = false;
   bool is_cached_here = false;             // See client_cache.hpp.
   bool is_cached_anywhere = false;         // The same for all ranks.
