@@ -26,10 +26,24 @@ std::int64_t in_nanoseconds(const statx_timestamp& time) {
                                    time.tv_nsec);
 }
 
+// The kernel reads a time's seconds and nanoseconds apart, with no lock. Beside a write that moves
+// it on to the next second, that gives a time which the file never had. A second look shows it.
+bool may_be_torn(int folder, const char* path, int flags, const struct statx& found) {
+  struct statx again {};
+  flags = (flags & ~AT_STATX_SYNC_TYPE) | AT_STATX_DONT_SYNC;
+  return S_ISREG(found.stx_mode) && ::statx(folder, path, flags, STATX_BASIC_STATS, &again) == 0 &&
+         (again.stx_mtime.tv_sec != found.stx_mtime.tv_sec ||
+          again.stx_mtime.tv_nsec < found.stx_mtime.tv_nsec);
+}
+
 std::optional<Status> query(int folder, const char* path, int flags) {
+  constexpr int looks_max = 4;
   struct statx found {};
   const auto call = [&] { return ::statx(folder, path, flags, STATX_BASIC_STATS, &found); };
-  if (with_retries(call) != 0) return std::nullopt;
+  for (int looks = 1;; ++looks) {
+    if (with_retries(call) != 0) return std::nullopt;
+    if (looks == looks_max || !may_be_torn(folder, path, flags, found)) break;
+  }
   return Status{.id = {makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino},
                 .stamp = {in_nanoseconds(found.stx_mtime), found.stx_size},
                 .attributes = {found.stx_mode, found.stx_uid, found.stx_gid},

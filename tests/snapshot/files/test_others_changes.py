@@ -385,3 +385,30 @@ def test_an_edit_of_a_mapped_file_long_after_a_crash(new_node, folder):
     overwrite(folder / "out")
     os.utime(folder / "out", ns=(0, time.time_ns() + 100 * 10**9))
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+TEARS = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+int statx(int folder, const char* path, int flags, unsigned mask, struct statx* status) {
+  static int looks;
+  const int result = syscall(SYS_statx, folder, path, flags, mask, status);
+  if (result == 0 && status->stx_size == 777 && ++looks == atoi(getenv("TORN_LOOK"))) status->stx_mtime.tv_sec += 1;
+  return result;
+}"""
+
+
+def test_a_time_that_the_kernel_has_read_in_halves_is_not_somebody_elses(new_node, folder, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "tears.so"], input=TEARS, text=True, check=True)
+    sanitizer = f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0"
+    for look in range(1, 11):
+        tears = ["env", sanitizer, f"LD_PRELOAD={tmp_path}/tears.so", f"TORN_LOOK={look}"]
+        cluster = Cluster([new_node(folder, 0, job=look), new_node(folder, 1, job=look, enter=tears)])
+        cluster[0].shell("head -c 777 /dev/zero > field")
+        cluster[1].shell("echo >> field")
+        cluster.quiesce(0)
+        cluster[0].request("undo", **cluster.undo_request(0))
+        cluster.all("finish")
