@@ -20,6 +20,10 @@ namespace {
 // How long a node that is already exiting may still take after it receives a signal.
 constexpr Duration exit_deadline = 1s;
 
+// How long a job that has been interrupted waits for a tracer, which a disk may be holding. The
+// processes that have been killed cannot be reaped before their tracer has seen them go.
+constexpr Duration tracer_patience = 2s;
+
 constexpr Duration refresh_interval = 250ms;
 
 // How long a leaving node waits for the others to acknowledge its leave notice. This outlasts a
@@ -80,6 +84,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
            protection_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
+      tracer_timeout_(loop_, [] {}),
       wait_reporter_(context_),
       refresh_(loop_, [this] { refresh(); }) {
   refresh_.start(refresh_interval);
@@ -155,7 +160,15 @@ void NodeAgent::close_watcher() {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
   }
-  watcher_->close(was_signalled_ || !shutdown_ ? exit_deadline : WaitRegistry::long_wait);
+  const bool is_hurried = was_signalled_ || !shutdown_;
+  watcher_->close(is_hurried         ? exit_deadline
+                  : is_interrupted() ? tracer_patience
+                                     : WaitRegistry::long_wait);
+}
+
+bool NodeAgent::is_interrupted() const {
+  const int status = shutdown_ ? shutdown_->job_result().status : 0;
+  return status == 128 + SIGINT || status == 128 + SIGTERM;
 }
 
 void NodeAgent::close_log() {
@@ -365,6 +378,7 @@ void NodeAgent::conclude(const JobResult& result) {
   const bool is_reporter = context_.first_live_node(result.reporter) == context_.settings.self;
   if (!result.explanation.empty() && is_unseen && is_reporter) print_message(result.explanation);
   job_.close();
+  if (watcher_) tracer_timeout_.start(tracer_patience);
 }
 
 void NodeAgent::on_must_exit(const protocol::MustExit& exit) {
@@ -455,7 +469,8 @@ bool NodeAgent::may_exit() {
   const bool others_know =
       protocols_stopped_ || (shutdown_ ? shutdown_->is_done() : !leave_timeout_.running());
   const LocalProcesses& processes = job_.attempt().local_processes();
-  return others_know && (processes.is_gone() || processes.is_stuck());
+  return others_know && (processes.is_gone() || processes.is_stuck() ||
+                         (watcher_ && is_interrupted() && !tracer_timeout_.running()));
 }
 
 void NodeAgent::print_message(const std::string& text) const {

@@ -33,6 +33,8 @@ class NodeAgent {
   [[nodiscard]] status::CommandResult obey(const status::Command& command);
   [[nodiscard]] status::NodeSnapshot take_snapshot();
   void close_watcher();
+  // Whether a signal to any node has ended the job.
+  [[nodiscard]] bool is_interrupted() const;
   void close_log();
   void run_once();
   void flush();
@@ -97,6 +99,7 @@ class NodeAgent {
   std::optional<JobResult> departure_;  // Set if this node exits while the job may go on.
   Timer leave_timeout_;
   Timer exit_deadline_;
+  Timer tracer_timeout_;
   WaitReporter wait_reporter_;
   PolledWait log_wait_{waits_, "the disk of the event log"};
   PolledWait output_wait_{waits_, "the disk that takes its output"};

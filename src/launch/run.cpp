@@ -203,7 +203,9 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       supervise_nodes(options.job, first, std::move(nodes),
                       relay ? std::move(relay->flushes) : agent::FlushSocket(),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
-  if (has_checkpoint_folder(options.job)) remove_checkpoints_if_finished(*options.job.protect);
+  // After a failure the folder is not looked at, since its disk may have stalled.
+  if (has_checkpoint_folder(options.job) && outcome.status == 0)
+    remove_checkpoints_if_finished(*options.job.protect);
   return outcome;
 }
 

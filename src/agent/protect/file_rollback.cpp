@@ -94,6 +94,7 @@ void FileRollback::sync_last(const Lifetime& caller, Handler done) {
 
 // What cannot be removed now is removed with the journal.
 void FileRollback::forget_before(std::uint64_t version) {
+  if (std::exchange(forgotten_before_, version) == version) return;
   ask(files::Forget{version}, [](const files::Answer&) {});
 }
 

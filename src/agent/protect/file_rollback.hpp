@@ -59,6 +59,7 @@ class FileRollback {
   std::map<NodeId, std::set<NodeId>> hosts_;  // That have run each logical node.
   JournalExchange journals_;
   snapshot::files::Refresh refresh_;
+  std::uint64_t forgotten_before_ = 0;
   Lifetime lifetime_;
 };
 

@@ -1,4 +1,5 @@
-// What an agent and its tracer say to each other. The tracer answers every request, in order.
+// What an agent and its tracer say to each other. The tracer answers every request, in order, but
+// that the others may overtake a Forget.
 #pragma once
 
 #include <cstdint>
@@ -148,10 +149,11 @@ struct Answer {
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<ListEntry> entries;
   std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
+  bool is_to_forget = false;
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
-                    self.nameless);
+                    self.nameless, self.is_to_forget);
   }
 };
 

@@ -170,12 +170,14 @@ NodeFiles::Work NodeFiles::on(const UseJournal& use) {
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   inputs_.forget_before(forget.version);
-  std::vector<std::string> folders;
+  std::vector<std::pair<const Journal*, std::uint64_t>> journals;
   for (const Journal& journal : journals_.opened() | std::views::values) {
-    std::ranges::move(journal.forget_before(forget.version), std::back_inserter(folders));
+    journals.emplace_back(&journal, journal.time());
   }
-  if (folders.empty()) return {};
-  return {.rest = [folders] { std::ranges::for_each(folders, remove_folder); }};
+  return {.answer = {.is_to_forget = true}, .rest = [journals, forget] {
+            for (const auto& [journal, time] : journals)
+              journal->forget_before(forget.version, time);
+          }};
 }
 
 NodeFiles::Work NodeFiles::on(const Leave&) {

@@ -24,12 +24,26 @@ Descriptor child_signals() {
       checked(::signalfd(-1, &signals, SFD_NONBLOCK | SFD_CLOEXEC), "watch for signals"));
 }
 
+// Requests that are served one after another.
+struct Lane {
+  std::deque<Request> requests;
+  std::jthread worker;
+
+  [[nodiscard]] bool is_idle() const { return requests.empty() && !worker.joinable(); }
+};
+
+bool needs_whole_journal(const Request& request) {
+  return std::holds_alternative<Quiesce>(request) || std::holds_alternative<Undo>(request) ||
+         std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request);
+}
+
 class TracerProcess {
  public:
   void run() {
-    while (!channel_.closed() || worker_.joinable()) {
+    while (!channel_.closed() || main_.worker.joinable() || forgets_.worker.joinable()) {
       loop_.run_once();
-      serve_requests();
+      serve_requests(forgets_);
+      serve_requests(main_);
       if (channel_.closed()) {
         channel_watch_.reset();
       } else {
@@ -53,7 +67,8 @@ class TracerProcess {
       if (!enlisting_watch_) {
         start(wire::decode<Settings>(received->message).value());
       } else {
-        requests_.push_back(wire::decode<Request>(received->message).value());
+        const Request request = wire::decode<Request>(received->message).value();
+        (std::holds_alternative<Forget>(request) ? forgets_ : main_).requests.push_back(request);
       }
     }
   }
@@ -108,27 +123,31 @@ class TracerProcess {
     }
   }
 
-  void serve_requests() {
-    while (files_ && !worker_.joinable() && !requests_.empty() &&
-           files_->can_serve(requests_.front())) {
+  [[nodiscard]] bool can_serve(const Request& request) const {
+    return files_ && files_->can_serve(request) &&
+           (forgets_.is_idle() || !needs_whole_journal(request));
+  }
+
+  void serve_requests(Lane& lane) {
+    while (!lane.worker.joinable() && !lane.requests.empty() && can_serve(lane.requests.front())) {
       NodeFiles::Work work;
       try {
-        work = files_->serve(requests_.front());
+        work = files_->serve(lane.requests.front());
       } catch (const Error& error) {
         work.answer.error = error.what();
       }
-      requests_.pop_front();
+      lane.requests.pop_front();
       if (work.rest) {
-        start_worker(work);
+        start_worker(lane, work);
       } else {
         send(work.answer);
       }
     }
   }
 
-  void start_worker(NodeFiles::Work& work) {
+  void start_worker(Lane& lane, NodeFiles::Work& work) {
     try {
-      worker_ = std::jthread([this, work]() mutable { complete(work); });
+      lane.worker = std::jthread([this, &lane, work]() mutable { complete(lane, work); });
     } catch (const std::system_error&) {  // The user is at `ulimit -u`, so the ranks have to wait.
       run_rest(work);
       send(work.answer);
@@ -144,10 +163,10 @@ class TracerProcess {
   }
 
   // Runs on the worker.
-  void complete(NodeFiles::Work& work) {
+  void complete(Lane& lane, NodeFiles::Work& work) {
     run_rest(work);
-    loop_.post([this, answer = work.answer] {
-      worker_.join();
+    loop_.post([this, &lane, answer = work.answer] {
+      lane.worker.join();
       send(answer);
     });
   }
@@ -167,8 +186,10 @@ class TracerProcess {
   std::minstd_rand dice_{std::random_device()()};
   std::optional<NodeFiles> files_;  // Stays empty if there can be no journal, which ends the job.
   IoWatcher write_watch_;
-  std::deque<Request> requests_;
-  std::jthread worker_;
+  Lane main_;
+  // Apart, since they visit every journal. A disk that has stalled must not hold up the checkpoints
+  // of a job that writes nothing there.
+  Lane forgets_;
 };
 
 }  // namespace

@@ -84,7 +84,8 @@ void Watcher::close(Duration limit) {
 }
 
 void Watcher::request(const Request& request, AnswerHandler on_answer) {
-  unanswered_.push_back(std::move(on_answer));
+  (std::holds_alternative<Forget>(request) ? unanswered_forgets_ : unanswered_)
+      .push_back(std::move(on_answer));
   send(wire::encode(request));
 }
 
@@ -124,8 +125,10 @@ void Watcher::receive() {
     const Report report = std::move(unhandled_.front());
     unhandled_.pop_front();
     std::visit(Overloaded{[this](const Answer& answer) {
-                            const AnswerHandler on_answer = std::move(unanswered_.front());
-                            unanswered_.pop_front();
+                            auto& handlers =
+                                answer.is_to_forget ? unanswered_forgets_ : unanswered_;
+                            const AnswerHandler on_answer = std::move(handlers.front());
+                            handlers.pop_front();
                             on_answer(answer);
                           },
                           [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },

@@ -57,6 +57,7 @@ class Watcher {
   Descriptor enlisting_pipe_;
   Enlistment enlistment_;
   std::deque<AnswerHandler> unanswered_;
+  std::deque<AnswerHandler> unanswered_forgets_;
   std::deque<Report> unhandled_;
   Timer handling_timer_;
   std::set<pid_t> stopped_;

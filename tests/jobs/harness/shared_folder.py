@@ -22,7 +22,7 @@ class Mount(contextlib.AbstractContextManager):
             pytest.skip("mounting needs root and fusepy")
         self._process = subprocess.Popen(
             ["unshare", "--mount", sys.executable, "-IB", Path(__file__).with_name("cached_folder.py"), server, folder])
-        pid = self._process.pid
+        pid = self.pid = self._process.pid
         deadline = time.monotonic() + HANG_LIMIT
         while f" {folder} " not in processes.read(pid, "mountinfo"):
             if self._process.poll() is not None:

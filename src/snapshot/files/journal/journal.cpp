@@ -166,13 +166,13 @@ std::vector<std::string> Journal::versions(std::uint64_t first) const {
   return folders;
 }
 
-std::vector<std::string> Journal::forget_before(std::uint64_t version) const {
+void Journal::forget_before(std::uint64_t version, std::uint64_t time) const {
   check_fence();
   const std::vector<std::string> names = list_folder(path());
   const auto is_older = [&](const std::string& name) {
     return number_after("", name).value_or(version) < version;
   };
-  if (std::ranges::none_of(names, is_older)) return {};
+  if (std::ranges::none_of(names, is_older)) return;
   // First the mark, or a crash could leave a version that seems to have nothing to undo.
   open_file(folder_.path(fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
   if (durable_) sync_path(path());
@@ -185,12 +185,12 @@ std::vector<std::string> Journal::forget_before(std::uint64_t version) const {
   }
   // Only the clock's length matters, so its blocks can be freed, where the file system allows.
   const Descriptor clock(::open(folder_.path("clock").c_str(), O_WRONLY | O_CLOEXEC));
-  ::fallocate(clock.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, time_);
+  ::fallocate(clock.get(), FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, 0, time);
   for (const std::string& name : names) {
     if (number_after(oldest_prefix, name).value_or(version) >= version) continue;
     ::unlink(folder_.path(name).c_str());
   }
-  return folders;
+  std::ranges::for_each(folders, remove_folder);
 }
 
 bool Journal::has_forgotten(std::uint64_t version) const {

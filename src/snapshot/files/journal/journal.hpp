@@ -69,8 +69,9 @@ class Journal {
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
   void fence(const std::string& writer) const;
 
-  // Takes the versions before `version` out of the journal. Returns folders for `remove_folder`.
-  [[nodiscard]] std::vector<std::string> forget_before(std::uint64_t version) const;
+  // Takes the versions before `version` out of the journal. `time` is one that has passed. It may
+  // run on another thread, beside anything but an undo.
+  void forget_before(std::uint64_t version, std::uint64_t time) const;
   [[nodiscard]] bool has_forgotten(std::uint64_t version) const;
 
   [[nodiscard]] std::vector<std::string> writers() const;

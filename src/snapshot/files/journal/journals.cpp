@@ -145,6 +145,14 @@ Journal* Journals::journal_for(const std::string& path) {
   return journal;
 }
 
+void Journals::check_fence_at(const std::string& path) const {
+  const std::optional<Disk> disk =
+      is_kernel_interface(path) ? std::nullopt : disk_of(parent_of(path));
+  if (!disk) return home_->check_fence();  // The path of a descriptor tells nothing.
+  const auto used = by_disk_.find(*disk);
+  if (used != by_disk_.end() && used->second != nullptr) used->second->check_fence();
+}
+
 std::optional<Journals::Disk> Journals::disk_of(const std::string& folder) const {
   const std::optional<Status> status = cached_status_of(folder);
   if (!status) return std::nullopt;

@@ -30,6 +30,8 @@ class Journals {
   // Throws JournalUnknown until `on_known`.
   [[nodiscard]] Journal* journal_for(const std::string& path);
   void on_known(const std::string& folder) { unknown_.erase(folder); }
+  // Throws if this node is fenced in the journal that it uses for `path`. It touches no other disk.
+  void check_fence_at(const std::string& path) const;
   [[nodiscard]] bool is_ignored(const std::string& path) const;
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] Listing listing() const { return {*home_, durable_}; }

@@ -108,7 +108,7 @@ bool is_hidden_until_closed(const std::string& path) {
 
 bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path, Journals& journals) {
   const std::uint64_t hidden = is_hidden_until_closed(old_path) ? 1 : 0;
-  if (links <= hidden + count_kept(id, journals)) return false;
+  if (links <= hidden || links <= hidden + count_kept(id, journals)) return false;
   journals.open_listed();  // Another node may have removed it.
   return links > hidden + count_kept(id, journals);
 }

@@ -177,7 +177,7 @@ void Recorder::record(const change::Open& open, Call& call) {
   if (found && (open.flags & O_TRUNC) != 0) record(change::Truncate{open.file, 0}, call);
   if ((open.flags & O_CREAT) == 0) {
     // A node that has been fenced must not reach the copy that replaced a file of its own.
-    if (found) journals_.home().check_fence();
+    if (found) journals_.check_fence_at(open.file);
     return;
   }
   if (call.journal == nullptr && !start_call(open.file, call)) return;

@@ -1,1 +1,0 @@
-../../support/checked_ring.c
