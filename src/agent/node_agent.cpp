@@ -12,6 +12,7 @@
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "base/overloaded.hpp"
+#include "base/run_briefly.hpp"
 #include "base/signal_name.hpp"
 
 namespace tocsin::agent {
@@ -80,7 +81,8 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       protection_(make_protection()),
       output_flusher_(context_, std::move(resources_.output_flushes)),
       job_(context_,
-           {resources_, program_, connections_, checkpoint_server_, host_health_, output_flusher_},
+           {resources_, program_, connections_, checkpoint_server_, host_health_, output_flusher_,
+            temporary_files_},
            protection_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
@@ -118,6 +120,8 @@ NodeExit NodeAgent::run() {
 
   wait_reporter_.finish();
   if (watcher_) close_watcher();
+  // A job that resumes has its ranks' files open again.
+  if (has_job_ended() && !has_checkpoint_folder(settings)) remove_temporary_files();
   const JobResult& result = shutdown_ ? shutdown_->job_result() : *departure_;
   log_.record({"agent_end", result.explanation, {{"status", result.status}}});
   log_counters(context_);
@@ -152,23 +156,35 @@ status::NodeSnapshot NodeAgent::take_snapshot() {
 void NodeAgent::close_watcher() {
   using namespace snapshot::files;
   const std::string& folder = context_.settings.protect->checked_folder;
-  const bool has_ended = shutdown_ && shutdown_->is_final();
   if (folder.empty()) {
-    watcher_->request(has_ended ? Request(Finish{}) : Leave{}, [](const Answer&) {});
-  } else if (has_ended && shutdown_->job_result().is_success() &&
+    watcher_->request(has_job_ended() ? Request(Finish{}) : Leave{}, [](const Answer&) {});
+  } else if (shutdown_ && shutdown_->is_final() && shutdown_->job_result().is_success() &&
              leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
   }
-  const bool is_hurried = was_signalled_ || !shutdown_;
-  watcher_->close(is_hurried         ? exit_deadline
-                  : is_interrupted() ? tracer_patience
-                                     : WaitRegistry::long_wait);
+  watcher_->close(cleanup_limit());
+}
+
+Duration NodeAgent::cleanup_limit() const {
+  if (was_signalled_ || !(shutdown_ || has_job_died_)) return exit_deadline;
+  return is_interrupted() ? tracer_patience : WaitRegistry::long_wait;
+}
+
+bool NodeAgent::has_job_ended() const {
+  return has_job_died_ || (shutdown_ && shutdown_->is_final());
 }
 
 bool NodeAgent::is_interrupted() const {
   const int status = shutdown_ ? shutdown_->job_result().status : 0;
   return status == 128 + SIGINT || status == 128 + SIGTERM;
+}
+
+void NodeAgent::remove_temporary_files() {
+  if (temporary_files_.empty()) return;
+  run_briefly(cleanup_limit(), [paths = temporary_files_] {
+    for (const std::string& path : paths) ::unlink(path.c_str());
+  });
 }
 
 void NodeAgent::close_log() {
@@ -446,7 +462,7 @@ void NodeAgent::on_supervisor_gone() {
   supervisor_.reset();
   const bool job_goes_on = context_.settings.sigterm_leaves;
   // A job on one machine dies with its supervisor, so there is no other node to notify.
-  if (!job_goes_on) protocols_stopped_ = true;
+  if (!job_goes_on) protocols_stopped_ = has_job_died_ = true;
   leave({128 + SIGKILL,
          job_goes_on ? describe_self() + " lost its mpiexec, and has left the job" : ""});
   exit_deadline_.start(job_goes_on ? leave_timeout(context_.settings) : exit_deadline);

@@ -33,6 +33,11 @@ class NodeAgent {
   [[nodiscard]] status::CommandResult obey(const status::Command& command);
   [[nodiscard]] status::NodeSnapshot take_snapshot();
   void close_watcher();
+  // Whether it is certain that no node goes on.
+  [[nodiscard]] bool has_job_ended() const;
+  void remove_temporary_files();
+  // How long the node's exit waits for a disk, in order to remove files there.
+  [[nodiscard]] Duration cleanup_limit() const;
   // Whether a signal to any node has ended the job.
   [[nodiscard]] bool is_interrupted() const;
   void close_log();
@@ -93,6 +98,7 @@ class NodeAgent {
 
   std::unique_ptr<Protection> protection_;  // Null unless the job is protected.
   OutputFlusher output_flusher_;
+  std::set<std::string> temporary_files_;  // See board::TemporaryFile.
   Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;
@@ -109,6 +115,7 @@ class NodeAgent {
   Timer refresh_;
   std::set<NodeId> stopped_alone_;  // Those that have ended their part without an agreement.
   std::vector<NodeId> evicted_;     // While the job ran.
+  bool has_job_died_ = false;       // With its supervisor.
   bool protocols_stopped_ = false;
   bool out_of_time_ = false;
 };

@@ -190,12 +190,19 @@ struct ShareMemory {
   static auto fields(auto& self) { return std::tie(self.receivers, self.group, self.round); }
 };
 
+// A hidden file of the library's. If the job ends while it is in use, the agent removes it.
+struct TemporaryFile {
+  std::string path;
+  bool is_in_use = true;
+  static auto fields(auto& self) { return std::tie(self.path, self.is_in_use); }
+};
+
 // A LogEvent is written to the event log.
 using AgentRequest =
     std::variant<Attached, Dying, Revoke, InvalidateCompletedCollectives, Dial, LinkStalled,
                  RecordCorrupted, CreationBegan, CreationEnded, AllocateContextId, ReleaseContextId,
-                 Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, LogEvent, CodeLoaded,
-                 OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory>;
+                 Agree, HandlesErrors, Spawn, Finalizing, Abort, OpenStore, TemporaryFile, LogEvent,
+                 CodeLoaded, OpenCheckpointChannel, PlaceRegions, ToldOfDeaths, ShareMemory>;
 
 // `count` consecutive world ranks, which are the first `count` processes of `node`.
 struct RankBlock {

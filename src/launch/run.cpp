@@ -15,7 +15,9 @@
 #include "agent/bootstrap/bootstrap.hpp"
 #include "agent/children/process_table.hpp"
 #include "agent/limits.hpp"
+#include "agent/protect/file_rollback.hpp"
 #include "base/error.hpp"
+#include "base/run_briefly.hpp"
 #include "launch/addresses.hpp"
 #include "launch/checks/protection.hpp"
 #include "launch/cores/allowance.hpp"
@@ -137,6 +139,15 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
   return agent::run(settings, std::move(resources));
 }
 
+// No agent has seen the job end, but none of its processes is left to roll it back.
+void remove_undo_records(const agent::AgentSettings& job, const agent::NodeExit& outcome) {
+  const bool is_interrupted = outcome.status == 128 + SIGINT || outcome.status == 128 + SIGTERM;
+  const Duration patience = is_interrupted ? 1s : 10s;
+  if (!job.protect || has_checkpoint_folder(job)) return;
+  if (!run_briefly(patience, [job] { agent::remove_journals(job); }))
+    agent::close_all_and_exit(outcome.status);
+}
+
 }  // namespace
 
 void prepare_process() {
@@ -199,10 +210,14 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .may_be_other = !relay && first != 0,
       .cut_signal = relay ? std::move(relay->input_cut) : Descriptor()});
   for (agent::Resources& node : nodes) node.input_spool = spool;
+  const bool is_whole_job = nodes.size() == options.job.nodes.size();
   agent::NodeExit outcome =
       supervise_nodes(options.job, first, std::move(nodes),
                       relay ? std::move(relay->flushes) : agent::FlushSocket(),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
+  // With --node-index, only the agents know the job's id.
+  if (is_whole_job && !options.host_index && !outcome.is_final)
+    remove_undo_records(options.job, outcome);
   // After a failure the folder is not looked at, since its disk may have stalled.
   if (has_checkpoint_folder(options.job) && outcome.status == 0)
     remove_checkpoints_if_finished(*options.job.protect);

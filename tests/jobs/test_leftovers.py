@@ -2,10 +2,12 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import pytest
-from harness import HANG_LIMIT, processes, program
+from harness import HANG_LIMIT, processes, program, tool
+from protecting import needs_images
 
 RANK_FAILURE = program("rank_failure")
 # One grandchild stays in the rank's process group; the other makes a session of its own.
@@ -82,3 +84,53 @@ def test_ranks_inherit_neither_priority_nor_blocked_signals(run):
 def test_ranks_keep_the_niceness_of_the_command(run):
     job = run("nice", preexec_fn=lambda: os.nice(3))
     assert int(job.stdout) == min(os.nice(0) + 3, 19)
+
+
+def hidden_files(job):
+    return [path.name for path in job.folder.glob(".tocsin*")]
+
+
+@needs_images
+@pytest.mark.parametrize("victim", ["tracer", "agent", "launcher"])
+def test_a_kill_leaves_no_undo_records(job, victim):
+    (job.folder / "large").touch()
+    nodes = 3 if victim == "launcher" else 1
+    job.start("sh", "-c", "rm large; echo running; sleep 1000", nodes=nodes, flags=["--protect", "--spare-nodes", nodes - 1])
+    job.wait_for_output("^running")
+    if victim == "launcher":
+        job.kill_agents(2)
+        job.wait_until(lambda: job.events("eviction"), "the loss of a spare")
+        job.launchers[0].kill()
+    else:
+        name = "tocsin-tracer" if victim == "tracer" else ""
+        os.kill(next(pid for pid in processes.family(job.agent_pid(0)) if name in processes.read(pid, "comm")), signal.SIGKILL)
+    assert job.wait() != 0 and not hidden_files(job)
+
+
+@needs_images
+@pytest.mark.parametrize("has_index", [False, True])
+def test_a_node_that_cannot_start_leaves_no_undo_records(job, has_index):
+    limit = ["prlimit", "--fsize=1000000"]  # Too little for its board.
+    if has_index:
+        job.plan("true", ranks=2, nodes=1, flags=["--protect"]).start_node(0, prefix=limit)
+    else:
+        job.start("true", ranks=2, flags=["--protect"], under=limit)
+    assert job.wait() != 0 and not hidden_files(job)
+
+
+ABORTS_WITH_A_FILE_OPEN = """
+#include <mpi.h>
+int main(void) {
+  MPI_File file;
+  MPI_Init(0, 0);
+  MPI_File_open(MPI_COMM_WORLD, "records", MPI_MODE_CREATE | MPI_MODE_WRONLY, MPI_INFO_NULL, &file);
+  MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE);
+  MPI_Barrier(MPI_COMM_WORLD);
+  return MPI_Abort(MPI_COMM_WORLD, 3);
+}"""
+
+
+def test_an_abort_leaves_no_file_of_a_shared_pointer(job):
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "aborts"], input=ABORTS_WITH_A_FILE_OPEN, text=True, cwd=job.folder, check=True)
+    assert job.start("./aborts", ranks=2, nodes=2).wait() == 3
+    assert (job.folder / "records").read_text() == "xx" and not hidden_files(job)

@@ -200,6 +200,10 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
       },
       [&](const board::ReleaseContextId& release) { node.release_context_id(id, release.group); },
       [&](const board::Agree& agree) { agreement_proxy_.cast(id, agree); },
+      [&](const board::TemporaryFile& file) {
+        services_.temporary_files.erase(file.path);
+        if (file.is_in_use) services_.temporary_files.insert(file.path);
+      },
       [&](const board::HandlesErrors&) {
         if (!context_.settings.protect) attribution_.on_handles_errors();
       },

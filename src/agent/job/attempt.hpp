@@ -29,6 +29,7 @@ class Attempt final : Process::Observer {
     CheckpointServerHost& checkpoint_server;
     HostHealth& host_health;
     OutputFlusher& output;
+    std::set<std::string>& temporary_files;
   };
 
   // For the generation that `recovery` has planned. `earlier` is the attempt before, if any.

@@ -5,6 +5,7 @@
 
 #include "agent/topics.hpp"
 #include "base/error.hpp"
+#include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/names.hpp"
 
 namespace tocsin::agent {
@@ -17,10 +18,7 @@ std::string error_of(const files::Answer& answer) {
   return answer.error.empty() ? "" : "--protect cannot roll back the files: " + answer.error;
 }
 
-}  // namespace
-
-std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSettings& settings,
-                                             files::Watcher::Handlers handlers) {
+files::Settings files_settings(const AgentSettings& settings) {
   std::error_code error;
   const std::filesystem::path folder = std::filesystem::current_path(error);
   if (error) throw Error("cannot find the working folder: " + error.message());
@@ -28,19 +26,31 @@ std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSetting
   const Bytes key = files::naming_key(settings.key);
   std::optional<std::int64_t> grace_ms;
   if (settings.stall_timeout) grace_ms = *settings.stall_timeout / 1ms;
-  return std::make_unique<files::Watcher>(
-      loop,
-      files::Settings{.job = settings.job,
-                      .host = settings.self,
-                      .host_count = settings.nodes.size(),
-                      .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
-                                              : (kept / "undo").string(),
-                      .naming_key = key,
-                      .durable = !kept.empty(),
-                      .drops_sigterm = !kept.empty(),
-                      .ignored = settings.protect->ignored_paths,
-                      .grace_ms = grace_ms},
-      std::move(handlers));
+  return {.job = settings.job,
+          .host = settings.self,
+          .host_count = settings.nodes.size(),
+          .journal = kept.empty() ? files::journal_in(folder, settings.job, key)
+                                  : (kept / "undo").string(),
+          .naming_key = key,
+          .durable = !kept.empty(),
+          .drops_sigterm = !kept.empty(),
+          .ignored = settings.protect->ignored_paths,
+          .grace_ms = grace_ms};
+}
+
+}  // namespace
+
+std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSettings& settings,
+                                             files::Watcher::Handlers handlers) {
+  return std::make_unique<files::Watcher>(loop, files_settings(settings), std::move(handlers));
+}
+
+void remove_journals(const AgentSettings& settings) {
+  try {
+    files::Journals(files_settings(settings), {}).remove_all();
+  } catch (const Error&) {
+    // Then the job could make none either, or its folder has gone.
+  }
 }
 
 // A host whose own disk has failed still counts as told, since its peers have the entries too.

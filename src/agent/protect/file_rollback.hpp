@@ -17,6 +17,10 @@ namespace tocsin::agent {
 [[nodiscard]] std::unique_ptr<snapshot::files::Watcher> make_watcher(
     EventLoop& loop, const AgentSettings& settings, snapshot::files::Watcher::Handlers handlers);
 
+// For whoever outlives all of a job's nodes, if it has no checkpoint folder. It removes what it
+// can.
+void remove_journals(const AgentSettings& settings);
+
 // The files' part in checkpoints and rollbacks on this host. The steps are those of
 // snapshot/files/messages.hpp. A handler is called later, unless its `caller` is gone, and its
 // error is empty on success.

@@ -11,6 +11,7 @@ namespace tocsin::io {
 
 Outcome SharedPointer::fetch_add(std::int64_t amount) {
   if (!file_) {
+    if (!std::exchange(has_told_agent_, true)) agent_->send(board::TemporaryFile{path_});
     is_cached_ = may_cache_old_bytes(path_);
     const int flags = O_RDWR | O_CLOEXEC | (is_cached_ ? O_DSYNC : 0);
     // A node may also have cached that the name was missing, which only a creation looks past.
@@ -31,6 +32,10 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
   return {.size = before, .error = amount != 0 ? write(file_.get(), 0, bytes).error : 0};
 }
 
-void SharedPointer::remove_file() const { ::unlink(path_.c_str()); }
+void SharedPointer::close(bool removes_file) {
+  file_.reset();
+  if (removes_file) ::unlink(path_.c_str());
+  if (has_told_agent_) agent_->send(board::TemporaryFile{path_, false});
+}
 
 }  // namespace tocsin::io

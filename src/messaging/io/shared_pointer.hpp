@@ -4,6 +4,7 @@
 #include <string>
 
 #include "base/descriptor.hpp"
+#include "board/agent_client.hpp"
 #include "messaging/io/range_lock.hpp"
 
 namespace tocsin::io {
@@ -14,14 +15,15 @@ namespace tocsin::io {
 class SharedPointer {
  public:
   SharedPointer() = default;
-  SharedPointer(Locks& locks, std::string path) : locks_(&locks), path_(std::move(path)) {}
+  SharedPointer(board::AgentClient& agent, Locks& locks, std::string path)
+      : agent_(&agent), locks_(&locks), path_(std::move(path)) {}
 
   // Every rank calls this with the same value, once all have ended their earlier moves.
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
   // `Outcome::size` is the value before the addition.
   [[nodiscard]] Outcome fetch_add(std::int64_t amount);
-  // One rank calls this, once all are done with the pointer.
-  void remove_file() const;
+  // Once all ranks are done with the pointer. At least one has to remove its file.
+  void close(bool removes_file);
 
  private:
   // A record from before the last `reset` is void, which spares `reset` any access to the file.
@@ -30,10 +32,12 @@ class SharedPointer {
     std::int64_t value = 0;
   };
 
+  board::AgentClient* agent_ = nullptr;  // It removes the file if the job ends first.
   Locks* locks_ = nullptr;
   std::string path_;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.
+  bool has_told_agent_ = false;
   Record initial_;
 };
 

@@ -153,7 +153,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(
-      *file->locks,
+      file->comm->engine().agent_client(), *file->locks,
       fs::path(file->path).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
@@ -170,10 +170,9 @@ Result file_close(MPI_File& fh) {
   const int sync_error = is_deleted ? 0 : sync_here(*file);
   const int close_error = error_of(::close(file->descriptor.release()));
   io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
-  if (file->comm->rank() == 0 || !result.status.ok()) {
-    file->shared_pointer.remove_file();
-    if (is_deleted) ::unlink(file->path.c_str());
-  }
+  const bool removes = file->comm->rank() == 0 || !result.status.ok();
+  file->shared_pointer.close(removes);
+  if (removes && is_deleted) ::unlink(file->path.c_str());
   if (is_deleted && result.status.ok()) result.status = synchronize(*file->comm);
   return outcome(*file, result);
 }

@@ -69,6 +69,11 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   send(wire::encode(settings));
 }
 
+Watcher::~Watcher() {
+  if (parent_thread_.joinable()) request(Leave{}, [](const Answer&) {});
+  close(10s);
+}
+
 void Watcher::close(Duration limit) {
   if (!parent_thread_.joinable()) return;
   channel_watch_.reset();

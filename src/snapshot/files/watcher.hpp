@@ -30,7 +30,8 @@ class Watcher {
   // Starts the tracer. Throws Error.
   Watcher(EventLoop& loop, const Settings& settings, Handlers handlers);
   Watcher(const Watcher&) = delete;
-  ~Watcher() { close(1s); }
+  // Unless it has been closed, this node leaves the job, as when its agent cannot start.
+  ~Watcher();
 
   // Lets the tracer complete its requests and exit. If a file server holds it for longer than
   // `limit`, it is killed when this process exits. No handler is called any more.
