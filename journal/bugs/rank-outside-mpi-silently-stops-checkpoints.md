@@ -10,6 +10,6 @@
 
 **Cost** None.
 
-**Left** A job that keeps spawning is told that it has no checkpoint, but may still go long without one: spawns are not held back for it.
+Spawns are now [held back](spawning-job-takes-no-checkpoint.md) for a checkpoint.
 
 Reproducers: rank-outside-mpi-silently-stops-checkpoints, spawning-job-silently-takes-no-checkpoint

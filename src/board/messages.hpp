@@ -265,7 +265,10 @@ struct AgreementDecided {
 struct Spawned {
   std::uint64_t request_id = 0;
   std::optional<ProcessId> process;  // Empty if the node is gone, excluded, or could not start it.
-  static auto fields(auto& self) { return std::tie(self.request_id, self.process); }
+  bool is_deferred = false;          // For a checkpoint. The parent is to ask again.
+  static auto fields(auto& self) {
+    return std::tie(self.request_id, self.process, self.is_deferred);
+  }
 };
 
 struct Finalized {};

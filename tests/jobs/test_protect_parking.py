@@ -192,3 +192,12 @@ def test_a_checkpoint_does_not_wait_for_a_lock_that_an_io_profiler_holds(job):
         checkpoint(job)
     kill_rank(job, 0)
     finish(job, 1)
+
+
+def test_a_job_that_never_stops_spawning_is_saved(job):
+    job.start("sh", "-c", 'sleep 0.3; exec "$@"', "sh", PARKING, "spawning", ranks=2, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^ready", count=2)
+    for rank in range(2):
+        checkpoint(job)
+        assert kill_rank(job, rank)["version"] > 0
+    finish(job, 2)

@@ -262,11 +262,38 @@ void window_with_new_child() {
   CHECK_OK(MPI_Win_free(&window));
 }
 
+// Spawns one pair of workers after another, and checks each answer.
+void spawning() {
+  MPI_Comm other = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&other);
+  if (other != MPI_COMM_NULL) {
+    int number = 0;
+    CHECK_OK(MPI_Recv(&number, 1, MPI_INT, 0, 0, other, MPI_STATUS_IGNORE));
+    CHECK_OK(MPI_Send(&number, 1, MPI_INT, 0, 0, other));
+    CHECK_OK(MPI_Comm_disconnect(&other));
+    return;
+  }
+  std::string name = "spawning";
+  std::array<char*, 2> arguments{name.data()};
+  say("ready");
+  for (int round = 0; !exists("stop"); ++round) {
+    CHECK_OK(MPI_Comm_spawn(program_invocation_name, arguments.data(), 2, MPI_INFO_NULL, 0,
+                            MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE));
+    for (const int worker : {0, 1}) {
+      int answer = -1;
+      CHECK_OK(MPI_Sendrecv(&round, 1, MPI_INT, worker, 0, &answer, 1, MPI_INT, worker, 0, other,
+                            MPI_STATUS_IGNORE));
+      CHECK_EQ(answer, round);
+    }
+    CHECK_OK(MPI_Comm_disconnect(&other));
+  }
+}
+
 }  // namespace
 
 int main(int argc, char** argv) {
   return run_scenario(argc, argv,
-                      {SCENARIO(late_writer), SCENARIO(polling), SCENARIO(idle),
+                      {SCENARIO(late_writer), SCENARIO(spawning), SCENARIO(polling), SCENARIO(idle),
                        SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
                        SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(awaited_death),
                        SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(small_stack),

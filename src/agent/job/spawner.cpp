@@ -13,7 +13,21 @@ constexpr int startup_failures_max = 16;
 
 }  // namespace
 
+void Spawner::admit(Admission admission) {
+  admission_ = admission;
+  for (auto& [parent, spawn] : std::exchange(held_, {})) request(parent, std::move(spawn));
+}
+
 void Spawner::request(ProcessId parent, board::Spawn request) {
+  // The children of one call complete MPI_Init only together.
+  const auto earlier = pending_.lower_bound({parent, 0});
+  const bool has_begun = earlier != pending_.end() && earlier->first.first == parent;
+  if (admission_ == Admission::held && !has_begun) {
+    held_.emplace_back(parent, std::move(request));
+    return;
+  }
+  if (admission_ == Admission::deferred && !has_begun)
+    return on_done({parent, {.request_id = request.request_id, .is_deferred = true}});
   const std::optional<NodeId> host = local_processes_.names().host_for_spawn(request.node);
   if (!host || index_of(*host) >= context_.settings.nodes.size() ||
       context_.node.is_evicted(*host)) {

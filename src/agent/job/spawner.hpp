@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <map>
 #include <utility>
+#include <vector>
 
 #include "agent/children/local_processes.hpp"
 #include "agent/job/host_health.hpp"
@@ -29,6 +30,12 @@ class Spawner {
   void on_initialized() { startup_failures_ = 0; }
   void on_eviction(NodeId node);
 
+  // A checkpoint needs a moment at which no spawn is under way, which a program may never leave.
+  // So new requests are held back for it. An image cannot hold one, so while the processes are
+  // parked, each is sent back to be made again.
+  enum class Admission : std::uint8_t { open, held, deferred };
+  void admit(Admission admission);
+
   // True while some spawn request has no reply yet.
   [[nodiscard]] bool is_waiting() const { return !pending_.empty(); }
   // Whether a local process has asked for a spawn since the last call.
@@ -45,6 +52,8 @@ class Spawner {
   HostHealth& host_health_;
   std::uint16_t attempt_;
   std::map<std::pair<ProcessId, std::uint64_t>, NodeId> pending_;  // By parent and request id.
+  Admission admission_ = Admission::open;
+  std::vector<std::pair<ProcessId, board::Spawn>> held_;
   std::uint64_t request_count_ = 0;
   bool spawn_requested_ = false;
   int startup_failures_ = 0;  // Since a spawned process last completed MPI_Init.

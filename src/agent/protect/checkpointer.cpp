@@ -56,7 +56,7 @@ void Checkpointer::on_demand() {
   // The stop or the departure may have been refused. If another still stands, this halts again.
   if (halted_at_ && services_.demands.refusal_count() != refusals_at_halt_ && !has_lost_ranks()) {
     halted_at_.reset();
-    snapshot_->resume();
+    resume();
     is_resting_ = true;
     timer_.start(interval_.next_due(Clock::now()));
   }
@@ -81,11 +81,13 @@ bool Checkpointer::must_halt() const {
 void Checkpointer::begin() {
   is_resting_ = false;
   if (is_past_finalize() || services_.attempt.local_processes().is_terminated()) {
+    spawn_hold_.on_taken();
     return readiness_wait_.reset();
   }
   if (label_of(next_stamp()) == 0) {
     return services_.attempt.attribution().interrupt({1, "the numbers of checkpoints begin again"});
   }
+  spawn_hold_.on_due();
   // Otherwise one process after another could put the checkpoint off.
   const bool is_any_departing = services_.attempt.local_processes().is_any_departing();
   const bool may_begin = !is_any_departing && is_ready();
@@ -161,6 +163,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
 
   question_ = Question::parked;
   if (is_past_finalize()) return vote({.flags = 0});
+  spawn_hold_.set_parked(true);
   snapshot_->park(std::max(retry_delay_, retry_delay_min),
                   std::bind_front(&Checkpointer::on_parked, this));
 }
@@ -172,7 +175,7 @@ void Checkpointer::on_parked(const std::optional<Obstacle>& obstacle) {
 
 void Checkpointer::on_parking_decided(const Decision& decision) {
   if ((decision.flags & has_parked) == 0) {
-    snapshot_->resume();
+    resume();
     return postpone();
   }
   question_ = Question::saved;
@@ -211,12 +214,13 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
   const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
   if (all_saved) obstacles_.clear();
   halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
-  if (!halts_) snapshot_->resume();
+  if (!halts_) resume();
   all_saved ? on_all_saved() : postpone();
 }
 
 void Checkpointer::on_all_saved() {
   retry_delay_ = {};
+  spawn_hold_.on_taken();
   processor_time_before_ = processor_time();
   const store::Version version{stamp_, label_of(stamp_), roster_.shard_count(),
                                context_.settings.job};
@@ -255,6 +259,11 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
                           {"interval_ms", interval_.get() / 1ms}}});
   }
   on_confirmed_(version, parked_at_);
+}
+
+void Checkpointer::resume() {
+  snapshot_->resume();
+  spawn_hold_.set_parked(false);
 }
 
 void Checkpointer::postpone() {

@@ -7,6 +7,7 @@
 #include "agent/protect/checkpoint_interval.hpp"
 #include "agent/protect/host_snapshot.hpp"
 #include "agent/protect/obstacle_history.hpp"
+#include "agent/protect/spawn_hold.hpp"
 
 namespace tocsin::agent {
 
@@ -62,6 +63,7 @@ class Checkpointer {
   void on_saving_decided(const Decision& decision);
   void on_all_saved();
   void on_confirmed(const store::Version& version, const std::string& error);
+  void resume();
   void postpone();
   void note(const Obstacle& obstacle);
   void vote(const Vote& vote);
@@ -89,6 +91,7 @@ class Checkpointer {
   Duration processor_time_before_{};
   Duration retry_delay_{};
   WaitRegistry::Registration readiness_wait_;
+  SpawnHold spawn_hold_{context_.loop, services_.attempt.spawner()};
   ObstacleHistory obstacles_{context_.waits};
   Lifetime lifetime_;
 };

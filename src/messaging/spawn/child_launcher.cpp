@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <cstdlib>
 #include <deque>
+#include <numeric>
 
 #include "base/error.hpp"
 #include "base/scoped_value.hpp"
@@ -52,12 +53,21 @@ std::vector<bool> nodes_not_evicted(Engine& engine) {
 }
 
 std::vector<std::optional<ProcessId>> ChildLauncher::start(std::vector<board::Spawn> orders) {
-  const AgentCalls<board::Spawn, board::Spawned> spawns(engine_, std::move(orders));
-  engine_.wait_until([&] { return spawns.done(); });
-  std::vector<std::optional<ProcessId>> started;
-  for (const board::Spawned& reply : spawns.replies()) {
-    started.push_back(reply.process);
-    if (reply.process) waiting_.push_back(*reply.process);
+  std::vector<std::optional<ProcessId>> started(orders.size());
+  std::vector<std::size_t> unanswered(orders.size());
+  std::iota(unanswered.begin(), unanswered.end(), 0);
+  while (!unanswered.empty()) {
+    const std::vector<std::size_t> asked = std::exchange(unanswered, {});
+    std::vector<board::Spawn> calls(asked.size());
+    std::ranges::transform(asked, calls.begin(), [&](std::size_t index) { return orders[index]; });
+    const AgentCalls<board::Spawn, board::Spawned> spawns(engine_, std::move(calls));
+    engine_.wait_until([&] { return spawns.done(); });
+    for (std::size_t call = 0; call < asked.size(); ++call) {
+      const board::Spawned& reply = spawns.replies()[call];
+      if (reply.is_deferred) unanswered.push_back(asked[call]);
+      if (reply.process) waiting_.push_back(*reply.process);
+      started[asked[call]] = reply.process;
+    }
   }
   return started;
 }
