@@ -1,7 +1,7 @@
 # A rollback blamed somebody else for a change that nobody had made
 
 **Showed.** Once, in a job whose nodes wrote to one file on one machine. That run could not be repeated, but a second began within the tenth of one in which
-it wrote.
+it wrote. A campaign of random faults met it.
 
 **Cause.** Linux stores and reads a time's seconds and nanoseconds apart. A `stat` that races with a write can get the new second with the old nanoseconds: a
 loop saw that at about one turn of a second in 150. A burst that starts from such a time is explained by no other.

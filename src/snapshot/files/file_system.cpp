@@ -15,6 +15,8 @@
 #include <memory>
 #include <random>
 
+#include "base/checksum.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -39,16 +41,20 @@ bool may_be_torn(int folder, const char* path, int flags, const struct statx& fo
 std::optional<Status> query(int folder, const char* path, int flags) {
   constexpr int looks_max = 4;
   struct statx found {};
-  const auto call = [&] { return ::statx(folder, path, flags, STATX_BASIC_STATS, &found); };
+  const auto call = [&] {
+    return ::statx(folder, path, flags, STATX_BASIC_STATS | STATX_BTIME, &found);
+  };
   for (int looks = 1;; ++looks) {
     if (with_retries(call) != 0) return std::nullopt;
     if (looks == looks_max || !may_be_torn(folder, path, flags, found)) break;
   }
-  return Status{.id = {makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino},
-                .stamp = {in_nanoseconds(found.stx_mtime), found.stx_size},
-                .attributes = {found.stx_mode, found.stx_uid, found.stx_gid},
-                .links = found.stx_nlink,
-                .changed_ns = in_nanoseconds(found.stx_ctime)};
+  return Status{
+      .id = {makedev(found.stx_dev_major, found.stx_dev_minor), found.stx_ino},
+      .stamp = {in_nanoseconds(found.stx_mtime), found.stx_size},
+      .attributes = {found.stx_mode, found.stx_uid, found.stx_gid},
+      .links = found.stx_nlink,
+      .changed_ns = in_nanoseconds(found.stx_ctime),
+      .born_ns = (found.stx_mask & STATX_BTIME) != 0 ? in_nanoseconds(found.stx_btime) : 0};
 }
 
 bool is_on_networked_device(const std::string& folder) {
@@ -124,6 +130,16 @@ std::optional<Status> cached_status_of(const std::string& path) {
 
 std::optional<Status> cached_status_of(int file) {
   return query(file, "", AT_STATX_DONT_SYNC | AT_EMPTY_PATH);
+}
+
+// A handle for NFS is never used again. A time of birth is only as fine as the kernel's tick.
+std::uint64_t generation_of(int file, const Status& status) {
+  alignas(file_handle) std::array<std::byte, sizeof(file_handle) + MAX_HANDLE_SZ> bytes{};
+  auto* handle = reinterpret_cast<file_handle*>(bytes.data());
+  handle->handle_bytes = MAX_HANDLE_SZ;
+  int mount = 0;
+  if (::name_to_handle_at(file, "", handle, &mount, AT_EMPTY_PATH) != 0) return status.born_ns;
+  return checksum(bytes);
 }
 
 bool is_networked(const std::string& path) {

@@ -50,6 +50,7 @@ struct Status {
   Attributes attributes;
   std::uint32_t links = 0;
   std::int64_t changed_ns = 0;  // The ctime.
+  std::int64_t born_ns = 0;     // Zero if the file system does not say.
 
   [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode); }
   [[nodiscard]] bool is_folder() const { return S_ISDIR(attributes.mode); }
@@ -92,6 +93,9 @@ int with_retries(const std::function<int()>& call);
 // Follows a symbolic link, and asks no server: on NFS that would flush the file's writes.
 [[nodiscard]] std::optional<Status> cached_status_of(const std::string& path);
 [[nodiscard]] std::optional<Status> cached_status_of(int file);
+
+// On this host, tells a file from the earlier ones that have had its inode number.
+[[nodiscard]] std::uint64_t generation_of(int file, const Status& status);
 
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);

@@ -198,3 +198,26 @@ def test_a_backup_outside_the_working_folder_is_not_relied_on(new_cluster, folde
     (tmp_path / "backup").unlink()
     cluster.roll_back(0)
     assert (folder / "restart").read_text() == "day 1"
+
+
+@pytest.mark.parametrize("call", ["libc.renameat2(-100, b'new', -100, b'result', 1)", "os.rmdir('result')",
+                                  "os.rename('folder', 'result')"])
+def test_a_call_that_fails_to_remove_a_file_leaves_no_further_link(new_cluster, folder, call):
+    (folder / "folder").mkdir()
+    for name in "result", "new":
+        (folder / name).write_text(name)
+    before = tree(folder, times=True)
+    cluster = new_cluster()
+    cluster[0].worker()("open('result', 'a').write('more'); " + call)
+    assert (folder / "result").stat().st_nlink == 1
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("then", ["mkdir scratch/draft/day", "rmdir scratch/draft"])
+def test_a_folder_leaves_though_its_old_place_in_an_ignored_one_is_taken_or_gone(new_cluster, folder, then):
+    (folder / "scratch").mkdir()
+    cluster = new_cluster(ignored=[folder / "scratch"])
+    cluster[0].shell(f"mkdir -p scratch/draft/day; echo > scratch/draft/day/field; mv scratch/draft/day day1; {then}")
+    cluster.roll_back(0)
+    assert not (folder / "day1").exists()

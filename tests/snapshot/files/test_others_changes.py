@@ -412,3 +412,43 @@ def test_a_time_that_the_kernel_has_read_in_halves_is_not_somebody_elses(new_nod
         cluster.quiesce(0)
         cluster[0].request("undo", **cluster.undo_request(0))
         cluster.all("finish")
+
+
+def deliver_with_inode(path, inode):
+    """Makes files until one gets that number."""
+    drafts = [path.with_name(f"draft{index}") for index in range(2000)]
+    for draft in drafts:
+        draft.write_text("theirs\n")
+        if draft.stat().st_ino == inode:
+            draft.rename(path)
+            break
+    for draft in drafts:
+        draft.unlink(missing_ok=True)
+    if not path.exists():
+        pytest.skip("the inode was not used again")
+
+
+@pytest.mark.parametrize("then", ["rm input", "echo anew > input", "echo JOB 1<> input"])
+@pytest.mark.parametrize("remover", ["job", "somebody else"])
+def test_a_new_input_is_not_taken_for_the_jobs_file_whose_inode_it_has(new_cluster, folder, remover, then):
+    cluster = new_cluster()
+    cluster[0].shell("echo request > request")
+    inode = (folder / "request").stat().st_ino
+    time.sleep(1.5)  # Until then the tracer holds the inode.
+    cluster[0].shell("rm request") if remover == "job" else (folder / "request").unlink()
+    deliver_with_inode(folder / "input", inode)
+    cluster[0].shell(then)
+    cluster.roll_back(0)
+    assert (folder / "input").read_text() == "theirs\n"
+
+
+@pytest.mark.parametrize("make", [os.mkdir, os.mknod, lambda path: path.symlink_to("elsewhere")], ids=["folder", "empty", "link"])
+@pytest.mark.parametrize("ours", ["mv out renamed", "mv out other", "rm out"])
+def test_something_under_the_name_that_a_crashed_job_gave_up_last(new_node, folder, make, ours):
+    for name in "out", "other":
+        (folder / name).write_text("old\n")
+    first = new_node(folder, 0, durable=True)
+    first.shell(ours)
+    first.kill()
+    make(folder / "out")
+    check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")

@@ -21,16 +21,26 @@ struct Sighting {
   std::uint32_t owner = 0;
   Stamp stamp;
   bool has_other_names = false;
+  std::int64_t born_ns = 0;
 
   [[nodiscard]] std::uint32_t type() const { return mode & S_IFMT; }
+  // Then they are different files, even if they have one inode number.
+  [[nodiscard]] bool has_other_birth_than(const Sighting& other) const {
+    return born_ns != 0 && other.born_ns != 0 && born_ns != other.born_ns;
+  }
   static auto fields(auto& self) {
-    return std::tie(self.inode, self.mode, self.owner, self.stamp, self.has_other_names);
+    return std::tie(self.inode, self.mode, self.owner, self.stamp, self.has_other_names,
+                    self.born_ns);
   }
 };
 
 [[nodiscard]] inline Sighting sighting_of(const Status& status) {
-  return {status.id.inode, status.attributes.mode, status.attributes.owner, status.stamp,
-          !status.is_folder() && status.links > 1};
+  return {status.id.inode,
+          status.attributes.mode,
+          status.attributes.owner,
+          status.stamp,
+          !status.is_folder() && status.links > 1,
+          status.born_ns};
 }
 
 // All that a local inode says of itself. Unlike the time of modification, no program can set
@@ -65,11 +75,14 @@ struct BurstStart {
   bool has_other_names = false;
   std::uint32_t owner = 0;
   InodeState found;
+  std::int64_t born_ns = 0;
 
-  [[nodiscard]] Sighting seen() const { return {inode, S_IFREG, owner, before, has_other_names}; }
+  [[nodiscard]] Sighting seen() const {
+    return {inode, S_IFREG, owner, before, has_other_names, born_ns};
+  }
   static auto fields(auto& self) {
     return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner,
-                    self.found);
+                    self.found, self.born_ns);
   }
 };
 

@@ -151,7 +151,11 @@ void Contents::before_removal(const std::string& file) {
 
 void Contents::identify(const std::string& file) {
   FileId id;
-  if (continue_burst(file, id) != nullptr) end_burst_if_idle(id);
+  File* state = continue_burst(file, id);
+  if (state == nullptr) return;
+  // A burst that is not exact has gone on past any new link, which has moved the ctime.
+  if (const auto status = cached_status_of(state->handle.get())) state->left.links = status->links;
+  end_burst_if_idle(id);
 }
 
 void Contents::on_created(const std::string& file) {
@@ -162,9 +166,10 @@ void Contents::on_created(const std::string& file) {
   }
 }
 
-bool Contents::is_new(FileId id) const {
-  const auto found = files_.find(id);
-  return found != files_.end() && found->second.is_new;
+bool Contents::is_new(const Target& target) const {
+  const auto found = files_.find(target.status.id);
+  return found != files_.end() && found->second.is_new &&
+         found->second.generation == generation_of(target.handle.get(), target.status);
 }
 
 Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
@@ -193,12 +198,19 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
                                      .before = status.stamp,
                                      .has_other_names = !target->is_removed && status.links > 1,
                                      .owner = status.attributes.owner,
-                                     .found = inode_state_of(status)});
+                                     .found = inode_state_of(status),
+                                     .born_ns = status.born_ns});
   const std::uint64_t start_time = target->journal->time();
   target->journal->commit();
   if (!target->is_removed) on_burst_(*target->journal, target->path);
 
-  File& state = files_.try_emplace(id, File{.first_size = status.stamp.size}).first->second;
+  const std::uint64_t generation = generation_of(target->handle.get(), status);
+  const auto [entry, is_first] = files_.try_emplace(id);
+  File& state = entry->second;
+  // What has been saved of a file that is gone is of no use to the next with its number.
+  if (is_first || (state.generation != generation && !bursting_.contains(id))) {
+    state = {.generation = generation, .first_size = status.stamp.size};
+  }
   state.journal = target->journal;
   state.path = target->path;
   state.handle = std::move(target->handle);

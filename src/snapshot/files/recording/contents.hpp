@@ -51,7 +51,7 @@ class Contents {
 
   // A name of a file that `before_write` has given, for a message.
   [[nodiscard]] const std::string& path_of(FileId id) const { return files_.at(id).path; }
-  [[nodiscard]] bool is_new(FileId id) const;
+  [[nodiscard]] bool is_new(const Target& target) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
   // Call `note_others_writes` when this descriptor is readable. It is negative until it is needed.
@@ -64,6 +64,7 @@ class Contents {
  private:
   struct File {
     Journal* journal = nullptr;
+    std::uint64_t generation = 0;
     std::uint64_t first_size = 0;
     bool is_new = false;
     Extents saved;

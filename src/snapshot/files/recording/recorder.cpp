@@ -87,9 +87,11 @@ void Recorder::after(const Call& call, std::optional<long> result) {
       call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once. But a
   // failure has to be known, since later calls on the same names would suggest that it succeeded.
-  if (call.journal->is_networked() || (failed && call.journal->is_synchronous())) {
+  if (call.journal->is_networked() || (failed && (call.journal->is_synchronous() || call.kept))) {
     call.journal->commit();
   }
+  // No undo needs it now, and the file still has its name.
+  if (failed && call.kept) ::unlink(call.journal->reach(*call.kept).c_str());
 }
 
 std::optional<Sighting> Recorder::after_creation(const Call& call) {
@@ -217,16 +219,18 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
     if (!text) throw LookupError(path, errno);
     removed.target = *text;
   }
-  if (keep == Keep::a_link && !status.is_folder() && !contents_.is_new(status.id)) {
+  const bool is_new = contents_.is_new(*target);
+  if (keep == Keep::a_link && !status.is_folder() && !is_new) {
     // A program would notice one more link on a file that it still has: gzip then refuses it.
     if (status.is_regular() && status.links > 1) removed.kept = find_twin(status.id, path);
     if (!removed.kept || journals_.is_ignored(*removed.kept)) {
       removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
+      if (status.links == 1) call.kept = removed.kept;
     }
   }
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
-  if (!removed.kept && !contents_.is_new(status.id)) {
+  if (!removed.kept && !is_new) {
     for (const std::string& name : extended_attribute_names(path)) {
       call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},
                            call.number);

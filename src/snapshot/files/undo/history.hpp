@@ -22,6 +22,7 @@ struct History {
     std::uint64_t call = 0;
     std::optional<Sighting> made;    // By its call.
     std::optional<InodeState> left;  // The same.
+    bool leaves_ignored = false;     // It is a rename from a place that does not go back.
     // Of its burst.
     Sighting seen;
     bool may_have_new_owner = false;  // Since then.

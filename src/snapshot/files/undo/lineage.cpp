@@ -27,10 +27,28 @@ bool is_at_or_under_any(std::string path, const std::set<std::string>& folders) 
   return false;
 }
 
+// For a call that seems not to have happened, since the name that it takes away is not vacant. The
+// call may have happened all the same, and somebody else have used that name since.
+void check_still_there(const History& history, const Step& step) {
+  const auto* renamed = std::get_if<Renamed>(&step.entry);
+  if (renamed != nullptr && renamed->ends_exchange) return;
+  const Sighting& seen = renamed != nullptr ? renamed->seen : std::get<Removed>(step.entry).seen;
+  const std::string path = path_of(step.entry);
+  const std::optional<Status> status = reachable_status_of(path);
+  if (!status) return;
+  // The audit judges a file that has contents, and an interrupted undo may have begun to make one.
+  const bool is_left_to_audit = status->is_folder() || !history.interruptions.empty() ||
+                                (status->is_regular() && status->stamp.size > 0);
+  const bool is_another =
+      status->id.inode != seen.inode && ((renamed != nullptr && is_at_new_name(*renamed)) ||
+                                         (!is_left_to_audit && status->stamp != seen.stamp));
+  if (is_another || sighting_of(*status).type() != seen.type()) throw_changed_by_others(path);
+}
+
 // A call with no end may not have run. A loss of power may have taken back the last call of each
 // node, and so may an interrupted undo. For each such call, this tells whether it seems to have
 // happened: the name that it takes away is vacant, or a later call has used that name.
-std::map<CallId, bool> find_unsure_calls(const History& history) {
+std::map<CallId, bool> find_unsure_calls(const History& history, const IsIgnored& is_ignored) {
   std::map<CallId, bool> calls;
   std::set<std::size_t> logs_seen;
   std::set<std::string> used_later;
@@ -48,8 +66,9 @@ std::map<CallId, bool> find_unsure_calls(const History& history) {
       calls[{step.log, step.call}] =
           !takes || is_at_or_under_any(path, used_later) ||
           (renamed != nullptr && renamed->ends_exchange
-               ? has_exchanged(*renamed) || used_later.contains(renamed->to)
+               ? is_at_new_name(*renamed) || used_later.contains(renamed->to)
                : !reachable_status_of(path));
+      if (!calls[{step.log, step.call}] && !is_ignored(path)) check_still_there(history, step);
     }
     if (takes || std::holds_alternative<Created>(step.entry)) used_later.insert(path);
     if (renamed != nullptr) used_later.insert(renamed->to);
@@ -63,7 +82,7 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     : is_ignored_(std::move(is_ignored)),
       is_networked_(history.is_networked),
       can_change_owners_(history.user == 0) {
-  const std::map<CallId, bool> unsure_calls = find_unsure_calls(history);
+  const std::map<CallId, bool> unsure_calls = find_unsure_calls(history, is_ignored_);
   for (Step& step : history.steps) {
     if (step.outcome == Outcome::failed) continue;
     std::string folder = parent_of(history.logs[step.log]);
@@ -72,6 +91,8 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     is_of_earlier_job_ = history.is_of_earlier_job(step);
     step_ = &step;
     if (leave_out(step)) continue;
+    step.leaves_ignored =
+        std::holds_alternative<Renamed>(step.entry) && is_ignored_(path_of(step.entry));
     const auto unsure = unsure_calls.find({step.log, step.call});
     is_sure_ = unsure == unsure_calls.end();
     is_sure_ || unsure->second ? replay(step) : doubt(step);
@@ -148,9 +169,9 @@ void Lineage::replay(Step& step) {
 void Lineage::on_created(const std::string& path, const std::optional<Sighting>& made) {
   const Name before = take(path)[""];
   if (before.is_needed && before.is_sure) on_surprise(path);
-  const auto known = made && made->has_other_names ? by_inode_.find(made->inode) : by_inode_.end();
-  File& file = known != by_inode_.end() ? *known->second : files_.emplace_back();
-  if (known == by_inode_.end()) file.is_old = made && made->has_other_names;
+  File* known = made && made->has_other_names ? find_by_inode(*made) : nullptr;
+  File& file = known != nullptr ? *known : files_.emplace_back();
+  if (known == nullptr) file.is_old = made && made->has_other_names;
   if (made) note(file, *made);
   give(path, {&file, is_sure_ && made});
 }
@@ -190,11 +211,11 @@ Lineage::File* Lineage::follow(std::string& path, const Sighting& seen) {
     }
     folder = parent_of(folder);
   }
-  const auto known = by_inode_.find(seen.inode);
-  if (known != by_inode_.end() && known->second->folder_of_logs == folder_of_logs_ &&
-      known->second->former_names.contains(path)) {
-    if (known->second->names.empty()) return nullptr;
-    path = *known->second->names.begin();
+  const File* known = find_by_inode(seen);
+  if (known != nullptr && known->folder_of_logs == folder_of_logs_ &&
+      known->former_names.contains(path)) {
+    if (known->names.empty()) return nullptr;
+    path = *known->names.begin();
   }
   return &meet(path, seen);
 }
@@ -202,8 +223,7 @@ Lineage::File* Lineage::follow(std::string& path, const Sighting& seen) {
 // A name keeps its file though the inode differs. The stamps tell whether that was an undo's doing.
 Lineage::File& Lineage::meet(const std::string& path, const Sighting& seen) {
   const auto name = names_.find(path);
-  const auto found = by_inode_.find(seen.inode);
-  File* known = found != by_inode_.end() ? found->second : nullptr;
+  File* known = find_by_inode(seen);
   const bool is_known_name = name != names_.end();
   File* file = is_known_name ? name->second.file : nullptr;
   const bool is_sure = is_known_name && name->second.is_sure;
@@ -221,6 +241,12 @@ Lineage::File& Lineage::meet(const std::string& path, const Sighting& seen) {
   }
   note(*file, seen);
   return *file;
+}
+
+Lineage::File* Lineage::find_by_inode(const Sighting& seen) const {
+  const auto found = by_inode_.find(seen.inode);
+  const bool is_it = found != by_inode_.end() && !found->second->last.has_other_birth_than(seen);
+  return is_it ? found->second : nullptr;
 }
 
 void Lineage::note(File& file, const Sighting& seen) {

@@ -58,6 +58,7 @@ class Lineage {
   // Null if the file had no name left by then.
   [[nodiscard]] File* follow(std::string& path, const Sighting& seen);
   File& meet(const std::string& path, const Sighting& seen);
+  [[nodiscard]] File* find_by_inode(const Sighting& seen) const;
   void note(File& file, const Sighting& seen);
   void give(const std::string& path, Name name);
   // Vacates `folder`, and returns what was at and below it, by the rest of its path.

@@ -28,6 +28,13 @@ bool is_locked(int handle) {
          (::flock(file.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK);
 }
 
+// In an ignored folder, the job may have used a name again or removed its folder, with no record.
+std::string vacancy_near(const std::string& path) {
+  std::string place = path;
+  while (!Place(parent_of(place)).status()) place = parent_of(place);
+  return place == path && !Place(path).status() ? path : temporary_beside(place);
+}
+
 }  // namespace
 
 Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
@@ -103,9 +110,13 @@ void Pass::undo_bytes(const Step& step) {
                 [&](int file) { reverse(*old, file); });
 }
 
-void Pass::undo_rename(const Step& step, const Renamed& renamed) {
+void Pass::undo_rename(const Step& step, Renamed renamed) {
   const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
-  if (is_unsure && !has_exchanged(renamed)) return;
+  if (is_unsure && !is_at_new_name(renamed)) return;
+  const bool has_run =
+      step.outcome == History::Outcome::succeeded && !history_.is_of_earlier_job(step);
+  if (step.leaves_ignored && (has_run || is_at_new_name(renamed)))
+    renamed.path = vacancy_near(renamed.path);
   undo_by_path(renamed);
   unsynced_.insert(parent_of(renamed.to));
 }

@@ -27,7 +27,7 @@ class Pass {
   void undo(const History::Step& step);
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_bytes(const History::Step& step);
-  void undo_rename(const History::Step& step, const Renamed& renamed);
+  void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const Kind& record);
   void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,

@@ -148,6 +148,8 @@ void reverse(const Removed& record) {
   const std::optional<Status> kept = source.status();
   if (!kept) throw Error(fmt::format("cannot restore {}: its last link is gone", record.path));
   if (present && present->id == kept->id) return;
+  if (present && sighting_of(*present).type() != record.seen.type())
+    throw_changed_by_others(record.path);
   // The call never ran, and an undo that was interrupted has put a copy there.
   if (present) checked(::unlink(place.c_str()), "restore " + record.path);
   checked(::link(source.c_str(), place.c_str()), "restore " + record.path);
@@ -156,12 +158,20 @@ void reverse(const Removed& record) {
 void reverse(const Renamed& record) {
   const Place from(record.path);
   const Place to(record.to);
-  if (from.status() || !to.status()) return;
+  const std::optional<Status> present = from.status();
+  if (!to.status()) return;
+  if (present) {  // Then the call never ran, unless somebody else has used the name since.
+    if (sighting_of(*present).type() != record.seen.type() ||
+        (present->id.inode != record.seen.inode && is_at_new_name(record))) {
+      throw_changed_by_others(record.path);
+    }
+    return;
+  }
   checked(::rename(to.c_str(), from.c_str()),
           fmt::format("rename {} back to {}", record.to, record.path));
 }
 
-bool has_exchanged(const Renamed& record) {
+bool is_at_new_name(const Renamed& record) {
   const std::optional<Status> status = reachable_status_of(record.to);
   return status && status->id.inode == record.seen.inode;
 }

@@ -20,8 +20,8 @@ void reverse(const OldExtendedAttribute& record);
 void reverse(const Created& record);
 void reverse(const Removed& record);
 void reverse(const Renamed& record);
-// For the last record of an exchange.
-[[nodiscard]] bool has_exchanged(const Renamed& record);
+// Goes by the inode, for when both names exist.
+[[nodiscard]] bool is_at_new_name(const Renamed& record);
 
 // Copies the regular file behind `handle` to a new one. Bytes beyond the first `size` may be left
 // out. Returns the copy's status.
