@@ -19,11 +19,11 @@ Only the last was built. The others fail on a case that matters, which needed no
 
 ## How it works
 
-1. In `MPI_Init` a process lists what it has loaded, with the build IDs from its own memory, and tells its agent
+1. In `MPI_Init` a process lists what it has loaded, with a checksum of each file, and tells its agent
    (`board/loaded_code`). It looks again once in each tick of the coarse clock, which it reads anyway for the lease.
 2. The agent announces any file that is new to it (`agent/code/code_registry`). Nodes that loaded the same files announce
    the same bytes, so that is one flood for a usual job. It is how a spare learns of libraries that it has never loaded.
-3. Every node opens those files, checks their IDs, and keeps them open (`agent/code/pinned_files`).
+3. Every node opens those files, checks their contents, and keeps them open (`agent/code/pinned_files`).
 4. Before a process starts, the node calls `stat` on each path. If none has changed, the start is an ordinary one.
    Otherwise it adds the library in `src/audit`, which answers the dynamic linker's search with `/proc/AGENT/fd/N`. The linker
    remembers the path that it tried, so `$ORIGIN` stays. If a wrapper has executed the new program, that library's constructor
@@ -31,43 +31,37 @@ Only the last was built. The others fail on a case that matters, which needed no
 5. Whatever slips past that, such as another file earlier in a search path, is caught when the new process's own
    list reaches the agent. The job then ends. So the answer depends on step 5 alone, and steps 3 and 4 only save jobs.
 
-## One rule for plugins
+## One rule: contents, and the rank's own past
 
-A trial from outside got 1430 for 1200 in four ways. Each had slipped between two of our special cases.
+The first rule went by names: a new build must not stand in for one of the same name, folder and version aside. It gathered exceptions, and still
+[let five kinds of plugin through](bugs/plugin-relative-path-then-chdir.md) and [ended sound jobs](bugs/same-name-plugins-end-job.md). Names now play no part.
 
-| The plugin | Why it passed |
-|---|---|
-| Had a modification time 30 s ahead | It looked newer than `MPI_Init` by our clock, and so like a compiler's output |
-| Was opened, called and closed between two MPI calls | We only sampled the list of loaded objects |
-| Was shadowed in `LD_LIBRARY_PATH` | Plugins were matched by their whole path |
-| Was opened by its real path, which went from `.so.1.0` to `.so.1.1` | Libraries were matched by their file name |
-
-The rule is now: **a later process may load a build that the job has never loaded, but not in place of one that the job has.**
-"In place of" means that the job has a build of the same name, folder and version aside, which this process has not loaded.
-That lets two Python packages each have a `_utils.so`, which is why plugins had been matched by path. It needs two facts.
+**A later process may load a build that is new to its rank, but not in place of one that the rank had.** "In place of" means that the process lacks the
+old build, and that the two have one path, or are both linked to the executable, or that something has changed by which one could be found for the other
+(`agent/code/code_registry.hpp`). To demand all of the rank's old plugins first would be simpler. But a process that resumes often opens
+a reader for its restart files, and never the one for the mesh. The rule needs four facts.
 
 | Fact | Option | Against it |
 |---|---|---|
+| Which build | The GNU build ID | A patch, or a fixed `--build-id`, leaves it as it was |
+| | A hash of the memory | It misses initial data, and a debugger's breakpoints change it |
+| | **A checksum of the file's loaded segments**, found through `/proc/self/maps` | Each rank reads its libraries whole. If the file is gone by then, the build ID has to do |
 | Every load | Always run under `LD_AUDIT` | A second C library in every rank, and too little static thread-local storage |
 | | Export `dlclose` | We export only the API, and the C library's comes first under Python or behind `libmpifort` |
-| | Count `dlpi_subs`, and end the job at a restart | The C library unloads its own modules, so healthy jobs would end |
-| | **Redirect the `dlclose` slots of loaded objects**, as UCX does for `munmap` | Objects that are opened after `libmpi` are not covered |
-| Did the job write it? | Compare its time with our clock | The first case above |
-| | Take its `stat` at the start | The path is not known until it is opened |
-| | **Read its file system's clock, by making a file there** | One empty file for each rank and file system |
+| | Redirect `dlopen`, and change each new object's slots | `dlopen` searches by its caller's address |
+| | **Redirect the `dlclose` slots of loaded objects, and the C library's symbol for later ones** | One private page of that library |
+| Did the job write it? | Compare its time with our clock | A plugin that was stamped 30 s ahead passed for a compiler's output |
+| | **Read its file system's clock, by making a file there** | One empty file for each rank and file system. Where none can be made, our clock has to do |
+| What had this rank? | Announce a table of every rank's files | A flood from each node, for each plugin |
+| | **Each node keeps its own ranks', and announces only their executables, and only if those differ** | A rank that moves is taken to have had all of the job's libraries |
 
-None of these was measured: they differ in what they miss. The last compares two change times from one clock, and one duration from ours.
-Where it is too close to tell, the file counts as installed, so the error ends a job and does not change an answer.
+A build that seems generated is still remembered. So a mistake about its age no longer lets a later rebuild through.
 
 ## Choices within it
 
-- **Build IDs, not hashes.** A hash would make every node read each library whole, and numerical libraries have hundreds
-  of megabytes. The price is that a write in place cannot be told from a `touch`, so both end the job.
 - **Scripts and late `dlopen`s are checked but not redirected.** A script finds its neighbours by `$0`. And a program may compile
   a library, load it, and write another under the same name: giving it the old one would be the very error that this is to prevent.
 - **The audit library is not always on.** It would see every `dlopen` at once, but would put a second C library in every rank.
-- **A later process may match any first rank**, and not only the one that it replaces. A table by rank would cost a flood for
-  each node, to catch only a job whose nodes differed from the start.
 
 ## What went wrong on the way
 
@@ -81,12 +75,6 @@ Where it is too close to tell, the file counts as installed, so the error ends a
 - Under `LD_AUDIT` the linker leaves too little static thread-local storage for a library such as ThreadSanitizer's, and no
   replacement could start. The agent now adds up what the libraries need, and asks for it in `GLIBC_TUNABLES`.
 - What a replacement ran by `system` got the old libraries, even a new program. `MPI_Init` now ends the redirection for its children.
-
-Two gaps were found by reading, and remain. A relative path is made absolute only when it is reported, so after a `chdir` the plugin seems removed, and so
-generated. And the rule can end a healthy job: a spawned process or a replacement that opens one package's `_utils.so`, which nobody has loaded, seems to
-displace another package's that only other processes have. A parent that opened `a/_utils.so` and spawned a child that opened `b/_utils.so` ended with
-status 127, with no fault and no change. So until a process has died, plugins are matched by path again. After a death the gap
-remains, since matching by path misses the shadowed plugin.
 
 NFS was not at hand. The check for a file that the server has freed, which opens it again through `/proc`, is untested.
 [The cost](stalled-files.md#what-it-costs) was measured together with that of moving the start off the agent's loop, and

@@ -31,6 +31,7 @@ enum class Topic : std::uint8_t {
   exclusion,           // job/host_health.hpp
   wait_line,           // waits/wait_arbiter.hpp
   loaded_code,         // code/code_registry.hpp
+  rank_programs,       // code/rank_programs.hpp
   files_visible,       // code/spare_check.hpp
   demand,              // protect/demands.hpp
   file_manifest,       // protect/file_rollback.hpp

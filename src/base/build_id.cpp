@@ -4,10 +4,11 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <boost/container_hash/hash.hpp>
 #include <cstring>
 #include <string_view>
 #include <vector>
+
+#include "base/checksum.hpp"
 
 namespace tocsin {
 namespace {
@@ -38,17 +39,17 @@ std::vector<Elf64_Phdr> read_segments(int file) {
   return segments;
 }
 
-// The hash only has to notice a rebuild: nobody chooses contents to defeat it.
-std::string hash_contents(int file) {
-  std::size_t hash = 0;
-  std::string block(block_size, '\0');
-  for (off_t offset = 0;;) {
-    const ssize_t size = ::pread(file, block.data(), block.size(), offset);
-    if (size < 0) return {};
-    if (size == 0) return std::to_string(hash);
-    boost::hash_combine(hash, std::hash<std::string_view>{}(std::string_view(block.data(), size)));
+// Stops early at the end of the file. False if it cannot be read.
+bool add_range(int file, std::uint64_t offset, std::uint64_t end, RunningChecksum& hash) {
+  Bytes block(block_size);
+  while (offset < end) {
+    const ssize_t size = ::pread(file, block.data(), std::min(block.size(), end - offset),
+                                 static_cast<off_t>(offset));
+    if (size <= 0) return size == 0;
+    hash.add(ByteView(block).first(size));
     offset += size;
   }
+  return true;
 }
 
 }  // namespace
@@ -76,7 +77,21 @@ std::string build_id_of_file(int file) {
     if (!read_at(file, std::span(notes), segment.p_offset)) return {};
     if (std::string id = find_build_id(notes, segment.p_align); !id.empty()) return id;
   }
-  return hash_contents(file);
+  return {};
+}
+
+std::uint64_t checksum_of_code(int file) {
+  RunningChecksum hash;
+  const std::vector<Elf64_Phdr> segments = read_segments(file);
+  if (segments.empty() && !add_range(file, 0, UINT64_MAX, hash)) return 0;
+  for (const Elf64_Phdr& segment : segments) {
+    // strip(1) changes the file's header, and none of its code.
+    const std::uint64_t start = std::max(segment.p_offset, sizeof(Elf64_Ehdr));
+    if (segment.p_type == PT_LOAD &&
+        !add_range(file, start, segment.p_offset + segment.p_filesz, hash))
+      return 0;
+  }
+  return hash.finish() | 1;
 }
 
 bool is_elf_file(int file) { return !read_segments(file).empty(); }

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstddef>
+#include <cstdint>
 #include <string>
 
 #include "base/wire.hpp"
@@ -11,8 +12,11 @@ namespace tocsin {
 // The GNU build ID among the notes of one ELF segment. Empty if there is none.
 [[nodiscard]] std::string find_build_id(ByteView notes, std::size_t alignment);
 
-// The file's GNU build ID, or else a hash of all its contents. Empty if it cannot be read.
+// Empty if the file has none, or cannot be read.
 [[nodiscard]] std::string build_id_of_file(int file);
+
+// Of the parts of an ELF file that are loaded, or of all of another. Zero if it cannot be read.
+[[nodiscard]] std::uint64_t checksum_of_code(int file);
 
 [[nodiscard]] bool is_elf_file(int file);
 

@@ -110,11 +110,15 @@ void AgentClient::reattach(Descriptor channel) {
   replies_read_in_background_.reset();
   slot_->liveness_lock.hold_in_this_thread();
   send(Attached{real_pid()});
+  // The agents of a job that has resumed from disk know nothing of its code yet.
+  send(CodeLoaded{LoadedCode::of_this_process().taken(), search_paths_});
 }
 
 void AgentClient::report_loaded_code() {
-  std::vector<CodeFile> files = loaded_code_.take_new();
-  if (!files.empty()) send(CodeLoaded{std::move(files)});
+  const bool is_later = startup_info_.generation > 0 || startup_info_.parent;
+  std::vector<CodeFile> files =
+      LoadedCode::of_this_process().take_new(is_later ? std::optional(job_start_) : std::nullopt);
+  if (!files.empty()) send(CodeLoaded{std::move(files), search_paths_});
 }
 
 void AgentClient::report_finalizing(bool departs) {

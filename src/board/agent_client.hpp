@@ -72,7 +72,9 @@ class AgentClient {
   Descriptor doorbell_;
   ProcessSlot* slot_;
   std::optional<std::uint64_t> replies_read_in_background_;
-  LoadedCode loaded_code_;
+  Instant job_start_ =
+      Clock::now() - std::chrono::nanoseconds(wall_clock_ns() - startup_info_.job_start_ns);
+  std::uint64_t search_paths_ = checksum_of_search_paths();
 };
 
 }  // namespace tocsin::board

@@ -2,13 +2,10 @@
 // read afterwards, so we have to see the call of dlclose.
 #pragma once
 
-#include <vector>
-
-#include "board/code_file.hpp"
-
 namespace tocsin::board {
 
-// The libraries that have been unloaded since the last call, as `list_loaded_objects` gave them.
-[[nodiscard]] std::vector<CodeFile> take_closed_libraries();
+// From now on, `look` is called before and after each dlclose. Call this from a constructor: only
+// then can no other object be half relocated.
+void watch_closed_libraries(void (*look)());
 
 }  // namespace tocsin::board

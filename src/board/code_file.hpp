@@ -4,7 +4,6 @@
 #include <cstdint>
 #include <string>
 #include <tuple>
-#include <vector>
 
 namespace tocsin::board {
 
@@ -15,24 +14,25 @@ struct CodeFile {
     dynamic_linker,
     library,    // Loaded at the time of MPI_Init.
     plugin,     // Opened later by dlopen, or closed earlier.
-    generated,  // A plugin that was written as the process ran, as by a just-in-time compiler.
+    generated,  // Written as the process ran, as by a just-in-time compiler.
     script,
   };
 
   Kind kind = Kind::library;
-  std::string path;      // Absolute. Symbolic links are left as the process found them.
-  std::string build_id;  // See base/build_id.hpp.
-  static auto fields(auto& self) { return std::tie(self.kind, self.path, self.build_id); }
+  std::string path;  // Absolute. Symbolic links are left as the process found them.
+  // See base/build_id.hpp. Zero if the file was gone, or could not be read.
+  std::uint64_t checksum = 0;
+  // Stands in for a missing checksum. It is taken from memory: the GNU build ID, or else a hash.
+  std::string build_id;
+  bool is_linked = false;  // It is the executable, or that needs it, directly or not.
+  // It, or a link that leads to it, is newer than the job. Only later processes find that out.
+  bool is_recent = false;
+
+  static auto fields(auto& self) {
+    return std::tie(self.kind, self.path, self.checksum, self.build_id, self.is_linked,
+                    self.is_recent);
+  }
   auto operator<=>(const CodeFile&) const = default;
-
-  // Files with one name could stand in for each other, through a search path or a link. The name
-  // has neither the folder nor a version: it is "libz" for /lib/libz.so.1.2 and for ./libz-1.3.so.
-  // All executables have the empty name.
-  [[nodiscard]] std::string name() const;
 };
-
-// What this process has loaded now, its executable first. Paths are as the dynamic linker has them,
-// every library is of Kind::library, and a build ID is empty unless the object has a GNU note.
-[[nodiscard]] std::vector<CodeFile> list_loaded_objects();
 
 }  // namespace tocsin::board

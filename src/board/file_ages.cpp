@@ -2,56 +2,93 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <sys/sysmacros.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <cerrno>
 #include <cstdlib>
-#include <optional>
 #include <string>
 
 #include "base/descriptor.hpp"
-#include "base/time.hpp"
+#include "board/checkpoint_channel.hpp"
 
 namespace tocsin::board {
 namespace {
 
+namespace fs = std::filesystem;
 using std::chrono::nanoseconds;
 
-const Instant process_start = Clock::now();
+// What seems older by this much needs no reading of its server's clock.
+constexpr nanoseconds skew_max = 48h;
 
-// Unlike the modification time, the change time cannot be set, and `cp -p` does not keep it.
-nanoseconds change_time(const struct stat& status) {
-  return std::chrono::seconds(status.st_ctim.tv_sec) + nanoseconds(status.st_ctim.tv_nsec);
+nanoseconds stamp_of(const auto& time) {
+  return std::chrono::seconds(time.tv_sec) + nanoseconds(time.tv_nsec);
 }
 
-Descriptor make_nameless_file(const std::filesystem::path& folder) {
+Descriptor make_nameless_file(const fs::path& folder) {
   Descriptor file(::open(folder.c_str(), O_TMPFILE | O_WRONLY | O_CLOEXEC, 0600));
-  if (file) return file;
+  // Under --protect, a node that was lost as it made a file with a name could end the job.
+  if (file || (errno != EOPNOTSUPP && errno != EISDIR) || std::getenv(protect_variable) != nullptr)
+    return file;
   std::string path = folder / ".tocsin-clock-XXXXXX";  // NFS has no O_TMPFILE.
   file = Descriptor(::mkostemp(path.data(), O_CLOEXEC));
   if (file) ::unlink(path.c_str());
   return file;
 }
 
-std::optional<nanoseconds> process_start_by_clock_of(const std::filesystem::path& folder) {
-  const Duration age = Clock::now() - process_start;
+std::optional<nanoseconds> lead_of_clock_in(const fs::path& folder) {
+  const Instant before = Clock::now();
   struct stat status {};
   if (::fstat(make_nameless_file(folder).get(), &status) < 0) return std::nullopt;
   // A stamp lags by up to a tick of the kernel's clock, and Lustre keeps only whole seconds.
   const nanoseconds resolution = status.st_ctim.tv_nsec == 0 ? 1s : 10ms;
-  return change_time(status) + resolution - age;
+  return stamp_of(status.st_ctim) + resolution - before.time_since_epoch();
 }
 
 }  // namespace
 
-bool FileAges::is_newer_than_process(const std::filesystem::path& file) {
-  struct stat status {};
-  if (::stat(file.c_str(), &status) < 0) return false;
-  if (!starts_.contains(status.st_dev)) {
-    const std::optional<nanoseconds> start = process_start_by_clock_of(file.parent_path());
-    if (!start) return false;
-    starts_[status.st_dev] = *start;
+bool FileAges::is_later(Stamp stamp, Instant time, dev_t device, const fs::path& folder) {
+  const nanoseconds by_wall_clock = nanoseconds(wall_clock_ns()) - (Clock::now() - time);
+  if (stamp < by_wall_clock - skew_max) return false;
+  if (!leads_.contains(device)) {
+    const bool is_untried = tried_folders_.insert(folder).second;
+    const std::optional<nanoseconds> lead = is_untried ? lead_of_clock_in(folder) : std::nullopt;
+    if (!lead) return stamp > by_wall_clock;
+    leads_[device] = *lead;
   }
-  return change_time(status) > starts_[status.st_dev];
+  return stamp > time.time_since_epoch() + leads_[device];
+}
+
+// The modification time can be set, as `cp -p` does, and the change time follows chmod. So both
+// must be later, unless the file system knows when the file was made.
+bool FileAges::was_written_since(const fs::path& file, Instant time) {
+  struct statx status {};
+  if (::statx(AT_FDCWD, file.c_str(), 0, STATX_BASIC_STATS | STATX_BTIME, &status) < 0)
+    return false;
+  Stamp written = std::min(stamp_of(status.stx_mtime), stamp_of(status.stx_ctime));
+  if ((status.stx_mask & STATX_BTIME) != 0) written = std::max(written, stamp_of(status.stx_btime));
+  return is_later(written, time, makedev(status.stx_dev_major, status.stx_dev_minor),
+                  file.parent_path());
+}
+
+std::vector<fs::path> FileAges::targets_of_links_since(const fs::path& folder, Instant time) {
+  const auto has_changed = [&](const fs::path& path) {
+    struct stat status {};
+    return ::lstat(path.c_str(), &status) == 0 &&
+           is_later(stamp_of(status.st_ctim), time, status.st_dev, folder);
+  };
+  std::vector<fs::path> targets;
+  if (!has_changed(folder / ".")) return targets;
+  std::error_code error;
+  for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
+       entry.increment(error)) {
+    std::error_code ignored;
+    if (!entry->is_symlink(ignored) || !has_changed(entry->path())) continue;
+    if (fs::path target = fs::canonical(entry->path(), ignored); !target.empty())
+      targets.push_back(std::move(target));
+  }
+  return targets;
 }
 
 }  // namespace tocsin::board

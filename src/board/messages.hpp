@@ -25,7 +25,8 @@ struct Attached {
 // Follows Attached, and is sent again when the process has loaded more.
 struct CodeLoaded {
   std::vector<CodeFile> files;
-  static auto fields(auto& self) { return std::tie(self.files); }
+  std::uint64_t search_paths = 0;  // See checksum_of_search_paths.
+  static auto fields(auto& self) { return std::tie(self.files, self.search_paths); }
 };
 
 // Sent from the handler of a fatal signal, because writing the core may take minutes.
@@ -229,10 +230,12 @@ struct StartupInfo {
   std::uint32_t slot_offset = 0;
   bool is_protected = false;
   JobId job{};
+  std::int64_t job_start_ns = 0;  // By the wall clock of this host.
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.checksums, self.command, self.generation,
-                    self.slot_stride, self.slot_offset, self.is_protected, self.job);
+                    self.slot_stride, self.slot_offset, self.is_protected, self.job,
+                    self.job_start_ns);
   }
 };
 

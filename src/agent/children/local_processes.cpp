@@ -103,6 +103,7 @@ void LocalProcesses::start_first_processes(bool restores, std::span<const Proces
     check_descriptor_limit(ranks.size());
     for (const std::uint32_t rank : ranks) {
       enqueue(placement_.first_process(rank, attempt_), rank, {}, command, nullptr);
+      if (attempt_ == 0 && !restores) program_.code().expect(rank);
     }
     for (const ProcessId name : spawned) {
       const ProcessId id = names_.for_agents(name);
@@ -148,6 +149,7 @@ void LocalProcesses::check_files() {
 void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) {
   is_checking_ = false;
   if (terminated_) return;
+  program_.code().set_removed(plan.removed);
   if (!plan.refusal.empty())
     return on_start_failure_({plan.refusal, changed_code_in_words(plan.refusal)});
   for (Start& start : unstarted_) {
@@ -203,7 +205,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .slot_stride = serials.stride,
       .slot_offset = serials.offset,
       .is_protected = settings.protect.has_value(),
-      .job = settings.job};
+      .job = settings.job,
+      .job_start_ns = wall_clock_ns() - (Clock::now() - context_.started) / 1ns};
   return processes_
       .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))

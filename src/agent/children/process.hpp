@@ -12,6 +12,7 @@
 #include "agent/children/exit_watcher.hpp"
 #include "agent/children/kill_guard.hpp"
 #include "agent/children/stall_detector.hpp"
+#include "agent/code/build_set.hpp"
 #include "agent/context.hpp"
 #include "board/board.hpp"
 #include "board/channel.hpp"
@@ -126,6 +127,7 @@ class Process {
   [[nodiscard]] KillGuard take_group() { return std::move(group_); }
 
   ChildOutput output;
+  BuildSet builds;  // What it has loaded, unless it is a first rank.
 
  private:
   void read(std::size_t requests_max);

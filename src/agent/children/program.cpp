@@ -71,7 +71,7 @@ Program::Program(const AgentContext& context)
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
                                            value_of("GLIBC_TUNABLES=", environment_))),
       thread_(context.loop, "program"),
-      code_(context.node, std::bind_front(&Program::on_code_added, this)) {
+      code_(context, std::bind_front(&Program::on_code_added, this)) {
   thread_.submit("find the program",
                  [files = files_, command = context.settings.command,
                   audit_library = context.settings.audit_library](const TaskContext&) {

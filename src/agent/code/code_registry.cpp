@@ -1,78 +1,141 @@
 #include "agent/code/code_registry.hpp"
 
 #include <algorithm>
-#include <string_view>
+#include <filesystem>
 
 #include "agent/topics.hpp"
+#include "base/checksum.hpp"
 
 namespace tocsin::agent {
 namespace {
 
 using board::CodeFile;
+using Kind = CodeFile::Kind;
 
 constexpr std::size_t files_per_announcement = 16;
 
 // Nodes that loaded the same files make identical announcements, which cost only one flood.
-protocol::Announcement announcement_of(const std::vector<CodeFile>& files) {
-  Bytes payload = wire::encode(files);
-  const std::string_view text(reinterpret_cast<const char*>(payload.data()), payload.size());
-  return {{static_cast<std::uint8_t>(Topic::loaded_code), std::hash<std::string_view>{}(text)},
-          std::move(payload)};
+protocol::Announcement announcement_of(const board::CodeLoaded& batch) {
+  Bytes payload = wire::encode(batch);
+  return {{static_cast<std::uint8_t>(Topic::loaded_code), checksum(payload)}, std::move(payload)};
+}
+
+std::string normal_path_of(const CodeFile& file) {
+  return std::filesystem::path(file.path).lexically_normal();
 }
 
 }  // namespace
 
-void CodeRegistry::add(std::span<const CodeFile> files) {
-  std::vector<CodeFile> batch;
-  for (const CodeFile& file : files) {
-    if (insert(file)) batch.push_back(file);
-    if (batch.size() == files_per_announcement) {
-      node_.announce(announcement_of(std::exchange(batch, {})));
-    }
+void CodeRegistry::Record::insert(const CodeFile& file) {
+  files.insert(&file);
+  builds.insert(file);
+  if (file.kind == Kind::generated) generated_paths.insert(file.path);
+}
+
+std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
+  file.is_recent = false;
+  if (const auto known = files_.find(file); known != files_.end()) return {&*known, false};
+  // A path in /proc, such as that of a pinned file, means nothing to any other process.
+  if (file.path.starts_with("/proc/")) return {};
+  if (file.kind == Kind::generated) {
+    if (generated_count_ == generated_max) return {};
+    ++generated_count_;
+    generated_.insert(file);
   }
-  if (!batch.empty()) node_.announce(announcement_of(batch));
+  const CodeFile& kept = *files_.insert(std::move(file)).first;
+  if (!of_job_.generated_paths.contains(kept.path)) on_added_(kept);
+  of_job_.insert(kept);
+  by_path_.emplace(normal_path_of(kept), &kept);
+  if (kept.kind == Kind::executable) programs_.on_executable(kept);
+  return {&kept, true};
 }
 
 void CodeRegistry::on_announced(const protocol::Announcement& announcement) {
-  const auto files = wire::decode<std::vector<CodeFile>>(announcement.payload);
-  if (!files) return;
-  for (const CodeFile& file : *files) insert(file);
+  if (topic_of(announcement) == Topic::rank_programs) return programs_.on_announced(announcement);
+  const auto batch = wire::decode<board::CodeLoaded>(announcement.payload);
+  if (!batch) return;
+  search_paths_.insert(batch->search_paths);
+  for (const CodeFile& file : batch->files) insert(file);
 }
 
-bool CodeRegistry::insert(const CodeFile& file) {
-  // A path in /proc, such as that of a pinned file, means nothing to any other process.
-  if (file.path.starts_with("/proc/") || generated_paths_.contains(file.path)) return false;
-  if (file.kind == CodeFile::Kind::generated) {
-    // Generated files have a limit of their own, so that they cannot crowd out the others.
-    if (generated_paths_.size() >= files_max) return false;
-    generated_paths_.insert(file.path);
-    std::erase_if(installed_, [&](const Build& build) { return build.path == file.path; });
-  } else if (installed_.size() >= files_max ||
-             !installed_.insert({file.name(), file.build_id, file.path}).second) {
-    return false;
+void CodeRegistry::add(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded,
+                       std::uint64_t search_paths) {
+  board::CodeLoaded batch{.search_paths = search_paths};
+  for (const CodeFile& file : loaded.files) {
+    const auto [kept, is_new] = insert(file);
+    if (rank && kept != nullptr) of_ranks_[*rank].insert(*kept);
+    if (rank && file.kind == Kind::executable) programs_.on_started(*rank, file);
+    if (is_new) batch.files.push_back(*kept);
+    if (batch.files.size() < files_per_announcement) continue;
+    node_.announce(announcement_of(batch));
+    batch.files.clear();
   }
-  on_added_(file);
-  return true;
+  if (!batch.files.empty()) node_.announce(announcement_of(batch));
 }
 
-const CodeFile* CodeRegistry::find_mismatch(std::span<const CodeFile> files,
-                                            bool may_replace) const {
-  const auto is_missing = [&](const Build& build) {
-    return std::ranges::find(files, build.build_id, &CodeFile::build_id) == files.end();
-  };
-  for (const CodeFile& file : files) {
-    const auto is_this = [&](const Build& build) { return build.build_id == file.build_id; };
-    if (generated_paths_.contains(file.path) || std::ranges::any_of(installed_, is_this)) continue;
-    // A compiler's cache has many files of one name, so a generated file displaces only its path.
-    const bool is_known_by_path = file.kind == CodeFile::Kind::generated ||
-                                  (file.kind == CodeFile::Kind::plugin && !may_replace);
-    const auto namesakes = std::ranges::equal_range(installed_, file.name(), {}, &Build::name);
-    for (const Build& build : namesakes) {
-      const bool competes = !is_known_by_path || file.path == build.path;
-      if (competes && is_missing(build)) return &file;
+void CodeRegistry::add_original(std::optional<std::uint32_t> rank,
+                                const board::CodeLoaded& loaded) {
+  search_paths_.insert(loaded.search_paths);
+  add(rank, loaded, loaded.search_paths);
+}
+
+const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank,
+                                        const board::CodeLoaded& loaded, BuildSet& of_process) {
+  if (rank && !of_ranks_.contains(*rank)) of_ranks_[*rank] = assumed_record(*rank);
+  const Record& record = rank ? of_ranks_[*rank] : of_job_;
+  for (const CodeFile& file : loaded.files) {
+    if (file.kind != Kind::generated || of_job_.builds.contains(file)) of_process.insert(file);
+  }
+  const bool has_other_search_paths = !search_paths_.contains(loaded.search_paths);
+  for (const CodeFile& file : loaded.files) {
+    if (record.builds.contains(file)) continue;
+    // A build that no rank has had must not displace that of any.
+    const Record& at_path = of_job_.builds.contains(file) ? record : of_job_;
+    if (displaces_at_its_path(file, at_path, of_process) ||
+        displaces_from_elsewhere(file, record, of_process, has_other_search_paths)) {
+      return &file;
     }
   }
+  add(rank, loaded, 0);
   return nullptr;
+}
+
+CodeRegistry::Record CodeRegistry::assumed_record(std::uint32_t rank) const {
+  const std::optional<RankPrograms::Key> program = programs_.of(rank);
+  Record record;
+  if (program == RankPrograms::not_started) return record;
+  for (const CodeFile* file : of_job_.files) {
+    if (!program || file->kind != Kind::executable || RankPrograms::key_of(*file) == *program)
+      record.insert(*file);
+  }
+  return record;
+}
+
+bool CodeRegistry::may_be_generated_again(const CodeFile& file, const Record& record) const {
+  return generated_.contains(file) || record.generated_paths.contains(file.path);
+}
+
+bool CodeRegistry::displaces_at_its_path(const CodeFile& file, const Record& record,
+                                         const BuildSet& of_process) const {
+  const bool is_generated = file.kind == Kind::generated || generated_.contains(file);
+  const auto [first, last] = by_path_.equal_range(normal_path_of(file));
+  return std::any_of(first, last, [&](const auto& entry) {
+    const CodeFile& old = *entry.second;
+    return record.files.contains(&old) && !of_process.contains(old) &&
+           !(is_generated && may_be_generated_again(old, record));
+  });
+}
+
+bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& record,
+                                            const BuildSet& of_process,
+                                            bool has_other_search_paths) const {
+  if (file.kind == Kind::generated || generated_.contains(file)) return false;
+  return std::ranges::any_of(record.files, [&](const CodeFile* old) {
+    const bool could_be_found_for_it = (file.is_linked && old->is_linked) || file.is_recent ||
+                                       has_other_search_paths || removed_.contains(old->path);
+    return could_be_found_for_it && !of_process.contains(*old) &&
+           !may_be_generated_again(*old, record);
+  });
 }
 
 }  // namespace tocsin::agent

@@ -2,51 +2,87 @@
 
 #include <cstddef>
 #include <functional>
+#include <map>
+#include <optional>
 #include <set>
-#include <span>
 #include <string>
 
-#include "board/code_file.hpp"
-#include "protocol/node.hpp"
+#include "agent/code/build_set.hpp"
+#include "agent/code/rank_programs.hpp"
+#include "board/messages.hpp"
 
 namespace tocsin::agent {
 
-// Records which builds of which files the job's processes have loaded, on any node. Each agent
-// announces the builds that are new to it, so spare nodes know them too, and the record survives
-// the loss of a node.
+// Records which builds of which files the job's processes have loaded, and judges later processes.
+// Each agent announces the builds that are new to it, so spare nodes know them too, and the record
+// survives the loss of a node. It also knows what each of its own ranks has loaded. A rank from
+// another host is taken to have had all of the job's code, but only its own executable.
+//
+// A later process may load a build that is new to its rank, since it may get further than those
+// before it did. But that build must not *displace* one that the rank had and this process lacks.
+// It does so if
+//   - both come from one path,
+//   - both are the executable, or are linked to it, or
+//   - something has changed by which the one could be found for the other: the old file is gone,
+//     the new one or a link to it is newer than the job, or the search paths are others.
+// Code that the job has generated may be generated again, with any contents.
 class CodeRegistry {
  public:
   // A program that compiles and loads code as it runs must not fill the agents' memory.
-  static constexpr std::size_t files_max = 4096;
+  static constexpr std::size_t generated_max = 4096;
 
-  // `on_added` is called once for each build of each path, but only once for a generated file.
-  CodeRegistry(protocol::Node& node, std::function<void(const board::CodeFile&)> on_added)
-      : node_(node), on_added_(std::move(on_added)) {}
+  // `on_added` is called once for each build of each path, until one is generated there.
+  CodeRegistry(const AgentContext& context, std::function<void(const board::CodeFile&)> on_added)
+      : node_(context.node), on_added_(std::move(on_added)), programs_(context) {}
 
-  // Loaded by a local process.
-  void add(std::span<const board::CodeFile> files);
+  // This host starts that first rank.
+  void expect(std::uint32_t rank) { programs_.expect(rank); }
+  // The paths at which this host has found no file, just now.
+  void set_removed(std::set<std::string> paths) { removed_ = std::move(paths); }
   void on_announced(const protocol::Announcement& announcement);
 
-  // The first of a later process's `files` that displaces the job's code, or null. A build that the
-  // job has never loaded displaces any of the same name that the job has and this process has not.
-  // Unless the process `may_replace` a dead one, it has plugins of its own, known by their paths.
-  [[nodiscard]] const board::CodeFile* find_mismatch(std::span<const board::CodeFile> files,
-                                                     bool may_replace) const;
+  // Reported by a local process that has nothing to match: a first rank, or an image.
+  void add_original(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded);
+  // The same for a later process. Returns the first file that displaces another, and then adds
+  // nothing. `of_process` collects what that process has reported.
+  [[nodiscard]] const board::CodeFile* add_later(std::optional<std::uint32_t> rank,
+                                                 const board::CodeLoaded& loaded,
+                                                 BuildSet& of_process);
 
  private:
-  struct Build {
-    std::string name;
-    std::string build_id;
-    std::string path;
-    auto operator<=>(const Build&) const = default;
+  // Some of `files_`.
+  struct Record {
+    std::set<const board::CodeFile*> files;
+    BuildSet builds;
+    std::set<std::string> generated_paths;
+
+    void insert(const board::CodeFile& file);
   };
 
-  bool insert(const board::CodeFile& file);
+  // The file as the registry has it, and whether it is new there. Null if it is not to be kept.
+  std::pair<const board::CodeFile*, bool> insert(board::CodeFile file);
+  void add(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded,
+           std::uint64_t search_paths);
+  [[nodiscard]] Record assumed_record(std::uint32_t rank) const;
+  [[nodiscard]] bool displaces_from_elsewhere(const board::CodeFile& file, const Record& record,
+                                              const BuildSet& of_process,
+                                              bool has_other_search_paths) const;
+  [[nodiscard]] bool displaces_at_its_path(const board::CodeFile& file, const Record& record,
+                                           const BuildSet& of_process) const;
+  [[nodiscard]] bool may_be_generated_again(const board::CodeFile& file,
+                                            const Record& record) const;
 
   protocol::Node& node_;
   std::function<void(const board::CodeFile&)> on_added_;
-  std::set<Build> installed_;
-  std::set<std::string> generated_paths_;  // Any build may be loaded from these.
+  std::set<board::CodeFile> files_;
+  std::multimap<std::string, const board::CodeFile*> by_path_;  // The paths are in normal form.
+  Record of_job_;
+  std::map<std::uint32_t, Record> of_ranks_;  // Those that have reported on this host.
+  BuildSet generated_;
+  std::size_t generated_count_ = 0;
+  std::set<std::uint64_t> search_paths_;  // Of the first ranks.
+  std::set<std::string> removed_;
+  RankPrograms programs_;
 };
 
 }  // namespace tocsin::agent

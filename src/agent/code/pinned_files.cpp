@@ -58,12 +58,12 @@ bool is_script(const std::string& word) {
          start == std::array{'#', '!'};
 }
 
-// The build ID is empty if the file cannot be read.
+// The checksum is zero if the file cannot be read.
 board::CodeFile describe_file(const std::string& path) {
   std::error_code ignored;
   const Descriptor file = open_to_read(path);
   return {is_elf_file(file.get()) ? Kind::executable : Kind::script, fs::absolute(path, ignored),
-          build_id_of_file(file.get())};
+          checksum_of_code(file.get())};
 }
 
 }  // namespace
@@ -93,29 +93,28 @@ void PinnedFiles::add_command(std::span<const std::string> command,
 }
 
 void PinnedFiles::add(const board::CodeFile& file) {
-  if (Entry* entry = track(file)) entry->loaded_ids.insert(file.build_id);
+  if (Entry* entry = track(file)) entry->loaded_checksums.insert(file.checksum);
 }
 
 PinnedFiles::Entry* PinnedFiles::track(const board::CodeFile& file) {
   if (file.kind == Kind::generated) entries_.erase(file.path);
-  if (file.kind == Kind::generated || file.build_id.empty()) return nullptr;
+  if (file.kind == Kind::generated || file.checksum == 0) return nullptr;
   Entry& entry = entries_.try_emplace(file.path, Entry{file.kind}).first->second;
-  entry.build_ids.insert(file.build_id);
+  entry.checksums.insert(file.checksum);
   if (!entry.status) verify(file.path, entry);
   return &entry;
 }
 
 std::string PinnedFiles::find_foreign_file() const {
   for (const auto& [path, entry] : entries_) {
-    if (entry.id_here.empty() || entry.loaded_ids.empty()) continue;
-    if (!entry.loaded_ids.contains(entry.id_here)) return path;
+    if (entry.checksum_here == 0 || entry.loaded_checksums.empty()) continue;
+    if (!entry.loaded_checksums.contains(entry.checksum_here)) return path;
   }
   return {};
 }
 
 void PinnedFiles::probe() const {
-  for (const auto& [path, entry] : entries_)
-    std::ignore = build_id_of_file(open_to_read(path).get());
+  for (const auto& [path, entry] : entries_) std::ignore = is_elf_file(open_to_read(path).get());
 }
 
 bool PinnedFiles::verify(const std::string& path, Entry& entry) {
@@ -123,8 +122,8 @@ bool PinnedFiles::verify(const std::string& path, Entry& entry) {
   struct stat status {};
   // A file that cannot be opened cannot be loaded by mistake either.
   if (::fstat(file.get(), &status) < 0) return true;
-  entry.id_here = build_id_of_file(file.get());
-  if (!entry.build_ids.contains(entry.id_here)) return false;
+  entry.checksum_here = checksum_of_code(file.get());
+  if (!entry.checksums.contains(entry.checksum_here)) return false;
   entry.status = status;
   if (entry.kind == Kind::library) entry.tls_size = tls_size_of_file(file.get());
   const bool can_redirect = (entry.kind == Kind::executable || entry.kind == Kind::library) &&
@@ -133,14 +132,19 @@ bool PinnedFiles::verify(const std::string& path, Entry& entry) {
   return true;
 }
 
-std::string PinnedFiles::check_pinned(const Entry& entry) {
+std::string PinnedFiles::check_pinned(Entry& entry) {
   // Opening it again makes an NFS client ask the server, which may have freed it.
   const Descriptor file = open_to_read(path_in_proc(entry.pinned));
   struct stat status {};
   if (::fstat(file.get(), &status) < 0) {
     return "has been replaced or removed, and its file system has not kept the old one";
   }
-  return is_same(status, *entry.status) ? "" : "has been written to since the job loaded it";
+  if (is_same(status, *entry.status)) return "";
+  if (status.st_size != entry.status->st_size ||
+      checksum_of_code(file.get()) != entry.checksum_here)
+    return "has been written to since the job loaded it";
+  entry.status = status;  // It was only touched.
+  return "";
 }
 
 // With an audit library, the dynamic linker sizes the static thread-local storage before it has
@@ -157,6 +161,7 @@ StartPlan PinnedFiles::plan_start() {
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;
     if (!entry.pinned) {
+      if (!is_regular(path)) plan.removed.insert(path);
       // If the file here never matched, the processes may see another file at this path, as in a
       // container. What a new process loads is checked in any case.
       if (verify(path, entry) || !entry.status) continue;
@@ -164,6 +169,7 @@ StartPlan PinnedFiles::plan_start() {
     }
     const std::string fault = check_pinned(entry);
     if (!fault.empty()) return {.refusal = fmt::format("{} {}", path, fault)};
+    if (is_unchanged(path, entry.status)) continue;
     redirections += fmt::format("{}\n{}\n", path, path_in_proc(entry.pinned));
     if (path == absolute_program_) plan.executable = path_in_proc(entry.pinned);
   }

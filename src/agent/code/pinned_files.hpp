@@ -22,6 +22,7 @@ struct StartPlan {
   std::string executable;
   std::vector<std::string> variables;  // NAME=VALUE.
   std::string refusal;                 // Why that is impossible. Empty if it is possible.
+  std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
 };
 
 // This node's copies of the files that the job's code came from.
@@ -50,11 +51,11 @@ class PinnedFiles {
  private:
   struct Entry {
     board::CodeFile::Kind kind{};
-    std::set<std::string> build_ids;    // Those that the job has loaded from this path.
-    std::set<std::string> loaded_ids;   // The same, without the one found here by `add_command`.
-    std::string id_here;                // Of the file at this path, when it was last read.
-    std::optional<struct stat> status;  // From when the file last matched one of those IDs.
-    Descriptor pinned;                  // The file that `status` describes.
+    std::set<std::uint64_t> checksums;  // Of the builds that the job has loaded from this path.
+    std::set<std::uint64_t> loaded_checksums;  // Without the one found here by `add_command`.
+    std::uint64_t checksum_here = 0;           // Of the file at this path, when it was last read.
+    std::optional<struct stat> status;         // From when the file last matched one of those.
+    Descriptor pinned;                         // The file that `status` describes.
     std::size_t tls_size = 0;
   };
 
@@ -62,7 +63,7 @@ class PinnedFiles {
   // False if the file at `path` is a build that the job has not loaded.
   static bool verify(const std::string& path, Entry& entry);
   // Describes what is wrong with the pinned file. Empty if nothing is.
-  [[nodiscard]] static std::string check_pinned(const Entry& entry);
+  [[nodiscard]] static std::string check_pinned(Entry& entry);
 
   [[nodiscard]] std::size_t static_tls_needed() const;
 

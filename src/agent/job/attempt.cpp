@@ -167,7 +167,7 @@ void Attempt::on_request(Process& process, board::AgentRequest request,
   protocol::Node& node = context_.node;
   const ProcessId id = process.id();
   const auto handle = Overloaded{
-      [&](const board::CodeLoaded& loaded) { on_code_loaded(process, loaded.files); },
+      [&](const board::CodeLoaded& loaded) { on_code_loaded(process, loaded); },
       [&](const board::Revoke& revoke) { node.revoke(revoke.group); },
       [&](const board::InvalidateCompletedCollectives& stale) {
         node.invalidate_completed_collectives(stale.process);
@@ -306,13 +306,17 @@ void Attempt::stop_for_host(const std::string& error) {
 
 // A process first reports its code from within MPI_Init, before any other request. So one that
 // fails this check has connected to no peer, and can neither restore nor take a checkpoint.
-void Attempt::on_code_loaded(const Process& process, std::span<const board::CodeFile> files) {
+void Attempt::on_code_loaded(Process& process, const board::CodeLoaded& loaded) {
   CodeRegistry& code = services_.program.code();
-  const bool is_original = number_ == 0 && placement_.rank_of(process.id());
-  const bool may_replace = number_ > 0 || !std::ranges::all_of(local_processes_.board().failures(),
-                                                               &board::FailureRecord::has_departed);
-  const board::CodeFile* other = is_original ? nullptr : code.find_mismatch(files, may_replace);
-  if (other == nullptr) return code.add(files);
+  // The files of an image have been checked as it was restored.
+  if (process.is_restoring() && !process.has_reported_code()) {
+    for (const board::CodeFile& file : loaded.files) process.builds.insert(file);
+    return code.add_original(process.rank(), loaded);
+  }
+  if (number_ == 0 && placement_.rank_of(process.id()))
+    return code.add_original(process.rank(), loaded);
+  const board::CodeFile* other = code.add_later(process.rank(), loaded, process.builds);
+  if (other == nullptr) return;
 
   const std::string cause = other->path + " is another build than the job loaded";
   // What a process loads later may already have tainted its peers, or a checkpoint.

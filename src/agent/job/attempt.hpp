@@ -99,7 +99,7 @@ class Attempt final : Process::Observer {
   [[nodiscard]] bool move_first_ranks(const std::string& cause);
   [[nodiscard]] bool move_replacements(const std::string& cause);
   void stop_for_host(const std::string& error);
-  void on_code_loaded(const Process& process, std::span<const board::CodeFile> files);
+  void on_code_loaded(Process& process, const board::CodeLoaded& loaded);
   void pass_on(const board::ShareMemory& share, std::span<const Descriptor> descriptors);
   void on_corrupt_record(const Process& process, const board::RecordCorrupted& record);
   void dial(const ProcessLink& link);

@@ -1,0 +1,81 @@
+#include "agent/code/rank_programs.hpp"
+
+#include <filesystem>
+#include <vector>
+
+#include "agent/topics.hpp"
+#include "base/checksum.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+// The ranks of a host reach MPI_Init at about the same time, and share an announcement.
+constexpr Duration settling_time = 250ms;
+
+struct RankProgram {
+  std::uint32_t rank = 0;
+  std::uint64_t key = 0;
+  static auto fields(auto& self) { return std::tie(self.rank, self.key); }
+};
+
+}  // namespace
+
+RankPrograms::Key RankPrograms::key_of(const board::CodeFile& executable) {
+  if (executable.checksum != 0) return executable.checksum;
+  return checksum(std::as_bytes(std::span(executable.build_id))) | 1;
+}
+
+RankPrograms::RankPrograms(const AgentContext& context)
+    : context_(context), timer_(context.loop, [this] { announce_if_unusual(); }) {}
+
+void RankPrograms::on_executable(const board::CodeFile& executable) {
+  using std::filesystem::path;
+  is_command_run_itself_ |=
+      path(executable.path).filename() == path(context_.settings.command.front()).filename();
+  if (executables_.insert(key_of(executable)).second && !timer_.running())
+    timer_.start(settling_time);
+}
+
+void RankPrograms::on_started(std::uint32_t rank, const board::CodeFile& executable) {
+  if (of(rank) != not_started) return;
+  own_[rank] = key_of(executable);
+  // A rank that is said not to have started may be replaced by any program, so that is put right at
+  // once.
+  if (announced_.contains(rank)) return timer_.start(Duration::zero());
+  if (!timer_.running()) timer_.start(settling_time);
+}
+
+void RankPrograms::announce_if_unusual() {
+  std::vector<RankProgram> news;
+  for (const auto& [rank, key] : own_) {
+    const auto known = announced_.find(rank);
+    const bool is_guessed = key == not_started ? is_command_run_itself_ : executables_.size() == 1;
+    if (known != announced_.end() ? known->second != not_started || key == not_started : is_guessed)
+      continue;
+    news.push_back({rank, key});
+    announced_[rank] = key;
+  }
+  if (news.empty()) return;
+  Bytes payload = wire::encode(news);
+  context_.node.announce(
+      {{static_cast<std::uint8_t>(Topic::rank_programs), checksum(payload)}, std::move(payload)});
+}
+
+void RankPrograms::on_announced(const protocol::Announcement& announcement) {
+  const auto news = wire::decode<std::vector<RankProgram>>(announcement.payload);
+  if (!news) return;
+  for (const auto& [rank, key] : *news) {
+    if (Key& known = announced_[rank]; known == not_started) known = key;
+  }
+}
+
+std::optional<RankPrograms::Key> RankPrograms::of(std::uint32_t rank) const {
+  std::optional<Key> key;
+  for (const auto* programs : {&own_, &announced_}) {
+    const auto found = programs->find(rank);
+    if (found != programs->end() && key.value_or(not_started) == not_started) key = found->second;
+  }
+  return key;
+}
+
+}  // namespace tocsin::agent

@@ -1,0 +1,235 @@
+"""A file is judged by its contents, and a process by what its own rank had loaded."""
+
+import os
+import shutil
+import signal
+import subprocess
+import time
+
+import pytest
+from harness import SANITIZED, processes, tool
+from rebuilding import RANKS, SOURCES, Model
+
+RESTART = ["--max-restarts", 1]
+PROTECT = ["--protect", "--checkpoint-every", "200ms", "--protect-ignore", "go", "--protect-ignore", "stop"]
+protected = pytest.mark.skipif(SANITIZED, reason="a process under a sanitizer cannot be saved")
+
+
+@pytest.fixture
+def model(job):
+    model = Model(job)
+    compile_program(model, "plugin_list")
+    return model
+
+
+def compile_program(model, name, *flags):
+    subprocess.run([tool("mpicc"), SOURCES / f"{name}.c", "-ldl", "-o", name, *flags], cwd=model.job.folder, check=True)
+
+
+def name_plugins(model, *paths, ranks=range(RANKS), go=True):
+    for rank in ranks:
+        (model.job.folder / f"plugins.{rank}").write_text("\n".join(map(str, paths)))
+    if go:
+        (model.job.folder / "go").touch()
+
+
+def kill(record):
+    os.kill(record["pid"], signal.SIGKILL)
+
+
+def assert_ends_naming(model, name):
+    job = model.job
+    job.wait_until(lambda: not job.running() or len(job.records("running")) == 2 * RANKS, "the job to end, or to run again")
+    assert model.finish() == 127 and name in job.stderr
+
+
+def assert_runs_again(model):
+    model.wait_until_running()
+    assert model.finish() == 0
+
+
+def await_checkpoint(job):
+    now = time.time_ns()
+    job.wait_until(lambda: any(event["state"] == "saved" and event["parked_ns"] > now for event in job.events("checkpoint")),
+                   "a checkpoint")
+
+
+def test_a_rank_may_leave_the_folder_of_its_plugin(model):
+    name_plugins(model, "./plugin.so")
+    ranks = model.start("./plugin_list", "chdir", flags=RESTART)
+    model.build_library(2, model.plugin)
+    kill(ranks[1])
+    assert_ends_naming(model, "plugin.so")
+
+
+def test_a_plugin_may_be_opened_and_closed_by_another(model):
+    subprocess.run(["cc", "-shared", "-fPIC", SOURCES / "driver.c", "-ldl", "-o", "driver.so"], cwd=model.job.folder, check=True)
+    name_plugins(model, "./driver.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    model.build_library(2, model.plugin)
+    kill(ranks[1])
+    assert_ends_naming(model, "plugin.so")
+
+
+@pytest.mark.parametrize("command", [["chmod", "g+w"], ["touch"]], ids=["chmod", "touch"])
+@pytest.mark.parametrize("is_rebuilt", [False, True])
+def test_a_plugin_may_be_stamped_before_it_is_first_opened(model, command, is_rebuilt):
+    model.job.start("./plugin_list", ranks=RANKS, nodes=2, flags=RESTART).wait_for_output("^waiting", count=RANKS)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    subprocess.run([*command, model.plugin], check=True)
+    name_plugins(model, "./plugin.so")
+    ranks = model.wait_until_running()
+    if is_rebuilt:
+        model.build_library(2, model.plugin)
+    kill(ranks[1])
+    assert_ends_naming(model, "plugin.so") if is_rebuilt else assert_runs_again(model)
+
+
+def test_another_build_may_have_the_same_build_id(model):
+    model.link_flags = ["-Wl,--build-id=0x1234abcd"]
+    model.build_library(1, model.plugin)
+    name_plugins(model, "./plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    model.build_library(2, model.plugin)
+    kill(ranks[1])
+    assert_ends_naming(model, "plugin.so")
+
+
+@pytest.mark.parametrize("fault", ["rank", "node"])
+@pytest.mark.parametrize("old, new", [("solver-3f9a.so", "solver-c07e.so"), ("spring/wind.so", "autumn/rain.so")])
+def test_a_link_may_be_moved_to_a_plugin_of_any_name(model, old, new, fault):
+    folder = model.job.folder
+    compile_program(model, "plugin_user")
+    model.build_library(1, folder / old)
+    model.build_library(2, folder / new)
+    (folder / "link.so").symlink_to(old)
+    ranks = model.start("./plugin_user", "./link.so", "early_close", flags=RESTART)
+    (folder / "link.so").unlink()
+    (folder / "link.so").symlink_to(new)
+    kill(ranks[1]) if fault == "rank" else model.job.kill_nodes(1)
+    assert_ends_naming(model, new)
+
+
+def test_a_wrapper_may_choose_another_search_path(model):
+    model.build_library(2, model.job.folder / "next" / "plugin.so")
+    name_plugins(model, "plugin.so")
+    script = '[ $TOCSIN_ATTEMPT = 0 ] || next=/next; LD_LIBRARY_PATH=$PWD$next:$LD_LIBRARY_PATH exec ./plugin_list'
+    kill(model.start("sh", "-c", script, flags=RESTART)[1])
+    assert_ends_naming(model, "next/plugin.so")
+
+
+def test_a_plugin_may_be_removed_from_before_another(model):
+    first = model.job.folder / "first"
+    model.build_library(2, first / "plugin.so")
+    name_plugins(model, "plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART, env={"LD_LIBRARY_PATH": f"{first}:{first.parent}"})
+    shutil.rmtree(first)
+    kill(ranks[1])
+    assert_ends_naming(model, "plugin.so")
+
+
+@pytest.mark.parametrize("fault", ["rank", "node"])
+def test_later_ranks_may_open_other_plugins_of_the_same_name(model, fault):
+    for rank in range(RANKS):
+        model.build_library(10 + rank, model.job.folder / f"package{rank}" / "plugin.so")
+    name_plugins(model, "./plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    for rank in range(RANKS):
+        name_plugins(model, f"package{rank}/plugin.so", ranks=[rank])
+    kill(ranks[1]) if fault == "rank" else model.job.kill_nodes(1)
+    assert_runs_again(model)
+
+
+def test_every_file_is_compared_however_many_there_are(model):
+    (model.job.folder / "many").mkdir()
+    image = model.plugin.read_bytes()
+    paths = [model.job.folder / "many" / f"{number}.so" for number in range(4200)]
+    for path in paths:
+        path.write_bytes(image)
+    model.build_library(2, model.job.folder / "z.so")
+    for rank in range(RANKS):
+        name_plugins(model, *paths[rank::RANKS], model.job.folder / "z.so", ranks=[rank])
+    ranks = model.start("./plugin_list", flags=RESTART)
+    model.build_library(3, model.job.folder / "z.so")
+    kill(ranks[1])
+    assert_ends_naming(model, "z.so")
+
+
+def two_programs(model):
+    compile_program(model, "plugin_list", "-O1", "-o", "other")
+    name_plugins(model)
+
+
+@pytest.mark.parametrize("fault", ["rank", "node"])
+def test_a_rank_must_run_its_own_program_again(model, fault):
+    two_programs(model)
+    ranks = model.start("sh", "-c", "[ $TOCSIN_RANK.$TOCSIN_ATTEMPT = 3.0 ] && exec ./other; exec ./plugin_list", flags=RESTART)
+    if fault == "node":
+        time.sleep(3)  # Nothing shows when a host has announced its ranks' programs.
+    kill(ranks[1]) if fault == "rank" else model.job.kill_nodes(1)
+    assert_ends_naming(model, "plugin_list is another build")
+
+
+@pytest.mark.parametrize("fault", ["rank", "node"])
+def test_a_second_program_may_be_slow_to_start(model, fault):
+    two_programs(model)
+    script = "[ $TOCSIN_RANK = 3 ] || exec ./plugin_list; [ $TOCSIN_ATTEMPT = 0 ] && exec sleep 1000; exec ./other"
+    job = model.job.start("sh", "-c", script, ranks=RANKS, nodes=2, flags=RESTART)
+    job.wait_until(lambda: processes.has_open(job.agent_pid(1), job.folder / "plugin_list"), "the first program to be known")
+    if fault == "node":
+        time.sleep(3)  # As above.
+    job.kill_rank(0) if fault == "rank" else job.kill_nodes(1)
+    assert_runs_again(model)
+
+
+@pytest.mark.parametrize("flags", [RESTART, pytest.param(PROTECT, marks=protected)], ids=["restart", "rollback"])
+def test_touching_the_files_changes_nothing(model, flags):
+    job = model.job
+    ranks = model.start("bin/model", "fatal", flags=flags)
+    if flags is PROTECT:
+        await_checkpoint(job)
+    subprocess.run(["touch", "-d", "tomorrow", model.program, model.library, model.plugin], check=True)
+    kill(ranks[1])
+    if flags is PROTECT:
+        job.wait_until(lambda: any(event["state"] == "restored" for event in job.events("checkpoint")), "a rollback")
+    else:
+        model.wait_until_running()
+    assert model.finish() == 0
+
+
+@protected
+def test_a_job_that_has_resumed_keeps_its_libraries(model):
+    job, flags = model.job, [*PROTECT, "--checkpoint-dir", "saved"]
+    model.start("bin/model", "fatal", flags=flags)
+    job.launchers[0].terminate()
+    assert job.wait() == 85
+    job.start("bin/model", "fatal", ranks=RANKS, nodes=2, flags=flags)
+    await_checkpoint(job)
+    agents = processes.children(job.launchers[1].pid)
+    job.wait_until(lambda: sum(processes.has_open(pid, model.library) for pid in agents) == 2, "the library to be kept")
+    model.build_library(2, model.library)
+    job.kill_rank(1)
+    job.wait_until(lambda: "Rolling all ranks back" in job.stderr, "a rollback")
+    model.finish()
+    assert job.launchers[1].returncode == 0
+
+
+@protected
+def test_a_protected_rank_makes_no_file_beside_its_plugins(model):
+    """A node that was lost in the midst of that would end the job."""
+    (model.job.folder / "spy.c").write_text("""
+        #define _GNU_SOURCE
+        #include <errno.h>
+        #include <fcntl.h>
+        #include <stdio.h>
+        #include <sys/syscall.h>
+        #include <unistd.h>
+        int open(const char* path, int flags, ...) {
+          if ((flags & O_TMPFILE) != O_TMPFILE) return syscall(SYS_open, path, flags, 0666);
+          return errno = EOPNOTSUPP, -1;  /* As on NFS. */
+        }
+        int mkostemp(char* path, int flags) { return printf("made %s\\n", path), -1; }""")
+    compile_program(model, "plugin_list", "spy.c", "-rdynamic")
+    name_plugins(model, "./plugin.so")
+    model.start("./plugin_list", flags=PROTECT)
+    assert model.finish() == 0 and "made" not in model.job.stdout

@@ -1,1 +1,0 @@
-../../support/ring_with_sum.c
