@@ -9,8 +9,7 @@ lock, so the other name cannot go meanwhile.
 
 **Test.** `test_a_file_that_still_has_a_name_gets_no_further_link`, in `tests/snapshot/files/test_names.py`.
 
-**Cost.** Speed: the removal of a file with hard links lists up to 4,096 entries of its folder. If somebody else removes the other name, a rollback ends the
-job.
+**Cost.** Speed: the removal of a file with hard links lists up to 4,096 entries of its folder. The file is [copied too](removed-twin-makes-checkpoint-useless.md).
 
 **Then.** An older name in another folder was not found. The search now goes through the working folder, the nearest first, for up to 16,384 entries at each
 such removal. Test: `test_a_file_with_a_name_in_another_folder_gets_no_further_link`.

@@ -246,6 +246,15 @@ def test_a_script_may_use_a_named_pipe(job, script):
     check_log(text(job, "log"))
 
 
+def test_a_named_pipe_that_is_open_twice_gets_its_bytes_back_once(job):
+    holder = ("import os, subprocess, sys; ends = [os.open('pipe', os.O_RDWR) for _ in 'ab']; os.write(ends[0], b'token'); "
+              "subprocess.run(sys.argv[1:], check=True); os.write(ends[1], b'.'); print('got', os.read(ends[1], 99).decode())")
+    os.mkfifo(job.folder / "pipe")
+    job.start(sys.executable, "-c", holder, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    assert end(job) == 0 and "got token.\n" in job.stdout
+
+
 def test_a_step_in_the_background_runs_once(job):
     start(job, ': >log; (until [ -s log ]; do sleep 0.02; done; echo converted >>steps) & "$@" >log || exit; wait')
     job.wait_until((job.folder / "steps").exists, "the step")

@@ -54,6 +54,7 @@ struct Status {
 
   [[nodiscard]] bool is_regular() const { return S_ISREG(attributes.mode); }
   [[nodiscard]] bool is_folder() const { return S_ISDIR(attributes.mode); }
+  [[nodiscard]] bool is_pipe() const { return S_ISFIFO(attributes.mode); }
   [[nodiscard]] bool is_symbolic_link() const { return S_ISLNK(attributes.mode); }
 };
 

@@ -99,8 +99,9 @@ void NodeFiles::carry_over(pid_t process,
     if (const std::optional<std::string> path = read_link(descriptor)) inputs_.on_opened(*path);
     const std::optional<Status> status =
         locked.empty() ? std::nullopt : cached_status_of(descriptor);
+    if (!status || !locked.contains(status->id)) continue;
     const HeldLock held =
-        status && locked.contains(status->id) ? lock_held_by(process, descriptor) : HeldLock::none;
+        status->is_pipe() ? HeldLock::exclusive : lock_held_by(process, descriptor);
     if (held != HeldLock::none) recorder_.record_lock({descriptor, held == HeldLock::shared});
   }
   if (mapped.empty()) return;

@@ -166,6 +166,10 @@ MaybeObstacle describe_pipe(Draft& draft, std::size_t index) {
         "use a file",
         file.number);
   }
+  // Descriptors of one end, opened apart, must not each get a pipe with the unread bytes.
+  const auto first =
+      std::ranges::find(draft.open_inodes, draft.open_inodes[index]) - draft.open_inodes.begin();
+  if (file.other < 0 && std::cmp_less(first, index)) file.other = draft.open_files[first].number;
   const int capacity = raw::fcntl(file.number, F_GETPIPE_SZ);
   file.position = capacity;
   const int size = unread_size(file.number);

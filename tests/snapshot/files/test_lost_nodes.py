@@ -120,6 +120,24 @@ def test_a_frozen_nodes_shared_lock_does_not_outlast_the_rollback(new_cluster, f
     assert tree(folder, times=True) == before and (folder / "released").stat().st_ino == inode
 
 
+@pytest.mark.parametrize("cuts_since", [0, 2])
+def test_a_frozen_node_does_not_share_a_named_pipe_with_the_restored_job(new_cluster, folder, cuts_since):
+    os.mkfifo(folder / "pipe", 0o640)
+    before = tree(folder)
+    cluster = new_cluster(2)
+    frozen = cluster[1]
+    worker = frozen.worker()
+    worker("pipe = os.open('pipe', os.O_RDWR)")
+    for version in range(1, cuts_since + 1):
+        cluster.cut(version)
+    worker("os.write(pipe, b'stale')")
+    freeze(frozen)
+    cluster.evict(frozen, may_wake=True)
+    cluster.roll_back(cuts_since)
+    assert cluster[0].worker()("pipe = os.open('pipe', os.O_RDWR); os.write(pipe, b'new'); result = os.read(pipe, 99).decode()") == "new"
+    assert tree(folder) == before
+
+
 def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
     cluster = new_cluster(2)
     frozen = cluster[1]

@@ -221,3 +221,15 @@ def test_a_folder_leaves_though_its_old_place_in_an_ignored_one_is_taken_or_gone
     cluster[0].shell(f"mkdir -p scratch/draft/day; echo > scratch/draft/day/field; mv scratch/draft/day day1; {then}")
     cluster.roll_back(0)
     assert not (folder / "day1").exists()
+
+
+@pytest.mark.parametrize("change", ["rm -r backup", "echo theirs >> backup/restart", "sed -i s/day/night/ backup/restart"])
+def test_a_removed_file_comes_back_whatever_becomes_of_its_other_name(new_cluster, folder, change):
+    subprocess.run("echo day 1 > restart; mkdir backup; ln restart backup", shell=True, cwd=folder, check=True)
+    before = tree(folder, times=True)["restart"] | {"same as": "restart"}
+    cluster = new_cluster()
+    cluster[0].shell("rm restart")
+    subprocess.run(change, shell=True, cwd=folder, check=True)
+    theirs = tree(folder, times=True)
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == theirs | {"restart": before}

@@ -3,6 +3,7 @@
 import os
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from nodes import JOURNAL, Cluster, Refused, tree, wait_until
@@ -452,3 +453,60 @@ def test_something_under_the_name_that_a_crashed_job_gave_up_last(new_node, fold
     first.kill()
     make(folder / "out")
     check_named(Cluster([new_node(folder, 0, job=2, durable=True)]), folder, "out")
+
+
+GATED_CALLS = """
+#define _GNU_SOURCE
+#include <stdlib.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+static void gate(const char* name) {
+  if (strcmp(name, getenv("GATED")) == 0 && unlink("../armed") == 0)
+    while (access("../open", F_OK) != 0) usleep(1000);
+}
+int fsync(int file) { return gate("fsync"), syscall(SYS_fsync, file); }
+int rename(const char* from, const char* to) { return gate("rename"), syscall(SYS_rename, from, to); }
+"""
+
+
+def roll_back_around(cluster, folder, action):
+    """Calls `action` while the first node waits in its gated call. Returns the error, if any."""
+    cluster.quiesce(0)
+    (folder / "../armed").touch()
+    cluster[0].send("undo", **cluster.undo_request(0))
+    wait_until(lambda: not (folder / "../armed").exists())
+    action()
+    (folder / "../open").touch()
+    try:
+        cluster[0].receive()
+    except Refused as error:
+        return str(error)
+
+
+@pytest.fixture
+def gated_cluster(new_node, folder, tmp_path):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "gate.so"], input=GATED_CALLS, text=True, check=True)
+    enter = ["env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0", f"LD_PRELOAD={tmp_path}/gate.so"]
+    return lambda call: Cluster([new_node(folder, 0, enter=[*enter, f"GATED={call}"]), new_node(folder, 1)])
+
+
+@pytest.mark.parametrize("out", ["old", "new"])
+def test_a_change_in_the_course_of_an_undo(gated_cluster, folder, out):
+    for name in "old", "input":
+        (folder / name).write_text("old\n")
+    cluster = gated_cluster("rename")
+    cluster[0].shell(f"echo ours >> {out}; mv input read")
+    assert f"somebody else has changed {folder}/{out}," in roll_back_around(cluster, folder, lambda: append(folder / out))
+    assert (folder / out).read_text().endswith("ours\ntheirs\n")
+
+
+@pytest.mark.parametrize("call", ["fsync", "rename"])
+def test_an_append_to_a_locked_input_while_it_is_being_replaced(gated_cluster, folder, call):
+    (folder / "input").write_text("old\n")
+    cluster = gated_cluster(call)
+    cluster[1].worker()("file = open('input'); fcntl.flock(file, fcntl.LOCK_SH)")
+    cluster.evict(cluster[1], may_wake=True)
+    error = roll_back_around(cluster, folder, lambda: append(folder / "input"))
+    kept = folder / "input" if call != "rename" else Path(error.rpartition(" is now ")[2].removesuffix("."))
+    assert kept.read_text() == "old\ntheirs\n"

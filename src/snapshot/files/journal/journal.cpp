@@ -132,6 +132,11 @@ std::optional<std::string> Journal::keep(int handle, std::uint64_t inode) {
   return name_of(path);
 }
 
+std::string Journal::path_for_copy() {
+  check_fence();
+  return join(make_version_folder(version_), fmt::format("kept.{}.{}", writer_, copy_count_++));
+}
+
 void Journal::check_fence() const {
   if (!is_fenced(writer_)) return;
   throw Error(fmt::format("this node has been fenced, or somebody has removed {}", folder()));

@@ -23,6 +23,7 @@ namespace tocsin::snapshot::files {
 //   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
 //   VERSION/size.WRITER.N    How much of its log has been synced.
 //   VERSION/kept.INODE       A hard link to a file that was removed.
+//   VERSION/kept.WRITER.N    A copy of one that still had another name.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   oldest.VERSION           The records before that version are gone.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.
@@ -63,6 +64,8 @@ class Journal {
   void on_folder_changed(std::string folder);
   // Gives the file behind `handle` a name in the journal, for a record, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
+  // For a new file in the journal, which goes with the current version.
+  [[nodiscard]] std::string path_for_copy();
 
   void check_fence() const;
   [[nodiscard]] bool is_fenced(const std::string& writer) const;
@@ -99,6 +102,7 @@ class Journal {
   bool networked_ = false;
   std::uint64_t version_ = 0;
   std::uint64_t log_count_ = 0;
+  std::uint64_t copy_count_ = 0;
   std::uint64_t time_ = 0;  // Of the last record.
   std::optional<LogWriter> log_;
   std::optional<MarkWriter> marks_;

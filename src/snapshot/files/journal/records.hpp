@@ -169,7 +169,8 @@ struct OldExtendedAttribute {
   static auto fields(auto& self) { return std::tie(self.path, self.name, self.value); }
 };
 
-// If its node is lost, it may go on holding the lock that a restored process needs.
+// If its node is lost, it may go on holding the lock that a restored process needs. Or the file is
+// a named pipe, which it may go on reading and writing.
 struct Locked {
   std::string path;
   std::uint64_t inode = 0;
@@ -192,9 +193,11 @@ struct Removed {
   std::optional<std::string> kept;
   std::string target;  // Of a symbolic link.
   Sighting seen;
+  // A copy in the journal, if `kept` is another name. Its owner may remove or change that one.
+  std::optional<std::string> spare;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.attributes, self.kept, self.target, self.seen);
+    return std::tie(self.path, self.attributes, self.kept, self.target, self.seen, self.spare);
   }
 };
 

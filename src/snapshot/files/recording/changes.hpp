@@ -41,7 +41,7 @@ struct Unprotect {
   std::function<bool()> is_shared;
 };
 
-// On the whole file or a part.
+// On the whole file or a part. To have a named pipe open counts as an exclusive one.
 struct Lock {
   std::string file;
   bool is_shared = false;

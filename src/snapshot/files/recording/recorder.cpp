@@ -6,6 +6,7 @@
 #include <sys/xattr.h>
 
 #include "snapshot/files/recording/other_names.hpp"
+#include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -32,10 +33,23 @@ std::vector<std::string> extended_attribute_names(const std::string& path) {
 }
 
 // Libraries lock their inputs too, which may be other people's, on a disk that has no journal.
-bool can_be_replaced(const std::string& descriptor) {
-  const std::optional<std::string> path = read_link(descriptor);
-  return path && ::access(descriptor.c_str(), W_OK) == 0 &&
+bool can_be_replaced(const std::string& file) {
+  const std::optional<std::string> path = file.starts_with("/proc/") ? read_link(file) : file;
+  return path && path->starts_with('/') && ::access(file.c_str(), W_OK) == 0 &&
          ::access(parent_of(*path).c_str(), W_OK) == 0;
+}
+
+// Empty if the file cannot be read, or the disk has no room.
+std::optional<std::string> keep_copy(const Target& target, Journal& journal) {
+  const Place copy(journal.path_for_copy());
+  try {
+    make_copy(target.handle.get(), copy, UINT64_MAX);
+    if (journal.is_synchronous()) sync_path(parent_of(copy.name()));
+  } catch (const Error&) {
+    ::unlink(copy.c_str());
+    return std::nullopt;
+  }
+  return journal.name_of(copy.name());
 }
 
 // Its names are still locked, so they show whether the call ran.
@@ -157,20 +171,25 @@ std::set<FileId> Recorder::take_locked() {
 
 void Recorder::record_lock(const change::Lock& lock) {
   const std::optional<Status> status = examine(lock.file);
-  if (!status || !status->is_regular()) return;
+  if (!status || !(status->is_regular() || status->is_pipe())) return;
   // A new file may have the inode of one that was locked, but an undo would remove it anyway.
-  const bool is_first = locked_.insert(status->id).second;
-  if (lock.is_shared ? !is_first : !locked_exclusively_.insert(status->id).second) return;
-  if (lock.is_shared && !can_be_replaced(lock.file)) return;
-  const std::optional<Target> target = find_target(lock.file, journals_);
+  if ((lock.is_shared ? locked_ : locked_exclusively_).contains(status->id)) return;
+  const bool is_optional = lock.is_shared || status->is_pipe();
+  const std::optional<Target> target =
+      !is_optional || can_be_replaced(lock.file) ? find_target(lock.file, journals_) : std::nullopt;
+  // Not earlier, since the call comes again if it has to wait for its journal.
+  locked_.insert(status->id);
+  if (!lock.is_shared) locked_exclusively_.insert(status->id);
   if (!target || target->is_removed || target->status.links > 1) return;
   target->journal->append(Locked{target->path, target->status.id.inode, lock.is_shared});
   target->journal->commit();
 }
 
 void Recorder::record(const change::Open& open, Call& call) {
-  if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
   if (is_unwatched(open.file)) return;
+  if (const auto cached = cached_status_of(open.file); cached && cached->is_pipe())
+    record_lock({open.file});
+  if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
   const bool changes = (open.flags & (O_CREAT | O_TRUNC)) != 0;
   const std::optional<Status> found = open.file.starts_with("/proc/") ? examine(open.file)
                                       : changes                       ? look_up(open.file)
@@ -220,14 +239,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
     removed.target = *text;
   }
   const bool is_new = contents_.is_new(*target);
-  if (keep == Keep::a_link && !status.is_folder() && !is_new) {
-    // A program would notice one more link on a file that it still has: gzip then refuses it.
-    if (status.is_regular() && status.links > 1) removed.kept = find_twin(status.id, path);
-    if (!removed.kept || journals_.is_ignored(*removed.kept)) {
-      removed.kept = call.journal->keep(target->handle.get(), status.id.inode);
-      if (status.links == 1) call.kept = removed.kept;
-    }
-  }
+  if (keep == Keep::a_link && !status.is_folder() && !is_new) keep_file(*target, removed, call);
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
   if (!removed.kept && !is_new) {
@@ -238,6 +250,16 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   }
   call.journal->append(std::move(removed), call.number);
   call.folders.push_back(parent_of(path));
+}
+
+void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
+  const Status& status = target.status;
+  // A program would notice one more link on a file that it still has: gzip then refuses it.
+  const std::optional<std::string> twin =
+      status.is_regular() && status.links > 1 ? find_twin(status.id, removed.path) : std::nullopt;
+  if (twin && !journals_.is_ignored(*twin)) removed.spare = keep_copy(target, *call.journal);
+  removed.kept = removed.spare ? twin : call.journal->keep(target.handle.get(), status.id.inode);
+  call.kept = status.links == 1 ? removed.kept : removed.spare;
 }
 
 void Recorder::record(const change::Rename& rename, Call& call) {

@@ -21,7 +21,7 @@ class Recorder {
     bool opens = false;
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
     std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
-    std::optional<std::string> kept;     // A link in the journal that no other call's record needs.
+    std::optional<std::string> kept;     // A file in the journal that no other call's record needs.
     std::vector<std::string> folders;    // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
@@ -69,6 +69,7 @@ class Recorder {
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
+  void keep_file(const Target& target, Removed& removed, Call& call);
   // Returns the path that the record has, if the file is rolled back.
   std::optional<std::string> record_attributes(const std::string& file, Call& call);
   [[nodiscard]] std::optional<Sighting> after_creation(const Call& call);

@@ -54,7 +54,8 @@ class Audit {
     return std::nullopt;
   }
 
-  [[nodiscard]] bool is_as_left(const std::string& path, const Lineage::Name& name) const {
+  [[nodiscard]] bool is_as_left(const std::string& path, const Lineage::Name& name,
+                                std::map<FileId, Stamp>& stamps) const {
     std::optional<Status> status;
     try {
       status = Place(journal_.reach(path)).status();
@@ -62,6 +63,7 @@ class Audit {
       if (error.number() == EACCES) return true;  // The job has closed a folder on the way.
       throw;
     }
+    if (status && status->is_regular()) stamps[status->id] = status->stamp;
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;
       return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status) &&
@@ -263,11 +265,12 @@ class Audit {
 }  // namespace
 
 std::optional<std::string> find_foreign_change(const Journal& journal, const History& history,
-                                               const Lineage& lineage) {
+                                               const Lineage& lineage,
+                                               std::map<FileId, Stamp>& stamps) {
   const Audit audit(journal, history, lineage);
   if (auto path = audit.in_the_past()) return path;
   for (const auto& [path, name] : lineage.names()) {
-    if (audit.is_as_left(path, name)) continue;
+    if (!name.is_touched || audit.is_as_left(path, name, stamps)) continue;
     // The user knows a removed file by its old name.
     const bool is_kept = is_at_or_under(path, journal.folder()) && name.file != nullptr;
     return is_kept && !name.file->bursts.empty() ? burst_of(*name.file->bursts.front()).path : path;

@@ -5,7 +5,7 @@
 namespace tocsin::snapshot::files {
 
 // A file that undoing `history` would touch, and that somebody outside the job has changed since
-// the job did. Throws Error.
+// the job did. `stamps` gets those of the files that it has looked at. Throws Error.
 //
 //   Each name    has to lead to what the job left there: of that type, owner and inode.
 //   Each stamp   that a burst found, or that a file has now, has to be one that a burst left, or
@@ -17,7 +17,8 @@ namespace tocsin::snapshot::files {
 // A burst with no end is known by its mark, and an interrupted undo by its log.
 [[nodiscard]] std::optional<std::string> find_foreign_change(const Journal& journal,
                                                              const History& history,
-                                                             const Lineage& lineage);
+                                                             const Lineage& lineage,
+                                                             std::map<FileId, Stamp>& stamps);
 
 // Whether the job has changed whatever is at `path`.
 [[nodiscard]] bool is_changed_by_job(const History& history, const std::string& path);

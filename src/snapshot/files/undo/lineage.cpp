@@ -179,7 +179,10 @@ void Lineage::on_created(const std::string& path, const std::optional<Sighting>&
 void Lineage::on_removed(const Removed& removed) {
   File& file = meet(removed.path, removed.seen);
   take(removed.path);
-  if (removed.kept) give(*removed.kept, {.file = &file, .is_needed = true});
+  if (!removed.kept) return;
+  const auto known = names_.find(*removed.kept);
+  if (removed.spare && known != names_.end() && known->second.file == &file) return;
+  give(*removed.kept, {.file = &file, .is_needed = !removed.spare, .is_touched = !removed.spare});
 }
 
 void Lineage::on_renamed(const Renamed& renamed) {
@@ -239,6 +242,7 @@ Lineage::File& Lineage::meet(const std::string& path, const Sighting& seen) {
     file = is_same ? known : &files_.emplace_back();
     give(path, {file});
   }
+  names_.at(path).is_touched = true;
   note(*file, seen);
   return *file;
 }

@@ -34,6 +34,7 @@ class Lineage {
     File* file = nullptr;    // Null if the job has left nothing there.
     bool is_sure = true;     // False if the call that last changed it may not have happened.
     bool is_needed = false;  // The undo has to find the file, in order to restore it.
+    bool is_touched = true;  // False for the other name of a removed file, if no record has it.
   };
 
   // A write takes no lock on its file's name, so another process may have renamed the file before

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cstdio>
 #include <ranges>
+#include <thread>
 
 #include "base/overloaded.hpp"
 #include "snapshot/files/undo/other_writers.hpp"
@@ -17,6 +18,8 @@ namespace tocsin::snapshot::files {
 using Step = History::Step;
 
 namespace {
+
+constexpr Duration late_writer_patience = 2s;
 
 // The job's live nodes have no processes now, so they hold none.
 bool is_locked(int handle) {
@@ -38,11 +41,12 @@ std::string vacancy_near(const std::string& path) {
 }  // namespace
 
 Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
-           std::uint64_t round, std::set<std::string> may_wake)
+           std::uint64_t round, std::set<std::string> may_wake, std::map<FileId, Stamp> audited)
     : journal_(journal),
       history_(history),
       version_(version),
       may_wake_(std::move(may_wake)),
+      audited_(std::move(audited)),
       progress_path_(journal.path(fmt::format("progress.{}.{}", journal.writer(), round))) {
   for (const History::Interruption& interruption : history.interruptions) {
     predecessors_.push_back(Journal::writer_of(interruption.log));
@@ -83,11 +87,11 @@ void Pass::undo(const Step& step) {
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
                  [&](const OldBytes&) { undo_bytes(step); },
                  [&](const Locked& locked) { free_lock(step, locked); },
-                 [&](Removed removed) {
-                   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
-                   // The file was never removed, and the link that was kept is to the original.
-                   if (!removed.kept || !is_copy(removed.path)) undo_by_path(removed);
+                 [&](const Created& created) {
+                   check_as_audited(created.path);
+                   undo_by_path(created);
                  },
+                 [&](const Removed& removed) { undo_removal(removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
                    if constexpr (requires { reverse(record); }) undo_by_path(record);
@@ -110,6 +114,16 @@ void Pass::undo_bytes(const Step& step) {
                 [&](int file) { reverse(*old, file); });
 }
 
+void Pass::undo_removal(Removed removed) {
+  if (removed.kept) removed.kept = journal_.reach(*removed.kept);
+  if (removed.spare) removed.spare = journal_.reach(*removed.spare);
+  if (removed.spare && is_copy(*removed.kept)) removed.spare.reset();
+  // The file was never removed, and the link that was kept is to the original.
+  if (removed.kept && is_copy(removed.path)) return;
+  check_as_audited(removed.path);
+  undo_by_path(removed);
+}
+
 void Pass::undo_rename(const Step& step, Renamed renamed) {
   const bool is_unsure = renamed.ends_exchange && step.outcome == History::Outcome::unknown;
   if (is_unsure && !is_at_new_name(renamed)) return;
@@ -125,6 +139,7 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
                          const std::function<void(int)>& restore) {
   const std::optional<Status> status = Place(path).status();
   if (!status || !status->is_regular()) return;
+  check_as_audited(*status, path);
   // A file that was only renamed or removed may be one that we cannot write.
   const auto* burst = std::get_if<BurstStart>(&step.entry);
   const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
@@ -160,21 +175,38 @@ void Pass::free_lock(const Step& step, const Locked& locked) {
   const std::string& path = locked.path;
   if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
   const std::optional<Status> status = Place(path).status();
+  if (status && status->is_pipe()) return replace_pipe(path, *status);
   if (!status || !status->is_regular()) return;
-  if (!locked.is_shared) return replace(step, path, UINT64_MAX);
+  const Descriptor original = hold(step, path);
+  if (!locked.is_shared)
+    return check_no_late_writer(original.get(), replace(step, path, UINT64_MAX), path);
 
   // Most such files are inputs that nobody will lock exclusively. So one is copied only if it must
   // be, and the job goes on if it cannot be.
   const bool is_same = history_.is_networked || status->id.inode == locked.inode;
   if (!is_same || status->links > 1 || status->attributes.owner != history_.user ||
-      !is_locked(hold(step, path).get())) {
+      !is_locked(original.get())) {
     return;
   }
+  std::optional<Status> copied;
   try {
-    replace(step, path, UINT64_MAX);
+    copied = replace(step, path, UINT64_MAX);
   } catch (const Error&) {
     journal_.check_fence();
   }
+  if (copied) check_no_late_writer(original.get(), *copied, path);
+}
+
+// A long undo leaves others time to write to a file before its turn comes.
+void Pass::check_as_audited(const Status& status, const std::string& path) {
+  const auto audited = audited_.extract(status.id);
+  if (audited && audited.mapped() != status.stamp && !is_written_by_lost_node(status.id, path)) {
+    throw_changed_by_others(path);
+  }
+}
+
+void Pass::check_as_audited(const std::string& path) {
+  if (const std::optional<Status> status = Place(path).status()) check_as_audited(*status, path);
 }
 
 // The audit has looked at this file, but another user may have swapped it since.
@@ -190,22 +222,70 @@ Descriptor Pass::hold(const Step& step, const std::string& path) const {
   return handle;
 }
 
-void Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
+Status Pass::replace(const Step& step, const std::string& path, std::uint64_t size_needed) {
   check_no_other_writer(path);
+  const Descriptor original = hold(step, path);
+  const Status before = status_through(original.get(), path);
+  check_as_audited(before, path);
+  // Any other change during the copy is somebody else's.
+  const bool job_may_write = is_written_by_lost_node(before.id, path);
+  put_in_place(
+      path,
+      [&](const Place& copy) {
+        const FileId id = make_copy(original.get(), copy, size_needed).id;
+        log_restoring(id);
+        return id;
+      },
+      [&] { return job_may_write || status_through(original.get(), path).stamp == before.stamp; });
+  return before;
+}
+
+void Pass::replace_pipe(const std::string& path, const Status& status) {
+  const auto make = [&](const Place& pipe) {
+    make_pipe_like(status, pipe);
+    return pipe.status().value_or(Status()).id;
+  };
+  put_in_place(path, make, [] { return true; });
+}
+
+void Pass::put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,
+                        const std::function<bool()>& is_up_to_date) {
   const Place place(path);
   const Place copy(temporary_beside(path));
   progress_->append(0, 0, Copying{copy.name()});
   journal_.commit(*progress_);
   try {
-    const FileId id = make_copy(hold(step, path).get(), copy, size_needed).id;
+    const FileId id = make(copy);
+    by_path(path, [&] {
+      if (is_up_to_date()) checked(::rename(copy.c_str(), place.c_str()), "replace " + path);
+    });
+    if (copy.status()) throw_changed_by_others(path);
     copies_.insert(id);
-    log_restoring(id);
-    by_path(path, [&] { checked(::rename(copy.c_str(), place.c_str()), "replace " + path); });
   } catch (const Error&) {
     ::unlink(copy.c_str());  // It may be what has filled the disk.
     throw;
   }
   unsynced_.insert(parent_of(path));
+}
+
+// Somebody may have opened the file just before its copy took the name.
+void Pass::check_no_late_writer(int original, const Status& copied, const std::string& path) {
+  if (is_written_by_lost_node(copied.id, path)) return;
+  const auto is_open = [&] {
+    return find_other_writers(journal_.writers())
+        .contains(read_link(path_through(original)).value_or(""));
+  };
+  const Instant deadline = Clock::now() + late_writer_patience;
+  bool is_still_open = false;
+  while ((is_still_open = is_open()) && Clock::now() < deadline) std::this_thread::sleep_for(50ms);
+  const std::optional<Status> status = status_of(original);
+  if (!is_still_open && (!status || status->stamp == copied.stamp)) return;
+  const Place rescued(temporary_beside(path));
+  make_copy(original, rescued, UINT64_MAX);
+  throw Error(
+      fmt::format("somebody else was writing to {} as a copy took its place\n"
+                  "  The file with what they have written is now {}.",
+                  path, rescued.name()));
 }
 
 // Such a process would go on writing to the original, which no longer has a name.
@@ -217,6 +297,16 @@ void Pass::check_no_other_writer(const std::string& path) {
       "{} has to be replaced by a copy, and process {} outside the job has it open for writing\n"
       "  If that file need not go back with the job, name it with --protect-ignore.",
       path, writer->second));
+}
+
+// Such a node may have woken, or its cache have been flushed. So may one that was undoing.
+bool Pass::is_written_by_lost_node(FileId id, const std::string& path) const {
+  return !history_.interruptions.empty() ||
+         std::ranges::any_of(history_.steps, [&](const Step& step) {
+           const auto* burst = std::get_if<BurstStart>(&step.entry);
+           return burst != nullptr && step.outcome == History::Outcome::unknown &&
+                  (burst->inode == id.inode || burst->path == path);
+         });
 }
 
 bool Pass::is_copy(const std::string& path) const {

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "snapshot/files/undo/history.hpp"
+#include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -13,12 +14,13 @@ namespace tocsin::snapshot::files {
 //
 // A lost node may still write to the files that it had open, when it wakes or from its cache. Each
 // of those is replaced by a copy, which leaves the node writing to a file with no name. So is
-// each that it had locked exclusively, or still has a shared lock on.
+// each that it had locked exclusively, or still has a shared lock on. A named pipe that it had open
+// is made anew.
 class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.
   Pass(const Journal& journal, const History& history, std::uint64_t version, std::uint64_t round,
-       std::set<std::string> may_wake);
+       std::set<std::string> may_wake, std::map<FileId, Stamp> audited);
 
   // Undoes the history, and removes it from the journal. Throws Error.
   void run();
@@ -27,6 +29,7 @@ class Pass {
   void undo(const History::Step& step);
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_bytes(const History::Step& step);
+  void undo_removal(Removed removed);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const Kind& record);
@@ -35,8 +38,16 @@ class Pass {
   void replace_if_exposed(const History::Step& step, const std::string& path,
                           std::uint64_t size_needed);
   void free_lock(const History::Step& step, const Locked& locked);
+  void check_as_audited(const Status& status, const std::string& path);
+  void check_as_audited(const std::string& path);
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
-  void replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
+  // Returns the status that the original had when it was copied.
+  Status replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
+  void replace_pipe(const std::string& path, const Status& status);
+  void put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,
+                    const std::function<bool()>& is_up_to_date);
+  void check_no_late_writer(int original, const Status& copied, const std::string& path);
+  [[nodiscard]] bool is_written_by_lost_node(FileId id, const std::string& path) const;
   void check_no_other_writer(const std::string& path);
   [[nodiscard]] bool is_copy(const std::string& path) const;
   void by_path(const std::string& path, const std::function<void()>& action);
@@ -48,6 +59,7 @@ class Pass {
   const History& history_;
   std::uint64_t version_;
   std::set<std::string> may_wake_;
+  std::map<FileId, Stamp> audited_;  // The files that this pass has yet to touch.
   std::string progress_path_;
   std::optional<LogWriter> progress_;
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.

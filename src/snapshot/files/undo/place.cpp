@@ -62,6 +62,12 @@ std::optional<Status> reachable_status_of(const std::string& path) {
   }
 }
 
+Status status_through(int handle, const std::string& path) {
+  const std::optional<Status> status = status_of(handle);
+  if (!status) throw_system_error("examine " + path);
+  return *status;
+}
+
 void throw_changed_by_others(const std::string& path) {
   throw Error(
       fmt::format("somebody else has changed {}, and a rollback would undo that\n"

@@ -29,6 +29,9 @@ class Place {
 // As `Place::status`, but empty also if the job has closed a folder on the way to us.
 [[nodiscard]] std::optional<Status> reachable_status_of(const std::string& path);
 
+// `path` is for the error.
+[[nodiscard]] Status status_through(int handle, const std::string& path);
+
 [[noreturn]] void throw_changed_by_others(const std::string& path);
 
 }  // namespace tocsin::snapshot::files

@@ -24,12 +24,6 @@ void set_modified(int file, std::int64_t modified_ns) {
   ::futimens(file, times.data());
 }
 
-Status status_through(int handle, const std::string& path) {
-  const std::optional<Status> status = status_of(handle);
-  if (!status) throw_system_error("examine " + path);
-  return *status;
-}
-
 // The owner is set where we may: a process that could change it can also change it back.
 void set_attributes(int handle, const Attributes& wanted, const std::string& path) {
   const Attributes now = status_through(handle, path).attributes;
@@ -84,6 +78,11 @@ void copy_extended_attributes(int from, int to) {
     const ssize_t size = ::fgetxattr(from, &names[at], value.data(), value.size());
     if (size >= 0) ::fsetxattr(to, &names[at], value.data(), size, 0);
   }
+}
+
+bool is_as_seen(const std::string& path, const Sighting& seen) {
+  const std::optional<Status> status = reachable_status_of(path);
+  return status && status->id.inode == seen.inode && status->stamp == seen.stamp;
 }
 
 }  // namespace
@@ -144,7 +143,9 @@ void reverse(const Removed& record) {
     if (!present) make_anew(place, record);
     return set_attributes(place.handle().get(), record.attributes, record.path);
   }
-  const Place source(*record.kept);
+  if (present && record.spare && present->id.inode == record.seen.inode) return;
+  const Place source(record.spare && !is_as_seen(*record.kept, record.seen) ? *record.spare
+                                                                            : *record.kept);
   const std::optional<Status> kept = source.status();
   if (!kept) throw Error(fmt::format("cannot restore {}: its last link is gone", record.path));
   if (present && present->id == kept->id) return;
@@ -174,6 +175,12 @@ void reverse(const Renamed& record) {
 bool is_at_new_name(const Renamed& record) {
   const std::optional<Status> status = reachable_status_of(record.to);
   return status && status->id.inode == record.seen.inode;
+}
+
+void make_pipe_like(const Status& status, const Place& place) {
+  checked(::mkfifo(place.c_str(), S_IRUSR | S_IWUSR), "make " + place.name());
+  ::lremovexattr(place.c_str(), "system.posix_acl_access");
+  set_attributes(place.handle().get(), status.attributes, place.name());
 }
 
 Status make_copy(int handle, const Place& place, std::uint64_t size) {

@@ -26,5 +26,6 @@ void reverse(const Renamed& record);
 // Copies the regular file behind `handle` to a new one. Bytes beyond the first `size` may be left
 // out. Returns the copy's status.
 Status make_copy(int handle, const Place& copy, std::uint64_t size);
+void make_pipe_like(const Status& status, const Place& place);
 
 }  // namespace tocsin::snapshot::files

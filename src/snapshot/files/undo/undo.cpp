@@ -70,12 +70,14 @@ void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_
         "a node was lost in the midst of changing {}, and may yet wake and finish that", *path));
   }
   const Lineage lineage(history, is_ignored);
-  while (const auto path = find_foreign_change(journal, history, lineage)) {
+  std::map<FileId, Stamp> stamps;
+  while (const auto path = find_foreign_change(journal, history, lineage, stamps)) {
     if (!drop_changed_marks(history)) throw_changed_by_others(*path);
   }
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
-  Pass(journal, history, request.version, request.round, std::move(may_wake)).run();
+  Pass(journal, history, request.version, request.round, std::move(may_wake), std::move(stamps))
+      .run();
 }
 
 }  // namespace tocsin::snapshot::files

@@ -1,0 +1,16 @@
+# A removed file could not come back once its other name was gone
+
+**Showed.** The job removed a file that had a second name in a `cp -al` backup, and the user removed that backup. The rollback ended the job, and the checkpoint
+on disk could not be resumed. A tester of the recent fixes found it.
+
+**Cause.** To spare the file [an extra link](kept-link-makes-gzip-refuse.md), the record relied on the other name alone.
+
+**Fix.** The journal also keeps a copy. An undo links from the other name if that is as it was, and otherwise from the copy. If no copy can be made, the file
+gets the extra link.
+
+**Test.** `test_a_removed_file_comes_back_whatever_becomes_of_its_other_name`, in `tests/snapshot/files/test_names.py`.
+
+**Cost.** Speed and space: removing a name of a file that has another nearby copies the file, unless the file system can share its blocks. The format of undo
+logs has changed.
+
+Reproducers: removed-twin-makes-checkpoint-useless
