@@ -52,8 +52,8 @@ for the only one, which the survey of all overlay links shows that it is not.
   harmless and the 25% that must not. For one pair it is 27%, since two harmless ports make 19%.
 - **A failure counts only while the peer answers pings.** Pauses and cuts are left to the failure detector.
 - **A pair costs a node only if a data link needs it.** Agents route around it.
-- **Checkpoints come first.** Each Paxos promise lists the checkpoint shards that its node holds. At most two nodes
-  are blamed in a view, since a version confirmed after those promises survives any two.
+- **Checkpoints come first.** Each Paxos promise lists the checkpoint shards that its node holds. The proposer
+  [stops further commits](bugs/last-resort-loses-fresh-checkpoint.md) until the view is chosen.
 - **The outage timeout runs only for a stalled link.** A job that crawls, or does not need the network yet, goes on.
 
 ## On 32 machines
@@ -92,5 +92,4 @@ the checksum was that of a run without faults ([the log](../docs/data/blame/mach
   In a small job, a share of paths that happens to break one pair costs one of its ends.
 - A bad port that also goes silent every few seconds is not evicted, since each silence starts its test again.
   At 90% loss, one job of three nodes in 15 took over 30 s.
-- A faulty node that holds a shard of a checkpoint is kept even if another shard is already lost.
 - Ranks' data takes no detour through a third node.

@@ -58,7 +58,6 @@ Blame's numbers are now all in `protocol/paths/thresholds.hpp`. `TcpLink` and th
 
 ## Limits
 
-- The last resort may evict more than two nodes in one view. A checkpoint that was committed in the second before, on the stalled network, is not known to the guard.
 - On a very sparse overlay the survey may see too little. With `--overlay-degree 4`, 7 nodes, a rack of two and a port that lost 40%, nobody was evicted in 90 s (seed 122).
 - A wildcard receive or a probe counts as waiting on every node that its node has had a link to.
 - A link that is stuck on a lossy path whose tests pass is not covered.

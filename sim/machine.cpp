@@ -139,6 +139,8 @@ void Machine::run_protocols() {
   for (const Input& input : std::exchange(inputs_, {})) input(node_, now);
 
   node_.flush(now, effects_);
+  node_.set_frozen_commits(node_.wants_commits_frozen() ? std::optional(possible_commits_)
+                                                        : std::nullopt);
   if (!effects_.saved_state.empty()) saved_state_ = std::exchange(effects_.saved_state, {});
   for (Datagram& datagram : effects_.datagrams) {
     if (!is_alive()) break;

@@ -64,6 +64,10 @@ class Machine final : public SimulatedNetwork::Port {
   // How long the protocols report having waited for the network.
   [[nodiscard]] Duration network_wait_length() const;
 
+  // The checkpoint store, as far as blame asks it.
+  void vote_for(checkpoints::Layout layout) { possible_commits_.push_back(std::move(layout)); }
+  [[nodiscard]] bool are_commits_frozen() const { return node_.wants_commits_frozen(); }
+
   // The board.
   void mark_revoked(ContextId group);
   [[nodiscard]] bool is_revoked(ContextId group) const;
@@ -122,6 +126,7 @@ class Machine final : public SimulatedNetwork::Port {
 
   Instant lease_until_;
   Instant traffic_held_until_;
+  checkpoints::PossibleCommits possible_commits_;
   std::map<std::uint32_t, std::uint32_t> revoked_epochs_;
   std::vector<Record> history_;
 };

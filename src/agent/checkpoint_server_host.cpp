@@ -1,6 +1,7 @@
 #include "agent/checkpoint_server_host.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
@@ -64,6 +65,13 @@ std::set<std::string> CheckpointServerHost::pool_held_locks(const std::set<std::
   return held_locks_;
 }
 
+std::optional<store::PossibleCommits> CheckpointServerHost::set_commits_frozen(bool are_frozen) {
+  const bool were_frozen = std::exchange(are_commits_frozen_, are_frozen);
+  if (are_frozen) return server_ ? server_->freeze_commits() : store::PossibleCommits{};
+  if (were_frozen && server_) server_->thaw_commits();
+  return std::nullopt;
+}
+
 void CheckpointServerHost::dial_server(NodeId node) {
   context_.loop.post([this, node] { connections_.dial(node, CheckpointServerLink{}); });
 }
@@ -100,6 +108,7 @@ store::ServerInterface& CheckpointServerHost::server() {
     server_ = store::start_server(*this, settings.self, settings.nodes.size(), timeouts,
                                   settings.checkpoint_room, user);
     for (const NodeId node : evicted_) server_->on_eviction(node);
+    if (are_commits_frozen_) std::ignore = server_->freeze_commits();
     spill_timer_.start(spill_check_interval);
   }
   return *server_;

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
@@ -44,6 +45,8 @@ class CheckpointServerHost final : store::AgentInterface {
   [[nodiscard]] store::Inventory inventory() const {
     return server_ ? server_->inventory() : store::Inventory{};
   }
+  // Returns what may have been committed, if they are frozen.
+  [[nodiscard]] std::optional<store::PossibleCommits> set_commits_frozen(bool are_frozen);
   [[nodiscard]] bool is_relied_on() const { return server_ && server_->is_relied_on(); }
 
  private:
@@ -65,6 +68,7 @@ class CheckpointServerHost final : store::AgentInterface {
   std::vector<NodeId> evicted_;  // In the order of the views.
   std::mutex held_locks_mutex_;
   std::set<std::string> held_locks_;
+  bool are_commits_frozen_ = false;
 
   Timer spill_timer_{context_.loop, [this] { check_spill_disk(); }};
   std::atomic<bool> awaits_answer_ = false;

@@ -245,6 +245,7 @@ void NodeAgent::flush() {
 void NodeAgent::refresh() {
   refresh_.start(refresh_interval);
   node_.set_inventory(checkpoint_server_.inventory());
+  node_.set_frozen_commits(checkpoint_server_.set_commits_frozen(node_.wants_commits_frozen()));
   const Instant now = Clock::now();
   const PortMeter::Traffic rates = port_meter_.rates(now);
   node_.set_port_rate(now, rates.own_port);

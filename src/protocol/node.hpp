@@ -116,6 +116,12 @@ class Node final : private Flood::NoticeSender,
   void set_inventory(checkpoints::Inventory inventory) {
     membership_.consensus().set_inventory(std::move(inventory));
   }
+  // This node evicts nobody for a bad path until its store has stopped further commits. Ask a few
+  // times a second, between flushes, and pass in the store's answer, or nothing after a thaw.
+  [[nodiscard]] bool wants_commits_frozen() const { return membership_.wants_commits_frozen(); }
+  void set_frozen_commits(std::optional<checkpoints::PossibleCommits> commits) {
+    membership_.consensus().set_frozen_commits(std::move(commits));
+  }
 
   [[nodiscard]] const Settings& settings() const { return settings_; }
   [[nodiscard]] std::uint32_t view() const { return membership_.view(); }

@@ -79,6 +79,9 @@ class ServerInterface {
   [[nodiscard]] virtual Confirmed confirmed() const = 0;
   // Returns a snapshot, so it never blocks. May be called from any thread.
   [[nodiscard]] virtual Inventory inventory() const = 0;
+  // Between these two calls the server votes for no further layout, so none can be committed.
+  [[nodiscard]] virtual PossibleCommits freeze_commits() = 0;
+  virtual void thaw_commits() = 0;
   // Whether the committed version could not be rebuilt without these nodes and the evicted ones.
   [[nodiscard]] virtual bool would_lose_version(std::span<const NodeId> lost) const = 0;
   // Whether the newest safe version, if there is one, has all its copies or parity on live nodes.

@@ -46,6 +46,8 @@ class CheckpointServer final : public ServerInterface {
   void on_eviction(NodeId node) override;
   [[nodiscard]] Confirmed confirmed() const override;
   [[nodiscard]] Inventory inventory() const override;
+  [[nodiscard]] PossibleCommits freeze_commits() override;
+  void thaw_commits() override;
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
   [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
@@ -60,6 +62,7 @@ class CheckpointServer final : public ServerInterface {
   void carry_out(CommitProtocol::Effects effects);
   [[nodiscard]] Work current_work() const;
   void publish();
+  [[nodiscard]] DecisionId cast_vote();
 
   AgentInterface& agent_;
   NodeId self_;
@@ -107,6 +110,9 @@ class CheckpointServer final : public ServerInterface {
   mutable std::mutex published_mutex_;
   Confirmed confirmed_;
   Inventory inventory_;
+  Layout voted_for_;
+  std::uint64_t freezes_ = 0;  // How many were asked for, and up to which they have ended.
+  std::uint64_t thawed_ = 0;
   bool is_safe_version_committed_ = true;
   std::atomic<bool> is_indispensable_ = false;
   std::vector<NodeId> evicted_;  // Used only on the agent's thread.
@@ -235,7 +241,7 @@ void CheckpointServer::step() {
   requests_.advance();
 
   Progress own{.held = holdings_.report(),
-               .encoded = encoder_.encoded(),
+               .encoded = cast_vote(),
                .failed_adoption = fetcher_.failed_adoption(),
                .flush = flusher_.progress(),
                .work = reported_work_};
@@ -295,6 +301,30 @@ void CheckpointServer::publish() {
   const Version& safe = watermarks.newest_safe();
   is_safe_version_committed_ = !watermarks.is_searching() && !watermarks.history.voids(safe) &&
                                safe == watermarks.committed.version();
+}
+
+// To report that a layout is encoded is to vote for its commit.
+DecisionId CheckpointServer::cast_vote() {
+  const DecisionId encoded = encoder_.encoded();
+  const Layout& encoding = commit_.watermarks().encoding;
+  const std::lock_guard lock(published_mutex_);
+  if (encoded == encoding.id && encoded != voted_for_.id && thawed_ == freezes_)
+    voted_for_ = encoding;
+  return encoded == voted_for_.id ? encoded : DecisionId{};
+}
+
+PossibleCommits CheckpointServer::freeze_commits() {
+  const std::lock_guard lock(published_mutex_);
+  ++freezes_;
+  return {inventory_.committed, voted_for_};
+}
+
+void CheckpointServer::thaw_commits() {
+  // On the server's thread, so that it has first learned of the evictions that ended the freeze.
+  loop_.post([this, freezes = freezes_] {
+    thawed_ = freezes;
+    has_changed_ = true;
+  });
 }
 
 bool CheckpointServer::is_fully_redundant() const {

@@ -73,6 +73,22 @@ INSTANTIATE_TEST_SUITE_P(, CheckpointServerTest, testing::Values(Kind::copied, K
                            return test.param == Kind::coded ? "Coded" : "Copied";
                          });
 
+TEST_P(CheckpointServerTest, OneFrozenServerStopsCommitsAndKnowsWhatCameBefore) {
+  ServerCluster servers(5, folder_);
+  save(servers, version(1, 5));
+  ASSERT_EQ(servers.await(0, version(1, 5), memory), confirmed);
+
+  EXPECT_THAT(servers.server(3).freeze_commits(),
+              testing::Each(testing::Property(&Layout::version, version(1, 5))));
+  save(servers, version(2, 5));
+  while (servers.status(3).encoding.version() != version(2, 5)) std::this_thread::sleep_for(1ms);
+  std::this_thread::sleep_for(500ms);
+  EXPECT_EQ(servers.status(0).committed.version(), version(1, 5));
+
+  servers.server(3).thaw_commits();
+  EXPECT_EQ(servers.await(0, version(2, 5), memory), confirmed);
+}
+
 TEST_P(CheckpointServerTest, AConfirmedVersionDisplacesTheOneBefore) {
   ServerCluster servers(12, "");
   for (std::uint32_t label = 1; label <= 3; ++label) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <tuple>
+#include <vector>
 
 #include "protocol/checkpoints/layout.hpp"
 
@@ -14,5 +15,9 @@ struct Inventory {
   friend bool operator==(const Inventory&, const Inventory&) = default;
   static auto fields(auto& self) { return std::tie(self.committed, self.shards); }
 };
+
+// A commit needs every node's vote. So while one node casts no new votes, the job can only have
+// committed what that node knows to be committed, or what it has last voted for.
+using PossibleCommits = std::vector<Layout>;
 
 }  // namespace tocsin::checkpoints

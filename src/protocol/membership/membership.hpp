@@ -65,6 +65,7 @@ class Membership {
   // For inputs and queries that concern only one part.
   [[nodiscard]] PathMonitor& paths() { return paths_; }
   [[nodiscard]] paxos::ViewConsensus& consensus() { return consensus_; }
+  [[nodiscard]] bool wants_commits_frozen() const { return consensus_.wants_commits_frozen(view_); }
 
  private:
   void enter_new_views(Instant now);

@@ -27,11 +27,13 @@ constexpr Duration idle_ballot_duration_max = 3 * resend_all_interval;
 }  // namespace
 
 Proposer::Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
-                   QuorumLossTimer& quorum_loss, Ballot ballot, Instant now)
+                   QuorumLossTimer& quorum_loss, const FrozenCommits& frozen_commits, Ballot ballot,
+                   Instant now)
     : log_(log),
       quorum_(quorum),
       witnesses_of_(witnesses_of),
       quorum_loss_(quorum_loss),
+      frozen_commits_(frozen_commits),
       ballot_(ballot),
       phase_began_(now),
       last_advanced_(now),
@@ -92,7 +94,7 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   if (!quorum_.is_majority(suspicion_reports_)) return abandon(now, out);
   keep_latest(highest_accepted_, quorum_.last_acceptor_state().accepted);
   // The Paxos rule: a proposal that any acceptor has accepted may already have been chosen.
-  if (highest_accepted_) return propose(now, highest_accepted_->change);
+  if (highest_accepted_) return propose(now, highest_accepted_->change, out);
 
   EvictionDecision decision = evaluate_suspicions(now, out);
   if (decision.evictions.empty()) {
@@ -114,7 +116,7 @@ void Proposer::choose_change(Instant now, Outbox& out) {
   // Dead nodes are evicted before any blame is placed: they make paths look bad, and their copies
   // of checkpoints are lost.
   if (change.evictions.empty() && !first_declared_failed_) change.evictions = blame_bad_paths(now);
-  if (!change.evictions.empty()) return propose(now, std::move(change));
+  if (!change.evictions.empty()) return propose(now, std::move(change), out);
 
   if (!first_declared_failed_ &&
       now - phase_began_ > (is_idle() ? idle_ballot_duration_max : ballot_duration_max)) {
@@ -157,7 +159,7 @@ EvictionDecision Proposer::evaluate_suspicions(Instant now, Outbox& out) {
   // has promised, so `health_` counts none of their copies.
   std::erase_if(decision.evictions, [&](const Eviction& eviction) {
     return std::ranges::count(decision.still_heard, eviction.node) != 0 &&
-           might_lose_checkpoint(health_, {}, eviction.node);
+           might_lose_checkpoint(health_, log_.members(), {}, eviction.node);
   });
   return decision;
 }
@@ -171,11 +173,15 @@ std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
   const auto may_evict = [this](const std::vector<Eviction>& chosen, NodeId node) {
     std::set<NodeId> others;
     for (const Eviction& eviction : chosen) others.insert(eviction.node);
-    return !might_lose_checkpoint(health_, others, node);
+    return !might_lose_checkpoint(health_, log_.members(), others, node,
+                                  frozen_commits_.value_or(checkpoints::PossibleCommits{}));
   };
   Verdict verdict = place_blame(health_, members, may_evict);
   hold_order_ = has_bad_path() ? HoldOrder::none : HoldOrder::end;
   if (verdict.needs_hold) hold_order_ = HoldOrder::begin;
+  // The reports are a moment old, and the view may take any time to be chosen.
+  would_blame_ |= !verdict.evictions.empty();
+  if (!frozen_commits_) return {};
   return std::move(verdict.evictions);
 }
 
@@ -189,9 +195,11 @@ bool Proposer::is_idle() const {
          !has_bad_path();
 }
 
-void Proposer::propose(Instant now, ViewChange change) {
+void Proposer::propose(Instant now, ViewChange change, Outbox& out) {
   std::ranges::sort(change.evictions, {}, &Eviction::node);
   proposed_ = std::move(change);
+  // This node accepts before any other, so it will see to it that a view follows and ends a freeze.
+  if (would_blame_) out.emplace_back(ballot_.proposer, Proposal{ballot_, *proposed_});
   phase_began_ = now;
   next_burst_ = now;
   resent_ = 0;

@@ -20,6 +20,8 @@
 namespace tocsin::protocol::paxos {
 
 using Outbox = std::vector<std::pair<NodeId, PaxosBody>>;
+// Empty unless the checkpoint store of the proposer's own node has stopped further commits.
+using FrozenCommits = std::optional<checkpoints::PossibleCommits>;
 
 // How often a proposer resends its prepare or accept request to all members.
 inline constexpr Duration resend_all_interval = 250ms;
@@ -43,7 +45,8 @@ class Proposer {
  public:
   // The references must outlive the proposer.
   Proposer(const ViewLog& log, const Quorum& quorum, const WitnessesOf& witnesses_of,
-           QuorumLossTimer& quorum_loss, Ballot ballot, Instant now);
+           QuorumLossTimer& quorum_loss, const FrozenCommits& frozen_commits, Ballot ballot,
+           Instant now);
 
   void on_promise(Instant now, NodeId from, const Promise& promise);
   void on_accepted(NodeId from, Ballot ballot);
@@ -53,6 +56,9 @@ class Proposer {
 
   [[nodiscard]] Ballot ballot() const { return ballot_; }
   [[nodiscard]] bool has_majority() const { return state_ == ProposerState::has_quorum; }
+  [[nodiscard]] bool has_proposed() const { return proposed_.has_value(); }
+  // It has found a node to evict for a bad path, which it does only while commits are frozen.
+  [[nodiscard]] bool would_blame() const { return would_blame_; }
   // The chosen change once a quorum has accepted it, and null until then.
   [[nodiscard]] const ViewChange* committed() const;
   // The ballot has been abandoned, and this object can be destroyed.
@@ -71,7 +77,7 @@ class Proposer {
   [[nodiscard]] std::vector<Eviction> blame_bad_paths(Instant now);
   [[nodiscard]] bool has_bad_path() const;
   [[nodiscard]] bool is_idle() const;
-  void propose(Instant now, ViewChange change);
+  void propose(Instant now, ViewChange change, Outbox& out);
   void abandon(Instant now, Outbox& out);
   void resend_to_all(Instant now, Outbox& out);
   [[nodiscard]] Prepare prepare_for(Instant now, NodeId node) const;
@@ -80,6 +86,7 @@ class Proposer {
   const Quorum& quorum_;
   const WitnessesOf& witnesses_of_;
   QuorumLossTimer& quorum_loss_;
+  const FrozenCommits& frozen_commits_;
   Ballot ballot_;
   ProposerState state_ = ProposerState::preparing;
   Instant phase_began_;
@@ -93,6 +100,7 @@ class Proposer {
   std::set<NodeId> rechecked_;
   HealthReports health_;
   Instant next_blame_;
+  bool would_blame_ = false;
   HoldOrder hold_order_ = HoldOrder::none;
   std::map<NodeId, LastPromise> last_promises_;
   std::optional<Proposal> highest_accepted_;

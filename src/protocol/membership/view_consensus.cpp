@@ -123,6 +123,11 @@ bool ViewConsensus::is_majority_alone() const {
   return log_.members().size() <= 2 && quorum_.is_majority(std::set{self_});
 }
 
+bool ViewConsensus::wants_commits_frozen(std::uint32_t view_of_store) const {
+  if (view_of_store < log_.view()) return frozen_commits_.has_value();
+  return state_->has_blamed || (state_->proposer && state_->proposer->would_blame());
+}
+
 void ViewConsensus::handle(Instant now, NodeId from, const PaxosBody& body) {
   if (own_leave_notice_) {
     const bool is_proposer =
@@ -267,7 +272,7 @@ void ViewConsensus::request_proposal(Instant now) {
   if (now < *state.propose_at) return;
   state.propose_at.reset();
   on_competing_ballot(now, quorum_.last_acceptor_state().promised);
-  state.proposer.emplace(log_, quorum_, witnesses_of_, quorum_loss_,
+  state.proposer.emplace(log_, quorum_, witnesses_of_, quorum_loss_, frozen_commits_,
                          Ballot{++state.highest_round, self_}, now);
 }
 
@@ -285,6 +290,7 @@ void ViewConsensus::run_proposer(Instant now) {
   }
   Outbox outbox;
   proposer.advance(now, outbox);
+  state_->has_blamed |= proposer.has_proposed() && proposer.would_blame();
   for (auto& [to, body] : outbox) send(to, std::move(body));
   if (!proposer.is_over()) return;
   state_->proposer.reset();

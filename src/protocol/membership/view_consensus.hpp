@@ -51,6 +51,7 @@ class ViewConsensus {
   void set_holding(bool is_holding) { is_holding_ = is_holding; }
   void set_survives_evictions(bool survives) { health_.survives_evictions = survives; }
   void set_inventory(checkpoints::Inventory inventory) { health_.inventory = std::move(inventory); }
+  void set_frozen_commits(FrozenCommits commits) { frozen_commits_ = std::move(commits); }
   void leave();
 
   // Returns what there is to send.
@@ -70,6 +71,8 @@ class ViewConsensus {
   }
   [[nodiscard]] const QuorumLossTimer& quorum_loss() const { return quorum_loss_; }
   [[nodiscard]] bool is_majority_alone() const;
+  // From when this node would blame another, until its store has been told of the next view.
+  [[nodiscard]] bool wants_commits_frozen(std::uint32_t view_of_store) const;
 
  private:
   void handle(Instant now, NodeId from, const PaxosBody& body);
@@ -102,6 +105,7 @@ class ViewConsensus {
     Instant backoff_until{};  // Our ballots were preempted more than once.
     bool was_interrupted = false;
     bool promise_pending = false;
+    bool has_blamed = false;  // In a proposal of ours, which any later ballot may still choose.
     Instant requested_until{};
     Instant next_resend{};
     std::optional<Instant> propose_at;  // When we start a ballot, if nobody else has.
@@ -118,6 +122,7 @@ class ViewConsensus {
 
   SuspicionReport suspicion_report_;
   HealthReport health_;
+  FrozenCommits frozen_commits_;
   HoldOrder hold_order_ = HoldOrder::none;
   bool is_holding_ = false;
   bool isolated_ = false;

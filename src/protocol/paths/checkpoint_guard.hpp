@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <vector>
 
 #include "base/ids.hpp"
 #include "protocol/paths/blame.hpp"
@@ -8,8 +9,11 @@
 namespace tocsin::protocol {
 
 // Whether evicting `node`, along with `also_evicted`, might lose the last copy of a shard of the
-// newest committed checkpoint. A node that has not reported is assumed to provide no copy.
+// newest committed checkpoint, or of a newer one among `possible`. A member that has not reported
+// is assumed to provide no copy. A checkpoint that is already beyond repair protects nobody.
 [[nodiscard]] bool might_lose_checkpoint(const HealthReports& reports,
-                                         std::set<NodeId> also_evicted, NodeId node);
+                                         const std::vector<NodeId>& members,
+                                         std::set<NodeId> also_evicted, NodeId node,
+                                         const checkpoints::PossibleCommits& possible = {});
 
 }  // namespace tocsin::protocol

@@ -87,8 +87,7 @@ inline constexpr Duration backoff_max = 10min;
 // stick.
 inline constexpr Duration stuck_link_min = 10s;
 inline constexpr int stalling_loss_min = tolerated_loss / 2;
-// A checkpoint may have been committed since the nodes reported their inventories. Any checkpoint
-// survives the loss of two nodes.
+// Paths are compared again after this many ports, which any checkpoint survives.
 inline constexpr std::size_t ports_per_view_max = 2;
 
 // How long a path in use stays bad before nodes are evicted as a last resort. A network often heals
