@@ -56,6 +56,13 @@ for the only one, which the survey of all overlay links shows that it is not.
   [stops further commits](bugs/last-resort-loses-fresh-checkpoint.md) until the view is chosen.
 - **The outage timeout runs only for a stalled link.** A job that crawls, or does not need the network yet, goes on.
 
+Three rules were added later, and each replaced a blind spot.
+
+1. **Paths are compared only in what all of them were tested with.** So the tests now cover [the loss of full-sized segments](bugs/port-that-loses-large-packets-stays.md)
+   and [the agents' largest datagram](bugs/rare-corruption-evicts-healthy-nodes.md).
+2. **A stuck link names a pair, and not an end.** If corruption stops it, the other paths of both ends are tested until one end is cleared.
+3. **Evidence adds up**: across short silences, over several windows, and over all the nodes of a group that is cut off.
+
 ## On 32 machines
 
 One run of the flood model, with 112 ranks, went through 20 s without TCP and 45 s with one path in 16 dead, and lost
@@ -86,10 +93,9 @@ the checksum was that of a run without faults ([the log](../docs/data/blame/mach
 
 ## Limits
 
-- Loss is measured with small datagrams. A port that loses part of its TCP alone is evicted only if a link stalls for 10 s.
+- A port that loses only about 30% of its TCP alone, or of its large packets alone, may take over 30 s to be evicted.
 - A port that drops UDP alone looks like a frozen node, and goes after `--stall-timeout`.
 - Two pairs that break at once, with no node in common, count as the network at large until [the last resort](last-resort.md).
   In a small job, a share of paths that happens to break one pair costs one of its ends.
-- A bad port that also goes silent every few seconds is not evicted, since each silence starts its test again.
-  At 90% loss, one job of three nodes in 15 took over 30 s.
+- A lossy port that also goes silent every few seconds may need several holds, and so over 30 s. At 90% loss, one job of three nodes in 15 took over 30 s.
 - Ranks' data takes no detour through a third node.

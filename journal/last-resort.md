@@ -8,7 +8,7 @@ an unused dead path or two mildly lossy ports all stopped the job until the outa
 Two bad pairs cannot be told from a network that has lost a share of its paths and may heal, so we kept blame cautious and added one rule.
 Once a path in use has been bad for 45 s, and if the job can survive evictions, the proposer evicts
 
-1. the nodes that have more bad paths than others, worst first, and
+1. the groups that bad paths cut off from the largest group, then the nodes that have more bad paths than others, worst first, and
 2. one end of each other bad path in use, by the greedy vertex cover,
 
 provided that they are a minority, that the paths among the rest mostly work, and that a whole checkpoint remains. A cover of the paths in use alone
@@ -60,4 +60,3 @@ Blame's numbers are now all in `protocol/paths/thresholds.hpp`. `TcpLink` and th
 
 - On a very sparse overlay the survey may see too little. With `--overlay-degree 4`, 7 nodes, a rack of two and a port that lost 40%, nobody was evicted in 90 s (seed 122).
 - A wildcard receive or a probe counts as waiting on every node that its node has had a link to.
-- A link that is stuck on a lossy path whose tests pass is not covered.

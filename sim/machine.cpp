@@ -186,6 +186,11 @@ void Machine::act_on(const Event& event) {
                          submit([wanted, is_intact](Node& node, Instant now) {
                            node.on_tcp_test_ended(now, wanted.node, is_intact);
                          });
+                       },
+                       [this, wanted](SegmentCount segments) {
+                         submit([wanted, segments](Node& node, Instant now) {
+                           node.on_segments_counted(now, wanted.node, segments);
+                         });
                        });
                  },
                  [&](const DrainWanted&) {

@@ -6,6 +6,8 @@
 #include <bit>
 #include <utility>
 
+#include "protocol/paths/thresholds.hpp"
+
 namespace tocsin::sim {
 namespace {
 
@@ -102,8 +104,38 @@ void SimulatedNetwork::probe(NodeId from, NodeId to, std::function<void(ProbeRes
 }
 
 void SimulatedNetwork::exchange(NodeId from, NodeId to, Duration timeout,
-                                std::function<void(bool)> on_end) {
-  continue_exchange({from, to, scheduler_.now() + timeout, std::move(on_end), next_port()});
+                                std::function<void(bool)> on_end, CountHandler on_count) {
+  continue_exchange(
+      {from, to, scheduler_.now() + timeout, std::move(on_end), std::move(on_count), next_port()});
+}
+
+// The caller's one large packet stands for seven segments, which have time for three tries.
+void SimulatedNetwork::count_segments(const Exchange& exchange, const CountHandler& on_count) {
+  protocol::SegmentCount count;
+  for (int segment = 0; segment < 7; ++segment) {
+    ++count.sent;
+    for (int tries = 1;
+         tries < 3 && draw_loss(exchange.from, exchange.to, {true, exchange.port, true}); ++tries) {
+      ++count.sent;
+      ++count.lost;
+    }
+  }
+  if (count.lost > 0) count.age = protocol::thresholds::segment_count_delay;
+  scheduler_.after(count.age, [on_count, count] { on_count(count); });
+}
+
+bool SimulatedNetwork::draw_loss(NodeId from, NodeId to, PacketInfo packet) {
+  const auto drops = [&](const auto& entry) {
+    return applies(entry.second, from, to, packet) && random_.chance(entry.second.loss);
+  };
+  return std::ranges::any_of(cuts_, drops) || random_.chance(conditions_.loss);
+}
+
+bool SimulatedNetwork::corrupts_record(NodeId from, NodeId to) {
+  for (int part = 0; part < 100; ++part) {
+    if (draw_corruption(from, to, {.is_tcp = true, .is_large = true})) return true;
+  }
+  return false;
 }
 
 void SimulatedNetwork::continue_exchange(Exchange exchange) {
@@ -115,6 +147,8 @@ void SimulatedNetwork::continue_exchange(Exchange exchange) {
   const NodeId receiver = is_outbound ? exchange.to : exchange.from;
   const PacketInfo packet{true, exchange.port,
                           exchange.packets_delivered >= small_packets_in_exchange};
+  if (packet.is_large && exchange.on_count)
+    count_segments(exchange, std::exchange(exchange.on_count, {}));
   std::optional<Duration> delay;
   if (ports_[index_of(sender)]->is_running()) delay = transit(sender, receiver, packet);
   if (delay) {
@@ -146,6 +180,13 @@ SimulatedNetwork::CutId SimulatedNetwork::corrupt(const Nodes& side, double shar
   return cut;
 }
 
+SimulatedNetwork::CutId SimulatedNetwork::corrupt_one_way(const Nodes& from, const Nodes& to,
+                                                          double share) {
+  const CutId cut = cut_one_way(from, to, 0, {PacketFilter::Kind::large});
+  cuts_.at(cut).corruption = share;
+  return cut;
+}
+
 void SimulatedNetwork::inject(NodeId to, Bytes bytes) {
   Port& port = *ports_[index_of(to)];
   if (port.takes_datagrams()) port.on_datagram(std::move(bytes));
@@ -157,8 +198,9 @@ bool SimulatedNetwork::applies(const Cut& cut, NodeId from, NodeId to, PacketInf
   if (!crosses) return false;
   using enum PacketFilter::Kind;
   const PacketFilter& filter = cut.filter;
-  const bool matches = filter.kind == all || filter.kind == (packet.is_tcp ? tcp : udp) ||
-                       (filter.kind == large && packet.is_large);
+  const bool matches =
+      filter.kind == all || filter.kind == (packet.is_tcp ? tcp : udp) ||
+      (packet.is_large && (filter.kind == large || (filter.kind == large_udp && !packet.is_tcp)));
   if (!matches || filter.path_share >= 1) return matches;
   return uniform_hash({filter.hash_seed, index_of(from), index_of(to),
                        filter.hashes_ports ? packet.port : 0}) < filter.path_share;

@@ -12,6 +12,7 @@
 #include "base/time.hpp"
 #include "base/wire.hpp"
 #include "protocol/effects.hpp"
+#include "protocol/paths/segment_count.hpp"
 #include "sim/random.hpp"
 #include "sim/scheduler.hpp"
 #include "sim/tunnels.hpp"
@@ -32,7 +33,7 @@ using Nodes = std::vector<NodeId>;
 
 // Which of the packets between two nodes a fault applies to.
 struct PacketFilter {
-  enum class Kind : std::uint8_t { all, udp, tcp, large };
+  enum class Kind : std::uint8_t { all, udp, tcp, large, large_udp };
   Kind kind = Kind::all;
   // Below 1, a hash of the two addresses picks the paths, as equal-cost multipath routing does.
   double path_share = 1;
@@ -61,6 +62,7 @@ class SimulatedNetwork {
   enum class CutId : std::uint64_t {};
   // Sees each datagram as it is sent. It returns true to keep it off the network.
   using Interceptor = std::function<bool(NodeId from, const protocol::Datagram&)>;
+  using CountHandler = std::function<void(protocol::SegmentCount)>;
 
   SimulatedNetwork(Scheduler& scheduler, Random& random, const Conditions& conditions,
                    const Tunnels::Shape& tunnels)
@@ -74,7 +76,9 @@ class SimulatedNetwork {
   // A new TCP connection between two agents that carries full-sized segments both ways. Lost
   // packets are sent again. `on_end` is not called if it takes over `timeout`.
   void exchange(NodeId from, NodeId to, Duration timeout,
-                std::function<void(bool is_intact)> on_end);
+                std::function<void(bool is_intact)> on_end, CountHandler on_count = {});
+  // Whether a record of 1 MiB, which is as long as 100 exchanges, would arrive corrupt.
+  [[nodiscard]] bool corrupts_record(NodeId from, NodeId to);
   // Delivers arbitrary bytes at once, bypassing all cuts, as an attacker on the node's link could.
   void inject(NodeId to, Bytes bytes);
 
@@ -88,6 +92,7 @@ class SimulatedNetwork {
   CutId cut_off(const Nodes& side, double loss = 1, PacketFilter filter = {});
   // Corrupts that share of the large TCP packets between `side` and all other nodes.
   CutId corrupt(const Nodes& side, double share);
+  CutId corrupt_one_way(const Nodes& from, const Nodes& to, double share);
   // Delays every packet between `side` and the other nodes.
   CutId slow_down(const Nodes& side, Duration delay);
   // From now on the switch passes each node that many packets a second, from a drop-tail queue.
@@ -118,6 +123,7 @@ class SimulatedNetwork {
     NodeId to{};
     Instant deadline;
     std::function<void(bool)> on_end;
+    CountHandler on_count;
     std::uint64_t port = 0;
     int packets_delivered = 0;
     int retries = 0;  // Of the next packet.
@@ -129,6 +135,8 @@ class SimulatedNetwork {
   [[nodiscard]] std::optional<Duration> enqueue(NodeId to, PacketInfo packet);
   [[nodiscard]] static bool applies(const Cut& cut, NodeId from, NodeId to, PacketInfo packet);
   [[nodiscard]] bool draw_corruption(NodeId from, NodeId to, PacketInfo packet);
+  [[nodiscard]] bool draw_loss(NodeId from, NodeId to, PacketInfo packet);
+  void count_segments(const Exchange& exchange, const CountHandler& on_count);
   void continue_exchange(Exchange exchange);
   [[nodiscard]] std::uint64_t next_port() { return ++ports_used_; }
   void carry(NodeId from, Instant departure, protocol::Datagram datagram);

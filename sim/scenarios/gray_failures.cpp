@@ -36,6 +36,39 @@ Inject bad_network(double loss, PacketFilter filter = {}) {
   };
 }
 
+Inject both(const Inject& first, const Inject& second) {
+  return [=](Cluster& cluster, const Nodes& victims) {
+    first(cluster, victims);
+    second(cluster, victims);
+  };
+}
+
+// That share of the TCP tests is corrupt, each way. At 5% hardly any record of 1 MiB passes.
+Inject corrupting_port(double share) {
+  return [=](Cluster& cluster, const Nodes& victims) { cluster.network().corrupt(victims, share); };
+}
+
+void corrupts_inbound(Cluster& cluster, const Nodes& victims) {
+  cluster.network().corrupt_one_way(cluster.all_nodes(), victims, 0.06);
+}
+
+void corrupts_pair(Cluster& cluster, const Nodes& pair) {
+  cluster.network().corrupt_one_way({pair[0]}, {pair[1]}, 0.2);
+}
+
+Inject corrupting_network(double share) {
+  return [=](Cluster& cluster, const Nodes&) {
+    cluster.network().corrupt_one_way(cluster.all_nodes(), cluster.all_nodes(), share);
+  };
+}
+
+// The first full-sized datagram between agents then stops its control link.
+void send_long_message(Cluster& cluster, const Nodes&) {
+  cluster.machine(node_at(0)).submit([](protocol::Node& node, Instant) {
+    node.send(node_at(1), Bytes(5000));
+  });
+}
+
 void lossy_inbound(Cluster& cluster, const Nodes& victims) {
   cluster.network().cut_one_way(cluster.all_nodes(), victims, 0.25);
 }
@@ -49,11 +82,11 @@ Inject slow_port(Duration delay) {
       [=](Cluster& cluster, const Nodes& victims) { cluster.network().slow_down(victims, delay); };
 }
 
-// Down for the whole pause tolerance, and then up for a second.
-Inject flapping_port(double loss, Kind kind = Kind::all) {
+// Down for that share of the pause tolerance, and then up again.
+Inject flapping_port(double loss, Kind kind = Kind::all, int down_percent = 100, Duration up = 1s) {
   return [=](Cluster& cluster, const Nodes& victims) {
-    const Duration down = cluster.options().protocol.pause_tolerance;
-    for (Duration start = 0s; start + down < fault_length; start += down + 1s) {
+    const Duration down = cluster.options().protocol.pause_tolerance * down_percent / 100;
+    for (Duration start = 0s; start + down < fault_length; start += down + up) {
       cluster.scheduler().after(start, [=, &cluster] {
         const SimulatedNetwork::CutId cut = cluster.network().cut_off(victims, loss, {kind});
         cluster.scheduler().after(down, [cut, &cluster] { cluster.network().heal(cut); });
@@ -176,6 +209,20 @@ std::span<const GrayFailure> gray_failures() {
       {"port-loss-25-out", 1, the_victims, lossy_outbound},
       {"port-loss-60", 1, the_victims, bad_ports(0.6)},
       {"port-loss-40-sending", 1, the_victims, lossy_port_that_sends},
+      {"port-large-loss-50", 1, the_victims, both(bad_ports(0.5, Kind::large), bad_ports(0.04))},
+      {"port-tcp-loss-50", 1, the_victims, bad_ports(0.5, Kind::tcp)},
+      {"port-large-loss-30", 1, at_most_victims, bad_ports(0.3, Kind::large)},
+      {"port-large-loss-10", 1, nobody, bad_ports(0.1, Kind::large)},
+      {"port-small-mtu", 1, at_most_victims,
+       both(bad_ports(1, Kind::large_udp), send_long_message)},
+      {"port-tcp-and-silent", 1, the_victims,
+       both(bad_ports(1, Kind::tcp), flapping_port(1, Kind::all, 50, 5s))},
+      {"port-loss-40-and-silent", 1, the_victims,
+       both(bad_ports(0.4), flapping_port(1, Kind::all, 50, 5s))},
+      {"port-corrupts-rarely", 1, the_victims, corrupts_inbound, 4},
+      {"port-corrupts-amid-loss", 1, the_victims, both(corrupting_port(0.13), bad_network(0.05))},
+      {"port-corrupts-amid-corruption", 1, the_victims,
+       both(corrupting_port(0.4), corrupting_network(0.005))},
       {"two-ports", 2, the_victims, tcp_and_loss, 4},
       {"port-and-power-loss", 2, the_victims, bad_port_and_power_loss, 4},
       {"port-loss-10", 1, nobody, bad_ports(0.1)},
@@ -200,6 +247,12 @@ std::span<const GrayFailure> gray_failures() {
       {"pair-tcp", 2, one_of_the_pair, bad_pair(1, Kind::tcp)},
       {"pair-large", 2, one_of_the_pair, bad_pair(1, Kind::large)},
       {"pair-udp", 2, nobody, bad_pair(1, Kind::udp)},
+      {"pair-corrupts", 2, one_of_the_pair, corrupts_pair},
+      {"network-corrupts-rarely", 0, nobody, corrupting_network(0.04)},
+      {"network-small-mtu", 0, nobody, both(bad_network(1, {Kind::large_udp}), send_long_message)},
+      {"network-large-loss-15", 0, nobody, bad_network(0.15, {Kind::large})},
+      {"network-large-loss-25", 0, nobody, bad_network(0.25, {Kind::large})},
+      {"network-large-loss-50", 0, nobody, bad_network(0.5, {Kind::large})},
       {"network-tcp", 0, nobody, bad_network(1, {Kind::tcp})},
       {"network-tcp-heals-unevenly", 0, nobody, uneven_recovery},
       {"network-large", 0, nobody, bad_network(1, {Kind::large})},

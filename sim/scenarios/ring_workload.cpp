@@ -39,8 +39,17 @@ void RingWorkload::step(NodeId node) {
     link.last_delivery = cluster_.now();
     return;
   }
-  cluster_.network().exchange(node, peer, redial_after, [this, &link, peer](bool is_intact) {
-    if (is_intact && link.peer == peer) link.last_delivery = cluster_.now();
+  cluster_.network().exchange(node, peer, redial_after, [this, &link, node, peer](bool is_intact) {
+    if (link.peer != peer) return;
+    if (is_intact && !cluster_.network().corrupts_record(node, peer)) {
+      link.last_delivery = cluster_.now();
+      return;
+    }
+    cluster_.machine(peer).submit(
+        [node, stall = stall_of(node)](protocol::Node& self, Instant now) {
+          self.on_corrupt_record(now, node);
+          if (stall >= report_after) self.report_stalled_link(now, node, now - stall);
+        });
   });
   if (stall_of(node) < report_after || senders_ == Senders::compute) return;
   machine.submit([peer, stall = stall_of(node)](protocol::Node& self, Instant now) {

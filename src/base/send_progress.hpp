@@ -18,4 +18,14 @@ struct SendProgress {
 // Empty on failure.
 [[nodiscard]] std::optional<SendProgress> send_progress_of(int socket);
 
+// Segments with data, since the connection began.
+struct SegmentTotals {
+  std::uint32_t sent = 0;  // With those that were sent again.
+  std::uint32_t resent = 0;
+  std::uint32_t delivered = 0;  // With duplicates, which the receiver reports too.
+};
+
+// All are 0 on failure.
+[[nodiscard]] SegmentTotals segment_totals_of(int socket);
+
 }  // namespace tocsin

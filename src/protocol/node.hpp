@@ -67,6 +67,10 @@ class Node final : private Flood::NoticeSender,
   void on_tcp_test_ended(Instant now, NodeId node, bool is_intact) {
     membership_.paths().on_tcp_test_ended(now, node, is_intact);
   }
+  // Once for each TCP test that got as far as sending its block, whether or not it then ended.
+  void on_segments_counted(Instant now, NodeId node, SegmentCount segments) {
+    membership_.paths().on_segments_counted(now, node, segments);
+  }
   // Data from `node` failed its checksum, so the path to it is to be tested.
   void on_corrupt_record(Instant now, NodeId node) {
     membership_.paths().on_corrupt_record(now, node);

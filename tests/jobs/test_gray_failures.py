@@ -47,6 +47,13 @@ def test_a_bad_port_costs_its_own_node_though_that_is_node_zero(job, new_network
     load.finish(lost=[0])
 
 
+def test_a_port_that_loses_only_some_of_its_large_packets_is_found(job, new_network):
+    load = Load(job, new_network(5), flags=QUICK)
+    load.network.drop_matching("meta length > 1400 numgen random mod 100 < 40", node=2)
+    load.expect_fenced(2)
+    load.finish(lost=[2])
+
+
 def test_the_bad_port_of_an_idle_spare_is_found(job, new_network):
     load = Load(job, new_network(5), spares=1, flags=QUICK)
     load.network.drop_matching("meta length > 1200", node=4)

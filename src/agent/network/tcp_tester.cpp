@@ -8,6 +8,8 @@
 #include <cerrno>
 
 #include "agent/network/connector.hpp"
+#include "base/send_progress.hpp"
+#include "base/socket_option.hpp"
 #include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::agent {
@@ -25,13 +27,30 @@ constexpr auto known_block = [] {
   return block;
 }();
 
+// Each segment gets a buffer of its own and a PSH flag. Offloading would otherwise merge them into
+// one packet, and one loss would count as seven.
+ssize_t send_as_segments(int socket, ByteView bytes) {
+  const std::size_t segment_size = std::max<std::size_t>(tcp_info_of(socket).tcpi_snd_mss, 512);
+  std::size_t sent = 0;
+  while (sent < bytes.size()) {
+    const ssize_t count =
+        ::send(socket, bytes.data() + sent, std::min(segment_size, bytes.size() - sent),
+               MSG_NOSIGNAL | MSG_EOR);
+    if (count <= 0) return sent > 0 ? static_cast<ssize_t>(sent) : count;
+    sent += static_cast<std::size_t>(count);
+  }
+  return static_cast<ssize_t>(sent);
+}
+
 }  // namespace
 
 TcpTester::Exchange::Exchange(TcpTester& owner, NodeId peer, bool caller)
     : node(peer),
       is_caller(caller),
+      count_timer(owner.context_.loop, [&owner, this] { owner.count_segments(*this); }),
       timeout(owner.context_.loop, [&owner, this] { owner.finish(*this); }) {
   timeout.start(protocol::thresholds::tcp_test_timeout);
+  if (caller) count_timer.start(protocol::thresholds::segment_count_delay);
 }
 
 void TcpTester::test(NodeId node) {
@@ -41,6 +60,7 @@ void TcpTester::test(NodeId node) {
 void TcpTester::adopt(NodeId node, Descriptor socket, bool dialled_here) {
   if (dialled_here) dialling_.erase(node);
   Exchange& exchange = exchanges_.emplace_back(*this, node, dialled_here);
+  if (dialled_here) exchange.in_handshake = segment_totals_of(socket.get());
   exchange.socket = IoWatcher(context_.loop, std::move(socket), dialled_here ? EPOLLOUT : EPOLLIN,
                               [this, &exchange](std::uint32_t) { advance(exchange); });
 }
@@ -54,7 +74,7 @@ void TcpTester::advance(Exchange& exchange) {
   std::array<std::byte, block_size> block{};
   const ByteView unsent = ByteView(exchange.is_intact ? known_block : block).subspan(exchange.sent);
   const ByteView expected = ByteView(known_block).subspan(exchange.received % block_size);
-  const ssize_t count = is_sending ? ::send(socket, unsent.data(), unsent.size(), MSG_NOSIGNAL)
+  const ssize_t count = is_sending ? send_as_segments(socket, unsent)
                                    : ::recv(socket, block.data(), expected.size(), 0);
   if (count < 0 && errno == EAGAIN) return;
   // This is also the normal end on the accepting side: the caller resets once it has its block.
@@ -66,13 +86,32 @@ void TcpTester::advance(Exchange& exchange) {
 
   if (exchange.is_caller && exchange.received >= block_size) {
     context_.node.on_tcp_test_ended(Clock::now(), exchange.node, exchange.is_intact);
-    return finish(exchange);
+    if (!exchange.count_timer.running()) return finish(exchange);
+    exchange.lingering = exchange.socket.release();
+    if (segment_totals_of(socket).resent == exchange.in_handshake.resent) count_segments(exchange);
+    return;
   }
   exchange.socket.set_events(must_send() ? EPOLLOUT : EPOLLIN);
 }
 
+// A segment that is still on its way has not been sent again, and one that was sent again without
+// need has been delivered twice.
+void TcpTester::count_segments(Exchange& exchange) {
+  const SegmentTotals now =
+      segment_totals_of(exchange.lingering ? exchange.lingering.get() : exchange.socket.get());
+  const SegmentTotals& before = exchange.in_handshake;
+  if (now.sent > before.sent) {
+    const std::uint32_t sent = now.sent - before.sent;
+    const std::uint32_t delivered = std::min(sent, now.delivered - before.delivered);
+    context_.node.on_segments_counted(Clock::now(), exchange.node,
+                                      {Clock::now() - exchange.began, sent,
+                                       std::min(sent - delivered, now.resent - before.resent)});
+  }
+  if (exchange.lingering) finish(exchange);
+}
+
 void TcpTester::finish(Exchange& exchange) {
-  abandon(exchange.socket.release());
+  abandon(exchange.lingering ? std::move(exchange.lingering) : exchange.socket.release());
   exchanges_.remove_if([&](const Exchange& each) { return &each == &exchange; });
 }
 

@@ -43,7 +43,14 @@ void ControlLinks::forward(NodeId to, ByteView bytes) {
 }
 
 void ControlLinks::send_probe(NodeId to, const LossProbe& probe) {
-  emit({.from = self_, .to = to, .body = probe}, unlinked_);
+  ControlPacket packet{.from = self_, .to = to, .body = probe};
+  if (!probe.padding.empty()) {
+    // The padding's length then takes a second byte.
+    const std::size_t size = wire::encode(packet).size() + Authenticator::tag_size + 1;
+    std::get<LossProbe>(packet.body)
+        .padding.resize(probe.padding.size() + datagram_size_max - size);
+  }
+  emit(packet, unlinked_);
 }
 
 void ControlLinks::set_flood_degree(std::size_t count) {

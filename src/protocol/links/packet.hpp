@@ -17,10 +17,10 @@
 namespace tocsin::protocol {
 
 // The first byte of every datagram. Raise it whenever any message changes.
-inline constexpr std::uint8_t wire_version = 7;
+inline constexpr std::uint8_t wire_version = 8;
 
-// Leaves room for IPv6, UDP and a tunnel within an MTU of 1,500.
-inline constexpr std::size_t datagram_size_max = 1400;
+// With IPv6 and UDP this is 1,280 bytes, which every IPv6 path must carry, and so tunnels do.
+inline constexpr std::size_t datagram_size_max = 1232;
 // What remains after the tag and the longest possible header.
 inline constexpr std::size_t packet_payload_max = datagram_size_max - 80;
 inline constexpr std::size_t segment_overhead = 16;

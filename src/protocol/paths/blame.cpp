@@ -1,6 +1,7 @@
 #include "protocol/paths/blame.hpp"
 
 #include <algorithm>
+#include <cmath>
 #include <compare>
 #include <ranges>
 #include <set>
@@ -14,25 +15,31 @@ bool are_mostly_usable(const Edges& edges) {
   return usable > 0 && 3 * usable >= 2 * edges.size();
 }
 
-void remove_node(Edges& edges, NodeId node) {
-  std::erase_if(edges, [node](const Edge& edge) { return edge.touches(node); });
-}
-
-// Removes and returns the nodes that have more bad paths than others, as those behind a bad uplink
-// do. The worst goes first, since each bad path counts against its healthy end too.
-std::vector<NodeId> remove_cut_off_nodes(Edges& edges) {
-  std::vector<NodeId> removed;
-  for (;;) {
-    std::map<NodeId, int> excess_of_bad;
+// A link that corruption stops names a pair, and its tests mostly pass. So a node answers for such
+// links only once a node at their other end has shown that the fault is not its own, or everywhere.
+bool awaits_clearing_of_peer(const Edges& edges, NodeId node) {
+  const auto is_cleared = [&](NodeId peer, const Edge& stopped) {
+    int intact_tests = 0;
+    int excess_of_intact = 0;
     for (const Edge& edge : edges) {
-      for (const NodeId end : {edge.low, edge.high}) excess_of_bad[end] += edge.is_bad() ? 1 : -1;
+      if (!edge.touches(peer) || edge.touches(node)) continue;
+      if (edge.corrupt_tests == 0) intact_tests += edge.tests;
+      excess_of_intact += edge.corrupt_tests == 0 ? 1 : -1;
     }
-    const auto worst = std::ranges::max_element(
-        excess_of_bad, {}, [](const auto& entry) { return std::pair(entry.second, entry.first); });
-    if (worst == excess_of_bad.end() || worst->second <= 0) return removed;
-    removed.push_back(worst->first);
-    remove_node(edges, worst->first);
+    // How likely it is that all corrupt tests fell on the stopped path, if the others are as bad.
+    const double chance =
+        std::pow(stopped.tests / (stopped.tests + intact_tests + 1.0), stopped.corrupt_tests);
+    return excess_of_intact > 0 && intact_tests > 0 &&
+           (chance <= thresholds::clearing_chance_max ||
+            intact_tests >= thresholds::clearing_tests_max);
+  };
+  bool awaits = false;
+  for (const Edge& edge : edges) {
+    if (!edge.touches(node) || !edge.is_stopped_by_rare_corruption()) continue;
+    if (is_cleared(edge.other_end(node), edge)) return false;
+    awaits = true;
   }
+  return awaits;
 }
 
 // One good path does not show that a node is sound: those behind a bad uplink reach each other, and
@@ -140,7 +147,8 @@ std::vector<Eviction> blame_pair(const Edges& edges, const EvictionCheck& may_ev
         edges, [&](const Edge& edge) { return edge.touches(node) && edge.is_good(); });
   };
   // An end with no good path may have a bad port, which takes a little longer to establish.
-  if (!has_good_path(blocking->low) || !has_good_path(blocking->high)) return {};
+  const bool are_both_sound = has_good_path(blocking->low) && has_good_path(blocking->high);
+  if (!are_both_sound && !blocking->is_stopped_by_rare_corruption()) return {};
 
   Edges others;
   Edges troubled;
@@ -150,7 +158,9 @@ std::vector<Eviction> blame_pair(const Edges& edges, const EvictionCheck& may_ev
   for (const NodeId end : {blocking->high, blocking->low}) {
     const bool explains_all =
         std::ranges::all_of(troubled, [end](const Edge& edge) { return edge.touches(end); });
-    if (explains_all && may_evict({}, end)) return {{end, EvictionCause::unreachable}};
+    if (!explains_all || !may_evict({}, end)) continue;
+    const bool is_port = blocking->corrupts && troubled.size() > 1;
+    return {{end, is_port ? EvictionCause::port_corrupting : EvictionCause::unreachable}};
   }
   return {};
 }
@@ -173,15 +183,18 @@ struct Job {
   bool survives_evictions = false;
 };
 
-std::vector<Eviction> blame(Edges edges, const Job& job, const EvictionCheck& may_evict) {
+std::vector<Eviction> blame(Edges edges, const Job& job, const EvictionCheck& is_dispensable) {
   if (job.members.size() == 2) {
     const bool is_bad = !edges.empty() && edges[0].is_bad();
-    if (is_bad && may_evict({}, job.members[1]))
+    if (is_bad && is_dispensable({}, job.members[1]))
       return {{job.members[1], EvictionCause::unreachable}};
     return {};
   }
   if (!subtract_baseline(edges, job.members.size())) return {};
 
+  const auto may_evict = [&](const std::vector<Eviction>& others, NodeId node) {
+    return !awaits_clearing_of_peer(edges, node) && is_dispensable(others, node);
+  };
   std::vector<Eviction> chosen;
   for (const Eviction& port : find_bad_ports(edges, job.members.size())) {
     if (chosen.size() < thresholds::ports_per_view_max && may_evict(chosen, port.node))
@@ -190,7 +203,7 @@ std::vector<Eviction> blame(Edges edges, const Job& job, const EvictionCheck& ma
   if (chosen.empty()) chosen = blame_pair(edges, may_evict);
   const auto is_overdue = [](const Edge& edge) { return edge.is_overdue && edge.is_bad(); };
   if (chosen.empty() && job.survives_evictions && std::ranges::any_of(edges, is_overdue)) {
-    chosen = last_resort(std::move(edges), job.members.size(), may_evict);
+    chosen = last_resort(edges, job.members.size(), may_evict);
   }
   return chosen;
 }

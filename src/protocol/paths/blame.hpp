@@ -15,11 +15,12 @@ namespace tocsin::protocol {
 //
 //   bad port     All of a node's paths are bad, and those between the other nodes are not. At
 //                least one of its bad paths leads to a node whose other paths are mostly good.
-//   bad pair     All bad paths have one end in common, and the job uses one of them.
+//   bad pair     All bad paths have one end in common, and the job uses one of them. If corruption
+//                is what stops it, any corrupt test counts, and the other end must be cleared.
 //   two nodes    There is nothing to compare with, so the node with the higher id is evicted.
 //   last resort  A path in use has been bad for long, the job can survive evictions, and a minority
-//                would cure it: the nodes with mostly bad paths, and one end of each bad path in
-//                use.
+//                would cure it: the nodes that are cut off from the largest group or have mostly
+//                bad paths, and one end of each bad path in use.
 //   otherwise    The network as a whole is at fault, and no node is blamed.
 //
 // Like Rapid (ATC 2018), it acts on many observers' reports together and not on single ones. Unlike

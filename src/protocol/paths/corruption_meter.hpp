@@ -1,9 +1,12 @@
 #pragma once
 
+#include <bitset>
 #include <cstddef>
+#include <cstdint>
 #include <deque>
 
 #include "base/time.hpp"
+#include "protocol/paths/messages.hpp"
 #include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
@@ -14,7 +17,7 @@ class CorruptionMeter {
  public:
   enum class Level {
     none,
-    occasional,  // It costs the data links only time.
+    occasional,  // It costs the data links only time, unless their records are long.
     frequent,    // A quarter of the tests, or more.
     lasting,     // Most tests, of enough to rule out chance.
   };
@@ -24,6 +27,31 @@ class CorruptionMeter {
   void on_test(Instant now, bool is_intact) {
     while (!tests_.empty() && tests_.front().ended < now - window_) tests_.pop_front();
     tests_.push_back({now, is_intact});
+    if (!is_intact) on_corruption(now);
+    if (tally_.all == UINT16_MAX) return;
+    ++tally_.all;
+    if (!is_intact) ++tally_.corrupt;
+  }
+  // Of a test, or of the job's data.
+  void on_corruption(Instant now) {
+    while (!sightings_.empty() && sightings_.front() < now - window_) sightings_.pop_front();
+    if (last_corruption() < now - thresholds::round) sightings_.push_back(now);
+  }
+  // Unless corruption is being traced, the tally lasts only while more is seen.
+  void age_tally(Instant now) {
+    if (!is_recent(now)) tally_ = {};
+  }
+
+  [[nodiscard]] TestTally tally() const { return tally_; }
+  [[nodiscard]] bool is_recent(Instant now) const { return last_corruption() >= now - window_; }
+  // It was seen in each quarter of the window, which neither one burst nor two can explain.
+  [[nodiscard]] bool persists(Instant now) const {
+    std::bitset<4> quarters;
+    for (const Instant seen : sightings_) {
+      const auto quarter = static_cast<std::size_t>((now - seen) / (window_ / 4));
+      if (quarter < quarters.size()) quarters.set(quarter);
+    }
+    return quarters.all();
   }
 
   [[nodiscard]] Level level(Instant now) const {
@@ -54,8 +82,14 @@ class CorruptionMeter {
     bool is_intact = true;
   };
 
+  [[nodiscard]] Instant last_corruption() const {
+    return sightings_.empty() ? Instant::min() : sightings_.back();
+  }
+
   Duration window_;
   std::deque<Test> tests_;
+  std::deque<Instant> sightings_;  // No more than one for each round.
+  TestTally tally_;
 };
 
 }  // namespace tocsin::protocol

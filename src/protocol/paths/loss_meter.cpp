@@ -1,10 +1,16 @@
 #include "protocol/paths/loss_meter.hpp"
 
 #include <algorithm>
+#include <cmath>
 
 #include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
+
+bool LossMeter::Count::exceeds(int expected, int deviations) const {
+  const double share = expected / 100.0;
+  return lost > sent * share + deviations * std::sqrt(sent * share * (1 - share));
+}
 
 void LossMeter::on_probe(Instant now, const LossProbe& probe) {
   if (probe.index >= probe.train_length || probe.train_length > LossProbe::train_length_max) return;

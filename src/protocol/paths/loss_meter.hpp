@@ -19,6 +19,8 @@ class LossMeter {
     int sent = 0;
     int lost = 0;
     [[nodiscard]] int percent() const { return sent == 0 ? 0 : 100 * lost / sent; }
+    // Whether more were lost than `expected` percent, by that many standard deviations.
+    [[nodiscard]] bool exceeds(int expected, int deviations) const;
   };
 
   explicit LossMeter(Duration window) : window_(window) {}

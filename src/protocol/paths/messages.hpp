@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/ids.hpp"
+#include "base/wire.hpp"
 #include "protocol/checkpoints/inventory.hpp"
 #include "protocol/paths/thresholds.hpp"
 
@@ -34,6 +35,10 @@ enum class HoldPhase : std::uint8_t {
   futile,     // It did, but this node's port stayed loaded, and so it proves nothing.
 };
 
+// To find which end corrupts the records of a stalled link, all paths of both ends are tested
+// often.
+enum class Tracing : std::uint8_t { none, for_another_path, for_this_path };
+
 // Rounds are numbered by the sender's clock. An echo of a recent one proves a round trip.
 struct RoundStamp {
   std::uint64_t round = 0;
@@ -42,10 +47,12 @@ struct RoundStamp {
   HoldPhase hold = HoldPhase::none;
   bool is_busy = false;           // The sender's port is moving much data.
   bool has_stalled_link = false;  // A link of the sender's to the receiver.
+  bool wants_full_size = false;   // The sender has lately had no probe of the full size.
+  Tracing tracing = Tracing::none;
 
   static auto fields(auto& self) {
     return std::tie(self.round, self.echo, self.loss, self.hold, self.is_busy,
-                    self.has_stalled_link);
+                    self.has_stalled_link, self.wants_full_size, self.tracing);
   }
 };
 
@@ -65,8 +72,12 @@ struct LossProbe {
   RoundStamp stamp;
   std::uint8_t index = 0;
   std::uint8_t train_length = 0;
+  // A probe that has any belongs to no train. Its link adds what a full-sized datagram takes.
+  Bytes padding;
 
-  static auto fields(auto& self) { return std::tie(self.stamp, self.index, self.train_length); }
+  static auto fields(auto& self) {
+    return std::tie(self.stamp, self.index, self.train_length, self.padding);
+  }
 };
 
 // Whether TCP gets through to a peer. Only time in which the peer answers pings counts, so that a
@@ -79,21 +90,31 @@ enum class PathState : std::uint8_t {
   broken,              // It has not worked for a whole window.
 };
 
+// Of TCP tests, since corruption was first seen on the path or began to be traced.
+struct TestTally {
+  std::uint16_t all = 0;
+  std::uint16_t corrupt = 0;
+
+  static auto fields(auto& self) { return std::tie(self.all, self.corrupt); }
+};
+
 struct PathReport {
   NodeId peer{};
   PathState state = PathState::unknown;
   LossRate loss;            // In the worse direction.
   bool is_in_use = false;   // Within the last window a link on it stalled, or a call waited on it.
   bool is_overdue = false;  // It is in use, and has been bad for `thresholds::patience`.
-  bool corrupts = false;    // The path is broken because most TCP tests come back corrupt.
+  // The path is broken by corruption: of most TCP tests, or of all that a link tries to deliver.
+  bool corrupts = false;
   bool was_bad_when_idle = false;  // It stayed bad while the job's traffic was held back.
+  TestTally tests;
 
   [[nodiscard]] bool is_bad() const {
     return state == PathState::broken || loss.sustained >= thresholds::bad_port_loss;
   }
   static auto fields(auto& self) {
     return std::tie(self.peer, self.state, self.loss, self.is_in_use, self.is_overdue,
-                    self.corrupts, self.was_bad_when_idle);
+                    self.corrupts, self.was_bad_when_idle, self.tests);
   }
 };
 

@@ -1,7 +1,6 @@
 #include "protocol/paths/path.hpp"
 
 #include <algorithm>
-#include <cmath>
 
 #include "protocol/paths/thresholds.hpp"
 
@@ -16,10 +15,8 @@ constexpr std::uint64_t echo_age_max = thresholds::suspicious_delay / thresholds
 // The loss must exceed the tolerated 10% by six standard deviations, so that a network with that
 // loss seldom triggers a survey.
 bool is_clearly_lossy(LossMeter::Count count) {
-  constexpr double harmless = thresholds::tolerated_loss / 100.0;
-  const double deviation = std::sqrt(count.sent * harmless * (1 - harmless));
   return count.percent() >= thresholds::bad_port_loss &&
-         count.lost > count.sent * harmless + 6 * deviation;
+         count.exceeds(thresholds::tolerated_loss, 6);
 }
 
 }  // namespace
@@ -27,9 +24,13 @@ bool is_clearly_lossy(LossMeter::Count count) {
 Path::Path(Instant now, std::uint64_t round, const Settings& settings)
     : window_(thresholds::window(settings)),
       patience_(thresholds::patience(settings)),
+      silence_max_(thresholds::silence_max(settings)),
+      stuck_min_(std::max(window_, thresholds::stuck_link_min)),
+      lossy_stuck_min_(std::max(stuck_min_, thresholds::lossy_stuck_link_min(settings))),
       began_(now),
       first_round_(round),
       inbound_(window_),
+      segments_(window_),
       corruption_(window_) {}
 
 void Path::on_probe(Instant now, std::uint64_t round, const LossProbe& probe) {
@@ -38,6 +39,7 @@ void Path::on_probe(Instant now, std::uint64_t round, const LossProbe& probe) {
   if (probe.stamp.echo < first_round_ || probe.stamp.round + echo_age_max < peer_stamp_.round)
     return;
   inbound_.on_probe(now, probe);
+  full_size_.on_probe(now, !probe.padding.empty());
   on_stamp(now, round, probe.stamp);
 }
 
@@ -52,8 +54,21 @@ void Path::on_stamp(Instant now, std::uint64_t round, const RoundStamp& stamp) {
                          stamp.echo <= round && round - stamp.echo <= echo_age_max;
   if (!is_answer) return;
   echoed_round_ = stamp.echo;
-  if (!is_answering(now)) answering_since_ = now;
+  if (!is_answering(now)) on_answering_again(now);
   last_answer_ = now;
+}
+
+void Path::on_answering_again(Instant now) {
+  if (!is_steady(now)) {
+    steady_since_ = now;
+    failed_earlier_ = 0s;
+  } else if (is_testing_tcp(last_answer_)) {
+    // A sound port that is up for only a second at a time may fail many tests in a row.
+    const Instant start = std::max({testing_tcp_since_, last_tcp_pass_, answering_since_});
+    const Duration failed = std::max<Duration>(last_answer_ - start, 0s);
+    failed_earlier_ += failed - 3 * std::min(failed, thresholds::test_restart_time) / 4;
+  }
+  answering_since_ = now;
 }
 
 void Path::follow_hold(Instant now) {
@@ -61,7 +76,10 @@ void Path::follow_hold(Instant now) {
     inbound_.on_traffic_held(now);
     const bool is_lossy = inbound_.last_third(now).percent() >= thresholds::bad_port_loss &&
                           !inbound_.has_clean_interval(now);
-    was_bad_in_hold_ = is_lossy || is_blocked(now) || is_stuck(now);
+    segments_.on_traffic_held(now);
+    const bool still_loses_segments =
+        loses_segments(now) && segments_.last_third(now).percent() >= thresholds::bad_port_loss;
+    was_bad_in_hold_ = is_lossy || still_loses_segments || is_blocked(now) || is_stuck(now);
   } else if (!is_blocked(now) && !is_stuck(now) && loss(now).mean <= thresholds::good_loss_max) {
     was_bad_in_hold_ = false;
   }
@@ -77,6 +95,7 @@ void Path::on_tcp_test_ended(Instant now, bool is_intact) {
   if (tcp_failing_for(now) >= window_ / 2) last_recovery_ = now;
   if (last_tcp_pass_ < now - window_ / 2) tcp_working_since_ = now;
   last_tcp_pass_ = now;
+  failed_earlier_ = 0s;
 }
 
 void Path::on_link_stalled(Instant now, Instant since) {
@@ -85,10 +104,18 @@ void Path::on_link_stalled(Instant now, Instant since) {
   on_used(now);
 }
 
-void Path::on_round(Instant now, HoldPhase own_hold, bool has_long_queue) {
+void Path::on_round(Instant now, HoldPhase own_hold, bool has_long_queue, bool is_node_tracing) {
+  is_node_tracing_ = is_node_tracing;
+  if (wants_tracing(now)) last_traced_ = now;
+  if (!is_traced()) corruption_.age_tally(now);
   own_hold_ = own_hold;
+  if (full_size_.missing_for(now) >= window_ / 2) last_recovery_ = now;
   if (has_long_queue) last_long_queue_ = now;
-  if (is_congested(now)) answering_since_ = now;
+  if (is_congested(now)) {
+    answering_since_ = steady_since_ = now;
+    failed_earlier_ = 0s;
+  }
+  if (is_answering(now)) looked_bad_ = looks_bad(now);
   const PathReport current = report(now, {});
   if (current.is_bad()) {
     bad_since_ = std::min(bad_since_, now);
@@ -98,7 +125,14 @@ void Path::on_round(Instant now, HoldPhase own_hold, bool has_long_queue) {
 }
 
 RoundStamp Path::stamp(Instant now, std::uint64_t round) const {
-  return {round, peer_stamp_.round, inbound_.rate(now), own_hold_};
+  return {.round = round,
+          .echo = peer_stamp_.round,
+          .loss = inbound_.rate(now),
+          .hold = own_hold_,
+          .wants_full_size = full_size_.is_due(now),
+          .tracing = stalls_amid_corruption(now) ? Tracing::for_this_path
+                     : is_node_tracing_          ? Tracing::for_another_path
+                                                 : Tracing::none};
 }
 
 std::uint8_t Path::train_length(Instant now) const {
@@ -112,12 +146,13 @@ std::uint8_t Path::train_length(Instant now) const {
 
 bool Path::take_tcp_test(Instant now) {
   // It takes many tests to tell occasional corruption from lasting.
-  const Duration interval = corruption_.level(now) == Corruption::none
+  const Duration interval = corruption_.level(now) == Corruption::none && !is_traced()
                                 ? thresholds::tcp_test_interval
                                 : thresholds::round;
   if (now < last_tcp_test_ + interval - thresholds::round / 2) return false;
   if (!is_answering(now)) return false;
   if (!is_testing_tcp(now)) testing_tcp_since_ = now;
+  if (!is_testing_tcp(now - silence_max_)) failed_earlier_ = 0s;
   last_tcp_test_ = now;
   return true;
 }
@@ -138,9 +173,9 @@ bool Path::looks_bad(Instant now) const {
   if (!is_answering(now) || is_congested(now)) return false;
   // The peer measures outbound loss. Even tolerated loss slows TCP tests, so allow them longer.
   const LossMeter::Count inbound = inbound_.total(now);
-  const Duration tcp_grace = loss(now).mean == 0 ? thresholds::suspicious_delay : window_;
-  return is_clearly_lossy(inbound) || tcp_failing_for(now) >= tcp_grace ||
-         link_stalled_for(now) >= thresholds::suspicious_delay ||
+  const Duration tcp_grace = probe_loss(now).mean == 0 ? thresholds::suspicious_delay : window_;
+  return is_clearly_lossy(inbound) || loses_segments(now) || tcp_failing_for(now) >= tcp_grace ||
+         link_stalled_for(now, answering_since_) >= thresholds::suspicious_delay ||
          corruption_.level(now) >= Corruption::frequent;
 }
 
@@ -152,11 +187,25 @@ bool Path::is_doubtful(Instant now) const {
 // A data link can be stuck for a reason that the tests do not show. That counts only for the time
 // in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
 bool Path::is_stuck(Instant now) const {
-  const Duration long_enough = std::max(window_, thresholds::stuck_link_min);
-  const Instant clean_since = std::max({tcp_working_since_, last_recovery_, last_loss_});
-  return loss(now).mean == 0 && link_stalled_for(now) >= long_enough &&
-         last_tcp_pass_ >= now - window_ / 2 && now - clean_since >= long_enough;
+  if (last_tcp_pass_ < now - window_ / 2) return false;
+  if (link_stalled_for(now, answering_since_) >= lossy_stuck_min_) return true;
+  const Instant clean_since =
+      std::max({tcp_working_since_, last_recovery_, last_loss_, last_traced_});
+  return loss(now).mean == 0 && link_stalled_for(now, answering_since_) >= stuck_min_ &&
+         now - clean_since >= stuck_min_;
 }
+
+bool Path::stalls_amid_corruption(Instant now) const {
+  return corruption_.is_recent(now) &&
+         (link_stalled_for(now, steady_since_) > 0s || peer_stamp_.has_stalled_link);
+}
+
+bool Path::wants_tracing(Instant now) const {
+  return is_steady(now) &&
+         (stalls_amid_corruption(now) || peer_stamp_.tracing == Tracing::for_this_path);
+}
+
+bool Path::is_traced() const { return is_node_tracing_ || peer_stamp_.tracing != Tracing::none; }
 
 bool Path::is_blocked(Instant now) const {
   return is_answering(now) && tcp_failing_for(now) >= window_;
@@ -168,10 +217,13 @@ PathReport Path::report(Instant now, NodeId peer) const {
   if (!is_answering(now)) return report;
 
   report.loss = loss(now);
-  if (now - answering_since_ < window_) report.loss.sustained = 0;
-  const Duration failing_for = tcp_failing_for(now);
+  if (now - steady_since_ < window_) report.loss.sustained = 0;
+  const Duration failing_for = std::max(tcp_failing_for(now), full_size_.missing_for(now));
   const Corruption corruption = corruption_.level(now);
-  report.corrupts = corruption == Corruption::lasting;
+  report.corrupts =
+      corruption == Corruption::lasting ||
+      (corruption_.persists(now) && link_stalled_for(now, steady_since_) >= stuck_min_);
+  report.tests = corruption_.tally();
   report.was_bad_when_idle = was_bad_when_idle_;
   if (failing_for >= window_ || is_stuck(now) || report.corrupts) {
     report.state = PathState::broken;
@@ -187,7 +239,19 @@ PathReport Path::report(Instant now, NodeId peer) const {
   return report;
 }
 
-LossRate Path::loss(Instant now) const { return inbound_.rate(now).worse_of(peer_stamp_.loss); }
+// A path that passes no TCP at all is blocked, and not lossy.
+LossRate Path::loss(Instant now) const {
+  const LossRate probes = probe_loss(now);
+  return is_blocked(now) ? probes : probes.worse_of(segments_.rate(now, probes.mean));
+}
+
+LossRate Path::probe_loss(Instant now) const {
+  return inbound_.rate(now).worse_of(peer_stamp_.loss);
+}
+
+bool Path::loses_segments(Instant now) const {
+  return segments_.is_clearly_lossy(now, probe_loss(now).mean);
+}
 
 // A node that only answers another's pings starts no TCP tests.
 bool Path::is_testing_tcp(Instant now) const {
@@ -196,12 +260,12 @@ bool Path::is_testing_tcp(Instant now) const {
 
 Duration Path::tcp_failing_for(Instant now) const {
   if (!is_testing_tcp(now)) return 0s;
-  return now - std::max({testing_tcp_since_, last_tcp_pass_, answering_since_});
+  return failed_earlier_ + (now - std::max({testing_tcp_since_, last_tcp_pass_, answering_since_}));
 }
 
-Duration Path::link_stalled_for(Instant now) const {
+Duration Path::link_stalled_for(Instant now, Instant from) const {
   if (last_stall_report_ < now - thresholds::report_lifetime) return 0s;
-  return last_stall_report_ - std::max(stalled_since_, answering_since_);
+  return last_stall_report_ - std::max(stalled_since_, from);
 }
 
 }  // namespace tocsin::protocol

@@ -21,9 +21,12 @@ struct Edge {
   bool is_overdue = false;
   bool corrupts = false;
   bool was_bad_when_idle = false;
+  int tests = 0;  // See TestTally.
+  int corrupt_tests = 0;
   PortLoad load = PortLoad::none;  // At the end that has more.
 
   [[nodiscard]] bool touches(NodeId node) const { return low == node || high == node; }
+  [[nodiscard]] NodeId other_end(NodeId node) const { return low == node ? high : low; }
   [[nodiscard]] bool is_good() const {
     return state == PathState::working_throughout && loss.mean <= thresholds::good_loss_max;
   }
@@ -45,12 +48,19 @@ struct Edge {
   [[nodiscard]] bool may_be_only_full() const {
     return (loss.mean > 0 || load != PortLoad::none) && !was_bad_when_idle && !corrupts;
   }
+  [[nodiscard]] bool is_stopped_by_rare_corruption() const {
+    return corrupts && 2 * corrupt_tests <= tests;
+  }
   [[nodiscard]] bool stops_the_job() const { return is_in_use && is_bad(); }
 };
 
 using Edges = std::vector<Edge>;
 
 [[nodiscard]] Edges merge_reports(const HealthReports& reports, const std::vector<NodeId>& members);
+
+// Removes and returns the nodes that bad paths cut off from the rest, as a bad uplink does.
+[[nodiscard]] std::vector<NodeId> remove_cut_off_nodes(Edges& edges);
+void remove_node(Edges& edges, NodeId node);
 
 // Leaves only the loss that exceeds the network's baseline, which is the loss on the median node's
 // best path. Returns false if the network is too lossy or too broken to have one.

@@ -33,6 +33,11 @@ void PathMonitor::on_link_stalled(Instant now, NodeId peer, Instant since) {
   if (is_peer(peer)) stalled_links_.report(now, peer, since);
 }
 
+void PathMonitor::on_corrupt_record(Instant now, NodeId peer) {
+  suspect(now, peer);
+  if (tests_.contains(peer)) tests_.at(peer).path.on_corrupt_record(now);
+}
+
 void PathMonitor::set_workload(Instant now, const Workload& workload) {
   awaited_ = workload.awaited;
   std::erase_if(awaited_, [this](const auto& entry) { return !is_peer(entry.first); });
@@ -48,6 +53,14 @@ void PathMonitor::on_tcp_test_ended(Instant now, NodeId peer, bool is_intact) {
   if (!is_intact) suspect(now, peer);
   spot_tests_.erase(peer);
   if (tests_.contains(peer)) tests_.at(peer).path.on_tcp_test_ended(now, is_intact);
+}
+
+void PathMonitor::on_segments_counted(Instant now, NodeId peer, SegmentCount segments) {
+  if (tests_.contains(peer)) {
+    tests_.at(peer).path.on_segments_counted(now, segments);
+  } else if (100 * segments.lost > thresholds::bad_pair_loss * segments.sent) {
+    suspect(now, peer);
+  }
 }
 
 void PathMonitor::on_ping(Instant now, NodeId from, const PathPing& ping) {
@@ -188,6 +201,8 @@ void PathMonitor::run_round(Instant now, Effects& out) {
   if (hold_.phase(now) == HoldPhase::holding) {
     hold_.observe(now, may_load_explain_trouble(now), are_most_paths_doubtful(now));
   }
+  is_tracing_ = std::ranges::any_of(
+      tests_, [now](const auto& entry) { return entry.second.path.wants_tracing(now); });
   for (auto& [peer, test] : tests_) probe(now, peer, test, hops, out);
 }
 
@@ -227,7 +242,8 @@ void PathMonitor::review_suspicion(Instant now, NodeId peer, Test& test) {
   if (stalled_links_.all().contains(peer) || awaited_.contains(peer)) {
     test.suspected_since = now;
   } else if (test.path.looks_good(now) || test.path.is_congested(now) ||
-             (!test.path.is_answering(now) && age >= thresholds::report_lifetime)) {
+             (!test.path.is_answering(now) && !test.path.was_bad_before_silence(now) &&
+              age >= thresholds::report_lifetime)) {
     test.suspected_since.reset();
   } else if (age >= thresholds::inconclusive_windows_max * window_) {
     test.suspected_since.reset();
@@ -242,7 +258,8 @@ void PathMonitor::review_suspicion(Instant now, NodeId peer, Test& test) {
 std::uint8_t PathMonitor::survey_hops(Instant now) const {
   int hops = 0;
   for (const auto& [peer, test] : tests_) {
-    if (test.suspected_since && test.path.looks_bad(now)) return thresholds::survey_hops_max;
+    const bool looks_bad = test.path.looks_bad(now) || test.path.was_bad_before_silence(now);
+    if (test.suspected_since && looks_bad) return thresholds::survey_hops_max;
     if (test.last_request >= now - thresholds::report_lifetime)
       hops = std::max(hops, test.survey_hops - 1);
   }
@@ -254,7 +271,7 @@ void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
   const bool peer_holds = test.path.peer_stamp().hold == HoldPhase::holding;
   const bool has_begun = !std::exchange(test.peer_holds, peer_holds) && peer_holds;
   if (has_begun && hold_.obey(now, HoldOrder::begin)) out.joined_hold = true;
-  test.path.on_round(now, hold_.phase(now), is_congested_(peer));
+  test.path.on_round(now, hold_.phase(now), is_congested_(peer), is_tracing_);
   RoundStamp stamp = test.path.stamp(now, round_at(now));
   stamp.is_busy = is_busy(now);
   stamp.has_stalled_link = stalled_links_.all().contains(peer);
@@ -263,6 +280,9 @@ void PathMonitor::probe(Instant now, NodeId peer, Test& test, std::uint8_t hops,
   const std::uint8_t length = test.path.train_length(now);
   for (std::uint8_t index = 0; index < length; ++index) {
     out.probes.emplace_back(peer, LossProbe{stamp, index, length});
+  }
+  if (length > 0 && test.path.peer_stamp().wants_full_size) {
+    out.probes.emplace_back(peer, LossProbe{.stamp = stamp, .padding = Bytes(1)});
   }
   if (test.is_active && test.path.take_tcp_test(now)) out.tcp_tests.push_back(peer);
 }

@@ -50,10 +50,11 @@ class PathMonitor {
 
   void on_heartbeat_lost(Instant now, NodeId peer);
   void on_link_stalled(Instant now, NodeId peer, Instant since);
-  void on_corrupt_record(Instant now, NodeId peer) { suspect(now, peer); }
+  void on_corrupt_record(Instant now, NodeId peer);
   void set_workload(Instant now, const Workload& workload);
   void set_port_rate(Instant now, PortRate rate);
   void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
+  void on_segments_counted(Instant now, NodeId peer, SegmentCount segments);
   void on_ping(Instant now, NodeId from, const PathPing& ping);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
   void on_evicted(NodeId node);
@@ -115,6 +116,7 @@ class PathMonitor {
   StalledLinks stalled_links_;
   TrafficHold hold_;
   std::map<NodeId, Instant> awaited_;  // See Workload.
+  bool is_tracing_ = false;            // See Tracing.
   Instant last_busy_ = Instant::min();
   PortRate port_rate_;
   Instant last_loaded_ = Instant::min();

@@ -45,8 +45,16 @@ inline constexpr Duration answer_gap_max = 3 * round + 50ms;
 inline constexpr Duration tcp_test_interval = 1s;
 // Time for a few retransmissions over a slow and lossy path.
 inline constexpr Duration tcp_test_timeout = 4s;
+// A test that had to send segments again counts them after this long, when any that were only late
+// have been acknowledged too.
+inline constexpr Duration segment_count_delay = 1s;
 // Fewer tests than this in a window could be mostly corrupt by chance.
 inline constexpr std::size_t corruption_tests_min = 12;
+// Corruption that stops records of 1 MiB may hit only one test in 30. One end of such a link is
+// cleared when it is this unlikely that its other paths have passed all their tests by chance,
+// which at that rate takes this many.
+inline constexpr double clearing_chance_max = 0.001;
+inline constexpr int clearing_tests_max = 200;
 
 // Suspicion, which only decides what is tested.
 
@@ -87,6 +95,16 @@ inline constexpr Duration backoff_max = 10min;
 // stick.
 inline constexpr Duration stuck_link_min = 10s;
 inline constexpr int stalling_loss_min = tolerated_loss / 2;
+// Loss can stall a sound link for long, so on a lossy path it gets all the time that there is.
+[[nodiscard]] inline Duration lossy_stuck_link_min(const Settings& settings) {
+  return std::max(2 * stuck_link_min, settings.outage_timeout - 3 * window(settings));
+}
+// After a longer silence of the peer, what was known of the path is out of date.
+[[nodiscard]] inline Duration silence_max(const Settings& settings) {
+  return settings.pause_tolerance + 1s;
+}
+// When a silence ends, a TCP test may need this long to start and to pass.
+inline constexpr Duration test_restart_time = 1s;
 // Paths are compared again after this many ports, which any checkpoint survives.
 inline constexpr std::size_t ports_per_view_max = 2;
 

@@ -16,9 +16,10 @@ constexpr std::size_t zero_copy_window = std::size_t{4} << 20;
 // Copied frames take our own memory, so their window is smaller.
 constexpr std::size_t copied_window = std::size_t{1} << 20;
 
-// After this many bad records in a row the link counts as stalled, and waits for a tick before each
-// new connection.
+// After this many bad records in a row the link waits for a tick before each new connection.
 constexpr int refusals_max = 16;
+// With the gap that a StallClock allows, this is enough for a record to cross a lossy path again.
+constexpr Duration resend_time_max = 2s;
 
 }  // namespace
 
@@ -122,13 +123,23 @@ void TcpLink::check_socket(Instant now) {
   if (trickle_.check(socket_, now)) handlers_.report_stall(0s);
 }
 
+// Only while bad records keep coming. A sender that has stopped trying says nothing of the path.
+void TcpLink::check_refusals(Instant now) {
+  if (std::exchange(refusals_at_last_tick_, refusals_) != refusals_) last_refusal_ = now;
+  if (refusals_ < 2) return refusal_stall_.on_progress();
+  if (now - last_refusal_ < resend_time_max) refusal_stall_.on_silence(now);
+  if (const std::optional<Duration> length = refusal_stall_.take_report(now))
+    handlers_.report_stall(*length);
+}
+
 void TcpLink::report_stall(Instant now) {
   if (const std::optional<Duration> length = stall_.take_report(now))
     handlers_.report_stall(*length);
 }
 
 void TcpLink::on_tick(Instant now) {
-  refusals_ > refusals_max ? stall_.on_silence(now) : check_socket(now);
+  check_socket(now);
+  check_refusals(now);
   report_stall(now);
   if (socket_ < 0) {
     // Redialling here, not at the break, gives a notice of the peer's death time to arrive first.
@@ -164,7 +175,7 @@ void TcpLink::reconnect() {
   connections_.clear();
   socket_ = -1;
   highest_opened_ = highest_dialled_ = 0;
-  stall_ = {};
+  stall_ = refusal_stall_ = {};
   trickle_ = {};
   if (was_dialling || writer_.holds_frames()) dial();
 }

@@ -99,6 +99,7 @@ class TcpLink final : public Link,
   void write();
   void dial();
   void check_socket(Instant now);
+  void check_refusals(Instant now);
   void report_stall(Instant now);
   bool read_connections(bool to_the_end);
   [[nodiscard]] std::uint32_t highest_heard() const;
@@ -123,6 +124,9 @@ class TcpLink final : public Link,
 
   std::uint32_t received_ = 0;
   int refusals_ = 0;  // Records that have arrived corrupt or malformed since the last good one.
+  int refusals_at_last_tick_ = 0;
+  Instant last_refusal_;
+  StallClock refusal_stall_;
   DelayedAck delayed_ack_;
 };
 

@@ -42,6 +42,46 @@ TEST(SeveralLastingFaults, DoNotCostANodeThatOnlyFaultyPeersCannotReach) {
   }
 }
 
+// Most nodes then have as many bad paths as good ones, and many have more.
+TEST(ABadUplinkOfAlmostHalfOfTheJob, CostsJustTheSmallerSide) {
+  for (std::size_t run = 0; run < 3; ++run) {
+    sim::Cluster cluster(
+        {.nodes = 40, .seed = sim::test_seed() + run, .protocol = {.outage_timeout = 45s}});
+    const sim::RingWorkload workload(cluster);
+    Nodes rack = cluster.all_nodes();
+    rack.resize(19);
+    cluster.network().cut_off(rack, 1, {Kind::tcp});
+    EXPECT_TRUE(sim::run_until_evicted(cluster, rack, 45s)) << run;
+    EXPECT_EQ(sim::evicted_nodes(cluster), rack) << run;
+  }
+}
+
+TEST(ALinkThatStaysStuckOnALossyPath, CostsOneEndBeforeTheOutageTimeout) {
+  sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = 90s}});
+  cluster.network().set_conditions({.loss = 0.08});
+  for (Duration stall = 1s; stall < 90s; stall += 1s) {
+    if (stall == 60s) {
+      EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+    }
+    cluster.run_for(1s);
+    cluster.machine(node_at(1)).submit([stall](Node& node, Instant now) {
+      node.report_stalled_link(now, node_at(2), now - stall);
+    });
+  }
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(2)));
+}
+
+TEST(TheSmallestMtuOfIPv6, CarriesLongMessagesBetweenAgents) {
+  sim::Cluster cluster({.nodes = 4, .seed = sim::test_seed()});
+  cluster.network().intercept(
+      [](NodeId, const Datagram& datagram) { return datagram.bytes.size() + 48 > 1280; });
+  cluster.machine(node_at(0)).submit([](Node& node, Instant) {
+    node.send(node_at(1), Bytes(5000));
+  });
+  cluster.run_for(1s);
+  EXPECT_EQ(cluster.machine(node_at(1)).events<Received>().size(), 1U);
+}
+
 TEST(TwoBadPairs, CostNobodyIfTheJobWouldNotSurviveThat) {
   sim::Cluster cluster({.nodes = 8, .seed = sim::test_seed()});
   const Nodes senders{node_at(1), node_at(4)};

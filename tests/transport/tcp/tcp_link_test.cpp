@@ -96,6 +96,8 @@ class Pair {
     if (end.sent < frames) end.send_next();
   }
 
+  [[nodiscard]] Instant now() const { return now_; }
+
   void cut_a_connection() {
     if (!connections.empty())
       connections.erase(std::next(connections.begin(), random_() % connections.size()));
@@ -245,6 +247,20 @@ TEST(TcpLink, AFrameThatIsAlwaysMalformedIsReported) {
 
   EXPECT_EQ(pair.second.inbox.count(), 0U);
   EXPECT_GT(pair.second.errors, 0);
+}
+
+TEST(TcpLink, BadRecordsAreNoLongerReportedOnceTheyStopComing) {
+  Pair pair;
+  pair.second.inbox.refuse(1'000'000);
+  for (int step = 0; step < 5000; ++step) pair.step(20);
+
+  auto reports_within = [&, now = pair.now()](Duration length) mutable {
+    const int before = pair.second.errors;
+    for (const Instant end = now + length; now < end;) pair.second.link.on_tick(now += 200ms);
+    return pair.second.errors - before;
+  };
+  EXPECT_GT(reports_within(6s), 0);
+  EXPECT_EQ(reports_within(30s), 0);
 }
 
 TEST(TcpLink, AReclaimedBufferIsNotReadAgain) {
