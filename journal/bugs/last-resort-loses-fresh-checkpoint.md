@@ -1,6 +1,6 @@
 # The last resort could evict all holders of a fresh checkpoint
 
-**Showed.** By reading, and then in the simulator: nine nodes, of which three sit behind a bad uplink and hold all copies of a version that has every node's vote.
+**Showed.** The author of the last resort noted it as a limit, and the simulator then showed it: nine nodes, of which three sit behind a bad uplink and hold all copies of a version that has every node's vote.
 The nodes' reports still named the version before it, and the three were evicted. Also, a bad port was kept for the sake of a version that was already beyond repair.
 
 **Cause.** The guard judged by inventories that are up to a second old, and Paxos may take any time to choose the view. A version that is committed
