@@ -5,7 +5,7 @@ import time
 
 import pytest
 from harness import processes, program
-from protecting import await_checkpoint, kill_rank, needs_images
+from protecting import PROTECT, await_checkpoint, await_fresh_checkpoint, kill_nodes, kill_rank, needs_images
 
 WORKERS = program("workers")
 
@@ -64,3 +64,18 @@ def test_a_protected_job_is_saved_and_rolled_back_while_workers_come_and_go(job)
         await_checkpoint(job)
         kill_rank(job, rank)
     assert finish(job) == 0 and len(list(job.folder.glob("result.*"))) == 300
+
+
+@needs_images
+@pytest.mark.parametrize("spares, workers", [(0, 1), (1, 3)], ids=["context_id", "home_node"])
+def test_no_rollback_gives_a_new_worker_the_id_of_one_that_has_exited(job, spares, workers):
+    job.start(program("two_batches"), workers, ranks=4, nodes=3, flags=[*PROTECT, "--spare-nodes", spares])
+    job.wait_for_output("^batch")
+    job.wait_until(lambda: all(processes.variable(pid, "TOCSIN_RANK") != "" for pid in job.pids()), "the worker to exit")
+    await_fresh_checkpoint(job)
+    kill_rank(job, 1)
+    await_checkpoint(job)
+    kill_nodes(job, 1)
+    (job.folder / "go").touch()
+    assert job.wait() == 0
+    assert job.records("batch") == [{"sum": 5}, {"sum": 4 + workers}] and "SIGABRT" not in job.stderr

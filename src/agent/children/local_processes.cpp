@@ -117,9 +117,22 @@ void LocalProcesses::start_first_processes(bool restores, std::span<const Proces
   update_oversubscribed();
 }
 
+std::vector<ProcessId> LocalProcesses::last_spawned() const {
+  const auto names = last_spawned_ | std::views::values;
+  return {names.begin(), names.end()};
+}
+
+void LocalProcesses::spawn_after(std::span<const ProcessId> last_spawned) {
+  for (const ProcessId name : last_spawned) {
+    if (names_.for_agents(name).node == context_.settings.self) last_spawned_[name.node] = name;
+  }
+}
+
 void LocalProcesses::spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done) {
-  enqueue(next_spawned_id(request.node), request.rank, parent,
-          command_for(request, context_.settings.command), std::move(on_done));
+  const ProcessId id = next_spawned_id(request.node);
+  last_spawned_[request.node] = names_.for_ranks(id);
+  enqueue(id, request.rank, parent, command_for(request, context_.settings.command),
+          std::move(on_done));
   check_files();
   update_oversubscribed();
 }
@@ -178,6 +191,8 @@ ProcessId LocalProcesses::next_spawned_id(NodeId node) const {
     throw Error(fmt::format("a node holds {} processes at most", board::Board::slot_count));
   }
   ProcessId id{context_.settings.self, attempt_, next_serial_};
+  if (const auto last = last_spawned_.find(node); last != last_spawned_.end())
+    id.serial = std::max(id.serial, names_.for_agents(last->second).serial + 1);
   // Slots are reused as late as possible: a peer may still be ringing a dead process's doorbell.
   while (processes_.contains(board::Board::slot_of(id)) || names_.for_ranks(id).node != node)
     ++id.serial;

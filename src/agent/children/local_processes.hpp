@@ -42,6 +42,10 @@ class LocalProcesses {
   // Starts restorers in place of the job's command. `spawned` has the logical ids of further
   // processes, of which this host starts its own.
   void start_restorers(std::span<const ProcessId> spawned);
+  // For each node as the ranks know it, the last id that a process spawned there has had.
+  [[nodiscard]] std::vector<ProcessId> last_spawned() const;
+  // Goes on from what an earlier attempt's `last_spawned` said, so that no id is given out twice.
+  void spawn_after(std::span<const ProcessId> last_spawned);
   // Either throws Error, or calls `on_done` later.
   void spawn(ProcessId parent, const board::Spawn& request, SpawnHandler on_done);
 
@@ -147,6 +151,7 @@ class LocalProcesses {
   std::unique_ptr<InputFeed> input_feed_;
   ProcessId input_reader_;
   std::uint32_t next_serial_ = 0;
+  std::map<NodeId, ProcessId> last_spawned_;
   std::size_t forwarded_count_ = 0;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <ctime>
+#include <iterator>
 #include <ranges>
 
 #include "agent/protect/host_vote.hpp"
@@ -26,8 +27,9 @@ constexpr std::uint64_t has_parked = 4;
 struct Population {
   std::vector<ProcessId> spawned;
   std::vector<ProcessId> departed;
+  std::vector<ProcessId> last_spawned;
 
-  static auto fields(auto& self) { return std::tie(self.spawned, self.departed); }
+  static auto fields(auto& self) { return std::tie(self.spawned, self.departed, self.last_spawned); }
 };
 
 Duration processor_time() {
@@ -125,8 +127,10 @@ bool Checkpointer::is_past_finalize() const {
 
 void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle) return note(*obstacle);
-  vote({.notes = {wire::encode(
-            Population{snapshot_->spawned(), services_.attempt.early_exits().take_recent()})}});
+  Attempt& attempt = services_.attempt;
+  const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
+                              attempt.local_processes().last_spawned()};
+  vote({.notes = {wire::encode(population)}});
 }
 
 void Checkpointer::on_decided(const protocol::Decided& decided) {
@@ -157,6 +161,7 @@ void Checkpointer::on_all_ready(const Decision& decision) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
+    std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
   }
   std::ranges::sort(roster_.spawned);

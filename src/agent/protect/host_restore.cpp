@@ -46,6 +46,7 @@ void HostRestore::fetch_roster(bool recheck) {
 void HostRestore::start(const Roster& roster) {
   services_.files.expect(roster.outputs, placement());
   LocalProcesses& processes = services_.attempt.local_processes();
+  processes.spawn_after(roster.last_spawned);
   processes.start_restorers(roster.spawned);
   unfinished_ = 2 * processes.processes().size();  // Each is to be held, and to have its image.
   for (const Process& process : processes.processes() | std::views::values) {

@@ -30,6 +30,9 @@ struct Roster {
   std::uint32_t rank_count = 0;
   std::vector<ProcessId> spawned;  // Logical ids, sorted.
   std::vector<HostFiles> outputs;  // Of the hosts that have anything to say.
+  // Of each logical node that has had one, the last id that a spawned process got. The images may
+  // remember a process that is long gone, and hold context ids that were made from its id.
+  std::vector<ProcessId> last_spawned;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {
@@ -43,7 +46,7 @@ struct Roster {
     return own_shard() + 1 + static_cast<std::uint32_t>(found - spawned.begin());
   }
 
-  static auto fields(auto& self) { return std::tie(self.rank_count, self.spawned, self.outputs); }
+  static auto fields(auto& self) { return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned); }
 };
 
 // "rank 3", for a message. `process` is a physical id.

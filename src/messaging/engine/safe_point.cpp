@@ -52,7 +52,6 @@ void SafePoint::reattach(Descriptor channel) {
   engine_.agent_client().reattach(std::move(channel));
   engine_.generation_seen_ = 0;
   engine_.failures_seen_ = 0;
-  engine_.departed_.clear();  // Their logical ids may be given out again.
   engine_.next_call_note_ = engine_.last_failed_test_ = {};  // They are on the old host's clock.
   engine_.links_->reconnect();
   ++engine_.restore_count_;
