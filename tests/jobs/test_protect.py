@@ -125,6 +125,23 @@ def test_the_programs_own_failure_is_not_retried(run, when, how, status):
     assert generation(job) == 0
 
 
+@pytest.mark.parametrize("how", ["abort", "exit"])
+@pytest.mark.parametrize("lost", ["rank", "node"])
+def test_a_failure_that_a_fault_has_led_to_is_rolled_back(job, lost, how):
+    job.start(program("torn_record"), how, ranks=3, nodes=3,
+              flags=["--protect", "--checkpoint-every", "1h", "--pause-tolerance", "60s"])
+    job.wait_for_output("^begun")
+    writer, agent = job.rank_pid(0), job.agent_pid(0)
+    # The kernel frees the writer's lock, but the job does not hear of its death yet.
+    os.kill(agent, signal.SIGSTOP)
+    os.kill(writer, signal.SIGKILL)
+    job.wait_for_output("^torn")
+    (job.folder / "go").touch()
+    job.kill_nodes(0) if lost == "node" else os.kill(agent, signal.SIGCONT)
+    assert job.wait() == 0
+    assert generation(job) > 0 and (job.folder / "record").read_text() == "ab"
+
+
 @pytest.mark.parametrize("scenario, thing", [("opens_a_socket", "socket"), ("keeps_a_child", "child")])
 def test_what_cannot_be_saved_is_named_once_and_ends_the_job(run, scenario, thing):
     job = run(ORDINARY, scenario, ranks=4, nodes=2, flags=PROTECT)

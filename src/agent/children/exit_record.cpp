@@ -28,6 +28,10 @@ bool ExitRecord::is_own_exit() const {
   return status && signal() == 0 && !stalled && !(is_status_a_wrappers() && status->code == 0);
 }
 
+bool ExitRecord::was_killed_from_outside() const {
+  return was_killed() && (signal() == SIGKILL || signal() == SIGTERM);
+}
+
 std::uint8_t ExitRecord::job_status() const {
   return status && status->as_number() != 0 ? static_cast<std::uint8_t>(status->as_number()) : 1;
 }

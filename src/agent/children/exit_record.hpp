@@ -39,6 +39,10 @@ struct ExitRecord {
   [[nodiscard]] Kind kind() const;
   // Whether the program is known to have exited by its own choice.
   [[nodiscard]] bool is_own_exit() const;
+  // By a signal, and not for something that it did to its connection with the agent.
+  [[nodiscard]] bool was_killed() const { return signal() != 0 && !outlived_channel; }
+  // By SIGKILL or SIGTERM, which no bug of the program's raises.
+  [[nodiscard]] bool was_killed_from_outside() const;
   // What the job exits with, if this is why it failed.
   [[nodiscard]] std::uint8_t job_status() const;
   // Such as "was killed by SIGSEGV".

@@ -353,7 +353,9 @@ void Process::depart() {
 void Process::terminate() {
   if (std::exchange(terminated_, true)) return;
   if (!has_ended()) {
-    exit_reported_ = true;
+    // Whether a protected job is rolled back may depend on a kill that came just before this one.
+    const bool is_in_mpi = stage() == Stage::attached || stage() == Stage::finalizing;
+    exit_reported_ = !(context_.settings.protect && is_in_mpi && is_killed_or_gone(pid()));
     kill();
     if (child_ == 0) end();
   } else {

@@ -10,6 +10,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <cerrno>
 #include <csignal>
 #include <cstdio>
 #include <cstdlib>
@@ -38,6 +39,7 @@ struct ProcStatus {
   pid_t parent = 0;
   bool has_memory = false;
   bool is_dumping_core = false;
+  std::uint64_t pending_signals = 0;  // Those sent to the whole process.
   std::uint64_t context_switches = 0;
   std::uint64_t private_kib = 0;
 };
@@ -50,6 +52,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "Tgid:") status.process = std::atoi(value.c_str());
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
     if (name == "VmSize:") status.has_memory = true;
+    if (name == "ShdPnd:") status.pending_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "CoreDumping:") status.is_dumping_core = value == "1";
     if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
@@ -268,6 +271,12 @@ std::optional<std::uint64_t> stop_signature(pid_t pid, const snapshot::files::Wa
   const bool is_stopped = watcher != nullptr ? watcher->is_stopped(pid) : status.state == 'T';
   if (!is_stopped) return std::nullopt;
   return status.context_switches;
+}
+
+bool is_killed_or_gone(pid_t pid) {
+  const ProcStatus status = read_status(pid);
+  if (status.process == 0) return ::kill(pid, 0) != 0 && errno == ESRCH;
+  return (status.pending_signals >> (SIGKILL - 1) & 1) != 0;
 }
 
 bool has_memory(pid_t pid) { return read_status(pid).has_memory; }

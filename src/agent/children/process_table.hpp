@@ -94,6 +94,9 @@ struct Activity {
 [[nodiscard]] std::optional<std::uint64_t> stop_signature(pid_t pid,
                                                           const snapshot::files::Watcher* watcher);
 
+// True from the moment that SIGKILL is sent to the process, and once it has been reaped.
+[[nodiscard]] bool is_killed_or_gone(pid_t pid);
+
 // False from the moment that the exiting process begins to free its memory.
 [[nodiscard]] bool has_memory(pid_t pid);
 [[nodiscard]] bool is_dumping_core(pid_t pid);

@@ -361,9 +361,9 @@ void Attempt::on_ended(Process& process) {
   // After MPI_Abort the process would be killed anyway, so its exit is not a crash and causes no
   // restart.
   const bool is_after_abort = attribution_.has_abort_with_grace();
-  if (is_after_abort) ended_after_abort_.insert(process.id());
-  if (is_after_abort || process.is_terminated() ||
-      process.stage() == ExitRecord::Stage::finalized) {
+  const bool is_late = is_after_abort || process.is_terminated();
+  if (is_late) ended_late_.insert(process.id());
+  if (is_late || process.stage() == ExitRecord::Stage::finalized) {
     context_.node.on_process_gone(process.id());
   } else {
     context_.node.report_death({process.id(), process.slot().completed_collectives()});
@@ -376,7 +376,9 @@ void Attempt::on_ended(Process& process) {
 }
 
 void Attempt::on_exit_record(const ExitRecord& record) {
-  if (ended_after_abort_.contains(record.process)) return;
+  // The abort may have been the answer to this very death, and have overtaken the news of it.
+  const bool may_be_cause = context_.settings.protect && record.was_killed_from_outside();
+  if (ended_late_.contains(record.process) && !may_be_cause) return;
   attribution_.on_exit_record(record);
   if (!placement_.rank_of(record.process)) spawner_.on_exit_record(record);
   if (record.kind() == ExitRecord::Kind::succeeded) {
@@ -390,7 +392,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   context_.log.record(std::move(event), record.time_ns);
   // A later checkpoint would not hold that failure, so a rollback would turn it into success.
   if (!died && record.has_departed && context_.settings.protect) {
-    attribution_.abort(
+    attribution_.abort_for_good(
         {.reason = "that exit is the program's own failure.", .victim = record.process});
   }
   if (!died) return;
@@ -424,7 +426,7 @@ void Attempt::stop_if_crash_looping(const ExitRecord& record) {
       return;
     }
   }
-  attribution_.abort(
+  attribution_.abort_for_good(
       {.reason = verdict->reason + (was_moved ? " Moving it to another node did not help." : ""),
        .victim = record.process});
 }

@@ -112,8 +112,8 @@ class Attempt final : Process::Observer {
   protocol::Placement placement_;
   std::map<std::uint32_t, ExitRecord> deaths_here_;
   std::set<std::uint32_t> dead_ranks_;
-  std::set<NodeId> linked_hosts_;  // Those to which a local process has had a link.
-  std::set<ProcessId> ended_after_abort_;
+  std::set<NodeId> linked_hosts_;   // Those to which a local process has had a link.
+  std::set<ProcessId> ended_late_;  // When the attempt was over already.
   CrashLoopDetector crash_loops_;
   LocalProcesses local_processes_;
   AgreementProxy agreement_proxy_;

@@ -37,6 +37,7 @@ void FailureAttribution::on_exit_record(const ExitRecord& record) {
   seen_here_.set(StatusFlag::succeeded,
                  kind == ExitRecord::Kind::succeeded && !record.has_departed);
   if (kind == ExitRecord::Kind::succeeded) return;
+  seen_here_.set(StatusFlag::struck, record.was_killed());
 
   const std::string who = placement_.rank_of(record.process) ? fmt::format("rank {}", *record.rank)
                           : record.rank ? fmt::format("the replacement for rank {}", *record.rank)
@@ -93,6 +94,11 @@ void FailureAttribution::abort(const board::Abort& request) {
   report.has_grace = request.has_grace;
   publish(key_of(Topic::abort), report);
   report_blamed_death();
+}
+
+void FailureAttribution::abort_for_good(const board::Abort& request) {
+  seen_here_.set(StatusFlag::incurable, context_.settings.protect.has_value());
+  abort(request);
 }
 
 void FailureAttribution::interrupt() { publish(key_of(Topic::interruption), {}); }
@@ -154,6 +160,7 @@ StatusFlags FailureAttribution::status_flags() const {
   flags.set(StatusFlag::exited_nonzero,
             known(Topic::bad_exit) != nullptr || known(Topic::lost_output) != nullptr);
   flags.set(StatusFlag::died, first_death() != nullptr || (abort != nullptr && abort->victim));
+  flags.set(StatusFlag::struck, first_eviction() != nullptr);
   flags.set(StatusFlag::interrupted,
             known(Topic::interruption) != nullptr ||
                 (context_.settings.protect && flags.has(StatusFlag::died)));
@@ -218,6 +225,8 @@ std::string FailureAttribution::crash() const {
   const FailureReport* abort = known(Topic::abort);
   const FailureReport* death =
       abort != nullptr && abort->victim ? death_of(*abort->victim) : nullptr;
+  // A protected job is rolled back for the fault, and not for a survivor's exit that it led to.
+  if (context_.settings.protect && abort != nullptr) death = first_eviction();
   if (death == nullptr) death = first_death();
   return death != nullptr ? death->text : "a process of the job died";
 }
@@ -272,7 +281,14 @@ const FailureAttribution::FailureReport* FailureAttribution::death_of(ProcessId 
 }
 
 const FailureAttribution::FailureReport* FailureAttribution::first_death() const {
-  const FailureReport* first = known(Topic::first_death);
+  const FailureReport* death = known(Topic::first_death);
+  const FailureReport* eviction = first_eviction();
+  return death == nullptr || (eviction != nullptr && eviction->time < death->time) ? eviction
+                                                                                   : death;
+}
+
+const FailureAttribution::FailureReport* FailureAttribution::first_eviction() const {
+  const FailureReport* first = nullptr;
   for (const auto& [node, eviction] : evictions_) {
     if (!ledger_.any_process_on(node)) continue;
     if (first == nullptr || eviction.time < first->time) first = &eviction;

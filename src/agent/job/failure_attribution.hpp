@@ -48,6 +48,8 @@ class FailureAttribution {
   void on_missing_input();
   void on_leftover_killed(const std::string& name);
   void abort(const board::Abort& request);
+  // The same, but a protected job is not rolled back even if a fault has struck too.
+  void abort_for_good(const board::Abort& request);
   // Ends the attempt, so that the next can begin. The first leaves the reason to an exit record.
   void interrupt();
   void interrupt(const Explanation& why);
@@ -95,6 +97,8 @@ class FailureAttribution {
   [[nodiscard]] const FailureReport* known(Topic topic, ProcessId subject = {}) const;
   [[nodiscard]] const FailureReport* death_of(ProcessId victim) const;
   [[nodiscard]] const FailureReport* first_death() const;
+  // Of a node that had processes.
+  [[nodiscard]] const FailureReport* first_eviction() const;
 
   const AgentContext& context_;
   const protocol::Placement& placement_;

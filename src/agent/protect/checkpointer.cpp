@@ -29,7 +29,9 @@ struct Population {
   std::vector<ProcessId> departed;
   std::vector<ProcessId> last_spawned;
 
-  static auto fields(auto& self) { return std::tie(self.spawned, self.departed, self.last_spawned); }
+  static auto fields(auto& self) {
+    return std::tie(self.spawned, self.departed, self.last_spawned);
+  }
 };
 
 Duration processor_time() {

@@ -46,7 +46,9 @@ struct Roster {
     return own_shard() + 1 + static_cast<std::uint32_t>(found - spawned.begin());
   }
 
-  static auto fields(auto& self) { return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned); }
+  static auto fields(auto& self) {
+    return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned);
+  }
 };
 
 // "rank 3", for a message. `process` is a physical id.

@@ -146,7 +146,12 @@ void Recovery::enter(Phase phase) {
   host_.enter(phase);
 }
 
+// A protected program's abort is its own failure, unless a fault struck too. The dead lose their
+// file locks at once, so a survivor may have read what they left half written. If the failure is
+// the program's own after all, the next generation repeats it.
 bool Recovery::may_recover(StatusFlags flags) const {
+  if (policy_.protect && flags.has(StatusFlag::aborted) && !flags.has(StatusFlag::struck))
+    return false;
   return flags.crashed() && !is_final(flags) && has_generations_left();
 }
 
@@ -155,11 +160,12 @@ bool Recovery::has_generations_left() const {
          (policy_.protect ? std::numeric_limits<Generation>::max() : policy_.max_restarts);
 }
 
-// Without protection, a fatal error handler answers a death with an abort. The notice of that death
-// may still be in transit, so any abort could yet lead to a restart.
+// An abort may be the answer to a death whose notice is still in transit, so it could yet lead to a
+// restart or a rollback.
 bool Recovery::is_final(StatusFlags flags) const {
   return flags.has(StatusFlag::stopped) ||
-         (flags.has(StatusFlag::aborted) && (policy_.protect || !has_generations_left()));
+         (flags.has(StatusFlag::aborted) &&
+          (flags.has(StatusFlag::incurable) || !has_generations_left()));
 }
 
 }  // namespace tocsin::protocol

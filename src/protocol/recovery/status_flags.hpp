@@ -20,6 +20,8 @@ enum class StatusFlag : std::uint8_t {
   succeeded,       // Some process finalized, and then exited with 0.
   handles_errors,  // Some process has set an error handler that is not fatal.
   untold_death,    // All processes have ended, and none was told of some death. Nobody votes this.
+  struck,          // A signal has killed a process, or a host with processes was lost.
+  incurable,       // An abort stands, whatever has struck: the job is in a crash loop, say.
 };
 
 class StatusFlags {
