@@ -1,6 +1,7 @@
 """Promise 19 in whole jobs. tests/snapshot/files has the cases that need no agent."""
 
 import contextlib
+import fcntl
 import os
 import signal
 import subprocess
@@ -11,7 +12,7 @@ import pytest
 from harness import program, tool
 from harness.shared_folder import Mount
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files, finish,
-                        kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of)
+                        kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of, tocsin)
 
 pytestmark = needs_images
 OPERATIONS = program("file_operations")
@@ -144,6 +145,23 @@ def test_a_file_on_a_lost_nodes_own_disk_is_named(job, new_job):
         job.kill_nodes(2)
         assert job.wait() == 1
     assert f"a lost node held the only copy of {job.folder}/mounted/result" in job.stderr
+
+
+def test_a_companions_slow_open_does_not_span_an_undo(job):
+    """A lease holds up the `open`, as a slow file server would, until the rollback has begun."""
+    companion = '(until [ -e leased ]; do sleep 0.01; done; echo done | dd of=side conv=nocreat,notrunc status=none) &'
+    script = f'rm -f side; : >side; {companion} "$@" || exit; wait'
+    job.start("sh", "-c", script, "wrapper", ORDINARY, "files", ranks=1, flags=["--protect", "--checkpoint-every", "1h"])
+    job.wait_until((job.folder / "steps.0").exists, "the program")
+    assert tocsin(job, "checkpoint").returncode == 0
+    with (job.folder / "side").open() as side:
+        fcntl.fcntl(side, fcntl.F_SETSIG, signal.SIGURG)  # The notice of the `open`, which is then ignored.
+        fcntl.fcntl(side, fcntl.F_SETLEASE, fcntl.F_RDLCK)
+        (job.folder / "leased").touch()
+        job.wait_until(lambda: fcntl.fcntl(side, fcntl.F_GETLEASE) == fcntl.F_UNLCK, "the open")
+        kill_rank(job, 0)
+    finish(job, 1)
+    assert (job.folder / "side").read_text() == "done\n"
 
 
 def test_a_companion_that_waits_in_splice_does_not_hold_up_checkpoints(job):

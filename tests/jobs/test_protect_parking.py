@@ -131,6 +131,20 @@ def test_ignored_signals_neither_stretch_a_wait_nor_cut_a_write_short(job, flags
     finish(job, 1)
 
 
+@pytest.mark.parametrize("flags", [ON_DEMAND, PROTECT], ids=["alone", "with-checkpoints"])
+def test_an_ignored_signal_that_another_thread_takes_ends_no_call_early(job, flags):
+    job.start(PARKING, "stolen_signals", flags=flags)
+    finish(job, 1)
+
+
+def test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too(job):
+    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
+    job.start(sys.executable, "-c", blocker, PARKING, "polls_for_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    job.wait_for_output("^ready")
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    finish(job, 1)
+
+
 def test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it(job):
     job.start(PARKING, "deferred_death", flags=[*PROTECT, "--stall-timeout", "4s"])
     job.wait_for_output("^ready")

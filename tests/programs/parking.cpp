@@ -200,6 +200,47 @@ void ignored_signals() {
   CHECK(received == sent + sent);
 }
 
+// The same signals go to the whole process, and a thread that keeps stopping for the tracer takes
+// some after they have woken the main thread.
+void stolen_signals() {
+  std::array<int, 2> ends{};
+  CHECK(pipe(ends.data()) == 0);
+  std::atomic<bool> is_done = false;
+  const std::jthread thief([&] {
+    while (!is_done) kill(getpid(), SIGWINCH), close(open("/dev/null", O_RDONLY)), usleep(100);
+  });
+  const std::jthread reader([&] {
+    std::array<char, 16 << 10> piece{};
+    while (read(ends[0], piece.data(), piece.size()) > 0) kill(getpid(), SIGWINCH), usleep(100);
+  });
+  const std::string block(256 << 10, 'x');
+  const int set = epoll_create1(0);
+  sigset_t none;
+  sigemptyset(&none);
+  for (int round = 0; round < 40; ++round) {
+    CHECK_EQ(write(ends[1], block.data(), block.size()), std::ssize(block));
+    epoll_event event{};
+    CHECK_EQ(epoll_wait(set, &event, 1, 10), 0);
+    const timespec timeout{.tv_nsec = 10'000'000};
+    CHECK(sigtimedwait(&none, nullptr, &timeout) < 0 && errno == EAGAIN);
+  }
+  is_done = true;
+  close(ends[1]);
+}
+
+// Looks for SIGTERM, which the job's command has blocked, without asking who has sent it.
+void polls_for_sigterm() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  say("ready");
+  const timespec timeout{.tv_nsec = 1'000'000};
+  for (bool is_last = false; !is_last;) {
+    is_last = exists("stop");
+    CHECK(sigtimedwait(&signals, nullptr, &timeout) < 0);
+  }
+}
+
 // The coroutine computes, and then sleeps, with a kilobyte of stack to spare.
 void small_stack() {
   static struct {
@@ -296,6 +337,7 @@ int main(int argc, char** argv) {
                       {SCENARIO(late_writer), SCENARIO(spawning), SCENARIO(polling), SCENARIO(idle),
                        SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
                        SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(awaited_death),
-                       SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(small_stack),
-                       SCENARIO(forking), SCENARIO(window_with_new_child)});
+                       SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(stolen_signals),
+                       SCENARIO(polls_for_sigterm), SCENARIO(small_stack), SCENARIO(forking),
+                       SCENARIO(window_with_new_child)});
 }

@@ -127,12 +127,10 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
-  timed_waits_.on_call(thread, r);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
-  if (r.orig_rax == SYS_rt_sigtimedwait) {
-    renaming_.insert(thread);
+  if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
+  if (timed_waits_.on_call(thread, r) || CutWrites::is_exposed(thread, r))
     return resume_until_return(thread);
-  }
   attempt(thread, [&] {
     if (*data == foreign_call) throw Error("it is a 32-bit program");
     const std::span<const WatchedCall> calls = watched_calls();
@@ -202,9 +200,12 @@ void Tracer::release_names(pid_t thread) {
 
 void Tracer::on_call_returned(pid_t thread) {
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
-  const std::optional<user_regs_struct> registers = registers_of(thread);
-  if (registers && cut_writes_.is_rest(thread)) cut_writes_.on_rest_returned(thread, *registers);
-  if (registers && registers->orig_rax == SYS_rt_sigtimedwait) on_signal_taken(thread, *registers);
+  std::optional<user_regs_struct> registers = registers_of(thread);
+  if (registers && !calls_.contains(thread)) {
+    cut_writes_.on_returned(thread, *registers);
+    if (const auto info = timed_waits_.on_returned(thread, *registers))
+      on_signal_taken(thread, *registers, *info);
+  }
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
         edit_listing(thread, *registers,
                      families_.view_for_listing(thread, static_cast<int>(registers->rdi)));
@@ -236,6 +237,7 @@ void Tracer::retry_waiting() {
 // such as epoll_wait, which never restart by themselves, and cuts writes short.
 void Tracer::on_signal(pid_t thread, int received) {
   cut_writes_.on_signal(thread);
+  timed_waits_.before_signal(thread);
   const std::optional<int> passed_on = families_.on_signal(thread, received);
   if (!passed_on) return;
   const int signal = *passed_on;
@@ -256,17 +258,12 @@ void Tracer::on_signal(pid_t thread, int received) {
 }
 
 // sigwait takes a signal without a stop for it. One that is to be dropped has the call made again.
-void Tracer::on_signal_taken(pid_t thread, user_regs_struct registers) {
-  constexpr int call_instruction_size = 2;
-  const auto info = static_cast<long>(registers.rax) > 0
-                        ? family::read_remote<siginfo_t>(thread, registers.rsi)
-                        : std::nullopt;
-  if (!info || !families_.asks_to_end(thread, *info)) return;
-  if (!image::is_disarmed(*info) && (info->si_signo != SIGTERM || !drops_sigterm_))
-    return families_.on_signal_from_outside(thread, info->si_signo);
-  registers.rax = registers.orig_rax;
-  registers.rip -= call_instruction_size;
-  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
+                             const siginfo_t& info) {
+  if (!families_.asks_to_end(thread, info)) return;
+  if (!image::is_disarmed(info) && (info.si_signo != SIGTERM || !drops_sigterm_))
+    return families_.on_signal_from_outside(thread, info.si_signo);
+  timed_waits_.repeat(thread, registers);
 }
 
 // A new thread or process also begins with this kind of stop.

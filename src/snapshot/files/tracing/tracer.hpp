@@ -63,7 +63,7 @@ class Tracer {
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
-  void on_signal_taken(pid_t thread, user_regs_struct registers);
+  void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, std::optional<long> result);

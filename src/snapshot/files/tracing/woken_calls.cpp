@@ -10,12 +10,14 @@
 #include <vector>
 
 #include "snapshot/family/tracing/remote.hpp"
+#include "snapshot/files/file_system.hpp"
 #include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/short_transfer.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
+constexpr long restart_if_asked = -512;        // The kernel's -ERESTARTSYS.
 constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
 constexpr int call_instruction_size = 2;
 constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
@@ -27,7 +29,7 @@ unsigned long long* timeout_argument(user_regs_struct& registers) {
     case image::epoll_pwait2_number:
       return &registers.r10;
     case SYS_rt_sigtimedwait:
-      return registers.rdx != 0 ? &registers.rdx : nullptr;
+      return &registers.rdx;
     default:
       return nullptr;
   }
@@ -62,26 +64,81 @@ std::optional<image::SystemCall> rest_of_write(pid_t thread, const user_regs_str
   return image::rest_of_transfer(local, call.rax);
 }
 
+// Sets a thread that has just returned from `call` to make it again.
+user_regs_struct rewound(user_regs_struct call) {
+  call.rax = std::exchange(call.orig_rax, -1);
+  call.rip -= call_instruction_size;
+  return call;
+}
+
+// The kernel's codes for a call that was woken before it had done anything.
+bool is_restart(std::uint64_t result) {
+  return static_cast<long>(result) <= restart_if_asked &&
+         static_cast<long>(result) >= restart_unless_handled;
+}
+
 // Nothing is recorded of a write to these.
 bool is_stream(pid_t thread, int descriptor) {
-  struct stat status {};
-  return ::stat(fmt::format("/proc/{}/fd/{}", thread, descriptor).c_str(), &status) == 0 &&
-         (S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode) || S_ISCHR(status.st_mode));
+  const std::optional<Status> status =
+      cached_status_of(fmt::format("/proc/{}/fd/{}", thread, descriptor));
+  return status && (status->is_pipe() || S_ISSOCK(status->attributes.mode) ||
+                    S_ISCHR(status->attributes.mode));
 }
 
 }  // namespace
 
-void TimedWaits::on_call(pid_t thread, user_regs_struct registers) {
+bool TimedWaits::on_call(pid_t thread, user_regs_struct registers) {
   unsigned long long* timeout = timeout_argument(registers);
-  if (timeout == nullptr) return;
+  if (timeout == nullptr) return false;
   Wait& wait = waits_[thread];
-  if (!std::exchange(wait.is_restarted, false) || wait.instruction != registers.rip ||
-      wait.timeout != *timeout) {
-    wait = {Clock::now(), registers.rip, *timeout, *timeout};
-    return;
+  wait.failed.reset();
+  if (std::exchange(wait.is_restarted, false) && wait.instruction == registers.rip &&
+      wait.timeout == *timeout) {
+    *timeout = shorten(thread, registers, wait.timeout, Clock::now() - wait.began);
+  } else {
+    wait = {Clock::now(), registers.rip, *timeout};
   }
-  *timeout = wait.passed = shorten(thread, registers, wait.timeout, Clock::now() - wait.began);
+  // Only the details tell whether a signal is from outside the job.
+  wait.has_borrowed_info = registers.orig_rax == SYS_rt_sigtimedwait && registers.rsi == 0;
+  if (wait.has_borrowed_info)
+    registers.rsi = registers.rsp - stack_in_use - sizeof(timespec) - sizeof(siginfo_t);
+  if (wait.has_borrowed_info || *timeout != wait.timeout)
+    ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  return true;
+}
+
+std::optional<siginfo_t> TimedWaits::on_returned(pid_t thread, user_regs_struct& registers) {
+  const auto found = waits_.find(thread);
+  unsigned long long* timeout = timeout_argument(registers);
+  if (timeout == nullptr || found == waits_.end()) return std::nullopt;
+  Wait& wait = found->second;
+  const auto result = static_cast<long>(registers.rax);
+  const std::optional<siginfo_t> taken = registers.orig_rax == SYS_rt_sigtimedwait && result > 0
+                                             ? family::read_remote<siginfo_t>(thread, registers.rsi)
+                                             : std::nullopt;
+  if (std::exchange(wait.has_borrowed_info, false)) registers.rsi = 0;
+  *timeout = wait.timeout;
+  if (result == -EINTR) {
+    wait.failed = registers;
+    repeat(thread, registers);
+  } else {
+    ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+  }
+  return taken;
+}
+
+void TimedWaits::repeat(pid_t thread, const user_regs_struct& call) {
+  waits_[thread].is_restarted = true;
+  const user_regs_struct registers = rewound(call);
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
+}
+
+void TimedWaits::before_signal(pid_t thread) {
+  const auto found = waits_.find(thread);
+  if (found == waits_.end() || !found->second.failed) return;
+  found->second.is_restarted = false;
+  ::ptrace(PTRACE_SETREGS, thread, nullptr, &*found->second.failed);
+  found->second.failed.reset();
 }
 
 Duration TimedWaits::on_signal(pid_t thread, bool is_ignored) {
@@ -89,17 +146,22 @@ Duration TimedWaits::on_signal(pid_t thread, bool is_ignored) {
   user_regs_struct registers{};
   if (found == waits_.end() || ::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return {};
   Wait& wait = found->second;
-  unsigned long long* timeout = timeout_argument(registers);
+  const unsigned long long* timeout = timeout_argument(registers);
   const auto result = static_cast<long>(registers.rax);
-  if (timeout == nullptr || *timeout != wait.passed || registers.rip != wait.instruction ||
+  if (timeout == nullptr || *timeout != wait.timeout || registers.rip != wait.instruction ||
       (result != -EINTR && result != restart_unless_handled)) {
     return {};
   }
   // If a handler has been called for one signal, the thread is elsewhere by the next.
   wait.is_restarted = is_ignored;
-  *timeout = wait.passed = wait.timeout;
-  ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
   return Clock::now() - wait.began;
+}
+
+// A write of up to PIPE_BUF bytes to a pipe is done whole or not at all.
+bool CutWrites::is_exposed(pid_t thread, const user_regs_struct& call) {
+  const bool may_be_long =
+      call.orig_rax == SYS_writev || (call.orig_rax == SYS_write && call.rdx > PIPE_BUF);
+  return may_be_long && is_stream(thread, static_cast<int>(call.rdi));
 }
 
 // The thread has yet to begin the rest.
@@ -113,22 +175,21 @@ void CutWrites::on_ignored_signal(pid_t thread) {
   if (::ptrace(PTRACE_GETREGS, thread, nullptr, &call) == 0) go_on(thread, call);
 }
 
-void CutWrites::on_rest_returned(pid_t thread, const user_regs_struct& registers) {
+void CutWrites::on_returned(pid_t thread, const user_regs_struct& registers) {
+  if (!is_rest(thread)) return go_on(thread, registers);
   user_regs_struct call = calls_.extract(thread).mapped();
   call.rax += std::max(static_cast<long>(registers.rax), 0L);
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &call);
-  if (registers.rax == registers.rdx) go_on(thread, call);  // There may be another piece.
+  if (static_cast<long>(registers.rax) > 0 || is_restart(registers.rax)) go_on(thread, call);
 }
 
 void CutWrites::go_on(pid_t thread, const user_regs_struct& call) {
   const std::optional<image::SystemCall> rest = rest_of_write(thread, call);
   if (!rest || !is_stream(thread, static_cast<int>(call.rdi))) return;
-  user_regs_struct registers = call;
-  registers.orig_rax = -1;
+  user_regs_struct registers = rewound(call);
   registers.rax = rest->number;
   registers.rsi = rest->arguments[1];
   registers.rdx = rest->arguments[2];
-  registers.rip -= call_instruction_size;
   registers.r9 = 0;  // It must not pass for a call that is unwatched.
   if (::ptrace(PTRACE_SETREGS, thread, nullptr, &registers) == 0) calls_[thread] = call;
 }

@@ -1,21 +1,32 @@
 // A signal wakes a traced thread even if it is ignored, and so does a checkpoint. The kernel goes
 // on with most calls as if nothing had happened. These two classes see to the others.
+//
+// Another thread may take the signal first, and then the woken one never stops for it. So a call
+// that returns early is at once set to go on, and that is taken back if a signal's stop follows.
 #pragma once
 
 #include <sys/types.h>
 #include <sys/user.h>
 
+#include <csignal>
 #include <map>
+#include <optional>
 
 #include "base/time.hpp"
 
 namespace tocsin::snapshot::files {
 
-// epoll_wait and sigtimedwait would begin their whole timeout again.
+// epoll_wait and sigtimedwait would fail with EINTR, or begin their whole timeout again.
 class TimedWaits {
  public:
-  // For any trapped call.
-  void on_call(pid_t thread, user_regs_struct registers);
+  // For any trapped call. True if it is such a wait, which must then stop again as it returns.
+  [[nodiscard]] bool on_call(pid_t thread, user_regs_struct registers);
+  // For any call that has returned. The result is the signal that sigtimedwait has taken, if any.
+  [[nodiscard]] std::optional<siginfo_t> on_returned(pid_t thread, user_regs_struct& registers);
+  // Sends the thread back into the wait from which it has just returned.
+  void repeat(pid_t thread, const user_regs_struct& call);
+  // Call this at each signal before anything looks at the thread.
+  void before_signal(pid_t thread);
   // Returns how long the thread had waited, if the signal has interrupted such a call.
   Duration on_signal(pid_t thread, bool is_ignored);
   void on_gone(pid_t thread) { waits_.erase(thread); }
@@ -25,8 +36,9 @@ class TimedWaits {
     Instant began;
     std::uint64_t instruction = 0;
     std::uint64_t timeout = 0;  // The program's argument.
-    std::uint64_t passed = 0;   // What the kernel was given in its place.
     bool is_restarted = false;
+    bool has_borrowed_info = false;  // The program has passed null for the signal's details.
+    std::optional<user_regs_struct> failed;  // As the call had returned, until it begins again.
   };
 
   std::map<pid_t, Wait> waits_;  // Each thread's newest.
@@ -36,13 +48,15 @@ class TimedWaits {
 // write the rest, and then gets the sum as the result of its own call.
 class CutWrites {
  public:
+  // Whether this trapped call may be cut short. It must then stop again as it returns.
+  [[nodiscard]] static bool is_exposed(pid_t thread, const user_regs_struct& call);
+  void on_returned(pid_t thread, const user_regs_struct& registers);
   // Call the first at each signal before anything looks at the thread, and the second if the signal
   // is ignored.
   void on_signal(pid_t thread);
   void on_ignored_signal(pid_t thread);
   // Whether the thread's present call is such a rest. It must then stop again as it returns.
   [[nodiscard]] bool is_rest(pid_t thread) const { return calls_.contains(thread); }
-  void on_rest_returned(pid_t thread, const user_regs_struct& registers);
   void on_gone(pid_t thread) { calls_.erase(thread); }
 
  private:
