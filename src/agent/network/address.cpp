@@ -6,6 +6,8 @@
 #include <cstddef>
 #include <cstring>
 
+#include "base/error.hpp"
+
 namespace tocsin::agent {
 
 static_assert(offsetof(sockaddr_in, sin_port) == offsetof(sockaddr_in6, sin6_port));
@@ -20,6 +22,12 @@ void SocketAddress::set_port(std::uint16_t port) {
 
 bool SocketAddress::operator==(const SocketAddress& other) const {
   return length == other.length && std::memcmp(get(), other.get(), length) == 0;
+}
+
+SocketAddress address_of(int socket) {
+  SocketAddress address{.length = sizeof(sockaddr_storage)};
+  checked(::getsockname(socket, address.get(), &address.length), "learn a node's port");
+  return address;
 }
 
 std::optional<NodeId> node_with(const SocketAddress& address, std::span<const NodeAddress> nodes) {

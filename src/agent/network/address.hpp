@@ -28,6 +28,9 @@ struct NodeAddress {
   SocketAddress address;  // Of both its UDP and its TCP socket.
 };
 
+// What the socket is bound to. Throws Error.
+[[nodiscard]] SocketAddress address_of(int socket);
+
 [[nodiscard]] std::optional<NodeId> node_with(const SocketAddress& address,
                                               std::span<const NodeAddress> nodes);
 

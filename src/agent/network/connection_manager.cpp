@@ -8,13 +8,13 @@ ConnectionManager::ConnectionManager(const AgentContext& context, Descriptor soc
       handlers_(std::move(handlers)),
       handshake_(context.settings.key, context.settings.job, context.settings.self,
                  context.settings.nodes.size()),
+      dialler_(context, address_of(socket.get()), handshake_,
+               {.admit = std::bind_front(&ConnectionManager::admit_outgoing, this),
+                .on_connected = std::bind_front(handlers_.on_connected, true)}),
       listener_(context.loop, std::move(socket), handshake_,
                 {.admit = std::bind_front(&ConnectionManager::admit_incoming, this),
                  .on_accepted = std::bind_front(handlers_.on_connected, false),
-                 .on_unknown_frame = handlers_.on_unknown_frame}),
-      dialler_(context, handshake_,
-               {.admit = std::bind_front(&ConnectionManager::admit_outgoing, this),
-                .on_connected = std::bind_front(handlers_.on_connected, true)}) {}
+                 .on_unknown_frame = handlers_.on_unknown_frame}) {}
 
 ConnectReply ConnectionManager::admit_outgoing(NodeId node,
                                                const ConnectionPurpose& purpose) const {

@@ -33,8 +33,8 @@ class ConnectionManager {
   const AgentContext& context_;
   Handlers handlers_;
   Handshake handshake_;
-  Listener listener_;
   Dialler dialler_;
+  Listener listener_;
 };
 
 }  // namespace tocsin::agent

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/limits.hpp"
+#include "base/error.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -24,8 +25,10 @@ bool is_awaited(const ConnectionPurpose& purpose) {
 
 }  // namespace
 
-Dialler::Dialler(const AgentContext& context, Handshake& handshake, Handlers handlers)
+Dialler::Dialler(const AgentContext& context, const SocketAddress& own_address,
+                 Handshake& handshake, Handlers handlers)
     : context_(context),
+      own_address_(own_address),
       handshake_(handshake),
       dials_max_(std::min<std::size_t>(descriptor_limit() / 32, 512)),
       handlers_(std::move(handlers)),
@@ -92,8 +95,10 @@ void Dialler::connect(PendingDial& dial) {
   }
   dial.reader = {};
   await_answer(dial);
+  const bool is_own_host = dial.request.to == context_.settings.self;
   dial.connector.emplace(
-      context_.loop, context_.settings.nodes[index_of(dial.request.to)].address,
+      context_.loop,
+      is_own_host ? own_address_ : context_.settings.nodes[index_of(dial.request.to)].address,
       [this, &dial](Descriptor socket) { send_request(dial, std::move(socket)); },
       [this, &dial] { return context_.node.congestion(dial.request.to); });
 }
@@ -146,13 +151,28 @@ bool Dialler::Destination::has_awaited_dial() const {
 // Reports each node that has answered no dial for a second. It may only be paused.
 void Dialler::check_destinations() {
   const Instant now = Clock::now();
-  for (const auto& [node, destination] : destinations_) {
-    if (node == context_.settings.self) continue;
-    if (now - destination.unanswered_since >= check_interval && destination.has_awaited_dial()) {
+  for (auto& [node, destination] : destinations_) {
+    if (node == context_.settings.self) {
+      check_own_host(now, destination);
+    } else if (now - destination.unanswered_since >= check_interval &&
+               destination.has_awaited_dial()) {
       context_.node.report_stalled_link(now, node, destination.unanswered_since);
     }
   }
   if (!destinations_.empty()) check_timer_.start(check_interval);
+}
+
+// No other node can see this fault, so none would evict this one for it.
+void Dialler::check_own_host(Instant now, Destination& own) {
+  const Duration silence = now - own.unanswered_since;
+  if (silence < check_interval) return own.wait.reset();
+  if (!own.wait) {
+    own.wait =
+        context_.waits.add(WaitKind::link, "a connection to its own port", own.unanswered_since);
+  }
+  if (silence < context_.settings.outage_timeout) return;
+  destinations_.erase(context_.settings.self);
+  throw Error("it could not connect to its own port within --outage-timeout");
 }
 
 }  // namespace tocsin::agent

@@ -21,7 +21,10 @@ class Dialler {
     std::function<void(const ConnectRequest& request, Descriptor socket)> on_connected;
   };
 
-  Dialler(const AgentContext& context, Handshake& handshake, Handlers handlers);
+  // Two logical nodes on this host are linked through `own_address`, the one that it listens on.
+  // Behind a NAT, a host may be unable to reach the address under which it is listed.
+  Dialler(const AgentContext& context, const SocketAddress& own_address, Handshake& handshake,
+          Handlers handlers);
 
   void dial(NodeId node, const ConnectionPurpose& purpose);
   // Gives up every dial to that node.
@@ -45,6 +48,7 @@ class Dialler {
     std::list<PendingDial> active;
     std::deque<ConnectionPurpose> waiting;
     Instant unanswered_since;
+    WaitRegistry::Registration wait;  // Only for this host. The path monitor reports the others.
 
     // Whether a rank or the checkpoint server is waiting for one of these dials.
     [[nodiscard]] bool has_awaited_dial() const;
@@ -59,8 +63,10 @@ class Dialler {
   void retry_soon(PendingDial& dial);
   void finish(PendingDial& dial);
   void check_destinations();
+  void check_own_host(Instant now, Destination& own);
 
   const AgentContext& context_;
+  SocketAddress own_address_;
   Handshake& handshake_;
   std::size_t dials_max_;
   Handlers handlers_;

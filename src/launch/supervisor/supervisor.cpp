@@ -38,12 +38,6 @@ void die_of(int signal) {
   ::pthread_sigmask(SIG_UNBLOCK, &blocked, nullptr);
 }
 
-agent::SocketAddress address_of(const Descriptor& socket) {
-  agent::SocketAddress address{.length = sizeof(sockaddr_storage)};
-  checked(::getsockname(socket.get(), address.get(), &address.length), "learn a node's port");
-  return address;
-}
-
 class Supervisor {
  public:
   Supervisor(const agent::AgentSettings& job, std::size_t first,
@@ -51,7 +45,7 @@ class Supervisor {
              const NodeRunner& run_node)
       : job_(job), run_node_(run_node), next_flush_(std::move(proxy)) {
     for (agent::Resources& resources : nodes) {
-      const agent::SocketAddress port = address_of(resources.datagram_socket);
+      const agent::SocketAddress port = agent::address_of(resources.datagram_socket.get());
       children_.push_back(
           {first + children_.size(), port, std::move(resources), SharedAgentState(job)});
     }

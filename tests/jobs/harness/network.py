@@ -118,6 +118,22 @@ class Network:
                      f"link set second{node} master switch up")
             self._ip(host, f"address add 198.19.1.{node + 1}/24 dev eth1", "link set eth1 up")
 
+    def put_behind_nat(self):
+        """From now on `addresses` are ones that a NAT maps to the hosts. No host can reach its own."""
+        for node, inner in enumerate(self.addresses):
+            outer = self.addresses[node] = f"198.18.200.{node + 1}"
+            self._ip(self._router, f"route add {outer} via {inner}")
+            self._nft(f"add rule ip faults forward ip saddr {inner} ip daddr {outer} drop")
+            execute(*self.enter(node), "nft", "add table ip nat; "
+                    "add chain ip nat in { type nat hook prerouting priority -100; }; "
+                    f"add rule ip nat in ip daddr {outer} dnat to {inner}")
+
+    def filter_input(self, node, *rules):
+        """Replaces the rules of a host's own firewall, which sees its loopback traffic too."""
+        execute(*self.enter(node), "nft", "-f", "-", script="\n".join([
+            "add table ip own", "add chain ip own in { type filter hook input priority 0; }", "flush chain ip own in",
+            *(f"add rule ip own in {rule}" for rule in rules), ""]))
+
     def socket(self, node, *arguments):
         """A socket on a host, for the test's own use. A helper thread enters the namespace to create it."""
         def make():
