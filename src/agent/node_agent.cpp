@@ -383,9 +383,10 @@ void NodeAgent::on_view(const protocol::ViewChanged& change) {
 
 void NodeAgent::on_probe_result(NodeId node, protocol::ProbeResult result) {
   using enum protocol::ProbeResult;
-  if (result == refused && sentinels_.holds(node)) result = silent;
+  // A short job may be over before its sentinel connections have been made.
+  if (shutdown_ && result == refused && !sentinels_.holds(node)) shutdown_->mark_informed(node);
+  if (result == refused && !sentinels_.was_closed_by(node)) result = silent;
   node_.on_probe_result(Clock::now(), node, result);
-  if (shutdown_ && result == refused) shutdown_->mark_informed(node);
 }
 
 void NodeAgent::conclude(const JobResult& result) {

@@ -36,3 +36,34 @@ def test_a_node_that_knows_the_result_waits_through_rejections(job, new_network,
     network.heal()
     job.wait()
     assert [launcher.returncode for launcher in job.launchers] == [0, 0]
+
+
+def finish_with_all_nodes(job):
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert job.events("eviction") == []
+
+
+def test_forged_resets_do_not_evict_a_node_that_shares_its_address(job, new_network):
+    network = new_network(1)
+    job.plan(program("ticker"), ranks=3, nodes=1, network=network, flags=["--local-nodes", 3, "--pause-tolerance", "60s"])
+    job.start_node(0)
+    job.wait_for_output("^running", count=3)
+    network.filter_input(0, "tcp dport 7471 reject with tcp reset", "udp dport 7471 reject", "udp sport 7471 reject")
+    job.wait_until(lambda: job.events("suspicion"), "a suspicion")
+    time.sleep(1)
+    network.filter_input(0)
+    finish_with_all_nodes(job)
+
+
+def test_forged_resets_do_not_evict_a_node_before_its_first_connection(job, new_network):
+    network = new_network(3)
+    network.filter_input(2, "meta l4proto tcp reject with tcp reset")
+    job.start_nodes(program("ticker"), ranks=3, nodes=3, network=network, flags=["--pause-tolerance", "60s"])
+    job.wait_until(lambda: len(job.events("agent_start")) == 3, "the job to form")
+    network.reject(2, resets=True)
+    job.wait_until(lambda: job.events("suspicion"), "a suspicion")
+    time.sleep(1)
+    network.filter_input(2)
+    network.heal()
+    finish_with_all_nodes(job)

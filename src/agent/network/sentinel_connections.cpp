@@ -13,22 +13,13 @@ namespace {
 // A NAT forgets an idle connection after a few minutes, and would then drop its FIN.
 constexpr int keepalive_seconds = 60;
 
-bool same_host(SocketAddress one, const SocketAddress& other) {
-  one.set_port(other.port());
-  return one == other;
-}
-
 }  // namespace
 
 void SentinelConnections::follow_overlay() {
   // Neighbors stay neighbors for as long as both are in the job.
   std::erase_if(sentinels_,
                 [this](const auto& sentinel) { return context_.node.is_evicted(sentinel.first); });
-  const std::vector<NodeAddress>& nodes = context_.settings.nodes;
   for (const NodeId node : context_.node.neighbors()) {
-    if (same_host(nodes[index_of(node)].address, nodes[index_of(context_.settings.self)].address)) {
-      continue;
-    }
     if (sentinels_.try_emplace(node).second) dial_if_lower(node);
   }
 }
@@ -38,11 +29,15 @@ void SentinelConnections::adopt(NodeId node, Descriptor socket) {
   set_option(socket.get(), IPPROTO_TCP, TCP_KEEPIDLE, keepalive_seconds);
   sentinels_[node] = {IoWatcher(context_.loop, std::move(socket), EPOLLIN,
                                 [this, node](std::uint32_t) { on_ready(node); }),
-                      true};
+                      State::open};
 }
 
 bool SentinelConnections::holds(NodeId node) const {
-  return sentinels_.contains(node) && sentinels_.at(node).holds;
+  return sentinels_.contains(node) && sentinels_.at(node).state == State::open;
+}
+
+bool SentinelConnections::was_closed_by(NodeId node) const {
+  return sentinels_.contains(node) && sentinels_.at(node).state == State::closed;
 }
 
 void SentinelConnections::on_ready(NodeId node) {
@@ -53,7 +48,7 @@ void SentinelConnections::on_ready(NodeId node) {
   sentinel.socket.reset();
   // A reset proves nothing, because it may be a firewall's answer to a keepalive.
   if (result < 0) return dial_if_lower(node);
-  sentinel.holds = false;
+  sentinel.state = State::closed;
   prober_.probe(node);
 }
 

@@ -7,7 +7,7 @@
 
 namespace tocsin::agent {
 
-// Keeps an idle TCP connection to each neighbor on another machine, to tell a dead agent from a
+// Keeps an idle TCP connection to each neighbor, to tell a dead agent from a
 // firewall that rejects packets for it. Both refuse new connections, but only the kernel of a dead
 // agent also closes this one unprompted.
 class SentinelConnections {
@@ -21,11 +21,14 @@ class SentinelConnections {
 
   // True if a sentinel connection to `node` was made, and `node` has not closed it.
   [[nodiscard]] bool holds(NodeId node) const;
+  // Only then is a refused connection proof that the agent of `node` is gone.
+  [[nodiscard]] bool was_closed_by(NodeId node) const;
 
  private:
+  enum class State : std::uint8_t { unmade, open, closed };
   struct Sentinel {
     IoWatcher socket;
-    bool holds = false;
+    State state = State::unmade;
   };
 
   void on_ready(NodeId node);
