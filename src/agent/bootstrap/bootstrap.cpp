@@ -70,12 +70,12 @@ JobId Bootstrap::gather(const Resources& resources, Duration timeout, const Repo
       }
       throw Error(failure->reason);
     }
-    // Listen now: other nodes may start slightly earlier, and would take a refused connection for
-    // this node's death. A node that restarted after the job began gets no offer, so it keeps
-    // refusing connections, which correctly shows that its previous incarnation is dead.
-    if (!listening && protocol_.holds_an_offer()) {
-      checked(::listen(resources.stream_socket.get(), SOMAXCONN), "listen for connections");
-      listening = true;
+    // Others may start first, and are to take this node for frozen if it is held up meanwhile. But
+    // a node that was restarted must not answer their probes in the name of its dead incarnation.
+    const int stream = resources.stream_socket.get();
+    if (std::exchange(listening, protocol_.may_be_awaited()) != listening) {
+      checked(listening ? ::listen(stream, SOMAXCONN) : ::shutdown(stream, SHUT_RDWR),
+              "listen for connections");
     }
     const Instant now = Clock::now();
     if (now - begin >= timeout) {
@@ -92,6 +92,7 @@ JobId Bootstrap::gather(const Resources& resources, Duration timeout, const Repo
     receive_until(socket, protocol_.next_deadline());
     for (const std::string& warning : protocol_.take_warnings()) report(warning);
   }
+  checked(::listen(resources.stream_socket.get(), SOMAXCONN), "listen for connections");
   return protocol_.started()->job;
 }
 

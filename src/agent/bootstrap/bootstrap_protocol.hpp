@@ -58,7 +58,10 @@ class BootstrapProtocol {
 
   [[nodiscard]] const Started* started() const { return std::get_if<Started>(&state_); }
   [[nodiscard]] const Failed* failed() const { return std::get_if<Failed>(&state_); }
-  [[nodiscard]] bool holds_an_offer() const { return !held_.empty(); }
+  // Whether the job may have started with this incarnation in it, and without its knowing. The root
+  // is the first to know. A node that has been told of another job may have its offer from a root
+  // that was restarted along with it.
+  [[nodiscard]] bool may_be_awaited() const { return parent_ && !held_.empty() && !first_refusal_; }
   [[nodiscard]] MissingNodes missing_nodes(Instant now) const;
   [[nodiscard]] std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
 

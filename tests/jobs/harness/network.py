@@ -221,6 +221,11 @@ class Network:
         """Answers each TCP packet in this direction with a reset."""
         self._add("reset_pairs", self._pairs(senders, receivers), seconds)
 
+    def discard_connections(self, *nodes):
+        """Makes hosts that are cut off forget their connections, as a reboot does."""
+        for node in nodes:
+            execute(*self.enter(node), "ss", "-K", "-t", "state", "connected")
+
     def black_hole_connections(self, node):
         """Silences the node's present TCP connections for good, and returns how many."""
         listing = execute(*self.enter(node), "ss", "-Htn", "state", "established")
