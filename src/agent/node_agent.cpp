@@ -262,6 +262,7 @@ void NodeAgent::act_on(const protocol::Event& event) {
       Overloaded{
           [&](const protocol::Revoked& revoked) { job_.attempt().on_revoked(revoked.group); },
           [&](const protocol::Died& died) {
+            connections_.hand_over_arrivals();
             job_.attempt().on_died(died.death);
             host_health_.on_death_notice(died.death.process);
           },

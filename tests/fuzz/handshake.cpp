@@ -40,6 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
     altered[input.below(frame.size())] ^= std::byte{1} << input.below(8);
     for (const Bytes& forgery : {altered, input.draw<Bytes>(), other_job.seal(request)}) {
       TOCSIN_ASSERT(!callee.open_request(forgery) && !caller.open_reply(request, forgery));
+      TOCSIN_ASSERT(!callee.confirms(request, forgery));
     }
     TOCSIN_ASSERT(!callee.open_request(callee.seal(request, ConnectReply::accepted)));
     TOCSIN_ASSERT(!caller.open_reply(request, caller.seal(request)));

@@ -24,6 +24,8 @@ class ConnectionManager {
   ConnectionManager(const AgentContext& context, Descriptor socket, Handlers handlers);
 
   void dial(NodeId node, const ConnectionPurpose& purpose) { dialler_.dial(node, purpose); }
+  // Call it before ranks are told of a death. The dead may have left a message on a new connection.
+  void hand_over_arrivals() { listener_.read_confirmations(); }
   void on_eviction(NodeId node) { dialler_.forget(node); }
 
  private:

@@ -126,10 +126,10 @@ void Dialler::read_reply(PendingDial& dial) {
   if (answer) destinations_.at(dial.request.to).unanswered_since = Clock::now();
   if (!answer || *answer == ConnectReply::later) return retry_soon(dial);
   const ConnectRequest request = dial.request;
+  if (*answer == ConnectReply::gone || !is_wanted(request.to, request.purpose)) return finish(dial);
+  if (!write_frame(socket.get(), handshake_.seal_confirmation(request))) return retry_soon(dial);
   finish(dial);
-  if (*answer == ConnectReply::accepted && is_wanted(request.to, request.purpose)) {
-    handlers_.on_connected(request, std::move(socket));
-  }
+  handlers_.on_connected(request, std::move(socket));
 }
 
 void Dialler::retry_soon(PendingDial& dial) {

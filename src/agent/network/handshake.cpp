@@ -15,8 +15,14 @@ constexpr std::size_t content_size = Handshake::frame_size - protocol::Authentic
 struct Content {
   ConnectRequest request;
   std::optional<ConnectReply> reply;
+  bool is_confirmation = false;
 
-  static auto fields(auto& self) { return std::tie(self.request, self.reply); }
+  [[nodiscard]] bool is_about(const ConnectRequest& other) const {
+    return request.from == other.from && request.to == other.to && request.serial == other.serial;
+  }
+  static auto fields(auto& self) {
+    return std::tie(self.request, self.reply, self.is_confirmation);
+  }
 };
 
 // A different key from that of datagrams, so that neither kind of message can pass for the other.
@@ -24,6 +30,14 @@ Bytes stream_secret(ByteView secret) {
   Bytes labelled = wire::encode(std::string("tocsin streams 1"));
   labelled.insert(labelled.end(), secret.begin(), secret.end());
   return labelled;
+}
+
+Bytes seal_content(const protocol::Authenticator& authenticator, const Content& content) {
+  Bytes frame = wire::encode(content);
+  TOCSIN_ASSERT(frame.size() <= content_size);
+  frame.resize(content_size);
+  authenticator.seal(frame);
+  return frame;
 }
 
 std::optional<Content> open_content(const protocol::Authenticator& authenticator, ByteView frame) {
@@ -43,16 +57,16 @@ ConnectRequest Handshake::next_request(NodeId to, const ConnectionPurpose& purpo
 }
 
 Bytes Handshake::seal(const ConnectRequest& request, std::optional<ConnectReply> reply) const {
-  Bytes frame = wire::encode(Content{request, reply});
-  TOCSIN_ASSERT(frame.size() <= content_size);
-  frame.resize(content_size);
-  authenticator_.seal(frame);
-  return frame;
+  return seal_content(authenticator_, {request, reply});
+}
+
+Bytes Handshake::seal_confirmation(const ConnectRequest& request) const {
+  return seal_content(authenticator_, {.request = request, .is_confirmation = true});
 }
 
 std::optional<ConnectRequest> Handshake::open_request(ByteView frame) {
   const std::optional<Content> content = open_content(authenticator_, frame);
-  if (!content || content->reply) return std::nullopt;
+  if (!content || content->reply || content->is_confirmation) return std::nullopt;
   const ConnectRequest& request = content->request;
   if (request.to != self_ || index_of(request.from) >= peers_.size()) return std::nullopt;
   if (!peers_[index_of(request.from)].seen.admit(request.serial)) return std::nullopt;
@@ -62,11 +76,12 @@ std::optional<ConnectRequest> Handshake::open_request(ByteView frame) {
 std::optional<ConnectReply> Handshake::open_reply(const ConnectRequest& request,
                                                   ByteView frame) const {
   const std::optional<Content> content = open_content(authenticator_, frame);
-  if (!content) return std::nullopt;
-  const ConnectRequest& answered = content->request;
-  const bool fits = answered.from == request.from && answered.to == request.to &&
-                    answered.serial == request.serial;
-  return fits ? content->reply : std::nullopt;
+  return content && content->is_about(request) ? content->reply : std::nullopt;
+}
+
+bool Handshake::confirms(const ConnectRequest& request, ByteView frame) const {
+  const std::optional<Content> content = open_content(authenticator_, frame);
+  return content && content->is_about(request) && content->is_confirmation;
 }
 
 HandshakeReader::Progress HandshakeReader::read(int socket) {

@@ -1,9 +1,12 @@
-// The handshake on a TCP connection between two agents: one request and one reply, both of a fixed
-// size and authenticated with the job's key. Later bytes belong to whoever is given the socket.
+// The handshake on a TCP connection between two agents: a request, a reply and, if that accepts, a
+// confirmation. Each is of a fixed size and authenticated with the job's key. Later bytes belong to
+// whoever is given the socket.
 //
-// The dialling node numbers its requests, and the accepting node takes each number only once. That
-// prevents replays without the round trip of a challenge. The reply repeats the number, so it
-// matches only one request.
+// The dialling node numbers its requests, and the accepting node takes each number only once. The
+// other two frames repeat the number, so they match only one request. A request that was recorded
+// and never arrived can still be replayed. But its sender then gets no reply, and so never seals
+// the confirmation. The dialling end need not wait a round trip: its data follows that frame at
+// once.
 #pragma once
 
 #include <array>
@@ -57,11 +60,14 @@ class Handshake {
   [[nodiscard]] Bytes seal(const ConnectRequest& request,
                            std::optional<ConnectReply> reply = {}) const;
 
+  [[nodiscard]] Bytes seal_confirmation(const ConnectRequest& request) const;
+
   // Empty unless the frame is an authentic request to this node that has not been seen before.
   [[nodiscard]] std::optional<ConnectRequest> open_request(ByteView frame);
   // Empty unless the frame is the authentic reply to `request`.
   [[nodiscard]] std::optional<ConnectReply> open_reply(const ConnectRequest& request,
                                                        ByteView frame) const;
+  [[nodiscard]] bool confirms(const ConnectRequest& request, ByteView frame) const;
 
  private:
   struct Peer {

@@ -4,8 +4,10 @@
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <cerrno>
 
+#include "agent/limits.hpp"
 #include "agent/network/connector.hpp"
 #include "base/error.hpp"
 #include "base/socket_option.hpp"
@@ -15,6 +17,8 @@ namespace {
 
 constexpr std::size_t unauthenticated_max = 128;
 constexpr Duration authentication_timeout = 5s;
+// The other end has begun to use the connection, so it is not given up for a pause or a long queue.
+constexpr Duration confirmation_timeout = 30s;
 constexpr int accepts_per_turn = 32;
 constexpr int backlog = 1 << 16;  // The kernel lowers it to what it allows.
 
@@ -60,7 +64,7 @@ void Listener::accept_some() {
           {.reader = reader, .deadline = Clock::now() + authentication_timeout});
       connection->socket = IoWatcher(loop_, std::move(socket), EPOLLIN,
                                      [this, connection](std::uint32_t) { read_from(connection); });
-      expiry_.start(unauthenticated_.front().deadline);
+      expire();
     }
   }
 }
@@ -77,22 +81,48 @@ void Listener::read_from(std::list<UnauthenticatedConnection>::iterator connecti
 void Listener::answer(ByteView frame, Descriptor socket) {
   const std::optional<ConnectRequest> request = handshake_.open_request(frame);
   if (!request) return handlers_.on_unknown_frame(frame, std::move(socket));
-  const std::optional<ConnectReply> answer = handlers_.admit(*request);
-  if (!answer) {
-    abandon(std::move(socket));
-  } else if (write_frame(socket.get(), handshake_.seal(*request, *answer)) &&
-             *answer == ConnectReply::accepted) {
-    handlers_.on_accepted(*request, std::move(socket));
-  }
+  std::optional<ConnectReply> answer = handlers_.admit(*request);
+  if (!answer) return abandon(std::move(socket));
+  if (*answer == ConnectReply::accepted && unconfirmed_.size() >= descriptor_limit() / 8)
+    answer = ConnectReply::later;
+  if (!write_frame(socket.get(), handshake_.seal(*request, *answer)) ||
+      *answer != ConnectReply::accepted)
+    return;
+  const auto connection = unconfirmed_.insert(
+      unconfirmed_.end(), {.request = *request, .deadline = Clock::now() + confirmation_timeout});
+  connection->socket =
+      IoWatcher(loop_, std::move(socket), EPOLLIN,
+                [this, connection](std::uint32_t) { read_confirmation(connection); });
+  expire();
+}
+
+void Listener::read_confirmation(std::list<UnconfirmedConnection>::iterator connection) {
+  const HandshakeReader::Progress progress = connection->reader.read(connection->socket.get());
+  if (progress == HandshakeReader::Progress::incomplete) return;
+  const ConnectRequest request = connection->request;
+  const bool is_confirmed = progress == HandshakeReader::Progress::complete &&
+                            handshake_.confirms(request, connection->reader.frame());
+  Descriptor socket = connection->socket.release();
+  unconfirmed_.erase(connection);
+  // Its node may have been evicted since the reply.
+  if (!is_confirmed || !handlers_.admit(request)) return abandon(std::move(socket));
+  handlers_.on_accepted(request, std::move(socket));
+}
+
+void Listener::read_confirmations() {
+  for (auto next = unconfirmed_.begin(); next != unconfirmed_.end();) read_confirmation(next++);
 }
 
 void Listener::expire() {
   const Instant now = Clock::now();
-  while (!unauthenticated_.empty() && unauthenticated_.front().deadline <= now) {
-    abandon(unauthenticated_.front().socket.release());
-    unauthenticated_.pop_front();
-  }
-  if (!unauthenticated_.empty()) expiry_.start(unauthenticated_.front().deadline);
+  const auto drop_overdue = [now](auto& connections) {
+    for (; !connections.empty() && connections.front().deadline <= now; connections.pop_front()) {
+      abandon(connections.front().socket.release());
+    }
+    return connections.empty() ? Instant::max() : connections.front().deadline;
+  };
+  const Instant next = std::min(drop_overdue(unauthenticated_), drop_overdue(unconfirmed_));
+  if (next != Instant::max()) expiry_.start(next);
 }
 
 }  // namespace tocsin::agent

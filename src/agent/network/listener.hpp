@@ -22,8 +22,19 @@ class Listener {
 
   Listener(EventLoop& loop, Descriptor socket, Handshake& handshake, Handlers handlers);
 
+  // Hands over each connection whose confirmation has arrived, without waiting for the event loop.
+  void read_confirmations();
+
  private:
   struct UnauthenticatedConnection {
+    IoWatcher socket;
+    HandshakeReader reader;
+    Instant deadline;
+  };
+
+  // Its request has been accepted.
+  struct UnconfirmedConnection {
+    ConnectRequest request;
     IoWatcher socket;
     HandshakeReader reader;
     Instant deadline;
@@ -32,6 +43,7 @@ class Listener {
   void accept_some();
   void read_from(std::list<UnauthenticatedConnection>::iterator connection);
   void answer(ByteView frame, Descriptor socket);
+  void read_confirmation(std::list<UnconfirmedConnection>::iterator connection);
   void expire();
 
   EventLoop& loop_;
@@ -39,6 +51,7 @@ class Listener {
   Handlers handlers_;
   IoWatcher socket_;
   std::list<UnauthenticatedConnection> unauthenticated_;  // Oldest first.
+  std::list<UnconfirmedConnection> unconfirmed_;          // Likewise.
   Timer expiry_;
   Timer resume_;
 };
