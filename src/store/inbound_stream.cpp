@@ -18,6 +18,7 @@ void InboundStream::adopt(Descriptor socket) {
   set_option(socket.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   shorten_retransmission_timeout(socket.get());
   decoder_ = FrameDecoder(blocks_);
+  last_frame_at_ = Instant::max();
   socket_ = IoWatcher(loop_, std::move(socket), EPOLLIN, [this](std::uint32_t) {
     if (!receive()) socket_.reset();
   });
@@ -44,6 +45,7 @@ bool InboundStream::receive() {
     }
   }
   if (frames_read == 0) return is_usable;
+  last_frame_at_ = Clock::now();
   // If the socket is full of acknowledgements that the sender has not read, make the sender redial.
   const Acknowledgement acknowledgement = Acknowledgement::of(frames_read);
   return ::send(socket_.get(), &acknowledgement, sizeof acknowledgement, MSG_NOSIGNAL) ==

@@ -23,6 +23,12 @@ class InboundStream {
   InboundStream& operator=(const InboundStream&) = delete;
 
   void adopt(Descriptor socket);
+  // The sender dials again when it has more to send.
+  void hang_up() { socket_.reset(); }
+
+  [[nodiscard]] bool is_connected() const { return static_cast<bool>(socket_); }
+  // When the present connection last brought a whole frame, or `max()` if it has not yet.
+  [[nodiscard]] Instant last_frame_at() const { return socket_ ? last_frame_at_ : Instant::max(); }
 
  private:
   // Returns false if the connection is unusable.
@@ -35,6 +41,7 @@ class InboundStream {
   IoWatcher socket_;
   FrameDecoder decoder_;
   std::uint64_t frames_delivered_ = 0;
+  Instant last_frame_at_;
 };
 
 }  // namespace tocsin::store

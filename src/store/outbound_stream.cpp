@@ -49,6 +49,17 @@ iovec rest_of(const Bytes& bytes, std::uint64_t done) {
 
 void OutboundStream::send(PeerMessage message, Bytes payload) {
   waiting_.push_back({std::move(message), std::move(payload)});
+  if (!is_suspended_) resume();
+}
+
+void OutboundStream::suspend() {
+  is_suspended_ = true;
+  progress_timer_.stop();
+  socket_.reset();
+}
+
+void OutboundStream::resume() {
+  is_suspended_ = false;
   if (!progress_timer_.running()) progress_timer_.start(check_interval);
   transmit();
 }

@@ -31,6 +31,13 @@ class OutboundStream {
   void send(PeerMessage message, Bytes payload = {});
   void withdraw(const std::function<bool(const PeerMessage&)>& is_useless);
   void adopt(Descriptor socket);
+  // A suspended stream has no connection and dials none. It keeps what it is given.
+  void suspend();
+  void resume();
+
+  [[nodiscard]] bool is_idle() const {
+    return waiting_.empty() && unacknowledged_.empty() && !is_dialling_;
+  }
 
   // In frames and payloads that are not acknowledged yet.
   [[nodiscard]] std::uint64_t bytes_held() const;
@@ -63,6 +70,7 @@ class OutboundStream {
 
   IoWatcher socket_;
   bool is_dialling_ = false;
+  bool is_suspended_ = false;
   bool is_background_ = true;
   std::deque<Waiting> waiting_;
   std::deque<Frame> unacknowledged_;

@@ -1,8 +1,20 @@
 #include "store/peers.hpp"
 
+#include <unistd.h>
+
+#include <algorithm>
 #include <bit>
+#include <ranges>
 
 namespace tocsin::store {
+namespace {
+
+constexpr Duration turn_interval = 2ms;
+
+// In each direction. The least is enough for the peers that every checkpoint needs.
+std::ptrdiff_t connections_max() { return std::max(::sysconf(_SC_OPEN_MAX) / 8, 16L); }
+
+}  // namespace
 
 Peers::Peers(NodeId self, const View& view, EventLoop& loop, AgentInterface& agent,
              BlockPool& blocks, Receiver receiver)
@@ -21,7 +33,37 @@ void Peers::send(NodeId to, PeerMessage message, Bytes payload) {
     if (std::holds_alternative<Report>(message) || std::holds_alternative<Watermarks>(message)) {
       outbound(to).withdraw([&](const PeerMessage& old) { return old.index() == message.index(); });
     }
+    if (!active_.contains(to) && std::ranges::count(awaiting_turn_, to) == 0) {
+      outbound(to).suspend();
+      awaiting_turn_.push_back(to);
+    }
     outbound(to).send(std::move(message), std::move(payload));
+    if (!turn_timer_.running()) give_turns();
+  }
+}
+
+void Peers::give_turns() {
+  for (; !awaiting_turn_.empty(); awaiting_turn_.pop_front()) {
+    if (std::ssize(active_) >= connections_max()) {
+      const auto idle =
+          std::ranges::find_if(active_, [this](NodeId peer) { return outbound(peer).is_idle(); });
+      if (idle == active_.end()) return turn_timer_.start(turn_interval);
+      outbound(*idle).suspend();
+      active_.erase(idle);
+    }
+    active_.insert(awaiting_turn_.front());
+    outbound(awaiting_turn_.front()).resume();
+  }
+}
+
+// Each connection is kept for one frame at least, so every stream advances.
+void Peers::close_surplus_inbound() {
+  const auto streams = inbound_ | std::views::values;
+  auto count = std::ranges::count_if(streams, &InboundStream::is_connected);
+  for (; count > connections_max(); --count) {
+    InboundStream& quietest = *std::ranges::min_element(streams, {}, &InboundStream::last_frame_at);
+    if (quietest.last_frame_at() == Instant::max()) return;
+    quietest.hang_up();
   }
 }
 
@@ -43,10 +85,13 @@ void Peers::adopt_connection(NodeId peer, Descriptor socket, bool dialled) {
                                    [this, peer] { log_corruption(peer); }};
   inbound_.try_emplace(peer, loop_, blocks_, std::move(handlers))
       .first->second.adopt(std::move(socket));
+  close_surplus_inbound();
 }
 
 void Peers::on_eviction(NodeId node) {
   outbound_.erase(node);
+  active_.erase(node);
+  std::erase(awaiting_turn_, node);
   inbound_.erase(node);
 }
 

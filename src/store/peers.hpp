@@ -3,6 +3,7 @@
 #include <deque>
 #include <functional>
 #include <map>
+#include <set>
 
 #include "protocol/checkpoints/view.hpp"
 #include "store/inbound_stream.hpp"
@@ -11,6 +12,9 @@
 namespace tocsin::store {
 
 // The streams between this checkpoint server and the others, each made on first use.
+//
+// Every node of a job may ask one server for the same shard. So the connections in each direction
+// get only a share of the process's descriptors, and streams take turns at them.
 class Peers {
  public:
   using Receiver = std::function<void(NodeId from, PeerMessage message, Bytes payload)>;
@@ -28,6 +32,8 @@ class Peers {
 
  private:
   OutboundStream& outbound(NodeId peer);
+  void give_turns();
+  void close_surplus_inbound();
   void deliver_to_self();
   void log_corruption(NodeId peer);
 
@@ -38,6 +44,9 @@ class Peers {
   BlockPool& blocks_;
   Receiver receiver_;
   std::map<NodeId, OutboundStream> outbound_;
+  std::set<NodeId> active_;  // Of those. The others are suspended.
+  std::deque<NodeId> awaiting_turn_;
+  Timer turn_timer_{loop_, [this] { give_turns(); }};
   std::map<NodeId, InboundStream> inbound_;
   std::map<NodeId, std::uint64_t> corrupted_frames_;
   std::deque<std::pair<PeerMessage, Bytes>> to_self_;
