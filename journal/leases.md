@@ -16,7 +16,8 @@ The node may not have been evicted after all, and then the program must go on as
 
 The last two ship. The supervisor (`launch/supervisor/lease_enforcer.hpp`) stops every thread below the agent. Afterwards it has calls that failed with `EINTR` start again, and
 writes that were cut short go on. What it cannot trace gets `SIGSTOP`. Under `--protect` it stops only the tracer, for which every call that changes a file waits.
-The rank's thread (`board/lease_watchdog.hpp`) acts 200 ms later, if it still runs.
+If a signal has stopped the supervisor, the rank's thread (`board/lease_watchdog.hpp`) wakes it. The supervisor takes hold, and stops itself again, so that a shell's `fg` still works.
+The thread sends `SIGSTOP` only if it still runs 200 ms later.
 A stop for want of a lease does not count towards `--stall-timeout`.
 
 ## Limits
@@ -26,4 +27,4 @@ A stop for want of a lease does not count towards `--stall-timeout`.
 - A clock that stops with its machine extends the lease. With a `--pause-tolerance` under 1.2 s, the shortest lease of 2 s outlasts the suspicions.
 - In a large job, a node that is cut off with most of its neighbors keeps its lease until a ballot has failed, about 8 s after the cut.
 - A protected rank has no such thread, and goes on computing, and writing through its mappings, until its next call to MPI or on a file.
-- A blocked `sendmsg`, or a `recv` with `MSG_WAITALL`, may return short. So may any write if the rank has to stop itself, and a wrapper with job control (`set -m`) then sees it stop.
+- A blocked `sendmsg`, or a `recv` with `MSG_WAITALL`, may return short. So may any write if the rank has to stop itself (a debugger or a freezer holds `mpiexec` alone, or it gets no core for 200 ms), and a wrapper with job control (`set -m`) then sees it stop.

@@ -14,7 +14,7 @@ The first version of the stop cut blocked writes to pipes short, and an `mpiexec
 **Cost.** Ranks no longer compute through an outage, or through the last second or two of a tolerated cut. Each rank of an unprotected job on several nodes has one
 more thread, which wakes once a second. The board's layout changed.
 
-**Left.** A rank that has to stop itself can see that (`tests/known_bugs/fencing/rank-sees-its-own-stop`). The design's page has the other limits.
+**Left.** The design's page has the limits. [A rank that stopped itself could see that](rank-sees-its-own-stop.md).
 
 Reproducers: cut-off-rank-runs-beside-its-successor, evicted-rank-goes-on-writing-mpi-file
 

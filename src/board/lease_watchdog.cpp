@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <csignal>
+#include <fstream>
+#include <string>
 #include <thread>
 
 #include "base/detached_thread.hpp"
@@ -27,9 +29,20 @@ void notice_end_of_main_thread() {
   ::pthread_setspecific(key, &main_thread_ended);
 }
 
+// Unlike this thread, the supervisor can stop a program unnoticed. It knows this signal by its
+// being queued, and stops itself again afterwards.
+void wake_if_stopped(pid_t supervisor) {
+  std::string status;
+  std::getline(std::ifstream("/proc/" + std::to_string(supervisor) + "/stat"), status);
+  const std::size_t name_end = status.rfind(')');
+  if (name_end != std::string::npos && status.compare(name_end, 3, ") T") == 0)
+    ::sigqueue(supervisor, SIGCONT, {});
+}
+
 void watch(const Board& board, ProcessSlot& slot) {
   ::pthread_setname_np(::pthread_self(), "tocsin-lease");
-  const auto time_left = [&] { return board.lease() - Clock::now() + grace; };
+  const auto lease_left = [&] { return board.lease() - Clock::now(); };
+  const auto time_left = [&] { return lease_left() + grace; };
   while (!main_thread_ended) {
     if (time_left() < 0s && slot.may_stop_itself) {
       slot.has_stopped_itself = true;
@@ -38,8 +51,10 @@ void watch(const Board& board, ProcessSlot& slot) {
       while (time_left() < 0s) ::raise(SIGSTOP);
       ::kill(0, SIGCONT);
       slot.has_stopped_itself = false;
+    } else if (lease_left() < 0s && slot.may_stop_itself) {
+      wake_if_stopped(slot.supervisor);
     }
-    std::this_thread::sleep_for(std::clamp(time_left(), interval_min, interval_max));
+    std::this_thread::sleep_for(std::clamp(lease_left(), interval_min, interval_max));
   }
 }
 

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <array>
 #include <atomic>
 #include <cstdint>
@@ -30,6 +32,7 @@ class ProcessSlot {
   // See lease_watchdog.hpp. The agent allows that only to a process that it could continue.
   std::atomic<bool> may_stop_itself;
   std::atomic<bool> has_stopped_itself;
+  std::atomic<pid_t> supervisor;  // It is set before `may_stop_itself`.
 
   // Prepares the slot for a new process.
   void reset();

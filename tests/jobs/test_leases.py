@@ -1,5 +1,8 @@
 """While a node's lease has lapsed its processes do nothing, inside MPI or outside, and do not notice."""
 
+import contextlib
+import ctypes
+import os
 import signal
 import time
 
@@ -22,7 +25,23 @@ def stays_still(job, *names):
     return [size(job, name) for name in names] == before
 
 
-@pytest.mark.parametrize("frozen", ["nothing", "agent", "agent and mpiexec"])
+@contextlib.contextmanager
+def held_by_debugger(pid):
+    """Freezes a process so that no SIGCONT wakes it."""
+    seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
+    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+    ptrace = ctypes.CDLL(None).ptrace
+    for thread in threads:
+        assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
+        os.waitpid(thread, any_child)
+    try:
+        yield
+    finally:
+        for thread in threads:
+            ptrace(detach, thread, None, None)
+
+
+@pytest.mark.parametrize("frozen", ["nothing", "agent", "agent and mpiexec", "agent and a debugged launcher"])
 def test_nodes_that_are_cut_off_write_nothing_beside_their_successors(job, new_network, frozen):
     network = new_network(5)
     job.start_nodes("sh", "-c", WRAPPER, program("ticker"), ranks=5, nodes=5, network=network,
@@ -30,12 +49,12 @@ def test_nodes_that_are_cut_off_write_nothing_beside_their_successors(job, new_n
     job.wait_for_output("^running", count=5)
     stopped = [job.agent_pid(4)] * ("agent" in frozen) + [job.launchers[4].pid] * ("mpiexec" in frozen)
     processes.send(stopped, signal.SIGSTOP)
-    network.partition([0, 1, 2], [3, 4])
-
-    job.wait_for_output("^running", count=10)
-    # A rank that has to stop itself reaches only its own process group.
-    writers = ["3.0", "4.0", "script3.0"] + ["script4.0"] * ("mpiexec" not in frozen)
-    job.wait_until(lambda: stays_still(job, *writers), "the old processes to stand still", limit=1)
+    with held_by_debugger(job.launchers[4].pid) if "debugged" in frozen else contextlib.nullcontext():
+        network.partition([0, 1, 2], [3, 4])
+        job.wait_for_output("^running", count=10)
+        # A rank that has to stop itself reaches only its own process group.
+        writers = ["3.0", "4.0", "script3.0"] + ["script4.0"] * ("debugged" not in frozen)
+        job.wait_until(lambda: stays_still(job, *writers), "the old processes to stand still", limit=1)
 
     processes.send(stopped, signal.SIGCONT)
     network.heal()
@@ -64,12 +83,27 @@ def test_a_stop_is_not_seen_and_is_no_stall(job, new_network, flags):
     assert job.stdout == "running\n" * 3 and job.events("eviction") == []
 
 
+def test_a_stop_is_not_seen_though_mpiexec_is_stopped_with_its_agents(job):
+    job.start("bash", "-c", 'set -m; "$0"; exit $?', program("ticker"), ranks=3, nodes=3)
+    job.wait_for_output("^running", count=3)
+    frozen = [job.launchers[0].pid, *map(job.agent_pid, range(3))]
+    processes.send(frozen, signal.SIGSTOP)
+    job.wait_until(lambda: stays_still(job, "0.0", "1.0", "2.0"), "the ranks to stop", limit=20)
+    job.wait_until(lambda: processes.state(frozen[0]) == "T", "mpiexec to be stopped as it was")
+    processes.send(frozen, signal.SIGCONT)
+    job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+    assert job.stdout == "running\n" * 3 and job.events("eviction") == []
+
+
 def test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws(job):
     job.start_nodes("sh", "-c", '"$0"; exit $?', program("ticker"), ranks=3, nodes=3)
     job.wait_for_output("^running", count=3)
-    frozen = [job.agent_pid(2), job.launchers[2].pid]
-    processes.send(frozen, signal.SIGSTOP)
-    job.wait_until(lambda: stays_still(job, "2.0"), "the rank to stop", limit=20)
+    frozen = [job.agent_pid(2)]
+    with held_by_debugger(job.launchers[2].pid):
+        processes.send(frozen, signal.SIGSTOP)
+        job.wait_until(lambda: stays_still(job, "2.0"), "the rank to stop", limit=20)
     processes.send(frozen, signal.SIGCONT)
     (job.folder / "stop").touch()
     assert job.wait() == 0

@@ -2,8 +2,10 @@
 
 #include <sys/ptrace.h>
 #include <sys/wait.h>
+#include <unistd.h>
 
 #include <algorithm>
+#include <atomic>
 #include <condition_variable>
 #include <csignal>
 #include <mutex>
@@ -22,11 +24,23 @@ constexpr Duration holding_interval = 10ms;
 constexpr Duration search_interval = 250ms;
 constexpr int stopped_at_call = SIGTRAP | 0x80;
 
+std::atomic<bool> was_woken_by_rank;
+
+void notice_wakeups() {
+  struct sigaction action {};
+  action.sa_sigaction = [](int, siginfo_t* info, void*) {
+    was_woken_by_rank = info->si_code == SI_QUEUE;
+  };
+  action.sa_flags = SA_SIGINFO | SA_RESTART;
+  ::sigaction(SIGCONT, &action, nullptr);
+}
+
 }  // namespace
 
 LeaseEnforcer::LeaseEnforcer(const std::vector<Node>& nodes, bool is_protected)
     : is_protected_(is_protected) {
   for (const Node& node : nodes) holds_.push_back({node});
+  notice_wakeups();
   thread_ = std::jthread([this](const std::stop_token& stop) { run(stop); });
 }
 
@@ -49,9 +63,19 @@ void LeaseEnforcer::run(const std::stop_token& stop) {
         hold.next_search = stop_descendants(hold) ? now : now + search_interval;
       }
     }
+    stop_again_if_woken(now);
     if (!completions_.empty()) next = std::min(next, now + holding_interval);
     stopping.wait_until(lock, stop, next, [] { return false; });
   }
+}
+
+// Whoever stopped this process must find it so: a shell's `fg` does not continue a job that it
+// takes to be running. An agent whose processes are held continues it in any case.
+void LeaseEnforcer::stop_again_if_woken(Instant now) const {
+  const auto is_searching = [now](const Hold& hold) { return hold.next_search == now; };
+  if (std::ranges::any_of(holds_, is_searching) || !was_woken_by_rank.exchange(false)) return;
+  const auto has_lapsed = [now](const Hold& hold) { return now >= hold.node.state->lease(); };
+  if (std::ranges::any_of(holds_, has_lapsed)) ::kill(::getpid(), SIGSTOP);
 }
 
 bool LeaseEnforcer::stop_descendants(Hold& hold) const {

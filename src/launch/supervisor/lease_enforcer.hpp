@@ -23,7 +23,8 @@ namespace tocsin::launch {
 // nobody's SIGCONT undoes it. A process that cannot be traced gets SIGSTOP. Under --protect, every
 // call that changes a file waits for the tracer, so only that is stopped.
 //
-// If the supervisor is frozen too, ranks stop themselves (board/lease_watchdog.hpp).
+// If the supervisor has been stopped too, a rank wakes it for just as long as this takes. Failing
+// that, ranks stop themselves (board/lease_watchdog.hpp).
 class LeaseEnforcer {
  public:
   struct Node {
@@ -45,6 +46,7 @@ class LeaseEnforcer {
   // Returns whether it found anything that was not stopped yet.
   bool stop_descendants(Hold& hold) const;
   [[nodiscard]] bool trace_threads(Hold& hold, pid_t process) const;
+  void stop_again_if_woken(Instant now) const;
   void collect_stops();
   void on_stop(pid_t thread, int status);
   void release(Hold& hold);

@@ -133,19 +133,20 @@ class Supervisor {
     own.resources.supervisor = std::move(liveness_pipe_.reading);
     own.resources.save_acceptor_state =
         std::bind_front(&SharedAgentState::save_acceptor_state, &own.shared_state);
-    own.resources.publish_lease = [&state = own.shared_state, supervisor](Instant until) {
+    const auto publish_lease = [&state = own.shared_state, supervisor](Instant until) {
       if (until == state.lease()) return;
       state.set_lease(until);
       // Only the supervisor can end its hold, so it must not stay stopped itself.
       if (state.is_held() && ::getppid() == supervisor) ::kill(supervisor, SIGCONT);
     };
+    own.resources.publish_lease = publish_lease;
     agent::OutputForwarder output;
     output.flush_through(std::move(next_flush_));
     const agent::NodeExit outcome = run_node_(own.index, std::move(own.resources), output);
     own.shared_state.write_outcome(outcome);
     // The node's processes are gone, and nobody would end a hold on a child that exiting needs,
     // such as a leak checker's.
-    own.shared_state.set_lease(Instant::max());
+    publish_lease(Instant::max());
     die_with(supervisor);  // Cleanup is done, and only output remains, which may block.
     return outcome.status;
   }
