@@ -162,6 +162,7 @@ class NativeLinkManager final : public LinkManager {
     next_tick_ = {};
     for (SharedMemoryLink& link : memory_links_) link.reconnect();
     for (TcpLink& link : tcp_links_) link.reconnect();
+    if (fabric_) fabric_->renew_tokens();
   }
 
   bool resend() override {

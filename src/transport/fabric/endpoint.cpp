@@ -5,8 +5,10 @@
 
 #include <algorithm>
 #include <span>
+#include <tuple>
 
 #include "base/copy_bytes.hpp"
+#include "transport/fabric/packet.hpp"
 #include "transport/fabric/provider.hpp"
 
 namespace tocsin::transport {
@@ -26,6 +28,13 @@ FabricPointer<Object> create(std::string_view action, auto constructor, auto... 
 }
 
 }  // namespace
+
+bool close_endpoint(FabricPointer<fid_ep> endpoint, std::vector<FabricPointer<fid_mr>> regions) {
+  fid* const handle = &endpoint.release()->fid;
+  if (fi_close(handle) == 0) return true;
+  regions.clear();
+  return fi_close(handle) == 0;
+}
 
 FabricEndpoint::FabricEndpoint(const std::string& host, std::size_t rank_count)
     : provider_(choose_provider(host, rank_count)) {
@@ -48,6 +57,11 @@ FabricEndpoint::FabricEndpoint(const std::string& host, std::size_t rank_count)
   add_buffers(free_to_receive_, receive_buffer_count, true);
   add_buffers(free_to_send_, send_buffers_per_slab, false);
   post_receives();
+}
+
+FabricEndpoint::~FabricEndpoint() {
+  if (close_endpoint(std::move(endpoint_), std::move(regions_))) return;
+  for (std::unique_ptr<Buffer[]>& slab : slabs_) std::ignore = slab.release();
 }
 
 int FabricEndpoint::open_endpoint() {
@@ -73,20 +87,21 @@ void FabricEndpoint::open_queue() {
 }
 
 void FabricEndpoint::add_buffers(std::vector<Buffer*>& pool, std::size_t count, bool receives) {
-  Slab slab{std::make_unique_for_overwrite<Buffer[]>(count)};
-  slab.region = create<fid_mr>("register memory (see `ulimit -l`)", fi_mr_reg, domain_.get(),
-                               slab.buffers.get(), count * sizeof(Buffer), FI_SEND | FI_RECV, 0,
-                               slabs_.size(), 0);
+  auto slab = std::make_unique_for_overwrite<Buffer[]>(count);
+  auto region =
+      create<fid_mr>("register memory (see `ulimit -l`)", fi_mr_reg, domain_.get(), slab.get(),
+                     count * sizeof(Buffer), FI_SEND | FI_RECV, 0, slabs_.size(), 0);
   if ((provider_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
-    check_fabric(fi_mr_bind(slab.region.get(), &endpoint_->fid, 0), "bind memory");
-    check_fabric(fi_mr_enable(slab.region.get()), "enable memory");
+    check_fabric(fi_mr_bind(region.get(), &endpoint_->fid, 0), "bind memory");
+    check_fabric(fi_mr_enable(region.get()), "enable memory");
   }
-  for (Buffer& buffer : std::span(slab.buffers.get(), count)) {
-    buffer.registration = fi_mr_desc(slab.region.get());
+  for (Buffer& buffer : std::span(slab.get(), count)) {
+    buffer.registration = fi_mr_desc(region.get());
     buffer.receives = receives;
     pool.push_back(&buffer);
   }
   slabs_.push_back(std::move(slab));
+  regions_.push_back(std::move(region));
 }
 
 Bytes FabricEndpoint::name() const {
@@ -124,6 +139,8 @@ bool FabricEndpoint::send(Address peer, ByteView datagram, SendId send_id) {
 void FabricEndpoint::post_receives() {
   for (; !free_to_receive_.empty(); free_to_receive_.pop_back()) {
     Buffer& buffer = *free_to_receive_.back();
+    // A provider may report more bytes than it wrote, and an old token must not vouch for those.
+    std::fill_n(buffer.bytes.begin(), sizeof(FabricPacketHeader), std::byte{});
     if (fi_recv(endpoint_.get(), buffer.bytes.data(), buffer.bytes.size(), buffer.registration,
                 FI_ADDR_UNSPEC, &buffer.context) != 0) {
       return;

@@ -13,6 +13,12 @@
 
 namespace tocsin::transport {
 
+// Closes an endpoint, which ends its operations, and the memory regions that those use. Some
+// providers refuse the one while the other is open, and some the reverse. Returns false if the
+// endpoint is still open, and so may yet write to that memory.
+[[nodiscard]] bool close_endpoint(FabricPointer<fid_ep> endpoint,
+                                  std::vector<FabricPointer<fid_mr>> regions);
+
 // A process's one reliable-datagram endpoint (FI_EP_RDM), which reaches all of its peers.
 //
 // The provider sees only registered buffers that belong to the endpoint, and no peer may access
@@ -23,6 +29,7 @@ class FabricEndpoint final : public Datagrams {
   // `host` is the node's numeric address, and `rank_count` an estimate of the number of peers.
   // Throws Error.
   FabricEndpoint(const std::string& host, std::size_t rank_count);
+  ~FabricEndpoint() override;
 
   [[nodiscard]] Bytes name() const override;
   [[nodiscard]] std::optional<Address> resolve(ByteView name) override;
@@ -39,10 +46,6 @@ class FabricEndpoint final : public Datagrams {
     SendId send_id;
     alignas(64) std::array<std::byte, datagram_max> bytes;
   };
-  struct Slab {
-    std::unique_ptr<Buffer[]> buffers;
-    FabricPointer<fid_mr> region;
-  };
 
   // Returns the result of `fi_enable`.
   [[nodiscard]] int open_endpoint();
@@ -56,8 +59,9 @@ class FabricEndpoint final : public Datagrams {
   FabricPointer<fid_domain> domain_;
   FabricPointer<fid_av> addresses_;
   FabricPointer<fid_cq> queue_;
-  std::vector<Slab> slabs_;
-  FabricPointer<fid_ep> endpoint_;  // Closed first, which ends its operations.
+  std::vector<std::unique_ptr<Buffer[]>> slabs_;
+  std::vector<FabricPointer<fid_mr>> regions_;  // One for each slab.
+  FabricPointer<fid_ep> endpoint_;
   int descriptor_ = -1;
 
   std::vector<Buffer*> free_to_send_;

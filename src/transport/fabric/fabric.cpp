@@ -17,6 +17,12 @@ constexpr Duration nap = 1ms;
 // Far more than all peers' windows need, but bounded so that a flood of junk cannot trap a process.
 constexpr int polls_per_drain_max = 1 << 16;
 
+std::uint64_t draw_secret() {
+  std::uint64_t secret = 0;
+  checked(getrandom(&secret, sizeof secret, 0), "draw a secret for a link");
+  return secret;
+}
+
 }  // namespace
 
 bool Fabric::poll(Instant now) {
@@ -49,6 +55,13 @@ void Fabric::close() {
   for (const auto& [number, registration] : links_) registration.link->on_endpoint_closed();
 }
 
+void Fabric::renew_tokens() {
+  for (auto& [number, registration] : links_) {
+    registration.secret = draw_secret();
+    registration.link->set_token({number, registration.secret});
+  }
+}
+
 bool Fabric::resend() {
   bool more = false;
   for (const auto& [number, registration] : links_) more |= registration.link->resend();
@@ -63,8 +76,7 @@ Duration Fabric::prepare_to_sleep() {
 }
 
 LinkToken Fabric::register_link(FabricLink& link) {
-  LinkToken token{.link = ++links_made_};
-  checked(getrandom(&token.secret, sizeof token.secret, 0), "draw a secret for a link");
+  const LinkToken token{++links_made_, draw_secret()};
   links_[token.link] = {&link, token.secret};
   return token;
 }

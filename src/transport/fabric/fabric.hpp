@@ -38,6 +38,9 @@ class Fabric final : private Datagrams::Handler {
   // Until `reopen`, links may be made and opened, and nothing else may be called.
   void close();
   void reopen(std::unique_ptr<Datagrams> datagrams) { datagrams_ = std::move(datagrams); }
+  // For a restored process. Peers that have been fenced since its image was taken know the old
+  // ones.
+  void renew_tokens();
   // As in LinkManager.
   bool resend();
 

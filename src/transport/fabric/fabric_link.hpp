@@ -64,6 +64,8 @@ class FabricLink final : public Link, public ListHook<FabricLink>, private Inbox
   void on_fabric_packet(const FabricPacket& packet);
   void on_corrupt_packet();
   void on_endpoint_closed();
+  // Call it while the endpoint is closed. The next hello carries the token.
+  void set_token(LinkToken token) { token_ = token; }
   // Gives the socket what the fabric may have lost. Returns whether more remains.
   bool resend();
   void on_sent(std::uint64_t number, bool succeeded);

@@ -189,5 +189,23 @@ TEST_F(FabricLinks, APacketIsAcceptedOnlyWithTheTokenOfALiveLink) {
   EXPECT_EQ(victim.inbox.count(), 0);
 }
 
+TEST_F(FabricLinks, ARestoredEndTakesNoPacketFromBeforeTheRestore) {
+  for (int count = 0; count < 10; ++count) step();
+  ASSERT_TRUE(ends[0].link->send(header_of(0), payload_of(0)));
+  End& restored = ends[1];
+  restored.link->on_endpoint_closed();
+  restored.fabric.renew_tokens();
+  restored.datagrams.incoming = {ends[0].datagrams.outgoing.begin(),
+                                 ends[0].datagrams.outgoing.end()};
+  ASSERT_FALSE(restored.datagrams.incoming.empty());
+  restored.fabric.poll(now);
+  EXPECT_EQ(restored.inbox.count(), 0);
+
+  ends[0].sent = 1;
+  talk(10);
+  expect_the_socket_to_be_idle();
+  expect_all_to_arrive();
+}
+
 }  // namespace
 }  // namespace tocsin::transport
