@@ -23,7 +23,7 @@ def run(setting, transport, ranks, nodes, *command):
     words = [BUILD / "bin/mpiexec", "-n", ranks, "--local-nodes", nodes, "--transport", transport,
              "--checksums", setting, *command]
     return subprocess.run(list(map(str, words)), check=True, stdout=subprocess.PIPE, text=True,
-                          env={"FI_PROVIDER": "tcp", **os.environ}).stdout
+                          env={"FI_PROVIDER": "tcp", "TOCSIN_EMULATED_FABRIC": "1", **os.environ}).stdout
 
 
 def messages(transport, case):

@@ -8,6 +8,8 @@
 #include "base/coarse_clock.hpp"
 #include "transport/fabric/endpoint.hpp"
 #include "transport/fabric/fabric.hpp"
+#include "transport/fabric/no_datagrams.hpp"
+#include "transport/fabric/provider.hpp"
 #include "transport/shared_memory/shared_memory_link.hpp"
 #include "transport/tcp/tcp_link.hpp"
 
@@ -180,8 +182,10 @@ class NativeLinkManager final : public LinkManager {
 
  private:
   std::unique_ptr<Datagrams> open_endpoint() {
-    auto endpoint = std::make_unique<FabricEndpoint>(*agent_client_.startup_info().fabric_host,
-                                                     agent_client_.first_processes().size());
+    FabricPointer<fi_info> provider = choose_provider(*agent_client_.startup_info().fabric_host,
+                                                      agent_client_.first_processes().size());
+    if (!is_fit_for_use(*provider)) return std::make_unique<NoDatagrams>();
+    auto endpoint = std::make_unique<FabricEndpoint>(std::move(provider));
     if (endpoint->descriptor() >= 0) poller_.add_eventfd(endpoint->descriptor());
     return endpoint;
   }

@@ -6,6 +6,7 @@
 #include "input.hpp"
 #include "transport/fabric/endpoint.hpp"
 #include "transport/fabric/fabric.hpp"
+#include "transport/fabric/provider.hpp"
 
 using namespace tocsin;
 using namespace tocsin::transport;
@@ -25,7 +26,7 @@ struct RejectingInbox final : Inbox {
 // Only resolves names: nothing may be sent to an address that the fuzzer made up.
 FabricEndpoint& real_endpoint() {
   ::setenv("FI_PROVIDER", "tcp", 1);
-  static auto* const endpoint = new FabricEndpoint("127.0.0.1", 2);
+  static auto* const endpoint = new FabricEndpoint(choose_provider("127.0.0.1", 2));
   return *endpoint;
 }
 

@@ -54,6 +54,18 @@ def test_data_goes_by_the_fabric_through_the_documented_ports(job, new_network):
     finish_traffic(job)
 
 
+def test_a_provider_that_only_emulates_a_fabric_gives_way_to_our_own_tcp(job, new_network, monkeypatch):
+    monkeypatch.delenv("TOCSIN_EMULATED_FABRIC")
+    network = new_network(3)
+    start_traffic(job, network)
+    assert listening_ports(network, 0) == set() and bytes_by_fabric(network) == 0
+    # At this offset the provider has flags, and would crash.
+    network.corrupt("numgen random mod 500 == 0", offset=2)
+    job.wait_until(lambda: len(job.events("corruption")) >= 3, "corrupt records")
+    network.heal()
+    finish_traffic(job)
+
+
 def test_a_blocked_fabric_is_reported_and_taken_up_when_it_works(job, new_network):
     network = new_network(3)
     for node in network.nodes:

@@ -9,7 +9,6 @@
 
 #include "base/copy_bytes.hpp"
 #include "transport/fabric/packet.hpp"
-#include "transport/fabric/provider.hpp"
 
 namespace tocsin::transport {
 namespace {
@@ -36,8 +35,7 @@ bool close_endpoint(FabricPointer<fid_ep> endpoint, std::vector<FabricPointer<fi
   return fi_close(handle) == 0;
 }
 
-FabricEndpoint::FabricEndpoint(const std::string& host, std::size_t rank_count)
-    : provider_(choose_provider(host, rank_count)) {
+FabricEndpoint::FabricEndpoint(FabricPointer<fi_info> provider) : provider_(std::move(provider)) {
   fabric_ =
       create<fid_fabric>("open the fabric", fabric_library().open_fabric, provider_->fabric_attr);
   domain_ =

@@ -5,7 +5,6 @@
 
 #include <array>
 #include <memory>
-#include <string>
 #include <vector>
 
 #include "transport/fabric/datagrams.hpp"
@@ -26,9 +25,8 @@ namespace tocsin::transport {
 // memory and need not be cancelled.
 class FabricEndpoint final : public Datagrams {
  public:
-  // `host` is the node's numeric address, and `rank_count` an estimate of the number of peers.
   // Throws Error.
-  FabricEndpoint(const std::string& host, std::size_t rank_count);
+  explicit FabricEndpoint(FabricPointer<fi_info> provider);
   ~FabricEndpoint() override;
 
   [[nodiscard]] Bytes name() const override;

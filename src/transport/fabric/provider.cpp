@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include <algorithm>
 #include <array>
 #include <cstdlib>
 #include <cstring>
@@ -77,6 +78,13 @@ FabricPointer<fi_info> choose_provider(const std::string& host, std::size_t rank
   hints->fabric_attr->prov_name = strdup(best->fabric_attr->prov_name);
   FabricPointer<fi_info> on_agent_interface = offers_for(*hints, host.c_str());
   return on_agent_interface ? std::move(on_agent_interface) : std::move(best);
+}
+
+bool is_fit_for_use(const fi_info& provider) {
+  constexpr std::array<std::string_view, 4> emulations{"net", "sockets", "tcp", "udp"};
+  const std::string_view layers = provider.fabric_attr->prov_name;  // Such as "tcp;ofi_rxm".
+  return std::ranges::count(emulations, layers.substr(0, layers.find(';'))) == 0 ||
+         std::getenv("TOCSIN_EMULATED_FABRIC") != nullptr;
 }
 
 }  // namespace tocsin::transport

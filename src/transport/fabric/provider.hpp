@@ -12,4 +12,9 @@ namespace tocsin::transport {
 [[nodiscard]] FabricPointer<fi_info> choose_provider(const std::string& host,
                                                      std::size_t rank_count);
 
+// False for a provider that only emulates a fabric over the kernel's sockets, unless
+// TOCSIN_EMULATED_FABRIC is set. Those trust their own headers, which no checksum of ours covers,
+// so a corrupt or forged one crashes the process. Our own TCP takes the same route, and is faster.
+[[nodiscard]] bool is_fit_for_use(const fi_info& provider);
+
 }  // namespace tocsin::transport
