@@ -370,3 +370,10 @@ A second reader, who had written none of the fixes either, read the larger of th
 | `jobs/test_protect_departures.py`, `test_protect_history.py` | See 894baea9 above | Confirmed |
 | `scripts/test` | The tests with a delay line run beside the others again; the known issues are a stage of their own | Stricter. An expected failure is counted apart from passes and skips |
 | `fuzz/checkpoint_server.cpp` | A renamed field | Yes |
+
+## A stopped `mpiexec` is woken to hold its ranks
+
+A rank now wakes a supervisor that a signal has stopped, so `SIGSTOP` no longer leads to the path on which a rank stops itself. In `test_leases.py`,
+the case "agent and mpiexec" now also demands that the wrapper's script stands still. Its old assertions moved to a new case in which a debugger holds
+`mpiexec`, and `test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws` uses that debugger too, so that both still reach the old path.
+`tests/conftest.py` sets `TOCSIN_EMULATED_FABRIC`, so the tests of libfabric still run on its `tcp` provider.

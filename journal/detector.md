@@ -183,13 +183,11 @@ is then set back by as much.
 Only the last was built (`agent/network/sentinel_connections`). A firewall only ever answers, but a dead agent's kernel also
 closes its connections unprompted. So a refusal counts as silence until that close has come. The close is also
 evidence in itself: `bench/node_loss.py --faults killed` gave 0.05 s (worst 0.20; 10 runs of 16 nodes), where
-[20 nodes had taken](node-loss.md) 0.17 s. Nodes that share an address have none, because hundreds of local nodes would use up the
-machine's ports with closed connections.
+[20 nodes had taken](node-loss.md) 0.17 s.
 
 ## Limits
 
 - An eviction takes several round trips, so the 1 s and 5 s do not hold with 200 ms of delay.
-- Without a sentinel connection, or before it is up, a firewall's reset is still believed. If a sentinel's close is
-  lost for good, the node is evicted as a silent one.
+- A node that dies before its sentinel connections are up, or whose close is lost for good, is evicted as a silent one.
 - Successors are watched two positions deep. A node whose whole surroundings go with it can still take 8 s.
 - The proposer's load grows with the job: see [majority.md](majority.md).

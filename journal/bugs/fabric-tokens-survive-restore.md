@@ -1,7 +1,8 @@
 # libfabric: tokens outlived a restore, and an endpoint could outlive its buffers
 
-**Showed.** By reading, and then in unit tests. A rank that was fenced after a checkpoint still knew the tokens of its restored peers, which would have taken its packets for their own.
+**Showed.** A rank that was fenced after a checkpoint still knew the tokens of its restored peers, which would have taken its packets for their own.
 And a provider that refuses to close an endpoint before its memory regions would have kept receives posted into freed memory, at each checkpoint.
+The review of version 0.1 found it, by reading.
 
 **Cause.** A token was drawn once, and saved in the image. The result of `fi_close` was ignored.
 

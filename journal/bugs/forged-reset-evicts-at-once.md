@@ -1,6 +1,7 @@
 # A firewall's reset was taken for a dead agent
 
 **Showed.** A firewall rejected a node's packets for 2 s, and the node was evicted after 0.3 s: one that shared its address with the others, and one whose job had just started.
+The review of version 0.1 found it.
 
 **Cause.** A refused connection counted as proof unless a sentinel connection spoke against it. Nodes of one address had none, and at the start there was none yet.
 

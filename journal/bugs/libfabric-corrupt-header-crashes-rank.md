@@ -1,6 +1,7 @@
 # A corrupt header crashed a rank inside libfabric
 
 **Showed.** On the `tcp` provider, two changed bytes near the start of a packet killed a rank with `SIGSEGV`.
+The review of version 0.1 found it.
 
 **Cause.** libfabric 1.17 follows a null pointer inside `fi_cq_read` when the flags of its own header are wrong. It parses that header before we see a byte, so no checksum of ours can guard it.
 

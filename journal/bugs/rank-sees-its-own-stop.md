@@ -1,6 +1,7 @@
 # A rank saw its own stop when mpiexec was paused
 
 **Showed.** `mpiexec` and its agents were stopped for 6 s, as by Ctrl-Z, and the ranks were not. A blocked write to a pipe returned short in each rank.
+A tester of the fix that introduced leases found it.
 
 **Cause.** With the supervisor stopped, a rank whose lease lapsed sent `SIGSTOP` to its own group. Only a tracer can hide a stop.
 

@@ -1,7 +1,8 @@
 # A recorded connect request could open a stream
 
-**Showed.** By reading, and then in the test. Somebody who recorded a request that never arrived could send it on a connection of their own. That was handed to a rank or to the
+**Showed.** Somebody who recorded a request that never arrived could send it on a connection of their own. That was handed to a rank or to the
 checkpoint server, whose streams have no keyed check, and to restore an image is to run it.
+The review of version 0.1 found it, by reading.
 
 **Cause.** The only guard against a replay was that each number is accepted once.
 

@@ -1,6 +1,7 @@
 # A restarted node 0 made its dead incarnation look frozen
 
 **Showed.** Node 0 lost power, and a service manager ran its command again and again. The job stood still for over 30 s.
+The review of version 0.1 found it.
 
 **Cause.** A forming node listened on its port once it held an offer, and the root makes its own. The others' probes then succeeded.
 

@@ -1,6 +1,7 @@
 # Behind a NAT, a rollback onto a shared host hung in silence
 
 **Showed.** Hosts were listed under addresses that a NAT maps to them. After a node was lost, one host ran two nodes' ranks. The job stood still, and reported no wait.
+The review of version 0.1 found it.
 
 **Cause.** The host linked those ranks by dialling its own listed address, which it could not reach. Dials to itself were neither reported nor timed.
 

@@ -1,6 +1,7 @@
 # A rollback took two descriptors for each node, on one host
 
 **Showed.** At 512 nodes with 1,024 descriptors each, a rollback got rank 0's host evicted.
+The review of version 0.1 found it.
 
 **Cause.** Every node fetches the roster from that host, whose checkpoint server kept a connection in each direction for each.
 

@@ -7,9 +7,9 @@
 
 namespace tocsin::agent {
 
-// Keeps an idle TCP connection to each neighbor, to tell a dead agent from a
-// firewall that rejects packets for it. Both refuse new connections, but only the kernel of a dead
-// agent also closes this one unprompted.
+// Keeps an idle TCP connection to each neighbor, to tell a dead agent from a firewall that rejects
+// packets for it. Both refuse new connections, but only the kernel of a dead agent also closes this
+// one unprompted.
 class SentinelConnections {
  public:
   SentinelConnections(const AgentContext& context, ConnectionManager& connections, Prober& prober)

@@ -38,8 +38,7 @@ class Fabric final : private Datagrams::Handler {
   // Until `reopen`, links may be made and opened, and nothing else may be called.
   void close();
   void reopen(std::unique_ptr<Datagrams> datagrams) { datagrams_ = std::move(datagrams); }
-  // For a restored process. Peers that have been fenced since its image was taken know the old
-  // ones.
+  // For a restored process, whose old tokens are known to peers that have since been fenced.
   void renew_tokens();
   // As in LinkManager.
   bool resend();
