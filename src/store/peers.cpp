@@ -10,6 +10,7 @@ namespace tocsin::store {
 namespace {
 
 constexpr Duration turn_interval = 2ms;
+constexpr Duration surplus_interval = 10ms;
 
 // In each direction. The least is enough for the peers that every checkpoint needs.
 std::ptrdiff_t connections_max() { return std::max(::sysconf(_SC_OPEN_MAX) / 8, 16L); }
@@ -62,7 +63,7 @@ void Peers::close_surplus_inbound() {
   auto count = std::ranges::count_if(streams, &InboundStream::is_connected);
   for (; count > connections_max(); --count) {
     InboundStream& quietest = *std::ranges::min_element(streams, {}, &InboundStream::last_frame_at);
-    if (quietest.last_frame_at() == Instant::max()) return;
+    if (quietest.last_frame_at() == Instant::max()) return surplus_timer_.start(surplus_interval);
     quietest.hang_up();
   }
 }

@@ -48,6 +48,7 @@ class Peers {
   std::deque<NodeId> awaiting_turn_;
   Timer turn_timer_{loop_, [this] { give_turns(); }};
   std::map<NodeId, InboundStream> inbound_;
+  Timer surplus_timer_{loop_, [this] { close_surplus_inbound(); }};
   std::map<NodeId, std::uint64_t> corrupted_frames_;
   std::deque<std::pair<PeerMessage, Bytes>> to_self_;
   Timer self_timer_{loop_, [this] { deliver_to_self(); }};
