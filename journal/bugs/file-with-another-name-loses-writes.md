@@ -16,7 +16,6 @@ file keeps its mode.
 **Cost.** One stop for the tracer for each open file in each checkpoint, and on a networked file system a look-up. A search reads up to a million
 entries, once. The format of images has changed.
 
-**Left.** A FUSE server that answers by path shows the tracer the new file behind such a descriptor. What is written through it after another host's
-rename is recorded for the wrong file, and a rollback past that write ended the job, naming the file (`write-after-rename-on-fuse-ends-job`). NFS answers by handle.
+**Then.** [Writes to such a file on FUSE](write-after-rename-on-fuse-ends-job.md) were recorded for the wrong one.
 
 Reproducers: file-with-another-name-loses-writes, file-named-nfs-not-restored, file-renamed-by-another-host

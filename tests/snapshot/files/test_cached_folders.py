@@ -18,9 +18,9 @@ def server(tmp_path):
 
 
 @pytest.fixture
-def cluster(server, folder):
+def cluster(server, folder, request):
     with contextlib.ExitStack() as stack:
-        mounts = [stack.enter_context(Mount(server, folder)) for _ in range(2)]
+        mounts = [stack.enter_context(Mount(server, folder, **getattr(request, "param", {}))) for _ in range(2)]
         nodes = [stack.enter_context(contextlib.closing(Node(folder, host, enter=mount.enter(folder))))
                  for host, mount in enumerate(mounts)]
         for node, mount in zip(nodes, mounts):
@@ -128,3 +128,25 @@ def test_a_node_sees_what_the_file_server_has_undone(cluster, server, folder, ne
         node.request("undo", **request)
     cluster.all("refresh")
     assert not (cluster[1].mount.view / "out/done").exists()
+
+
+@pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])
+@pytest.mark.parametrize("move", ["mv log log.1; echo new > log", "mv log log.1", "rm log; echo new > log"])
+@pytest.mark.parametrize("moved", ["before the cut", "after the cut", "amid writes"])
+def test_a_write_to_a_file_that_another_host_has_moved(cluster, server, move, moved):
+    (server / "log").write_bytes(bytes(9000))
+    writer = cluster[1].worker()
+    writer("file = os.open('log', os.O_WRONLY)")
+    if moved == "before the cut":
+        cluster[0].shell(move)
+    cluster.cut(1)
+    before = tree(server)
+    if moved == "amid writes":
+        writer("os.write(file, b'first')")
+    if moved != "before the cut":
+        cluster[0].shell(move)
+    writer.send("os.pwrite(file, b'x' * 2000, 8000); os.mkdir('written')")
+    wait_until(lambda: (server / "written").exists() or cluster[1].refusals)
+    assert cluster[1].refusals == []
+    cluster.roll_back(1)
+    assert tree(server) == before

@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <ranges>
 
+#include "snapshot/files/recording/moved_files.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -23,6 +25,11 @@ constexpr Duration mapping_renewal_interval = 10s;
 
 bool Contents::File::is_exact() const {
   return !journal->is_networked() && !is_mapped && interruption_count < interruptions_max;
+}
+
+void Contents::File::follow(Target& target) {
+  handle = std::move(target.handle);
+  is_moved = target.is_moved;
 }
 
 BurstEnd Contents::File::so_far(FileId id) const {
@@ -49,7 +56,7 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t bytes = saturated_sum(file->bytes_under_way, write.size);
   const std::uint64_t begin = write.offset();
   const std::uint64_t end = saturated_sum(begin, bytes);
-  save(*file, {begin, end});
+  save(id, {begin, end});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
   return start_writing(
@@ -61,7 +68,7 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
   FileId id;
   File* file = continue_burst(truncate.file, id);
   if (file == nullptr) return std::nullopt;
-  save(*file, {truncate.size, UINT64_MAX});
+  save(id, {truncate.size, UINT64_MAX});
   return start_writing(*file, {id, {.end = truncate.grows_freely ? UINT64_MAX : truncate.size}});
 }
 
@@ -94,7 +101,9 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
     file.growth_under_way = {};
   }
   file.last_write = Clock::now();
-  if (const auto status = cached_status_of(file.handle.get())) file.left = inode_state_of(*status);
+  const int handle = file.handle.get();
+  if (const auto status = file.is_moved ? status_of(handle) : cached_status_of(handle))
+    file.left = inode_state_of(*status);
   file.times.add(file.left.stamp.modified_ns);
   update_mark(file, writing.id);
 }
@@ -126,7 +135,7 @@ void Contents::before_mapping(const change::Map& map) {
   FileId id;
   File* state = continue_burst(map.file, id);
   if (state == nullptr) return;
-  save(*state, {0, state->first_size});
+  save(id, {0, state->first_size});
   state->is_mapped = true;
   write_watch_.add(id, state->handle.get());
   update_mark(*state, id);
@@ -145,7 +154,7 @@ void Contents::before_removal(const std::string& file) {
   FileId id;
   File* state = continue_burst(file, id);
   if (state == nullptr) return;
-  save(*state, {0, state->first_size});
+  save(id, {0, state->first_size});
   end_burst_if_idle(id);
 }
 
@@ -189,10 +198,14 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
 
 Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   if (bursting_.size() >= bursts_max) end_idle_bursts(Instant::max());
-  std::optional<Target> target = find_target(file, journals_);
+  std::optional<Target> target = find_written(file, journals_);
   if (!target || !target->status.is_regular()) return nullptr;
   const Status& status = target->status;
   id = status.id;
+  if (bursting_.contains(id)) {  // The cache had answered for another file.
+    files_.at(id).follow(*target);
+    return &files_.at(id);
+  }
   target->journal->append(BurstStart{.path = target->path,
                                      .inode = id.inode,
                                      .before = status.stamp,
@@ -208,12 +221,12 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   const auto [entry, is_first] = files_.try_emplace(id);
   File& state = entry->second;
   // What has been saved of a file that is gone is of no use to the next with its number.
-  if (is_first || (state.generation != generation && !bursting_.contains(id))) {
+  if (is_first || state.generation != generation) {
     state = {.generation = generation, .first_size = status.stamp.size};
   }
   state.journal = target->journal;
   state.path = target->path;
-  state.handle = std::move(target->handle);
+  state.follow(*target);
   state.left = inode_state_of(status);
   state.has_written = state.has_seen_write = false;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
@@ -225,7 +238,8 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   return &state;
 }
 
-void Contents::save(File& file, Extent extent) {
+void Contents::save(FileId id, Extent extent) {
+  File& file = files_.at(id);
   extent.end = std::min(extent.end, file.first_size);
   if (file.saved.contains(extent)) return;
   const std::uint64_t read_ahead = std::min(file.saved.run_before(extent.begin), read_ahead_max);
@@ -233,8 +247,9 @@ void Contents::save(File& file, Extent extent) {
   extent = {extent.begin - extent.begin % block_size,
             std::min(end - end % block_size, file.first_size)};
 
-  const std::optional<Target> target = find_target(path_through(file.handle.get()), journals_);
+  std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
   if (!target) return;
+  if (target->is_moved) file.follow(*target);
   // Opening it anew makes NFS drop what it has cached from before another node's writes.
   const Descriptor source(::open(path_through(file.handle.get()).c_str(), O_RDONLY | O_CLOEXEC));
   if (!source) throw_system_error("read the old contents of " + target->path);

@@ -78,6 +78,7 @@ class Contents {
     Growth growth;            // By the writes that have returned.
     Growth growth_under_way;  // At most, by the others.
     Instant last_write;
+    bool is_moved = false;  // See Target.
     bool is_mapped = false;
     bool has_written = false;
     bool has_seen_write = false;
@@ -85,6 +86,8 @@ class Contents {
     unsigned writes_under_way = 0;
     std::uint64_t bytes_under_way = 0;
 
+    // Takes its handle.
+    void follow(Target& target);
     // Whether a stamp other than that of `left` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
     [[nodiscard]] BurstEnd so_far(FileId id) const;
@@ -94,7 +97,7 @@ class Contents {
   File* start_burst(const std::string& file, FileId& id);
   [[nodiscard]] Writing start_writing(File& file, Writing writing);
   static void update_mark(const File& file, FileId id);
-  void save(File& file, Extent extent);
+  void save(FileId id, Extent extent);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);
 

@@ -12,6 +12,7 @@ struct Target {
   // A file that has been removed while open is found by its name in the journal.
   std::string path;
   bool is_removed = false;
+  bool is_moved = false;  // The process reaches it by an old name, with a cache of its own.
 };
 
 // `file` is as in changes.hpp. Empty if there is no such file, or it is not rolled back, or it has

@@ -1,0 +1,94 @@
+#include "snapshot/files/recording/moved_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/vfs.h>
+
+#include "snapshot/files/recording/other_names.hpp"
+#include "snapshot/files/tracing/tracee.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr long fuse_magic = 0x65735546;
+// Since Linux 5.6. Before, such a write ends the job, at once or at the next rollback.
+constexpr long pidfd_open_number = 434;
+constexpr long pidfd_getfd_number = 438;
+
+bool is_on_fuse(const std::string& file) {
+  const std::optional<Status> status = cached_status_of(file);
+  if (!status) return false;
+  static std::map<std::uint64_t, bool> by_device;
+  if (const auto known = by_device.find(status->id.device); known != by_device.end())
+    return known->second;
+  struct statfs disk {};
+  if (::statfs(file.c_str(), &disk) != 0) return errno == ENOENT;  // That went by the old name too.
+  return by_device[status->id.device] = disk.f_type == fuse_magic;
+}
+
+// A seek from the end asks about the open file itself. This one fails, so it moves nothing, but
+// leaves the answer in the cache.
+std::optional<Status> status_of_open_file(const std::string& descriptor) {
+  const pid_t thread = std::atoi(descriptor.c_str() + std::string_view("/proc/").size());
+  const int number = std::atoi(descriptor.c_str() + descriptor.rfind('/') + 1);
+  const Descriptor process(static_cast<int>(::syscall(pidfd_open_number, process_of(thread), 0)));
+  const Descriptor file(static_cast<int>(::syscall(pidfd_getfd_number, process.get(), number, 0)));
+  if (!file) return std::nullopt;
+  ::lseek(file.get(), -INT64_MAX, SEEK_END);
+  return cached_status_of(file.get());
+}
+
+bool leads_to(int handle, FileId id) {
+  const std::optional<Status> status = status_of(handle);
+  return status && status->id == id;
+}
+
+std::optional<Target> find_kept(FileId id, Journal& journal) {
+  const std::string path = journal.path_if_kept(id.inode);
+  const std::optional<Status> status = look_up(path);
+  if (!status) return std::nullopt;
+  return Target{.handle = open_file(path, O_PATH),
+                .status = *status,
+                .journal = &journal,
+                .path = journal.name_of(path),
+                .is_removed = true,
+                .is_moved = true};
+}
+
+// Empty if the file has no name, or only one that is in an earlier version of the journal.
+std::optional<Target> find_moved(int handle, FileId id, bool may_have_name, Journals& journals) {
+  const std::string old_path = read_link(path_through(handle)).value_or("");
+  if (journals.is_ignored(old_path)) return std::nullopt;
+  const std::optional<std::string> name =
+      may_have_name ? find_other_name(id, old_path, Search::unless_tried) : std::nullopt;
+  if (name) {
+    std::optional<Target> target = find_target(*name, journals);
+    if (target) target->is_moved = true;
+    return target;
+  }
+
+  std::optional<Target> kept = find_kept(id, *journals.journal_for(old_path));
+  if (kept || !may_have_name) return kept;
+  throw Error(fmt::format("it is changing {}, which is no longer found by that name", old_path));
+}
+
+}  // namespace
+
+std::optional<Target> find_written(const std::string& file, Journals& journals) {
+  const std::optional<Status> opened =
+      file.starts_with("/proc/") && is_on_fuse(file) ? status_of_open_file(file) : std::nullopt;
+  const Descriptor handle(opened ? ::open(file.c_str(), O_PATH | O_CLOEXEC) : -1);
+  if (!handle || leads_to(handle.get(), opened->id)) return find_target(file, journals);
+  const std::string old_path = read_link(file).value_or("");
+  return find_moved(handle.get(), opened->id,
+                    has_own_name(opened->id, opened->links, old_path, journals), journals);
+}
+
+std::optional<Target> find_again(int handle, FileId id, Journal& journal, Journals& journals) {
+  const std::string way = path_through(handle);
+  if (!is_on_fuse(way)) return find_target(way, journals);
+  if (is_at_or_under(shown(way), journal.folder())) return find_kept(id, journal);
+  return leads_to(handle, id) ? find_target(way, journals) : find_moved(handle, id, true, journals);
+}
+
+}  // namespace tocsin::snapshot::files

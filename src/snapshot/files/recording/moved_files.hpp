@@ -1,0 +1,16 @@
+// A FUSE server may know an open file only by the name that it was opened by, except when it is
+// read or written. Once another host has renamed the file, all else reaches whatever has that name.
+#pragma once
+
+#include "snapshot/files/recording/target.hpp"
+
+namespace tocsin::snapshot::files {
+
+// As `find_target`, for the file that a write to `file` reaches.
+[[nodiscard]] std::optional<Target> find_written(const std::string& file, Journals& journals);
+
+// For a `handle` that has led to the file `id`. The result has one that still does. Throws Error.
+[[nodiscard]] std::optional<Target> find_again(int handle, FileId id, Journal& journal,
+                                               Journals& journals);
+
+}  // namespace tocsin::snapshot::files
