@@ -233,6 +233,30 @@ def test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn(new_node, folde
     assert tree(folder, times=True) == before
 
 
+def test_a_node_that_was_frozen_when_its_job_ended_does_not_reach_the_next_jobs_files(new_node, folder):
+    (folder / "data").write_text("old")
+    frozen = new_node(folder, 0, durable=True)
+    mapper = frozen.worker()
+    mapper("mapping = mmap.mmap(os.open('data', os.O_RDWR), 0); mapping[:] = b'new'")
+    freeze(frozen)
+    Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)
+    frozen.signal(signal.SIGCONT)
+    mapper("mapping[:] = b'bad'")
+    assert (folder / "data").read_text() == "old"
+
+
+def test_a_later_job_undoes_a_journal_that_has_been_moved(new_node, folder, tmp_path):
+    (tmp_path / "saved").mkdir()
+    (folder / "restart").write_text("old")
+    before = tree(folder, times=True)
+    first = new_node(folder, 0, durable=True, journal=tmp_path / "saved/undo")
+    first.shell("exec 3>> restart; echo new > draft; mv draft restart; echo late >&3")
+    first.kill()
+    (tmp_path / "saved").rename(tmp_path / "moved")
+    Cluster([new_node(folder, 0, job=2, durable=True, journal=tmp_path / "moved/undo")]).roll_back(0)
+    assert tree(folder, times=True) == before
+
+
 def test_a_nodes_last_rename_of_a_folder_has_happened_if_others_went_on_from_it(new_node, folder):
     first = [new_node(folder, host, durable=True) for host in range(2)]
     first[0].shell("mkdir draft; mv draft final")

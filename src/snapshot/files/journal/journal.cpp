@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 
 #include <algorithm>
 #include <charconv>
@@ -31,8 +32,11 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
       writer_(std::move(writer)),
       durable_(durable),
       networked_(files::is_networked(path())) {
-  open_file(fence_path(writer_), O_RDONLY | O_CREAT).reset();
+  Descriptor fence = open_file(fence_path(writer_), O_RDONLY | O_CREAT);
   if (!durable_) return;
+  // A file server could not remove a file that is open, and may keep a dead host's locks.
+  if (!networked_ && ::flock(fence.get(), LOCK_SH | LOCK_NB) == 0) sign_of_life_ = std::move(fence);
+  std::ignore = ::symlink(folder_.name().c_str(), path("place." + writer_).c_str());
   sync_path(path());
   sync_path(path(".."));
 }
@@ -155,6 +159,16 @@ void Journal::fence(const std::string& writer) const {
   const Descriptor file = open_file(path, O_WRONLY | O_CREAT);
   checked(::ftruncate(file.get(), 1), "write " + name_of(path));  // A full disk still takes a hole.
   if (networked_) sync_file(file.get(), path);
+}
+
+bool Journal::is_known_to_live(const std::string& writer) const {
+  if (networked_) return false;
+  const Descriptor fence = open_file(fence_path(writer), O_RDONLY);
+  return ::flock(fence.get(), LOCK_EX | LOCK_NB) != 0 && errno == EWOULDBLOCK;
+}
+
+std::string Journal::folder_as_named_by(const std::string& writer) const {
+  return read_link(path("place." + writer)).value_or(folder());
 }
 
 std::vector<std::string> Journal::writers() const {

@@ -17,6 +17,8 @@ namespace tocsin::snapshot::files {
 //   name.NAME                Repeats the folder's own name.
 //   clock                    Its length is the time, by which all nodes' records are ordered.
 //   writer.WRITER            Empty until that node is fenced.
+//                            If durable and local, it is locked while that node's tracer lives.
+//   place.WRITER             If durable, a link to the name that this folder had for that node.
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
@@ -75,6 +77,10 @@ class Journal {
   [[nodiscard]] bool is_fenced(const std::string& writer) const;
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
   void fence(const std::string& writer) const;
+  // For a writer of an earlier job, which may only have been frozen when that ended.
+  [[nodiscard]] bool is_known_to_live(const std::string& writer) const;
+  // A checkpoint folder may be moved between two jobs.
+  [[nodiscard]] std::string folder_as_named_by(const std::string& writer) const;
 
   // Takes the versions before `version` out of the journal. `time` is one that has passed. It may
   // run on another thread, beside anything but an undo.
@@ -111,6 +117,7 @@ class Journal {
   std::optional<LogWriter> log_;
   std::optional<MarkWriter> marks_;
   Descriptor size_note_;
+  Descriptor sign_of_life_;
   std::set<std::string> unsynced_;
 };
 

@@ -10,6 +10,24 @@ namespace {
 using Outcome = History::Outcome;
 using Remainders = std::map<std::string, std::uint64_t>;
 
+// A log's version and name, which do not depend on where the journal is.
+std::string key_of(const std::string& log) { return log.substr(parent_of(parent_of(log)).size()); }
+
+// Records name the files that the journal keeps by the place that it had then.
+void follow_move(Entry& entry, const std::string& from, const std::string& to) {
+  const auto follow = [&](std::string& path) {
+    if (is_at_or_under(path, from)) path.replace(0, from.size(), to);
+  };
+  std::visit(
+      [&](auto& kind) {
+        if constexpr (requires { kind.path; }) follow(kind.path);
+      },
+      entry);
+  auto* removed = std::get_if<Removed>(&entry);
+  if (removed != nullptr && removed->kept) follow(*removed->kept);
+  if (removed != nullptr && removed->spare) follow(*removed->spare);
+}
+
 Remainders read_progress(const Journal& journal, std::uint64_t version, History& history) {
   Remainders remainders;
   for (const std::string& log : Journal::files_in(journal.path(), "progress.")) {
@@ -28,7 +46,7 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
                                 progress->version));
       }
       for (const auto& [path, size] : progress->remainders) {
-        std::uint64_t& least = remainders.try_emplace(path, size).first->second;
+        std::uint64_t& least = remainders.try_emplace(key_of(path), size).first->second;
         least = std::min(least, size);
       }
     });
@@ -120,8 +138,14 @@ History read_history(const Journal& journal, std::uint64_t version) {
   for (const std::string& folder : journal.versions(version)) {
     if (history.interruptions.empty()) check_no_log_is_missing(folder);
     for (const std::string& log : Journal::files_in(folder, "log.")) {
-      const auto found = remainders.find(journal.name_of(log));
+      const auto found = remainders.find(key_of(log));
+      const std::size_t first = history.steps.size();
       read_log(log, found == remainders.end() ? UINT64_MAX : found->second, history);
+      const std::string place = journal.folder_as_named_by(Journal::writer_of(log));
+      if (place == journal.folder()) continue;
+      for (std::size_t index = first; index < history.steps.size(); ++index) {
+        follow_move(history.steps[index].entry, place, journal.folder());
+      }
     }
   }
   std::ranges::stable_sort(history.steps, {}, &History::Step::time);

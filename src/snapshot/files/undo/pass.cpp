@@ -162,7 +162,9 @@ void Pass::replace_if_exposed(const Step& step, const std::string& path,
   const auto may_wake = [this](const std::string& writer) { return may_wake_.contains(writer); };
   const bool writer_may_wake =
       may_wake(history_.writer_of(step)) || std::ranges::any_of(predecessors_, may_wake);
-  if ((!writer_may_wake && !journal_.is_networked()) || is_copy(path)) return;
+  // The node that undoes may be the file server, and see the folder as local.
+  const bool may_be_cached = journal_.is_networked() || (step.mark && step.mark->is_networked);
+  if ((!writer_may_wake && !may_be_cached) || is_copy(path)) return;
   if (step.seen.has_other_names && !writer_may_wake) return;
   if (step.seen.has_other_names) {
     throw Error(fmt::format(

@@ -31,7 +31,9 @@ std::set<std::string> fence(const Journal& journal, JobId job, const std::vector
     if (host.may_wake) may_wake.insert(writer_name(job, host.host));
   }
   for (const std::string& writer : journal.writers()) {
-    if (!writer.starts_with(job_name(job))) journal.fence(writer);
+    if (writer.starts_with(job_name(job))) continue;
+    journal.fence(writer);
+    if (journal.is_known_to_live(writer)) may_wake.insert(writer);
   }
   return may_wake;
 }
