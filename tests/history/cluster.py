@@ -1,6 +1,7 @@
 """A job of history-client, and what can be seen of it from outside."""
 
 import json
+import math
 import signal
 import time
 from dataclasses import dataclass
@@ -45,7 +46,9 @@ class Cluster:
         self._progress = Tail(self.records / "progress")
         self.run = -1
         self.rounds = self.era = 0
-        self.harmed_nodes, self.harmed_pids = set(), set()
+        self.harmed_nodes = {}  # For each run and node, when the fault that took it began.
+        self.harmed_pids = set()
+        self._died_ns = {}
         self.harmed_attempts = set()
         self.wrong_evictions = []
 
@@ -55,6 +58,7 @@ class Cluster:
     def start(self, ranks):
         """Starts a new job on all hosts, which resumes from whatever their disks hold."""
         self.run += 1
+        self.has_lost_without_proof = False
         self.ranks, self.live = ranks, list(self.nodes)
         self.evictions, self.evicted_at, self.version, self.has_flushed = {}, {}, -1, False
         self._event_file = self.job.folder / f"events{self.run}.jsonl"
@@ -101,14 +105,17 @@ class Cluster:
             self.mark_harmed(pid)
         processes.send(pids, signal.SIGKILL)
 
-    def mark_lost(self, nodes):
+    def mark_lost(self, nodes, since_ns=None):
         """Records that a fault is about to remove these nodes from the job, so their loss is no violation."""
-        self.harmed_nodes.update((self.run, node) for node in nodes)
+        for node in nodes:
+            self.harmed_nodes.setdefault((self.run, node), time.time_ns() if since_ns is None else since_ns)
         self.live = [node for node in self.live if node not in nodes]
 
     def harmed(self, process):
-        return (process.pid in self.harmed_pids or (process.run, process.node) in self.harmed_nodes
-                or process.era // ERAS_PER_ATTEMPT in self.harmed_attempts)
+        """The loss of a node explains no death that its agent had reported before."""
+        lost_ns = self.harmed_nodes.get((process.run, process.node))
+        return (process.pid in self.harmed_pids or process.era // ERAS_PER_ATTEMPT in self.harmed_attempts
+                or lost_ns is not None and lost_ns <= self._died_ns.get((process.run, process.pid), math.inf))
 
     def wait_until(self, condition, what):
         def updated():
@@ -145,6 +152,9 @@ class Cluster:
         for line in self._events.read():
             if '"on_disk"' in line:
                 self.has_flushed = True
+            elif '"event":"death"' in line:
+                event = json.loads(line)
+                self._died_ns[self.run, event["pid"]] = event["time_ns"]
             elif '"event":"eviction"' in line:
                 event = json.loads(line)
                 node, view = event["subject"], event["view"]

@@ -18,6 +18,7 @@ from pathlib import Path
 from planted_bugs import BUGS, DEFAULT_SEARCHES, NO_ALARMS, SEARCHES, crashes
 
 ROOT = Path(__file__).resolve().parents[2]
+TARGETS = ["tocsin", "history-client", "ordinary-client"]
 
 
 def edited(edits):
@@ -35,7 +36,7 @@ def find_failing_job(scratch, edits, searches, options):
     texts = edited(edits)
     for name, text in texts.items():
         (scratch / "src" / name).write_text(text)
-    subprocess.run(["ninja", "-C", scratch / "build", f"-j{options.cores}", "tocsin", "history-client"],
+    subprocess.run(["ninja", "-C", scratch / "build", f"-j{options.cores}", *TARGETS],
                    check=True, stdout=sys.stderr)
     for name in texts:
         shutil.copyfile(ROOT / "src" / name, scratch / "src" / name)

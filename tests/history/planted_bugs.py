@@ -25,7 +25,7 @@ BUGS = {
          "if (receive == nullptr) return std::exchange(orphans_[Frame::from(header).transfer], nullptr);\n"
          "  if (size >")]),
     "no-fence": ("Messages of a process that has been reported dead stay in the queue", [
-        ("messaging/engine/board_events.cpp", "if (is_dead(process)) matcher_.drop", "if (!is_dead(process)) matcher_.drop")]),
+        ("messaging/engine/board_events.cpp", "  matcher_.drop_messages_from(process);\n", "")]),
     "wait-for-dead": ("A posted receive is not failed when its sender dies", [
         ("messaging/engine/board_events.cpp", "Matcher::on_members_failed(*context);", "")]),
     "blame-all": ("A death fails the receives from every rank", [
@@ -120,6 +120,24 @@ BUGS = {
     "other-build": ("A replacement loads whatever is at the paths, and nobody compares it", [
         ("agent/code/pinned_files.cpp", "if (is_unchanged(path,", "if (true || is_unchanged(path,"),
         ("agent/job/attempt.cpp", "is_original ? nullptr", "is_original || true ? nullptr")]),
+    # Promise 18.
+    "unshared": ("The restored ranks of a node no longer share their memory", [
+        ("mpi/protect/checkpoint_thread.cpp", "if (!region.share_again(", "if (false && !region.share_again(")]),
+    "lost-offset": ("A restored process finds its files at their start", [
+        ("snapshot/image/restore_descriptors.cpp", "static_cast<off_t>(file.position), SEEK_SET", "0, SEEK_SET")]),
+    # Promise 19.
+    "kept-tail": ("An undo leaves what was appended to a file", [
+        ("snapshot/files/undo/reverse.cpp", "checked(::ftruncate(file, record.before.size),", "checked(0,")]),
+    "kept-bytes": ("An undo leaves what was overwritten", [
+        ("snapshot/files/undo/reverse.cpp", "  write_at(file, record.offset,", "  if (file < 0) write_at(file, record.offset,")]),
+    "kept-file": ("An undo leaves a file that was made", [
+        ("snapshot/files/undo/reverse.cpp", "if (!place.status() || std::remove", "if (place.status() || std::remove")]),
+    "all-may-wake": ("A node that has left is feared like one that fell silent", [
+        ("agent/protect/file_rollback.cpp", "eviction.cause != left && eviction.cause != refused", "left != refused")]),
+    # Promise 20.
+    "no-rollback": ("The loss of a node ends a protected job", [
+        ("agent/protect/file_rollback.cpp", "  journals_.advance();\n}\n\nvoid FileRollback::ask",
+         "  throw Error(\"a node was lost\");\n}\n\nvoid FileRollback::ask")]),
 }
 
 
@@ -131,14 +149,16 @@ def gray(kind):
     return ["run_gray.py", "--kinds", kind, "--nodes", 5, "--faults-per-job", 2, "--default-faults", 0, "--seeds", 12]
 
 
+def protected(mix):
+    return ["run_protected.py", "--mix", mix, "--bursts", 10]
+
+
 # The jobs that are likeliest to show a bug. A search ends at its first violation.
 DEFAULT_SEARCHES = [crashes("hosts", "ranks"), crashes("hosts", "nodes")]
 SEARCHES = {
     "late-fetch": crashes("local", "ranks"),
     "hasty-withdrawal": crashes("local", "ranks"),
     "lost-wake": crashes("local", "ranks"),
-    # The loss of a node excuses every death on it in that run, so this search loses few.
-    "short-stall": crashes("local", "ranks"),
     "no-will": crashes("few-hosts", "nodes"),
     "no-majority": crashes("hosts", "no-majority", bursts=3),
     "revoke-climbs": crashes("hosts", "ranks", default_revokes="all"),
@@ -153,4 +173,6 @@ SEARCHES = {
     "leaked-socket": gray("network: repeated resets"),
     "moving-homes": gray("port: TCP"),
     "other-build": gray("program: rebuilt"),
+    **dict.fromkeys(["unshared", "lost-offset", "kept-tail", "kept-bytes", "kept-file"], protected("ranks")),
+    **dict.fromkeys(["all-may-wake", "no-rollback"], protected("nodes")),
 }

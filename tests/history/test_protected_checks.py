@@ -30,3 +30,9 @@ def test_only_steps_that_no_confirmed_version_holds_may_be_taken_again():
     steps = [step(number, 10 * number + 1) for number in range(7)]
     assert not list(checks.confirmed_steps_stay([*steps, step(2, 80)], [events]))
     assert list(checks.confirmed_steps_stay([*steps, step(1, 80)], [events]))
+
+
+def test_the_loss_of_a_node_explains_no_earlier_death_on_it():
+    runs = [[{"event": "death", "node": 1, "pid": 9, "time_ns": 20}]]
+    assert not list(checks.only_the_harmed_die(runs, set(), {(0, 1): 10}))
+    assert list(checks.only_the_harmed_die(runs, set(), {(0, 1): 30}))

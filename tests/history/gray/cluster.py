@@ -122,7 +122,7 @@ class GrayCluster(Cluster):
         for line in self._events.read():
             if '"event":"eviction"' in line:
                 self.evicted.add(event := json.loads(line))
-                self.mark_lost([event["subject"]])
+                self.mark_lost([event["subject"]], since_ns=0)  # Any of the faults so far may have taken it.
             elif '"event":"wait"' in line:
                 self.waits.add(json.loads(line))
             elif '"event":"death"' in line:

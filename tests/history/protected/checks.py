@@ -28,7 +28,8 @@ def same_files(files, reference):
 def only_the_harmed_die(runs, harmed_pids, harmed_nodes):
     for run, events in enumerate(runs):
         for event in events:
-            if event["event"] == "death" and event["pid"] not in harmed_pids and (run, event["node"]) not in harmed_nodes:
+            if (event["event"] == "death" and event["pid"] not in harmed_pids
+                    and event["time_ns"] < harmed_nodes.get((run, event["node"]), math.inf)):
                 yield f"no fault explains {event}"
 
 
