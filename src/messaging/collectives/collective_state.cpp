@@ -1,6 +1,9 @@
 #include "messaging/collectives/collective_state.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <limits>
 #include <numeric>
 
 #include "messaging/engine/engine.hpp"
@@ -25,6 +28,15 @@ bool before(std::uint32_t one, std::uint32_t other) {
   return static_cast<std::int32_t>(one - other) < 0;
 }
 
+// The count picks algorithms, so all processes of a node must have the same, which rules out their
+// affinity masks. A protected process may move to another host, and there meet one that counts
+// later or was spawned since. So those all assume that there are enough.
+int cores_on_node(const Context& context) {
+  static const int cores = static_cast<int>(::sysconf(_SC_NPROCESSORS_CONF));
+  const bool may_move = context.engine().agent_client().startup_info().is_protected;
+  return may_move ? std::numeric_limits<int>::max() : cores;
+}
+
 }  // namespace
 
 Layout CollectiveState::lay_out(int first, std::span<const NodeId> nodes, int cores) const {
@@ -34,7 +46,7 @@ Layout CollectiveState::lay_out(int first, std::span<const NodeId> nodes, int co
 
 const Layout& CollectiveState::make_local() {
   return local_.emplace(
-      lay_out(context_.local_offset(), nodes_of(*context_.local()), cores_on_this_machine()));
+      lay_out(context_.local_offset(), nodes_of(*context_.local()), cores_on_node(context_)));
 }
 
 const Layout& CollectiveState::make_by_home() {
@@ -43,7 +55,7 @@ const Layout& CollectiveState::make_by_home() {
     by_home_ = &local();
   } else {
     // Ranks on several hosts would not agree on the number of cores.
-    const int cores = local().node_count() == 1 ? cores_on_this_machine() : 0;
+    const int cores = local().node_count() == 1 ? cores_on_node(context_) : 0;
     home_layout_ = std::make_unique<Layout>(lay_out(context_.local_offset(), homes, cores));
     by_home_ = home_layout_.get();
   }
@@ -58,7 +70,7 @@ const Layout& CollectiveState::make_by_home() {
 const Layout& CollectiveState::everyone() {
   if (!context_.remote()) return by_home();
   if (!everyone_) {
-    everyone_.emplace(lay_out(0, nodes_of(context_.members()), cores_on_this_machine()));
+    everyone_.emplace(lay_out(0, nodes_of(context_.members()), cores_on_node(context_)));
   }
   return *everyone_;
 }

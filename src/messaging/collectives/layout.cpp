@@ -1,7 +1,5 @@
 #include "messaging/collectives/layout.hpp"
 
-#include <unistd.h>
-
 #include <algorithm>
 #include <bit>
 #include <numeric>
@@ -11,11 +9,6 @@
 #include "messaging/collectives/pairwise.hpp"
 
 namespace tocsin::messaging::collectives {
-
-int cores_on_this_machine() {
-  static const int cores = static_cast<int>(::sysconf(_SC_NPROCESSORS_CONF));
-  return cores;
-}
 
 Layout::Layout(std::span<const NodeId> nodes, std::vector<int> peers, int self, int cores)
     : peers_(std::move(peers)), self_(self), ordered_ranks_(size()), ordered_peers_(size()) {

@@ -11,9 +11,6 @@
 
 namespace tocsin::messaging::collectives {
 
-// The same for every process on a machine, unlike its affinity mask.
-[[nodiscard]] int cores_on_this_machine();
-
 // "Node order" lists the ranks node by node, the nodes ordered by their lowest ranks.
 class Layout {
  public:
