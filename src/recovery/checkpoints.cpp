@@ -41,12 +41,11 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
 // Also a barrier, after which every server has all the shards that these ranks have saved: it
 // answers a rank's requests in order.
 void Checkpoints::prepare_restore(Communicator& comm) {
-  const std::string folder = server_.call(store::GetStatus{}).response.folder;
-  std::string problem = check_folder(comm, folder);
-  if (problem.empty() && comm.rank() == 0 && comm.size() < whole_size_) problem = claim_store(comm);
+  const store::Reply reply = server_.call(store::GetStatus{});
+  const std::string problem = check_folder(comm, reply.response.folder);
   std::array<std::uint64_t, 1> longest{problem.size()};
   allreduce(comm, messaging::Operator::maximum, longest);
-  if (longest[0] == 0) return;
+  if (longest[0] == 0) return series_.take(comm, server_, reply.response.status);
   const std::vector<std::string> mine(problem.empty() ? 0 : 1, problem);
   throw RecoveryError(TOCSIN_ERR_USAGE, allgather_items(comm, mine).front());
 }
@@ -65,19 +64,6 @@ std::string Checkpoints::check_folder(Communicator& comm, const std::string& of_
       "the ranks of {} have named different folders, {} and {}. Give tocsin_start one that is the "
       "same for all of them, such as a full path",
       startup.node_name, own, of_node);
-}
-
-std::string Checkpoints::claim_store(Communicator& comm) {
-  messaging::Engine& engine = comm.engine();
-  const std::uint64_t restarts = engine.agent_client().startup_info().generation;
-  const store::Claim wanted{(restarts << 32) + recoveries_ + 1, engine.self()};
-  const store::Claim granted =
-      server_.call(store::RequestClaim{wanted}, &comm).response.status.claim_granted;
-  if (std::ranges::count(comm.members(), granted.member) > 0 || engine.is_dead(granted.member))
-    return "";
-  return "other ranks keep checkpoints on another communicator, and each would replace the "
-         "other's. "
-         "Save all parts of the job on one communicator, with different block ids";
 }
 
 void Checkpoints::save(Communicator& comm, std::int64_t label) {

@@ -6,6 +6,7 @@
 
 #include "recovery/checkpoint_client.hpp"
 #include "recovery/restore.hpp"
+#include "recovery/series_claim.hpp"
 #include "recovery/shared_blocks.hpp"
 #include "store/disk_warnings.hpp"
 
@@ -14,14 +15,15 @@ namespace tocsin::recovery {
 // A rank's side of its checkpoints. tocsin/recovery.h says what each call promises.
 class Checkpoints {
  public:
-  Checkpoints(messaging::Engine& engine, const std::string& folder) : server_(engine, folder) {}
+  Checkpoints(messaging::Engine& engine, const std::string& folder, ProcessId world)
+      : server_(engine, folder), series_(world) {}
 
   // For the communicator that tocsin_start or tocsin_recover gives.
   void on_new_communicator(const Communicator& comm, int recoveries) {
-    whole_size_ = comm.size();
-    recoveries_ = recoveries;
+    series_.on_new_communicator(comm, recoveries);
   }
 
+  [[nodiscard]] ProcessId world() const { return series_.world(); }
   [[nodiscard]] BlockMap& blocks() { return blocks_; }
   [[nodiscard]] store::Watermarks watermarks() {
     return server_.call(store::GetStatus{}).response.status;
@@ -37,9 +39,8 @@ class Checkpoints {
 
  private:
   void prepare_restore(Communicator& comm);
-  // These return what is wrong, or nothing.
+  // Returns what is wrong, or nothing.
   [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
-  [[nodiscard]] std::string claim_store(Communicator& comm);
   [[nodiscard]] store::Stamp check_with_all_ranks(Communicator& comm, std::int64_t label,
                                                   const std::vector<BlockRange>& ids,
                                                   const store::Watermarks& watermarks,
@@ -47,12 +48,11 @@ class Checkpoints {
   void warn_of_disk(const store::Watermarks& watermarks, bool is_last);
 
   CheckpointClient server_;
+  SeriesClaim series_;
   BlockMap blocks_;
   SharedBlocks shared_;
   std::optional<ContextId> restored_on_;
   RankHistory history_;
-  int whole_size_ = 0;
-  int recoveries_ = 0;
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;
   store::DiskWarnings disk_warnings_;

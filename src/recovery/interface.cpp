@@ -89,17 +89,19 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
   require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
           "policy is neither TOCSIN_REPAIR nor TOCSIN_SHRINK");
   require(comm != nullptr, "comm is null");
-  started = new State{policy == TOCSIN_REPAIR ? RecoveryPolicy::repair : RecoveryPolicy::shrink,
-                      Checkpoints(mpi::engine(), folder == nullptr ? "" : folder)};
-
   Communicator& world = to_comm(MPI_COMM_WORLD);
+  const ReplacementNote note = mpi::join_result()
+                                   ? wire::decode<ReplacementNote>(mpi::join_result()->note).value()
+                                   : ReplacementNote{.world = world.members().front()};
+  started = new State{policy == TOCSIN_REPAIR ? RecoveryPolicy::repair : RecoveryPolicy::shrink,
+                      Checkpoints(mpi::engine(), folder == nullptr ? "" : folder, note.world)};
+
   mpi::Errhandler& handler = mpi::metadata(world).errhandler;
   if (handler.is_fatal()) handler = mpi::Errhandler(MPI_ERRORS_RETURN);
   mpi::announce_error_handling();
   mpi::is_expendable = true;
 
   if (const auto join_result = std::exchange(mpi::join_result(), std::nullopt)) {
-    const auto note = wire::decode<ReplacementNote>(join_result->note).value();
     started->role = TOCSIN_REPLACEMENT;
     started->recoveries = note.recoveries;
     *comm = mpi::add_comm(join_result->joined, world);
@@ -190,7 +192,9 @@ void warn_of_repeated_recoveries(const RecoveryResult& result) {
 // a lack of descriptors. Once it is dead, they can replace it.
 RecoveryResult recover_or_exit(Communicator& comm, WorkOutcome own) {
   try {
-    return recover_communicator(comm, state().policy, own, state().recoveries + 1);
+    return recover_communicator(
+        comm, state().policy, own,
+        {.recoveries = state().recoveries + 1, .world = state().checkpoints.world()});
   } catch (const RecoveryError&) {
     throw;
   } catch (const std::exception& error) {

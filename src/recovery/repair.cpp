@@ -151,7 +151,7 @@ CommunicatorRef repaired(Communicator& comm, const Verdict& verdict, Replacement
 }  // namespace
 
 RecoveryResult recover_communicator(Communicator& comm, RecoveryPolicy policy, WorkOutcome own,
-                                    int recoveries) {
+                                    ReplacementNote note) {
   if (own != WorkOutcome::finished) comm.revoke();
   const std::uint64_t own_flags = (own == WorkOutcome::finished ? finished : 0) |
                                   (own != WorkOutcome::gave_up ? will_retry : 0) |
@@ -181,7 +181,8 @@ RecoveryResult recover_communicator(Communicator& comm, RecoveryPolicy policy, W
                         .first_survivor = comm.rank() == verdict.first_survivor};
   for (const ProcessId dead : verdict.decision.dead) comm.engine().drop_messages_from(dead);
   if (verdict.offer) {
-    result.recovered = repaired(comm, verdict, replacements, {recoveries, result.fault_policy});
+    note.fault_policy = result.fault_policy;
+    result.recovered = repaired(comm, verdict, replacements, note);
     for (const Replacement& each : verdict.offer->replacements)
       result.dead_ranks.push_back(each.rank);
   } else {

@@ -39,14 +39,16 @@ struct RecoveryResult {
 
 // Sent to a replacement in its join message.
 struct ReplacementNote {
-  int recoveries = 0;
+  int recoveries = 0;  // Counts this one too.
+  ProcessId world;     // See SeriesClaim.
   messaging::FaultPolicy fault_policy;
-  static auto fields(auto& self) { return std::tie(self.recoveries, self.fault_policy); }
+  static auto fields(auto& self) {
+    return std::tie(self.recoveries, self.world, self.fault_policy);
+  }
 };
 
-// Collective. `recoveries` counts this one too. If it throws RecoveryError, it does so at every
-// rank.
+// Collective. It fills in the note's policy. If it throws RecoveryError, it does so at every rank.
 [[nodiscard]] RecoveryResult recover_communicator(Communicator& comm, RecoveryPolicy policy,
-                                                  WorkOutcome own, int recoveries);
+                                                  WorkOutcome own, ReplacementNote note);
 
 }  // namespace tocsin::recovery

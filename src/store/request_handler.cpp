@@ -197,7 +197,10 @@ void RequestHandler::begin(const Operation& operation) {
       },
       [&](const List&) { is_relied_on_ = true; },
       [&](const RecordHistory&) { loader_.consent(); },
-      [&](const RequestClaim& request) { commit.merge({.claim_requested = request.claim}); },
+      [&](const RequestClaim& request) {
+        commit.merge(request.is_for_world ? Watermarks{.world_requested = request.claim}
+                                          : Watermarks{.claim_requested = request.claim});
+      },
       [&](const LoadFromDisk& request) {
         commit.merge({.search = {request.search, request.accepts_older, request.accepts_none,
                                  request.undoes_files}});
@@ -225,7 +228,9 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
       },
       [&](const GetStatus&) { return std::optional(Reply{{.folder = disk_.folder()}}); },
       [&](const RequestClaim& request) {
-        return status_if(watermarks.claim_granted.epoch >= request.claim.epoch);
+        const Claim& granted =
+            request.is_for_world ? watermarks.world_granted : watermarks.claim_granted;
+        return status_if(granted.epoch >= request.claim.epoch);
       },
       [&](const RecordHistory&) -> std::optional<Reply> {
         if (watermarks.is_recording()) return std::nullopt;

@@ -113,10 +113,11 @@ struct Fetch {
   static auto fields(auto& self) { return std::tie(self.key, self.recheck, self.holders); }
 };
 
-// Answered once `status.claim_granted` is of that epoch.
+// Answered once `status.claim_granted`, or `status.world_granted`, is of that epoch.
 struct RequestClaim {
   Claim claim;
-  static auto fields(auto& self) { return std::tie(self.claim); }
+  bool is_for_world = false;
+  static auto fields(auto& self) { return std::tie(self.claim, self.is_for_world); }
 };
 
 // The process was interrupted, and no longer waits for its earlier requests. There is no response.

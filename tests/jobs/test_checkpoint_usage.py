@@ -31,6 +31,20 @@ def test_one_part_of_the_job_may_save_and_a_second_is_refused(run, tmp_path):
     assert job.status == 0 and restored(job) == [1]
 
 
+def test_a_part_may_not_replace_what_the_whole_job_has_saved(run):
+    job = run(USAGE, "whole_then_half", "saved", ranks=4, nodes=2)
+    assert job.status == 3 and "on another communicator" in job.stderr
+
+
+def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):
+    refused = run(USAGE, "spawns", "", "parents,children", ranks=2, nodes=2)
+    assert refused.status == 3 and "on another communicator" in refused.stderr and restored(refused) == [-1]
+    alone = run(USAGE, "spawns", "", "children", ranks=2, nodes=2)
+    assert alone.status == 0 and restored(alone) == [-1]
+    merged = run(USAGE, "spawns", "", "parents,merged", ranks=2, nodes=2)
+    assert merged.status == 0 and sorted(restored(merged)) == [-1, 7]
+
+
 def test_the_ranks_of_a_node_must_name_one_folder(run, tmp_path):
     def run_in_own_directories(folder):
         script = f'mkdir -p {tmp_path}/run.$TOCSIN_RANK && cd {tmp_path}/run.$TOCSIN_RANK && exec "$@"'

@@ -86,6 +86,31 @@ static void saves_in_halves(int halves) {
   }
 }
 
+/* All ranks save, and then the upper half alone. */
+static void saves_whole_then_half(void) {
+  MPI_Comm half = MPI_COMM_NULL;
+  saves_once(64);
+  check(tocsin_wait(comm, TOCSIN_ON_DISK));
+  MPI_Comm_split(comm, rank < size / 2, rank, &half);
+  if (rank >= size / 2) check(tocsin_restore(half, &version));
+}
+
+/* `who` names those that save: "parents" and then "children" on their own worlds, "merged" on both.
+ */
+static void spawns(char** argv, const char* who) {
+  MPI_Comm other = MPI_COMM_NULL, merged = MPI_COMM_NULL;
+  MPI_Comm_get_parent(&other);
+  const int is_child = other != MPI_COMM_NULL;
+  if (strstr(who, is_child ? "children" : "parents")) saves_once(64);
+  if (!is_child)
+    MPI_Comm_spawn(argv[0], argv + 1, 2, MPI_INFO_NULL, 0, comm, &other, MPI_ERRCODES_IGNORE);
+  if (!strstr(who, "merged")) return;
+  MPI_Intercomm_merge(other, !is_child, &merged);
+  check(tocsin_protect(rank, memory, 64));
+  check(tocsin_restore(merged, &version));
+  if (is_child && rank == 0) printf("restored version=%d\n", (int)version);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   check(tocsin_start(TOCSIN_REPAIR, argv[2], &comm));
@@ -99,6 +124,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "shares_a_block") == 0) shares_a_block();
   if (strcmp(argv[1], "one_half") == 0) saves_in_halves(1);
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
+  if (strcmp(argv[1], "whole_then_half") == 0) saves_whole_then_half();
+  if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();
 }

@@ -54,9 +54,11 @@ Progress CommitProtocol::subtree(Progress own) const {
 
 void CommitProtocol::decide(RootStep& step) {
   coordinate_memory(step);
-  if (watermarks_.claim_granted.epoch < watermarks_.claim_requested.epoch) {
-    watermarks_.claim_granted = watermarks_.claim_requested;
-  }
+  const auto grant = [](const Claim& requested, Claim& granted) {
+    if (granted.epoch < requested.epoch) granted = requested;
+  };
+  grant(watermarks_.claim_requested, watermarks_.claim_granted);
+  grant(watermarks_.world_requested, watermarks_.world_granted);
   if (!watermarks_.is_searching() && watermarks_.reload_begun < watermarks_.reload_requested) {
     watermarks_.reload_begun = watermarks_.reload_requested;
     watermarks_.search = {watermarks_.search.id + 1};

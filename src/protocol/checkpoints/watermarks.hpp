@@ -164,6 +164,10 @@ struct Watermarks {
   Stamp rollback_settled = 0;
   Claim claim_requested;
   Claim claim_granted;  // The root grants one in each epoch.
+  // The same among worlds: the job's first, and those of MPI_Comm_spawn. They count their
+  // recoveries separately, so only a restart begins an epoch.
+  Claim world_requested;
+  Claim world_granted;
 
   std::string folder;       // For nodes that have no rank to name the folder.
   Version flush_requested;  // A rank is waiting for it to reach the disk.
@@ -192,12 +196,12 @@ struct Watermarks {
   static auto fields(auto& self) {
     return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
                     self.memory_failure, self.crowding, self.adoption, self.damaged, self.rollback,
-                    self.rollback_settled, self.claim_requested, self.claim_granted, self.folder,
-                    self.flush_requested, self.last, self.flushing, self.written,
-                    self.written_settled, self.on_disk, self.degraded, self.flush_failure,
-                    self.search, self.loading, self.search_result, self.resumed,
-                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
-                    self.history_recorded);
+                    self.rollback_settled, self.claim_requested, self.claim_granted,
+                    self.world_requested, self.world_granted, self.folder, self.flush_requested,
+                    self.last, self.flushing, self.written, self.written_settled, self.on_disk,
+                    self.degraded, self.flush_failure, self.search, self.loading,
+                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
+                    self.history, self.history_settled, self.history_recorded);
   }
 
   // Such a version is not to be committed.

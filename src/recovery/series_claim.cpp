@@ -1,0 +1,90 @@
+#include "recovery/series_claim.hpp"
+
+#include <tocsin/recovery.h>
+
+#include <algorithm>
+#include <array>
+
+#include "recovery/errors.hpp"
+
+namespace tocsin::recovery {
+namespace {
+
+[[noreturn]] void refuse() {
+  throw RecoveryError(TOCSIN_ERR_USAGE,
+                      "other ranks keep checkpoints on another communicator, and each would "
+                      "replace the other's. Save all parts of the job on one communicator, with "
+                      "different block ids");
+}
+
+std::uint64_t restarts_of(const Communicator& comm) {
+  return comm.engine().agent_client().startup_info().generation;
+}
+
+// A dead process does not count, since its communicator may go on with a replacement.
+bool lacks(const Communicator& comm, ProcessId process) {
+  return std::ranges::count(comm.members(), process) == 0 && !comm.engine().is_dead(process);
+}
+
+bool at_any_rank(Communicator& comm, bool is_true) {
+  std::array<std::uint64_t, 1> value{is_true};
+  allreduce(comm, messaging::Operator::maximum, value);
+  return value[0] != 0;
+}
+
+// A name is never 0, so that a maximum over the ranks can carry one.
+std::uint64_t pack(ProcessId process) {
+  return (std::uint64_t{index_of(process.node)} << 32 | process.serial) + 1;
+}
+
+ProcessId unpack(std::uint64_t name, const Communicator& comm) {
+  return {node_at((name - 1) >> 32), comm.engine().self().attempt,
+          static_cast<std::uint32_t>(name - 1)};
+}
+
+}  // namespace
+
+void SeriesClaim::on_new_communicator(const Communicator& comm, int recoveries) {
+  whole_size_ = comm.size();
+  recoveries_ = recoveries;
+  first_.reset();
+}
+
+// A restore after a recovery finds its world's claim granted, and so waits for no node.
+void SeriesClaim::take(Communicator& comm, CheckpointClient& server,
+                       const store::Watermarks& status) {
+  const bool world_holds = status.world_granted == store::Claim{restarts_of(comm) + 1, world_};
+  std::array<std::uint64_t, 3> maxima{first_ && lacks(comm, *first_),
+                                      world_holds ? pack(world_) : 0,
+                                      comm.rank() == 0 && comm.size() < whole_size_};
+  allreduce(comm, messaging::Operator::maximum, maxima);
+  const auto [lacks_first, holder, is_part] = maxima;
+  if (lacks_first != 0) refuse();
+  // Spawned processes that have been merged with the holder's share its series from then on.
+  world_ = holder != 0 ? unpack(holder, comm) : take_for_world(comm, server);
+  if (is_part != 0) take_for_part(comm, server);
+  if (!first_ || comm.engine().is_dead(*first_)) first_ = comm.members().front();
+}
+
+ProcessId SeriesClaim::take_for_world(Communicator& comm, CheckpointClient& server) const {
+  std::array<std::uint64_t, 1> holder{};
+  if (comm.rank() == 0) {
+    const store::RequestClaim request{{restarts_of(comm) + 1, world_}, true};
+    holder[0] = pack(server.call(request, &comm).response.status.world_granted.member);
+  }
+  allreduce(comm, messaging::Operator::maximum, holder);
+  if (!at_any_rank(comm, holder[0] == pack(world_))) refuse();
+  return unpack(holder[0], comm);
+}
+
+void SeriesClaim::take_for_part(Communicator& comm, CheckpointClient& server) const {
+  bool is_taken = false;
+  if (comm.rank() == 0) {
+    const store::Claim wanted{(restarts_of(comm) << 32) + recoveries_ + 1, comm.engine().self()};
+    const store::Reply reply = server.call(store::RequestClaim{wanted}, &comm);
+    is_taken = lacks(comm, reply.response.status.claim_granted.member);
+  }
+  if (at_any_rank(comm, is_taken)) refuse();
+}
+
+}  // namespace tocsin::recovery
