@@ -23,10 +23,12 @@ constexpr std::uint64_t replication_failures_max = 3;
 std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   const Instant began = Clock::now();
   restored_on_.reset();
+  savers_.reset();
   shared_.forget();
   prepare_restore(comm);
   history_ = recovery::restore(comm, server_, blocks_, scope, history_);
   restored_on_ = comm.context_id();
+  savers_ = comm.group();
   saved_since_restore_ = false;
 
   if (history_.latest && comm.rank() == 0) {
@@ -105,6 +107,7 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
                               writer.size(),
                               wire::encode(ids)});
   history_.latest = version;
+  savers_ = comm.group();
   saved_since_restore_ = true;
   if (comm.rank() == 0) warn_of_disk(before, false);
 }
@@ -171,10 +174,15 @@ void Checkpoints::wait(Communicator& comm, StorageLevel level) {
 }
 
 void Checkpoints::finish(Communicator& comm) {
-  if (!history_.latest || restored_on_ != comm.context_id() || server_.folder().empty()) return;
+  if (!history_.latest || server_.folder().empty()) return;
+  // The latest may never be completed if a fault has come between, or may come unseen by `comm`.
+  const auto is_watched = [&](ProcessId saver) { return comm.group()->rank_of(saver).has_value(); };
+  if (!savers_ || !std::ranges::all_of(savers_->members(), is_watched)) {
+    return await_last(watermarks().committed.version(), comm);
+  }
   const store::Await await{history_.latest, StorageLevel::disk, true};
   const auto watermarks = server_.call(await, &comm).response.status;
-  if (comm.rank() != 0) return;
+  if (savers_->members().front() != comm.engine().self()) return;
   const Version& committed = watermarks.committed.version();
   if (!saved_since_restore_ || committed == history_.latest) return warn_of_disk(watermarks, true);
 
@@ -186,6 +194,10 @@ void Checkpoints::finish(Communicator& comm) {
              "  It was the last, so a new job may resume from an earlier one.\n",
              history_.latest.label,
              failed ? watermarks.failure_of(history_.latest) : "a later restore has abandoned it");
+  await_last(committed, comm);
+}
+
+void Checkpoints::await_last(const Version& committed, Communicator& comm) {
   if (committed) server_.call(store::Await{committed, StorageLevel::disk, true}, &comm);
 }
 

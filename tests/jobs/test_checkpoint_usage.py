@@ -31,6 +31,10 @@ def test_one_part_of_the_job_may_save_and_a_second_is_refused(run, tmp_path):
     assert job.status == 0 and restored(job) == [1]
 
 
+def test_the_last_checkpoint_on_a_derived_communicator_reaches_the_disk(run, tmp_path):
+    assert [restored(run(USAGE, "on_derived", tmp_path / "saved", ranks=4, nodes=2)) for _ in range(2)] == [[-1], [20]]
+
+
 def test_a_part_may_not_replace_what_the_whole_job_has_saved(run):
     job = run(USAGE, "whole_then_half", "saved", ranks=4, nodes=2)
     assert job.status == 3 and "on another communicator" in job.stderr

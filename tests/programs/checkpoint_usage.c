@@ -95,6 +95,18 @@ static void saves_whole_then_half(void) {
   if (rank >= size / 2) check(tocsin_restore(half, &version));
 }
 
+/* Only the first of these is flushed unasked. The communicator lacks rank 0. */
+static void saves_on_derived(void) {
+  MPI_Comm part = MPI_COMM_NULL;
+  MPI_Comm_split(comm, rank > 0 ? 0 : MPI_UNDEFINED, rank, &part);
+  if (rank == 0) return;
+  check(tocsin_protect(rank, memory, 1 << 20));
+  check(tocsin_restore(part, &version));
+  if (rank == 1) printf("restored version=%d\n", (int)version);
+  for (int step = 1; step <= 20; ++step) check(tocsin_checkpoint(part, step));
+  MPI_Comm_free(&part);
+}
+
 /* `who` names those that save: "parents" and then "children" on their own worlds, "merged" on both.
  */
 static void spawns(char** argv, const char* who) {
@@ -125,6 +137,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "one_half") == 0) saves_in_halves(1);
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
   if (strcmp(argv[1], "whole_then_half") == 0) saves_whole_then_half();
+  if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();
