@@ -84,6 +84,12 @@ messaging::FaultPolicy revoking_on_death(messaging::FaultPolicy policy) {
   return policy;
 }
 
+RecoveryPolicy recovery_policy(int wanted) {
+  if (wanted == TOCSIN_SHRINK) return RecoveryPolicy::shrink;
+  const bool is_spawned = mpi::engine().agent_client().startup_info().parent && !mpi::join_result();
+  return is_spawned ? RecoveryPolicy::repair_without_replacing : RecoveryPolicy::repair;
+}
+
 void start(int policy, const char* folder, MPI_Comm* comm) {
   require(started == nullptr, "it was called before");
   require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
@@ -93,7 +99,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
   const ReplacementNote note = mpi::join_result()
                                    ? wire::decode<ReplacementNote>(mpi::join_result()->note).value()
                                    : ReplacementNote{.world = world.members().front()};
-  started = new State{policy == TOCSIN_REPAIR ? RecoveryPolicy::repair : RecoveryPolicy::shrink,
+  started = new State{recovery_policy(policy),
                       Checkpoints(mpi::engine(), folder == nullptr ? "" : folder, note.world)};
 
   mpi::Errhandler& handler = mpi::metadata(world).errhandler;
@@ -167,7 +173,7 @@ void log_recovery(const RecoveryResult& result, Duration taken) {
       .kind = "repair",
       .cause = result.dead_ranks.empty() ? "the communicator was revoked" : "ranks died",
       .details = {{"number", std::int64_t{state().recoveries}},
-                  {"policy", state().policy == RecoveryPolicy::repair ? "repair" : "shrink"},
+                  {"policy", state().policy == RecoveryPolicy::shrink ? "shrink" : "repair"},
                   {"ranks", result.dead_ranks},
                   {"new_nodes", std::move(nodes)},
                   {"size", std::int64_t{comm.size()}},

@@ -20,6 +20,7 @@ using messaging::FaultPolicy;
 // it.
 constexpr std::uint64_t finished = 1;
 constexpr std::uint64_t will_retry = 2;
+constexpr std::uint64_t is_replaceable = 4;
 
 // A fault may interrupt the members as they change their policy, so they vote on that too. Each
 // setting is a run of ones as long as its value, so the agreement's AND gives the weakest.
@@ -103,9 +104,18 @@ void discard_group(Communicator& comm, const Verdict& verdict) {
 // rounds going for ever.
 Verdict agree_on_replacements(Communicator& comm, std::uint64_t flags, Replacements& own) {
   for (bool is_first = true;; is_first = false) {
-    Verdict verdict = vote(comm, flags, own.offer(is_first));
+    const bool may_offer = (flags & is_replaceable) != 0;
+    Verdict verdict = vote(comm, flags, may_offer ? own.offer(is_first) : std::nullopt);
     const std::optional<Offer>& offer = verdict.offer;
     if (verdict.dead_ranks.empty()) return verdict;
+    if ((verdict.decision.flags & is_replaceable) == 0) {
+      discard_group(comm, verdict);
+      throw RecoveryError(
+          TOCSIN_ERR_SYSTEM,
+          "a process that MPI_Comm_spawn started has died, and no replacement could "
+          "take its place in the communicator with its parents. Use TOCSIN_SHRINK "
+          "in such processes, or mpiexec --protect");
+    }
     if (offer && !offer->has_failed &&
         (!is_first || offer->replacements.size() == verdict.dead_ranks.size())) {
       return verdict;
@@ -155,12 +165,13 @@ RecoveryResult recover_communicator(Communicator& comm, RecoveryPolicy policy, W
   if (own != WorkOutcome::finished) comm.revoke();
   const std::uint64_t own_flags = (own == WorkOutcome::finished ? finished : 0) |
                                   (own != WorkOutcome::gave_up ? will_retry : 0) |
+                                  (policy == RecoveryPolicy::repair ? is_replaceable : 0) |
                                   as_flags(comm.policy());
   const OpenCreation creation(comm.engine());
   Replacements replacements(comm);
   Verdict verdict;
   try {
-    verdict = policy == RecoveryPolicy::repair
+    verdict = policy != RecoveryPolicy::shrink
                   ? agree_on_replacements(comm, own_flags, replacements)
                   : vote(comm, own_flags, std::nullopt);
   } catch (const RecoveryError&) {

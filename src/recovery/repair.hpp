@@ -20,7 +20,13 @@
 
 namespace tocsin::recovery {
 
-enum class RecoveryPolicy : std::uint8_t { repair, shrink };
+enum class RecoveryPolicy : std::uint8_t {
+  repair,
+  shrink,
+  // Repair, in a world that MPI_Comm_spawn made. A replacement would have no parents, and so take
+  // itself for one of the job's first ranks. A death is therefore an error.
+  repair_without_replacing,
+};
 
 enum class WorkOutcome : std::uint8_t {
   finished,

@@ -1,5 +1,7 @@
-/* Unusual ways to use tocsin/recovery.h, with no fault. Each is named by the first argument. */
+/* Unusual ways to use tocsin/recovery.h, mostly with no fault. Each is named by the first argument.
+ */
 #include <mpi.h>
+#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -116,6 +118,7 @@ static void spawns(char** argv, const char* who) {
   if (strstr(who, is_child ? "children" : "parents")) saves_once(64);
   if (!is_child)
     MPI_Comm_spawn(argv[0], argv + 1, 2, MPI_INFO_NULL, 0, comm, &other, MPI_ERRCODES_IGNORE);
+  if (is_child && rank == 1 && strstr(who, "dies")) raise(SIGKILL);
   if (!strstr(who, "merged")) return;
   MPI_Intercomm_merge(other, !is_child, &merged);
   check(tocsin_protect(rank, memory, 64));
