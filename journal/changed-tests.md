@@ -377,3 +377,7 @@ A rank now wakes a supervisor that a signal has stopped, so `SIGSTOP` no longer 
 the case "agent and mpiexec" now also demands that the wrapper's script stands still. Its old assertions moved to a new case in which a debugger holds
 `mpiexec`, and `test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws` uses that debugger too, so that both still reach the old path.
 `tests/conftest.py` sets `TOCSIN_EMULATED_FABRIC`, so the tests of libfabric still run on its `tcp` provider.
+## A flush's files have a flush's names
+
+`AFlushThatManyNodesRemoveAtOnceGoesWhole` filled a flush with files named `0` to `299`, and **failed** once the store had learned to spare what it has not
+written. They are now named `part-0` to `part-299`. The nodes, the rounds and the assertion are the same.

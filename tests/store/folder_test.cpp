@@ -27,7 +27,7 @@ TEST(Folder, AFlushThatManyNodesRemoveAtOnceGoesWhole) {
   for (int round = 0; round < 20; ++round) {
     fs::create_directory(scratch / name_of(flush));
     for (int file = 0; file < 300; ++file) {
-      std::ofstream(scratch / name_of(flush) / std::to_string(file));
+      std::ofstream(scratch / name_of(flush) / ("part-" + std::to_string(file)));
     }
     std::latch start(node_count);
     std::vector<std::jthread> nodes(node_count);
