@@ -52,6 +52,7 @@ class FolderLock::Shared {
   // This thread shares the process's descriptors, so it can also reach the agent with a refusal.
   void renew() {
     bool has_refused = false;
+    std::size_t written_count = node_count_;
     const auto must_refuse = [&] { return stage_ == Stage::refused && !has_refused; };
     for (bool is_last = false; !is_last;) {
       std::unique_lock lock(mutex_);
@@ -69,11 +70,14 @@ class FolderLock::Shared {
         others_held_ = user_.pool_held_locks(others_held_);
       std::vector<std::string> obsolete = std::exchange(obsolete_, {});
       const bool is_held = stage_ == Stage::held;
+      const std::size_t live_count = node_count_ - evicted_.size();
       renewing_since_ = Clock::now();
       lock.unlock();
       if (is_last && is_held) obsolete.push_back(name_);
       const Descriptor folder = open_route();
       for (const std::string& name : obsolete) ::unlinkat(folder.get(), name.c_str(), 0);
+      if (is_held && std::exchange(written_count, live_count) != live_count)
+        update_lock(folder.get(), name_, live_count);
       if (is_held) ::utimensat(folder.get(), name_.c_str(), nullptr, AT_SYMLINK_NOFOLLOW);
       lock.lock();
       renewing_since_.reset();
@@ -102,6 +106,7 @@ class FolderLock::Shared {
 
   void on_eviction(NodeId node) {
     const std::lock_guard lock(mutex_);
+    evicted_.insert(node);
     obsolete_.push_back(lock_name(user_.job, node));
     changed_.notify_all();
   }
@@ -238,6 +243,7 @@ class FolderLock::Shared {
   std::optional<Instant> renewing_since_;
   std::string problem_;
   uid_t owner_ = ::geteuid();
+  std::set<NodeId> evicted_;
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.
   std::set<std::string> others_held_;  // Another job's locks, as any node of ours has found them.
   bool is_released_ = false;

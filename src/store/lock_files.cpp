@@ -28,6 +28,9 @@ std::string prefix_of(JobId job) {
   return fmt::format("{}{:016x}.", lock_prefix, static_cast<std::uint64_t>(job));
 }
 
+// Of one width, so that a smaller count can replace it.
+std::string count_text(std::size_t node_count) { return fmt::format("{:05}", node_count); }
+
 std::string head_of(const Descriptor& file) {
   std::array<char, 128> text{};
   const ssize_t size = ::read(file.get(), text.data(), text.size());
@@ -95,11 +98,18 @@ Descriptor make_lock(int folder, const std::string& name, std::size_t node_count
       ::openat(folder, name.c_str(), O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, 0600), "write there"));
   // The text comes second, and may be missing: without it, nobody takes a free lock for a dead one.
   if (::flock(file.get(), LOCK_EX) == 0) {
-    const std::string text = std::to_string(node_count) + identify_mount(file);
+    const std::string text = count_text(node_count) + identify_mount(file);
     if (::write(file.get(), text.data(), text.size()) > 0)
       ::sync_file_range(file.get(), 0, 0, SYNC_FILE_RANGE_WRITE);
   }
   return file;
+}
+
+void update_lock(int folder, const std::string& name, std::size_t node_count) {
+  const Descriptor file(
+      ::openat(folder, name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const std::string text = count_text(node_count);
+  std::ignore = ::write(file.get(), text.data(), text.size());
 }
 
 bool is_locked(int folder, const std::string& name) { return examine(folder, name).is_locked; }
@@ -124,7 +134,8 @@ std::optional<std::vector<std::string>> await_vacancy(int folder, std::optional<
       if (now > began + exit_patience && seen.renewed != first->second.renewed) return std::nullopt;
       if (is_new) deadline = Clock::now() + lease_length;
       all_are_dead = false;
-      if (seen.is_locked) locked.insert(names[index]);
+      if (!seen.is_locked) continue;
+      locked.insert(names[index]);
       node_count = std::min(node_count, seen.node_count);
     }
     if (all_are_dead) return names;

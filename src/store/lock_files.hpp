@@ -35,6 +35,8 @@ inline constexpr Duration lock_renewal_interval = 2s;
 
 // The result holds flock, where the file system has it.
 [[nodiscard]] Descriptor make_lock(int folder, const std::string& name, std::size_t node_count);
+// A majority is one of the nodes that are left.
+void update_lock(int folder, const std::string& name, std::size_t node_count);
 
 // Whether a process that this host can see holds flock on that file.
 [[nodiscard]] bool is_locked(int folder, const std::string& name);

@@ -213,6 +213,18 @@ def test_a_second_program_that_names_the_folder_is_refused(job, run, tmp_path, i
     assert not second.records("restored") and len(second.stderr.splitlines()) == 2
 
 
+@needs_images
+def test_a_suspended_job_keeps_its_folder_after_half_of_its_nodes_have_left(job, run, tmp_path):
+    job.start(ORDINARY, "files", ranks=2, nodes=2, flags=on_disk(tmp_path / "saved"))
+    job.agent_pid(0)  # While both are there to be counted.
+    assert tocsin(job, "drain", 1).returncode == 0 and tocsin(job, "checkpoint").returncode == 0
+    job.wait_until(lambda: len(list(tmp_path.glob("saved/.tocsin-lock.*"))) == 1, "one lock to go")
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.freeze_nodes(0)
+    second = run(ORDINARY, "files", ranks=2, nodes=2, flags=on_disk(tmp_path / "saved"))
+    assert second.status != 0 and "held by a job that is running" in second.stderr
+
+
 def start_on_own_disks(job, top, *command, flags=()):
     job.plan(*command, ranks=3, nodes=3, flags=flags)
     for node in range(3):
