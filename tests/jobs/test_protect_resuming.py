@@ -1,6 +1,7 @@
 """Files and checkpoints belong together: across runs, and across hosts that share no folder for them."""
 
 import os
+import re
 import shutil
 import signal
 
@@ -206,6 +207,24 @@ def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     assert job.launch("sh", "-c", "rm day latest; echo resumed >> log").wait() == 0
     assert start().wait() == 0
     assert (job.folder / "log").read_text() == "one\nresumed\ntwo\n"
+
+
+@pytest.mark.parametrize("copy", ["cp -a", "cp -r"])
+@pytest.mark.parametrize("step, name", [("0=two", "log"), ("0:echo two >> later", "later")])
+def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, step, name):
+    def start():
+        return next_run().start(STEPS, "0+log", "0=one", "@a", step, "@b", flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("sh", "-c", "cp -a saved backup").wait() == 0
+    stop_at(start(), "b")
+    assert job.launch("sh", "-c", f"rm -r saved; sleep 0.1; {copy} backup saved").wait() == 0
+    refused = start()
+    assert refused.wait() == 1 and f"{job.folder}/{name} has grown" in refused.stderr
+    os.truncate(job.folder / name, int(re.search(r"truncate -s (\d+)", refused.stderr)[1]))
+    assert start().wait() == 0
+    assert (job.folder / name).read_text().count("two") == 1
 
 
 @needs_root

@@ -240,6 +240,21 @@ std::string Journal::writer_of(std::string_view path) {
   return std::string(name.substr(first, name.rfind('.') - first));
 }
 
+// Nothing touches these marks once they are made. A copy gives them a new time, or a new ctime if
+// it keeps the old one. One that only brings back what has changed still has to make the second.
+bool Journal::is_copy(const std::string& folder, const std::string& writer,
+                      std::int64_t changed_ns) {
+  constexpr std::int64_t slack_ns = 20'000'000;
+  const std::optional<Status> home = status_of(join(folder, "home." + writer));
+  if (!home) return false;
+  const auto was_set_back = [](const std::string& path) {
+    const std::optional<Status> mark = status_of(path);
+    return mark && mark->changed_ns > mark->stamp.modified_ns + slack_ns;
+  };
+  return home->changed_ns > changed_ns + slack_ns ||
+         std::ranges::any_of(files_in(folder, oldest_prefix), was_set_back);
+}
+
 bool Journal::has_writer(const std::string& folder, const std::string& writer) {
   return status_of(join(folder, fmt::format("{}{}", writer_prefix, writer))).has_value();
 }

@@ -38,7 +38,13 @@ std::uint64_t fingerprint_of(const std::string& path, std::uint64_t size) {
   return sum.finish();
 }
 
-enum class Difference : std::uint8_t { none, longer, time, contents, gone };
+// `longer` is somebody else's addition, since the undo has taken back the job's own. But with a
+// copy of the journal it may be the work of a later run, which is `perhaps_ahead`.
+enum class Difference : std::uint8_t { none, longer, perhaps_ahead, time, contents, gone };
+
+bool is_journal_a_copy(const OutputState& state) {
+  return Journal::is_copy(state.journal, state.writer, state.stamp.modified_ns);
+}
 
 Difference compare(const OutputState& state) {
   const std::optional<Status> status = status_of(state.path);
@@ -51,11 +57,18 @@ Difference compare(const OutputState& state) {
   const bool is_unreadable = fingerprint == 0 || state.fingerprint == 0;
   if (is_unreadable ? !has_stamp : fingerprint != state.fingerprint) return Difference::contents;
   if (has_stamp) return Difference::none;
-  if (status->stamp.size > size) return Difference::longer;
+  if (status->stamp.size > size)
+    return is_journal_a_copy(state) ? Difference::perhaps_ahead : Difference::longer;
   return size <= whole_size_max ? Difference::none : Difference::time;
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
+  if (difference == Difference::perhaps_ahead) {
+    throw Error(fmt::format(
+        "{} has grown since the checkpoint, whose folder is a copy and may be older than the job's "
+        "last run\n  Cut it back with `truncate -s {}`, or name it with --protect-ignore.",
+        state.path, state.stamp.size));
+  }
   constexpr std::int64_t second = 1'000'000'000;
   const std::int64_t time_ns = state.stamp.modified_ns;
   throw Error(fmt::format(
@@ -111,7 +124,19 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
   return found && file ? found->id == file->id && found->stamp == file->stamp : !found && !file;
 }
 
+// A later run may also have begun files of which the checkpoint knows nothing.
+void OutputStates::check_not_begun_later(const change::Open& open) const {
+  const bool goes_on = (open.flags & (O_APPEND | O_TRUNC | O_EXCL)) == O_APPEND;
+  if (!unrecorded_ || !goes_on || knows(open.file) || doubts_.contains(open.file) ||
+      journals_.is_ignored(open.file))
+    return;
+  const std::optional<Status> file = status_of(open.file);
+  if (file && file->is_regular() && file->stamp.size > 0 && unrecorded_->contains(file->born_ns))
+    refuse({.path = open.file}, Difference::perhaps_ahead);
+}
+
 void OutputStates::before_open(const change::Open& open) {
+  check_not_begun_later(open);
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);
@@ -184,6 +209,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     });
   };
 
+  if (refresh.resumes && !states.empty()) note_unrecorded_time(states);
   known_.clear();
   doubts_.clear();
   has_doubted_inode_ = false;
@@ -209,6 +235,14 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     }
   }
   return warnings;
+}
+
+void OutputStates::note_unrecorded_time(const std::vector<OutputState>& states) {
+  const OutputState& newest = *std::ranges::max_element(
+      states, {}, [](const OutputState& state) { return state.stamp.modified_ns; });
+  const std::optional<Status> began = status_of(join(newest.journal, "home." + writer_));
+  if (began && is_journal_a_copy(newest))
+    unrecorded_ = {newest.stamp.modified_ns + 1, began->stamp.modified_ns - 1};
 }
 
 // For a file that differs from `state`.

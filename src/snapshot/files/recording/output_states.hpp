@@ -39,7 +39,7 @@ struct OutputState {
 //   changed or gone, and closed                         the job ends only if it opens the file to
 //                                                       go on with it, since users move results
 //                                                       away
-//   only added to, where the job appends                a warning
+//   only added to, where the job appends                a warning, unless the journal is a copy
 class OutputStates {
   struct Known {
     OutputState state;
@@ -75,6 +75,8 @@ class OutputStates {
 
  private:
   [[nodiscard]] static bool bring_up_to_date(Known& known);
+  void note_unrecorded_time(const std::vector<OutputState>& states);
+  void check_not_begun_later(const change::Open& open) const;
   static void check(const OutputState& state, std::vector<std::string>& warnings);
 
   const Journals& journals_;
@@ -85,6 +87,8 @@ class OutputStates {
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
+  // If the journal is a copy: from the checkpoint's last write until this job began.
+  std::optional<TimeRange> unrecorded_;
 };
 
 }  // namespace tocsin::snapshot::files
