@@ -48,7 +48,8 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                          },
                      .on_tracer_lost = [this] { give_up(Error("its tracer has been killed")); },
                      .on_new_journal =
-                         [this](const auto& made) { protection_->files().on_new_journal(made); }})
+                         [this](const auto& made) { protection_->files().on_new_journal(made); },
+                     .on_home_failed = std::bind_front(&NodeAgent::on_home_failed, this)})
               : nullptr),
       context_{settings,      loop_,  node_,
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
@@ -481,6 +482,16 @@ void NodeAgent::on_refusal(const snapshot::files::Refusal& refusal) {
       {1, fmt::format("--protect could not undo what {} does to files: {}\n"
                       "Files that need not go back can be named with --protect-ignore.",
                       rank ? fmt::format("rank {}", *rank) : describe_self(), refusal.reason)});
+}
+
+// The last node stays for the error that follows, which ends the job.
+void NodeAgent::on_home_failed(const snapshot::files::HomeFailed& failed) {
+  const NodeId self = context_.settings.self;
+  const NodeId next = node_at((index_of(self) + 1) % context_.settings.nodes.size());
+  if (is_over() || context_.first_live_node(next) == self) return;
+  protection_->files().ignore_answers();
+  leave({1, fmt::format("{} has left the job, since its disk has failed: {}", describe_self(),
+                        failed.reason)});
 }
 
 bool NodeAgent::may_exit() {

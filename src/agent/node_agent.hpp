@@ -59,6 +59,7 @@ class NodeAgent {
   void on_signal(int signal);
   void on_supervisor_gone();
   void on_refusal(const snapshot::files::Refusal& refusal);
+  void on_home_failed(const snapshot::files::HomeFailed& failed);
 
   void conclude(const JobResult& job_result);
   void give_up(const Error& error);

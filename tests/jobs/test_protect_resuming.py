@@ -77,6 +77,22 @@ def test_a_finished_jobs_results_outlast_the_power(job, disk):
     assert processes.text_of(disk.view / "result").split() == [str(number) for number in range(1, 10001)]
 
 
+def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk):
+    def folder_of(node):
+        return ["--checkpoint-dir", disk.folder / "saved"] if node == 2 else own_folder(node)
+
+    start_hosts(job, "0:echo one >> log", "@a", "0:echo two >> log", "@b", "2:echo three >> log", count=4,
+                own_flags=folder_of, prefix=disk.enter(job.folder))
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    disk.fail()
+    kill_rank(job, 1)
+    (job.folder / "b").touch()
+    job.wait()
+    assert [launcher.returncode for launcher in job.launchers] == [0, 0, 1, 0] and "its disk has failed" in job.stderr
+    assert (job.folder / "log").read_text() == "one\ntwo\nthree\n"
+
+
 def test_a_lost_hosts_first_change_is_undone(job, disk):
     start_hosts(job, "@a", f"2:echo once >> {disk.folder}/log", "@b", flags=ON_DEMAND, own_flags=own_folder,
                 prefix=disk.enter(job.folder))

@@ -180,6 +180,7 @@ void FileRollback::ask(const files::Request& request,
   context_.watcher->request(
       request, lifetime_.guard([this, wait, done = std::move(done)](const files::Answer& answer) {
         wait->reset();
+        if (ignores_answers_) return;
         for (const std::string& warning : answer.warnings) context_.print(warning);
         done(answer);
       }));

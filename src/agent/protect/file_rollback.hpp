@@ -47,6 +47,8 @@ class FileRollback {
 
   [[nodiscard]] JournalExchange& journals() { return journals_; }
   void on_new_journal(const snapshot::files::NewJournal& made);
+  // This host is leaving, so the errors that are still to come must not end the job.
+  void ignore_answers() { ignores_answers_ = true; }
   void on_eviction(const protocol::Eviction& eviction);
   void on_announced(const protocol::Announcement& announcement);
 
@@ -64,6 +66,7 @@ class FileRollback {
   JournalExchange journals_;
   snapshot::files::Refresh refresh_;
   std::uint64_t forgotten_before_ = 0;
+  bool ignores_answers_ = false;
   Lifetime lifetime_;
 };
 

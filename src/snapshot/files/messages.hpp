@@ -193,6 +193,14 @@ struct NewJournal {
   static auto fields(auto& self) { return std::tie(self.folder, self.entries); }
 };
 
-using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit>;
+// Comes before an error that would end the job, if this node cannot read its home journal. Other
+// nodes may well be able to go on.
+struct HomeFailed {
+  std::string reason;
+
+  static auto fields(auto& self) { return std::tie(self.reason); }
+};
+
+using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed>;
 
 }  // namespace tocsin::snapshot::files

@@ -55,6 +55,15 @@ bool NodeFiles::can_serve(const Request& request) const {
          !(std::holds_alternative<Cut>(request) || std::holds_alternative<Quiesce>(request));
 }
 
+std::optional<HomeFailed> NodeFiles::probe_home() {
+  try {
+    std::ignore = journals_.home().is_fenced(journals_.home().writer());
+    return std::nullopt;
+  } catch (const Error& error) {
+    return HomeFailed{error.what()};
+  }
+}
+
 NodeFiles::Work NodeFiles::serve(const Request& request) {
   return std::visit([this](const auto& kind) { return on(kind); }, request);
 }

@@ -24,6 +24,8 @@ class NodeFiles {
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }
   // False while the request has to wait for a call that is under way.
   [[nodiscard]] bool can_serve(const Request& request) const;
+  // Empty if the home journal can be read.
+  [[nodiscard]] std::optional<HomeFailed> probe_home();
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 

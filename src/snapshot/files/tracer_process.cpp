@@ -37,6 +37,12 @@ bool needs_whole_journal(const Request& request) {
          std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request);
 }
 
+// The job cannot go on if one of these fails.
+bool is_essential(const Request& request) {
+  return std::holds_alternative<Cut>(request) || std::holds_alternative<Quiesce>(request) ||
+         std::holds_alternative<Undo>(request) || std::holds_alternative<Refresh>(request);
+}
+
 class TracerProcess {
  public:
   void run() {
@@ -135,6 +141,7 @@ class TracerProcess {
         work = files_->serve(lane.requests.front());
       } catch (const Error& error) {
         work.answer.error = error.what();
+        if (is_essential(lane.requests.front())) report_failed_home();
       }
       lane.requests.pop_front();
       if (work.rest) {
@@ -171,7 +178,15 @@ class TracerProcess {
     });
   }
 
-  void send(const Report& report) { channel_.send(wire::encode(report)); }
+  void report_failed_home() {
+    if (const auto failed = files_ ? files_->probe_home() : std::nullopt)
+      channel_.send(wire::encode(Report(*failed)));
+  }
+
+  void send(const Report& report) {
+    if (std::holds_alternative<Refusal>(report)) report_failed_home();
+    channel_.send(wire::encode(report));
+  }
 
   EventLoop loop_;
   board::Channel channel_{Descriptor(tracer_channel)};

@@ -25,6 +25,7 @@ class Watcher {
     std::function<void()> on_tracer_lost;
     // Only if there are other hosts.
     std::function<void(const NewJournal&)> on_new_journal;
+    std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
   };
 
   // Starts the tracer. Throws Error.

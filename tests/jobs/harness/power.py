@@ -40,13 +40,17 @@ class PoweredDisk(contextlib.AbstractContextManager):
     def enter(self, working_folder):
         return ["nsenter", "--mount", "--target", str(self._holder.pid), "env", "--chdir", str(working_folder)]
 
-    def cut_power(self, pids=()):
-        """Kills `pids`, which must be all that use the disk, and mounts what it then holds."""
-        processes.send(pids, signal.SIGSTOP)
+    def fail(self):
+        """From now on every access gives EIO."""
         assert self.view.stat().st_dev != self.view.parent.stat().st_dev
         root = os.open(self.view, os.O_RDONLY)
         fcntl.ioctl(root, SHUT_DOWN, struct.pack("I", WITHOUT_FLUSH))
         os.close(root)
+
+    def cut_power(self, pids=()):
+        """Kills `pids`, which must be all that use the disk, and mounts what it then holds."""
+        processes.send(pids, signal.SIGSTOP)
+        self.fail()
         processes.send(pids, signal.SIGKILL)
         deadline = time.monotonic() + HANG_LIMIT
         while subprocess.run([*self.enter("/"), "umount", self.folder], capture_output=True).returncode != 0:
