@@ -262,3 +262,15 @@ def test_a_file_in_a_renamed_folder_on_a_lost_hosts_own_disk_is_named(job):
     (job.folder / "a").touch()
     assert job.wait() == 1
     assert f"only copy of {job.folder}/own/part/out" in job.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("flags", [ON_DEMAND, ON_DISK])
+def test_a_host_that_has_the_only_copy_of_a_file_is_not_drained(job, flags):
+    start_hosts(job, "1:echo one > shared", "2:echo one > own/out", "@a", "2:cp own/out result", flags=flags, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    refused = tocsin(job, "drain", 2)
+    assert refused.returncode != 0 and f"only copy of {job.folder}/own/out" in refused.stderr
+    assert tocsin(job, "drain", 1).returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"

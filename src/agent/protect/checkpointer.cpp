@@ -186,7 +186,8 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
     return postpone();
   }
   question_ = Question::saved;
-  snapshot_->save(stamp_, std::bind_front(&Checkpointer::on_saved, this));
+  precedes_departure_ = must_halt() && !services_.demands.is_stopping();
+  snapshot_->save({stamp_, precedes_departure_}, std::bind_front(&Checkpointer::on_saved, this));
 }
 
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
@@ -199,7 +200,8 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   }
   const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
   refusals_at_halt_ = services_.demands.refusal_count();
-  vote({.flags = (is_saved ? has_saved : 0) | (must_halt() ? knows_why_to_halt : 0),
+  const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
+  vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0),
         .notes = snapshot_->notes()});
 }
 

@@ -78,6 +78,7 @@ class Checkpointer {
   std::uint64_t confirmed_stamp_;
   bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
   bool has_given_up_ = false;
+  bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;

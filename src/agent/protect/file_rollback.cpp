@@ -97,6 +97,11 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
+void FileRollback::check_departure(const Lifetime& caller, Handler done) {
+  ask(files::CheckDeparture{},
+      [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
+}
+
 void FileRollback::sync_last(const Lifetime& caller, Handler done) {
   ask(files::Sync{.is_last = true},
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });

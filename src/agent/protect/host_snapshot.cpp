@@ -85,7 +85,7 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
 }
 
 // Only now does nobody write to the shared regions, or to the files.
-void HostSnapshot::save(std::uint64_t stamp, Handler done) {
+void HostSnapshot::save(const snapshot::files::Cut& cut, Handler done) {
   begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
@@ -105,7 +105,7 @@ void HostSnapshot::save(std::uint64_t stamp, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
-  services_.files.cut({stamp}, lifetime_, [this](const snapshot::files::Answer& answer) {
+  services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
     files_ = {.job = services_.context.settings.job,
               .states = answer.outputs,
               .nameless = answer.nameless};

@@ -24,7 +24,7 @@ class HostSnapshot {
   // A process waits up to `patience` for an obstacle to pass.
   void park(Duration patience, Handler done);
   // Once every host has parked: has the processes write their images, and cuts the files.
-  void save(std::uint64_t stamp, Handler done);
+  void save(const snapshot::files::Cut& cut, Handler done);
   void resume();
   // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
   void publish(const store::Version& version, const Roster& roster, Handler done);

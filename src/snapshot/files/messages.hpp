@@ -53,9 +53,14 @@ struct ListEntry {
 // answer has a manifest, and outputs if the journal is durable.
 struct Cut {
   std::uint64_t version = 0;
+  bool precedes_departure = false;  // This node signs each journal that it can reach.
 
-  static auto fields(auto& self) { return std::tie(self.version); }
+  static auto fields(auto& self) { return std::tie(self.version, self.precedes_departure); }
 };
+
+// Follows such a cut on every node. It fails, naming a file, if this node has written where no
+// other can reach.
+struct CheckDeparture {};
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
 // durable. Ranks may run meanwhile.
@@ -130,8 +135,8 @@ struct Leave {};
 // There will be no more rollbacks, so the journal is removed.
 struct Finish {};
 
-using Request =
-    std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave, Finish>;
+using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
+                             Finish, CheckDeparture>;
 
 // An open file that has been unlinked.
 struct NamelessFile {

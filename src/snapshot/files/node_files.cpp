@@ -73,12 +73,18 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   const std::set<FileId> locked = recorder_.take_locked();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
+  if (cut.precedes_departure) journals_.open_listed();
   inputs_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
                      .outputs = save_outputs(),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>()}};
+}
+
+NodeFiles::Work NodeFiles::on(const CheckDeparture&) {
+  check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
+  return {};
 }
 
 Bytes NodeFiles::save_outputs() {

@@ -115,4 +115,17 @@ void take_over(ByteView manifest, Journals& journals) {
   }
 }
 
+void check_others_reach(ByteView manifest, Journals& journals, JobId job) {
+  const auto entries = wire::decode<std::vector<ManifestEntry>>(manifest).value();
+  for (const ManifestEntry& entry : entries) {
+    const Journal* journal = entry.file.empty() ? nullptr : journals.open(entry.journal);
+    const auto is_other_node = [&](const std::string& writer) {
+      return writer != entry.writer && writer.starts_with(job_name(job)) &&
+             !journal->is_fenced(writer);
+    };
+    if (journal == nullptr || std::ranges::any_of(journal->writers(), is_other_node)) continue;
+    throw Error(fmt::format("it holds the only copy of {} (see --protect-ignore)", entry.file));
+  }
+}
+
 }  // namespace tocsin::snapshot::files
