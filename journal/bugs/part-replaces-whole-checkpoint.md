@@ -7,7 +7,7 @@ others' blocks from memory and disk.
 
 **Cause.** Only a part asked for the claim to the job's one series, so after the whole communicator it was still the first to ask.
 
-**Fix.** Each process remembers rank 0 of the first communicator on which it has restored since the last recovery. A communicator
+**Fix.** Each process remembers rank 0 of the first communicator on which it has restored since the last shrink. A communicator
 without that process is refused, as `recovery.h` says (`recovery/series_claim.cpp`).
 
 **Test.** `test_a_part_may_not_replace_what_the_whole_job_has_saved` in `tests/jobs/test_checkpoint_usage.py`.

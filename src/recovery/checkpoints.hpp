@@ -15,8 +15,8 @@ namespace tocsin::recovery {
 // A rank's side of its checkpoints. tocsin/recovery.h says what each call promises.
 class Checkpoints {
  public:
-  Checkpoints(messaging::Engine& engine, const std::string& folder, ProcessId world)
-      : server_(engine, folder), series_(world) {}
+  Checkpoints(messaging::Engine& engine, const std::string& folder, SeriesClaim series)
+      : server_(engine, folder), series_(std::move(series)) {}
 
   // For the communicator that tocsin_start or tocsin_recover gives.
   void on_new_communicator(const Communicator& comm, int recoveries) {

@@ -100,7 +100,8 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
                                    ? wire::decode<ReplacementNote>(mpi::join_result()->note).value()
                                    : ReplacementNote{.world = world.members().front()};
   started = new State{recovery_policy(policy),
-                      Checkpoints(mpi::engine(), folder == nullptr ? "" : folder, note.world)};
+                      Checkpoints(mpi::engine(), folder == nullptr ? "" : folder,
+                                  SeriesClaim(note.world, policy == TOCSIN_REPAIR))};
 
   mpi::Errhandler& handler = mpi::metadata(world).errhandler;
   if (handler.is_fatal()) handler = mpi::Errhandler(MPI_ERRORS_RETURN);

@@ -45,25 +45,38 @@ ProcessId unpack(std::uint64_t name, const Communicator& comm) {
 }  // namespace
 
 void SeriesClaim::on_new_communicator(const Communicator& comm, int recoveries) {
-  whole_size_ = comm.size();
-  recoveries_ = recoveries;
+  whole_ = comm.group();
+  if (keeps_ranks_) return;
+  shrinks_ = recoveries;
   first_.reset();
+}
+
+store::Claim SeriesClaim::claim_of(const Communicator& comm) const {
+  const ProcessId member = comm.members().front();
+  return {(restarts_of(comm) << 32) + shrinks_ + 1, member,
+          keeps_ranks_ ? whole_->rank_of(member).value_or(-1) : -1};
+}
+
+ProcessId SeriesClaim::holder_of(const store::Claim& claim) const {
+  const bool has_rank = claim.rank >= 0 && claim.rank < whole_->size();
+  return has_rank ? whole_->members()[claim.rank] : claim.member;
 }
 
 // A restore after a recovery finds its world's claim granted, and so waits for no node.
 void SeriesClaim::take(Communicator& comm, CheckpointClient& server,
                        const store::Watermarks& status) {
   const bool world_holds = status.world_granted == store::Claim{restarts_of(comm) + 1, world_};
-  std::array<std::uint64_t, 3> maxima{first_ && lacks(comm, *first_),
-                                      world_holds ? pack(world_) : 0,
-                                      comm.rank() == 0 && comm.size() < whole_size_};
+  std::array<std::uint64_t, 5> maxima{first_ && lacks(comm, holder_of(*first_)), has_held_,
+                                      was_refused_, world_holds ? pack(world_) : 0,
+                                      comm.rank() == 0 && comm.size() < whole_->size()};
   allreduce(comm, messaging::Operator::maximum, maxima);
-  const auto [lacks_first, holder, is_part] = maxima;
-  if (lacks_first != 0) refuse();
+  const auto [lacks_first, any_has_held, any_was_refused, holder, is_part] = maxima;
+  if (lacks_first != 0 || (is_part != 0 && any_was_refused > any_has_held)) refuse();
   // Spawned processes that have been merged with the holder's share its series from then on.
   world_ = holder != 0 ? unpack(holder, comm) : take_for_world(comm, server);
   if (is_part != 0) take_for_part(comm, server);
-  if (!first_ || comm.engine().is_dead(*first_)) first_ = comm.members().front();
+  if (!first_ || comm.engine().is_dead(holder_of(*first_))) first_ = claim_of(comm);
+  has_held_ = true;
 }
 
 ProcessId SeriesClaim::take_for_world(Communicator& comm, CheckpointClient& server) const {
@@ -77,14 +90,14 @@ ProcessId SeriesClaim::take_for_world(Communicator& comm, CheckpointClient& serv
   return unpack(holder[0], comm);
 }
 
-void SeriesClaim::take_for_part(Communicator& comm, CheckpointClient& server) const {
+void SeriesClaim::take_for_part(Communicator& comm, CheckpointClient& server) {
   bool is_taken = false;
   if (comm.rank() == 0) {
-    const store::Claim wanted{(restarts_of(comm) << 32) + recoveries_ + 1, comm.engine().self()};
-    const store::Reply reply = server.call(store::RequestClaim{wanted}, &comm);
-    is_taken = lacks(comm, reply.response.status.claim_granted.member);
+    const store::Reply reply = server.call(store::RequestClaim{claim_of(comm)}, &comm);
+    is_taken = lacks(comm, holder_of(reply.response.status.claim_granted));
   }
-  if (at_any_rank(comm, is_taken)) refuse();
+  was_refused_ = at_any_rank(comm, is_taken);
+  if (was_refused_) refuse();
 }
 
 }  // namespace tocsin::recovery

@@ -12,7 +12,7 @@ namespace tocsin::recovery {
 class SeriesClaim {
  public:
   // A world is named by the process that was its rank 0 at first. Replacements inherit the name.
-  explicit SeriesClaim(ProcessId world) : world_(world) {}
+  SeriesClaim(ProcessId world, bool keeps_ranks) : world_(world), keeps_ranks_(keeps_ranks) {}
 
   [[nodiscard]] ProcessId world() const { return world_; }
 
@@ -24,13 +24,19 @@ class SeriesClaim {
 
  private:
   [[nodiscard]] ProcessId take_for_world(Communicator& comm, CheckpointClient& server) const;
-  void take_for_part(Communicator& comm, CheckpointClient& server) const;
+  void take_for_part(Communicator& comm, CheckpointClient& server);
+  [[nodiscard]] store::Claim claim_of(const Communicator& comm) const;
+  [[nodiscard]] ProcessId holder_of(const store::Claim& claim) const;
 
   ProcessId world_;
-  // Rank 0 of the first communicator on which this process has restored since the last recovery.
-  std::optional<ProcessId> first_;
-  int whole_size_ = 0;
-  int recoveries_ = 0;
+  bool keeps_ranks_;  // Recoveries repair, so each part of the job stays what it was.
+  messaging::GroupRef whole_;
+  int shrinks_ = 0;
+  // Of the first communicator on which this process has restored since the last shrink.
+  std::optional<store::Claim> first_;
+  // A claim does not outlast a shrink, but these do.
+  bool has_held_ = false;
+  bool was_refused_ = false;
 };
 
 }  // namespace tocsin::recovery

@@ -1,5 +1,6 @@
 """Unusual uses of recovery.h either work or are refused. See tests/programs/checkpoint_usage.c."""
 
+import pytest
 from harness import program
 
 USAGE = program("checkpoint_usage")
@@ -38,6 +39,11 @@ def test_the_last_checkpoint_on_a_derived_communicator_reaches_the_disk(run, tmp
 def test_a_part_may_not_replace_what_the_whole_job_has_saved(run):
     job = run(USAGE, "whole_then_half", "saved", ranks=4, nodes=2)
     assert job.status == 3 and "on another communicator" in job.stderr
+
+
+@pytest.mark.parametrize("usage", ["asks_again", "shrinks_and_asks_again"])
+def test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery(run, usage):
+    assert run(USAGE, usage, "", ranks=4, nodes=2).status == 0
 
 
 def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):

@@ -97,6 +97,28 @@ static void saves_whole_then_half(void) {
   if (rank >= size / 2) check(tocsin_restore(half, &version));
 }
 
+/* The ranks below 2 save, and the others are refused. Rank 0 dies, and then the others ask first.
+ */
+static void asks_again_after_a_death(void) {
+  tocsin_status status;
+  check(tocsin_get_status(&status));
+  const int saves = rank < 2;
+  check(tocsin_protect(0, &size, sizeof size));
+  for (int pass = status.recoveries; pass < 2; ++pass) {
+    MPI_Comm half = MPI_COMM_NULL;
+    MPI_Comm_split(comm, saves, rank, &half);
+    for (int turn = 0; turn < 2; ++turn, MPI_Barrier(comm)) {
+      if ((turn == pass) != saves) continue;
+      const int error = tocsin_restore(half, &version);
+      if (error != (saves ? MPI_SUCCESS : TOCSIN_ERR_USAGE)) MPI_Abort(comm, 4);
+    }
+    int all = 1;
+    if (pass == 0) MPIX_Comm_agree(comm, &all);
+    if (pass == 0 && rank == 0) raise(SIGKILL);
+    if (pass == 0 && tocsin_recover(&comm, MPI_SUCCESS) != TOCSIN_AGAIN) MPI_Abort(comm, 5);
+  }
+}
+
 /* Only the first of these is flushed unasked. The communicator lacks rank 0. */
 static void saves_on_derived(void) {
   MPI_Comm part = MPI_COMM_NULL;
@@ -128,7 +150,7 @@ static void spawns(char** argv, const char* who) {
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  check(tocsin_start(TOCSIN_REPAIR, argv[2], &comm));
+  check(tocsin_start(strstr(argv[1], "shrinks") ? TOCSIN_SHRINK : TOCSIN_REPAIR, argv[2], &comm));
   MPI_Comm_rank(comm, &rank);
   MPI_Comm_size(comm, &size);
   if (strcmp(argv[1], "restores_at_once") == 0) restores_at_once();
@@ -141,6 +163,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
   if (strcmp(argv[1], "whole_then_half") == 0) saves_whole_then_half();
   if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
+  if (strstr(argv[1], "asks_again")) asks_again_after_a_death();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();

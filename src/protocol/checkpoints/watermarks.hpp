@@ -32,11 +32,12 @@ struct Rollback {
 // The store holds one series of versions, so of several communicators with no member in common only
 // one may use it. The first to ask is known by one of its members.
 struct Claim {
-  std::uint64_t epoch = 0;  // Grows with each recovery and restart, which make new communicators.
+  std::uint64_t epoch = 0;  // Grows with each restart or shrink, which divide the job anew.
   ProcessId member;
+  std::int32_t rank = -1;  // The member's in the whole job, if a replacement would take that over.
 
   friend auto operator<=>(const Claim&, const Claim&) = default;
-  static auto fields(auto& self) { return std::tie(self.epoch, self.member); }
+  static auto fields(auto& self) { return std::tie(self.epoch, self.member, self.rank); }
 };
 
 // A node's part in a layout is called its seat. A seat that is read back from disk may be hosted by
