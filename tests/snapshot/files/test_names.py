@@ -233,3 +233,9 @@ def test_a_removed_file_comes_back_whatever_becomes_of_its_other_name(new_cluste
     theirs = tree(folder, times=True)
     cluster.roll_back(0)
     assert tree(folder, times=True) == theirs | {"restart": before}
+
+
+def test_a_link_from_nowhere_fails_as_it_would_unwatched(new_cluster, folder):
+    (folder / "loop").symlink_to("loop")
+    (folder / "taken").touch()
+    assert new_cluster()[0].worker()("os.link('loop/file', 'taken')") == f"errno {errno.ELOOP}"

@@ -153,10 +153,11 @@ Decoded link(const Tracee& t, bool at) {
   const bool follows = at && (t.integer(4) & AT_SYMLINK_FOLLOW) != 0;
   const Path source = at ? file_at(t, follows ? 0 : AT_SYMLINK_NOFOLLOW) : path(t, 0, keep);
   // The kernel's first complaint would be about the source.
-  if (source && !source->starts_with("/proc/") && !look_up(*source)) {
+  if (!source) return std::nullopt;
+  if (!source->starts_with("/proc/") && !look_up(*source)) {
     throw LookupError(*source, ENOENT);
   }
-  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep), EEXIST, source.value_or(""));
+  return make<Create>(at ? path_at(t, 2, keep) : path(t, 1, keep), EEXIST, *source);
 }
 
 Decoded set_extended_attribute(const Tracee& t, const Path& file, std::size_t name_index = 1) {
