@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from harness import program
-from protecting import ORDINARY, finish, needs_images, tocsin
+from protecting import ORDINARY, finish, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -63,3 +63,12 @@ def test_a_script_finds_its_children_in_proc(new_job, hosts):
         taskset -p $helper || exit 7
         pkill -x -P $$ sleep; wait $helper; [ $? = 143 ]"""
     finish(stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts), 1)
+
+
+@needs_root
+def test_the_host_keeps_its_name(new_job):
+    hosts = [["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname; exec "$@"', "host"] for name in ("first", "next")]
+    job = stop_and_resume(new_job, "sh", "-c", '"$@" && uname -n >name', "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts)
+    assert kill_rank(job, 0)["version"] > 1
+    finish(job, 1)
+    assert (job.folder / "name").read_text() == "first\n"

@@ -4,6 +4,7 @@
 #pragma once
 
 #include <sched.h>
+#include <sys/utsname.h>
 
 #include <array>
 #include <cstdint>
@@ -55,11 +56,14 @@ struct Holding {
   int description = -1;
 };
 
+using HostName = std::array<char, sizeof(utsname::nodename)>;
+
 // What a member needs in order to save itself.
 struct Briefing {
   static constexpr std::size_t holdings_max = 512;
 
   Endowment endowment;
+  HostName host_name{};  // As the family knows it. A restored rank hands it to its new tracer.
   FixedList<pid_t, image::relatives_max> pids;
   FixedList<Holding, holdings_max> holdings;
   FixedList<image::Inode, holdings_max> inodes;  // Of each holding.

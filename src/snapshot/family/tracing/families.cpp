@@ -132,6 +132,11 @@ std::optional<IdView> Families::view_for_listing(pid_t thread, int folder) const
   return !restored_.empty() && path_of(thread, folder) == "/proc" ? view_of(thread) : std::nullopt;
 }
 
+void Families::on_uname_returned(pid_t thread, std::uint64_t address) const {
+  if (const Family* family = find(status_field(thread, "Tgid:")))
+    family->show_old_host_name(thread, address);
+}
+
 std::optional<IdView> Families::view_of(pid_t thread) const {
   const pid_t process = status_field(thread, "Tgid:");
   Family* family = find(process);

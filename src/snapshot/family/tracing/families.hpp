@@ -42,6 +42,8 @@ class Families {
   [[nodiscard]] bool on_call(pid_t thread, user_regs_struct& registers);
   // For a thread that is stopped in getdents64. Empty unless it lists /proc after a rollback.
   [[nodiscard]] std::optional<IdView> view_for_listing(pid_t thread, int folder) const;
+  // See Family::show_old_host_name.
+  void on_uname_returned(pid_t thread, std::uint64_t address) const;
   // Returns the signal that the thread is to get instead, or zero for none. Empty if the thread has
   // been continued from here.
   [[nodiscard]] std::optional<int> on_signal(pid_t thread, int signal);

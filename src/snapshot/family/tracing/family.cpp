@@ -37,6 +37,12 @@ bool is_our_park_signal(pid_t process) {
          image::is_park_request(info) && info.si_pid == ::getpid();
 }
 
+HostName real_host_name() {
+  HostName name{};
+  ::gethostname(name.data(), name.size());
+  return name;
+}
+
 }  // namespace
 
 Family::Saving::~Saving() { ::fchmod(shard.get(), S_IRUSR); }
@@ -63,6 +69,14 @@ void Family::on_asked_to_end(pid_t process, int signal) {
   if (!request) request = {signal, Clock::now()};
 }
 
+// A process that has given itself another name, in a namespace of its own, keeps that.
+void Family::show_old_host_name(pid_t thread, std::uint64_t address) const {
+  address += offsetof(utsname, nodename);
+  if (old_host_name_ && read_remote<HostName>(thread, address) == real_host_name()) {
+    write_remote(thread, address, old_host_name_->data(), old_host_name_->size());
+  }
+}
+
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
   const Caller caller{thread, address};
   const std::optional<Exchange> exchange = read_remote<Exchange>(thread, address);
@@ -77,6 +91,7 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       return answer(caller, std::nullopt);
     case Kind::restored:
       known_ids_.emplace(exchange->node);
+      old_host_name_ = exchange->briefing.host_name;
       for (const pid_t member : processes_ | std::views::keys) known_ids_->add(member);
       return answer(caller, std::nullopt);
     case Kind::parked:
@@ -194,6 +209,7 @@ void Family::begin_saving(Caller rank, int file) {
     const auto pids = processes_ | std::views::keys;
     saving.manifest = survey_members({pids.begin(), pids.end()}, first_, rank_);
     saving.briefing = {.endowment = endowment_.value_or(Endowment{}),
+                       .host_name = old_host_name_.value_or(real_host_name()),
                        .end = Manifest::first_offset};
     path.copy(saving.briefing.file.data(), saving.briefing.file.size() - 1);
     for (const Member& member : saving.manifest.members) saving.briefing.pids.add(member.pid);

@@ -38,6 +38,9 @@ class Family {
     return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
   }
 
+  // For a call of uname that has filled the struct at `address`.
+  void show_old_host_name(pid_t thread, std::uint64_t address) const;
+
   // `thread` is stopped in an exchange, whose struct is at `address`.
   void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
   // See Families::on_signal.
@@ -96,6 +99,7 @@ class Family {
   pid_t rank_ = 0;  // From its first request to park until it releases the others.
   Duration grace_;
   std::optional<KnownIds> known_ids_;
+  std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;
   std::map<pid_t, Process> processes_;
   std::optional<Hindrance> hindrance_;  // That a relative has met since then.

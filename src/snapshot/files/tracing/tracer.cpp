@@ -127,6 +127,7 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  if (r.orig_rax == SYS_uname) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutWrites::is_exposed(thread, r))
@@ -206,6 +207,8 @@ void Tracer::on_call_returned(pid_t thread) {
     if (const auto info = timed_waits_.on_returned(thread, *registers))
       on_signal_taken(thread, *registers, *info);
   }
+  if (registers && registers->orig_rax == SYS_uname)
+    families_.on_uname_returned(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
         edit_listing(thread, *registers,
                      families_.view_for_listing(thread, static_cast<int>(registers->rdi)));

@@ -1,0 +1,16 @@
+# A file that was named after the host was split in two
+
+**Showed.** A rank appended to `part.HOST`. After its node was lost it went on in a file with the new host's name, and its result lacked the first half, with
+status 0. A tester of client programs found it.
+
+**Cause.** Pids and `MPI_Get_processor_name` were kept through a restore, but not the result of `uname`.
+
+**Fix.** The rank's image holds the name. The tracer puts it into each result of `uname` in the restored family, commands that are started later included.
+
+**Test.** `test_the_host_keeps_its_name`, in `tests/jobs/test_protect_ids.py`.
+
+**Cost.** After a rollback, `uname` stops for the tracer. A script that connects to `$(hostname)` reaches the old host. The format of images has changed.
+
+**Left.** `/proc/sys/kernel/hostname` has the real name.
+
+Reproducers: host-name-changes-in-rollback
