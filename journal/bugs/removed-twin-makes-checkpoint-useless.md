@@ -13,4 +13,7 @@ gets the extra link.
 **Cost.** Speed and space: removing a name of a file that has another nearby copies the file, unless the file system can share its blocks. The format of undo
 logs has changed.
 
+**Then.** The first form of this fix also took the copy when the job itself had gone on writing by the other name, and so kept those writes.
+`test_races.py` found that. Test: `test_a_file_that_loses_a_name_amid_another_nodes_writes_keeps_both`.
+
 Reproducers: removed-twin-makes-checkpoint-useless

@@ -235,6 +235,19 @@ def test_a_removed_file_comes_back_whatever_becomes_of_its_other_name(new_cluste
     assert tree(folder, times=True) == theirs | {"restart": before}
 
 
+def test_a_file_that_loses_a_name_amid_another_nodes_writes_keeps_both(new_cluster, folder):
+    (folder / "log").write_text("old")
+    (folder / "twin").hardlink_to(folder / "log")
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    writer = cluster[1].worker()
+    writer("mapping = mmap.mmap(os.open('twin', os.O_RDWR), 0); file = os.open('twin', os.O_WRONLY | os.O_APPEND); os.write(file, b'1')")
+    cluster[0].shell("rm log")
+    writer("os.write(file, b'2')")
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before
+
+
 def test_a_link_from_nowhere_fails_as_it_would_unwatched(new_cluster, folder):
     (folder / "loop").symlink_to("loop")
     (folder / "taken").touch()

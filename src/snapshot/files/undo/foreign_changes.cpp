@@ -63,6 +63,10 @@ class Audit {
       if (error.number() == EACCES) return true;  // The job has closed a folder on the way.
       throw;
     }
+    // The undo then leaves this name alone, and takes the spare copy if it has to.
+    if (!name.is_touched &&
+        !(status && status->id.inode == name.file->last.inode && name.file->is_written()))
+      return true;
     if (status && status->is_regular()) stamps[status->id] = status->stamp;
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;
@@ -270,7 +274,7 @@ std::optional<std::string> find_foreign_change(const Journal& journal, const His
   const Audit audit(journal, history, lineage);
   if (auto path = audit.in_the_past()) return path;
   for (const auto& [path, name] : lineage.names()) {
-    if (!name.is_touched || audit.is_as_left(path, name, stamps)) continue;
+    if (audit.is_as_left(path, name, stamps)) continue;
     // The user knows a removed file by its old name.
     const bool is_kept = is_at_or_under(path, journal.folder()) && name.file != nullptr;
     return is_kept && !name.file->bursts.empty() ? burst_of(*name.file->bursts.front()).path : path;

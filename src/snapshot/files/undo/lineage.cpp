@@ -97,6 +97,13 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     is_sure_ = unsure == unsure_calls.end();
     is_sure_ || unsure->second ? replay(step) : doubt(step);
   }
+  for (const auto& [step, file] : removals_) step->removes_written = file->is_written();
+}
+
+bool Lineage::File::is_written() const {
+  return std::ranges::any_of(bursts, [](const Step* burst) {
+    return burst->outcome != Outcome::succeeded || burst->end.has_written || !burst->end.left;
+  });
 }
 
 // For a call that seems not to have happened. An interrupted undo may have reversed only a part.
@@ -159,7 +166,7 @@ void Lineage::replay(Step& step) {
                    if (file != nullptr) file->has_new_attributes = true;
                  },
                  [&](const Created& created) { on_created(created.path, step.made); },
-                 [&](const Removed& removed) { on_removed(removed); },
+                 [&](const Removed& removed) { on_removed(step, removed); },
                  [&](const Renamed& renamed) { on_renamed(renamed); },
                  [](const auto&) {},
              },
@@ -176,10 +183,11 @@ void Lineage::on_created(const std::string& path, const std::optional<Sighting>&
   give(path, {&file, is_sure_ && made});
 }
 
-void Lineage::on_removed(const Removed& removed) {
+void Lineage::on_removed(Step& step, const Removed& removed) {
   File& file = meet(removed.path, removed.seen);
   take(removed.path);
   if (!removed.kept) return;
+  if (removed.spare) removals_.emplace_back(&step, &file);
   const auto known = names_.find(*removed.kept);
   if (removed.spare && known != names_.end() && known->second.file == &file) return;
   give(*removed.kept, {.file = &file, .is_needed = !removed.spare, .is_touched = !removed.spare});

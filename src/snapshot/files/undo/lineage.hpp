@@ -28,6 +28,9 @@ class Lineage {
     bool is_of_earlier_job = false;          // So is `last`.
     bool has_new_attributes = false;
     bool is_untracked = false;  // It has been in an ignored folder, where the job may change it.
+
+    // Whether any of its bursts may have changed it.
+    [[nodiscard]] bool is_written() const;
   };
 
   struct Name {
@@ -53,7 +56,7 @@ class Lineage {
   void replay(History::Step& step);
   void doubt(const History::Step& step);
   void on_created(const std::string& path, const std::optional<Sighting>& made);
-  void on_removed(const Removed& removed);
+  void on_removed(History::Step& step, const Removed& removed);
   void on_renamed(const Renamed& renamed);
   // The file that a record without a lock is about, with `path` made right for the record's time.
   // Null if the file had no name left by then.
@@ -71,6 +74,7 @@ class Lineage {
   std::map<std::string, Name> names_;
   std::map<std::uint64_t, File*> by_inode_;
   std::map<std::string, std::string> moved_folders_;  // Until something else has the old name.
+  std::vector<std::pair<History::Step*, const File*>> removals_;  // Those with a spare copy.
   std::optional<std::string> surprise_;
   // These are about the step that is being replayed.
   const History::Step* step_ = nullptr;

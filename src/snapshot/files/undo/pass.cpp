@@ -91,7 +91,7 @@ void Pass::undo(const Step& step) {
                    check_as_audited(created.path);
                    undo_by_path(created);
                  },
-                 [&](const Removed& removed) { undo_removal(removed); },
+                 [&](const Removed& removed) { undo_removal(step, removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
                    if constexpr (requires { reverse(record); }) undo_by_path(record);
@@ -114,10 +114,20 @@ void Pass::undo_bytes(const Step& step) {
                 [&](int file) { reverse(*old, file); });
 }
 
-void Pass::undo_removal(Removed removed) {
+void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
   if (removed.spare) removed.spare = journal_.reach(*removed.spare);
-  if (removed.spare && is_copy(*removed.kept)) removed.spare.reset();
+  if (removed.spare) {
+    // The job's own writes are undone through either name, so both have to lead to one file.
+    const std::optional<Status> twin = reachable_status_of(*removed.kept);
+    const bool is_same = twin && twin->id.inode == removed.seen.inode &&
+                         (step.removes_written || twin->stamp == removed.seen.stamp);
+    if (is_same || (twin && copies_.contains(twin->id))) {
+      removed.spare.reset();
+    } else {
+      removed.kept = removed.spare;
+    }
+  }
   // The file was never removed, and the link that was kept is to the original.
   if (removed.kept && is_copy(removed.path)) return;
   check_as_audited(removed.path);

@@ -80,11 +80,6 @@ void copy_extended_attributes(int from, int to) {
   }
 }
 
-bool is_as_seen(const std::string& path, const Sighting& seen) {
-  const std::optional<Status> status = reachable_status_of(path);
-  return status && status->id.inode == seen.inode && status->stamp == seen.stamp;
-}
-
 }  // namespace
 
 Descriptor open_to_undo(int handle, const std::string& path) {
@@ -144,8 +139,7 @@ void reverse(const Removed& record) {
     return set_attributes(place.handle().get(), record.attributes, record.path);
   }
   if (present && record.spare && present->id.inode == record.seen.inode) return;
-  const Place source(record.spare && !is_as_seen(*record.kept, record.seen) ? *record.spare
-                                                                            : *record.kept);
+  const Place source(*record.kept);
   const std::optional<Status> kept = source.status();
   if (!kept) throw Error(fmt::format("cannot restore {}: its last link is gone", record.path));
   if (present && present->id == kept->id) return;
