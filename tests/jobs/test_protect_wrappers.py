@@ -7,7 +7,7 @@ import sys
 from pathlib import Path
 
 import pytest
-from harness import BUILD, processes
+from harness import BUILD, processes, program
 from protecting import (ORDINARY, PROTECT, Gate, await_checkpoint, await_fresh_checkpoint, await_rollback, finish,
                         generation, kill_nodes, kill_rank, needs_images, pid_of, tocsin)
 
@@ -428,3 +428,14 @@ def test_a_wrapper_that_cannot_be_saved_is_named(job, tmp_path):
     job.start(tmp_path / "static", *PROGRAM, flags=PROTECT)
     assert job.wait() == 1
     assert "rank 0 has a wrapper" in job.stderr and "static) that cannot load" in job.stderr
+
+
+@pytest.mark.parametrize("rollbacks", [0, 1])
+def test_a_helper_that_the_job_itself_kills_is_no_fault(job, rollbacks):
+    job.start(program("killed_helpers"), flags=PROTECT)
+    if rollbacks:
+        await_checkpoint(job)
+        kill_rank(job, 0)
+    (job.folder / "go").touch()
+    assert job.wait() == 0
+    assert job.records("helpers") == [{"killed": 7}] and generation(job) == rollbacks

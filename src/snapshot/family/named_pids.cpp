@@ -36,7 +36,7 @@ constexpr auto looks_at = std::to_array<long>(
 
 // A restored process diverts these. Its commands inherit the filter, but not the translator.
 constexpr auto takes_id =
-    std::to_array<long>({SYS_rt_sigqueueinfo, SYS_prlimit64, SYS_getpgid, SYS_getsid,
+    std::to_array<long>({SYS_kill, SYS_rt_sigqueueinfo, SYS_prlimit64, SYS_getpgid, SYS_getsid,
                          SYS_sched_getaffinity, SYS_sched_setaffinity, SYS_sched_getparam,
                          SYS_sched_setparam, SYS_sched_getscheduler, SYS_sched_setscheduler});
 
@@ -47,8 +47,8 @@ unsigned long long* id_argument(pid_t thread, user_regs_struct& registers) {
   const auto number = static_cast<long>(registers.orig_rax);
   if (number == SYS_getpriority || number == SYS_setpriority)
     return registers.rdi != PRIO_USER ? &registers.rsi : nullptr;
-  const bool is_first = number == pidfd_open_number || has(takes_id, number) ||
-                        (number == SYS_kill && !image::translates_its_calls(thread));
+  const bool is_first = number == pidfd_open_number ||
+                        (has(takes_id, number) && !image::translates_its_calls(thread));
   return is_first ? &registers.rdi : nullptr;
 }
 

@@ -1,5 +1,6 @@
 #include "snapshot/family/tracing/families.hpp"
 
+#include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
@@ -7,6 +8,7 @@
 #include <algorithm>
 
 #include "snapshot/family/tracing/remote.hpp"
+#include "snapshot/family/tracing/sent_signals.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/id_query.hpp"
@@ -24,8 +26,12 @@ pid_t status_field(pid_t thread, std::string_view key) {
 
 // The child may be a thread, or may have ended already.
 void Families::on_forked(pid_t thread, pid_t child) {
-  if (processes_.contains(child) || status_field(child, "Tgid:") != child) return;
-  if (status_field(child, "TracerPid:") != 0) add(child, status_field(thread, "Tgid:"));
+  if (!processes_.contains(child) && status_field(child, "Tgid:") == child &&
+      status_field(child, "TracerPid:") != 0) {
+    add(child, status_field(thread, "Tgid:"));
+  }
+  if (const auto found = processes_.find(child); found != processes_.end())
+    found->second.parent_thread = thread;
 }
 
 // The parent is still in its fork unless that has been reported.
@@ -58,7 +64,8 @@ bool Families::is_from_outside(pid_t thread, int signal) {
   if (found == processes_.end()) return !processes_.contains(info.si_pid);
   const bool was_sent = (found->second.sent_by_job & image::set_of(signal)) != 0;
   found->second.sent_by_job &= ~image::set_of(signal);
-  return !was_sent && !is_of_job(*found->second.family, info.si_pid);
+  return !was_sent && !is_of_job(*found->second.family, info.si_pid) &&
+         !found->second.has_asked_for(signal);
 }
 
 bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
@@ -66,6 +73,7 @@ bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
   if (info.si_code != SI_USER || (signal & image::termination_signals) == 0) return false;
   const auto found = processes_.find(status_field(thread, "Tgid:"));
   return found != processes_.end() && (found->second.sent_by_job & signal) == 0 &&
+         !found->second.has_asked_for(info.si_signo) &&
          !found->second.family->is_being_saved(found->first) &&
          !is_of_job(*found->second.family, info.si_pid);
 }
@@ -96,13 +104,33 @@ void Families::on_kill(pid_t thread, pid_t target, int signal) {
   }
 }
 
+void Families::on_death_signal_set(pid_t thread, int signal) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end()) return;
+  Process& process = found->second;
+  process.death_signal = signal;
+  if (has_exited(process.parent_thread)) process.parent_thread = parent_of(found->first);
+}
+
+bool Families::Process::has_asked_for(int signal) const {
+  return signal == death_signal && has_exited(parent_thread);
+}
+
+// If the parent has died of a fault, that has doomed the family by itself.
+void Families::on_killed(pid_t process) {
+  const auto found = processes_.find(process);
+  if (found != processes_.end() &&
+      (found->second.has_asked_for(SIGKILL) || is_out_of_time(process)))
+    found->second.foreign_signals &= ~image::set_of(SIGKILL);
+}
+
 std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status) {
   named_pids_.on_gone(thread);
   const auto entry = processes_.extract(thread);
   if (!entry) return std::nullopt;
-  const auto& [family, foreign_signals, sent_by_job] = entry.mapped();
-  const bool is_fault =
-      WIFSIGNALED(wait_status) && (foreign_signals & image::set_of(WTERMSIG(wait_status))) != 0;
+  const std::shared_ptr<Family>& family = entry.mapped().family;
+  const bool is_fault = WIFSIGNALED(wait_status) && (entry.mapped().foreign_signals &
+                                                     image::set_of(WTERMSIG(wait_status))) != 0;
   family->on_ended(thread, is_fault);
   if (family->is_empty()) restored_.erase(family);
   if (thread == family->first()) return std::nullopt;
@@ -113,9 +141,10 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
   if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
     answer_id_query(thread, registers.rsi);
-  if (registers.orig_rax == SYS_kill) {
-    on_kill(thread, static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi));
-  }
+  if (const auto sent = signal_sent_by(thread, registers))
+    on_kill(thread, sent->target, sent->signal);
+  if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
+    on_death_signal_set(thread, static_cast<int>(registers.rsi));
   if (registers.orig_rax != SYS_write || static_cast<int>(registers.rdi) != exchange_descriptor ||
       registers.rdx != sizeof(Exchange)) {
     return false;

@@ -30,6 +30,8 @@ class Families {
   void on_signal_from_outside(pid_t thread, int signal);
   // Whether a signal that the program has taken by sigwait is a request to end from outside.
   [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
+  // For one that has died of SIGKILL, before it is reaped.
+  void on_killed(pid_t process);
   struct Ending {
     pid_t first = 0;        // Of its family.
     bool is_fault = false;  // It has died of a signal that no process of the job has sent.
@@ -52,6 +54,7 @@ class Families {
   [[nodiscard]] bool is_of_job(Family& receiver, pid_t sender) const;
   void add(pid_t process, pid_t parent);
   void on_kill(pid_t thread, pid_t target, int signal);
+  void on_death_signal_set(pid_t thread, int signal);
   [[nodiscard]] Family* find(pid_t process) const;
   // Empty if the thread is to see the kernel's ids.
   [[nodiscard]] std::optional<IdView> view_of(pid_t thread) const;
@@ -64,6 +67,10 @@ class Families {
     // The signals that would be faults if it died of them.
     image::SignalSet foreign_signals = image::set_of(SIGKILL);
     image::SignalSet sent_by_job = 0;  // And not yet delivered.
+    pid_t parent_thread = 0;
+    int death_signal = 0;  // See PR_SET_PDEATHSIG.
+
+    [[nodiscard]] bool has_asked_for(int signal) const;
   };
 
   Duration grace_;

@@ -5,12 +5,15 @@
 #include <linux/fs.h>
 #include <linux/seccomp.h>
 #include <sys/mman.h>
+#include <sys/prctl.h>
 #include <sys/syscall.h>
 
 #include <array>
+#include <csignal>
 #include <vector>
 
 #include "base/unwatched.hpp"
+#include "snapshot/family/tracing/sent_signals.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/image/call_timeout.hpp"
 
@@ -92,8 +95,18 @@ Code compile() {
     code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   }
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
-  code.insert(code.end(),
-              {if_equal(SYS_kill, 0, 3), load_argument(1), if_equal(0, 1, 0), trap, allow});
+  for (const long number : std::array<long, 2>{SYS_kill, family::pidfd_send_signal_number}) {
+    code.insert(code.end(),
+                {if_equal(number, 0, 4), load_argument(1), if_equal(0, 1, 0), trap, allow});
+  }
+  const auto trap_if = [&](long number, std::uint32_t argument, std::uint32_t value) {
+    code.insert(code.end(), {if_equal(number, 0, 4), load_argument(argument), if_equal(value, 0, 1),
+                             trap, allow});
+  };
+  for (const long number : {SYS_tkill, SYS_rt_sigqueueinfo}) trap_if(number, 1, SIGKILL);
+  for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if(number, 2, SIGKILL);
+  trap_if(SYS_prctl, 0, PR_SET_PDEATHSIG);
+  code.push_back(allow);
   return code;
 }
 

@@ -93,9 +93,13 @@ bool Tracer::poll() {
 // The kernel always reports the newest thread that has stopped, so a few that keep stopping would
 // starve the others. None goes on before it is handled, so each is in a round at most once.
 void Tracer::begin_round() {
-  int status = 0;
-  for (pid_t thread = 0; (thread = ::waitpid(-1, &status, WNOHANG | __WALL)) > 0;) {
-    round_.emplace_back(thread, status);
+  for (siginfo_t next{};
+       ::waitid(P_ALL, 0, &next, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0 && next.si_pid != 0;) {
+    // Once it has been reaped, nothing is left that would tell why it was killed.
+    if (next.si_code == CLD_KILLED && next.si_status == SIGKILL) families_.on_killed(next.si_pid);
+    int status = 0;
+    if (::waitpid(next.si_pid, &status, WNOHANG | __WALL) > 0)
+      round_.emplace_back(next.si_pid, status);
   }
 }
 
