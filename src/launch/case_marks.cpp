@@ -81,6 +81,13 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
                               checksum_of(value != nullptr ? value : ""),
                               "had another value of " + name));
   }
+  // Restored ranks keep their links, and could not talk to a process that they spawned.
+  marks.push_back(make_mark("checksums", options.job.checksums ? 1 : 0,
+                            fmt::format("ran with --checksums {}, and can go on only so",
+                                        options.job.checksums ? "off" : "on")));
+  marks.push_back(make_mark("transport", options.libfabric ? 1 : 0,
+                            fmt::format("ran with --transport {}, and can go on only so",
+                                        options.libfabric ? "tcp" : "libfabric")));
   if (options.input_checksum)
     marks.push_back(make_mark("input", *options.input_checksum, "had another standard input"));
   marks.insert(marks.end(), options.launcher_marks.begin(), options.launcher_marks.end());

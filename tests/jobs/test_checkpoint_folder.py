@@ -123,6 +123,16 @@ def test_a_case_may_differ_in_what_it_inherits(job, start, command):
 
 
 @needs_images
+def test_saved_ranks_are_not_resumed_with_other_links(job, new_job):
+    save(job, "saved", ["--checksums", "off"])
+    (job.folder / "stop").touch()
+    later = next_run(new_job, job).start(ORDINARY, "files", ranks=2, flags=on_disk("saved"))
+    assert later.wait() == 1 and "ran with --checksums off" in later.stderr
+    later.start(ORDINARY, "files", ranks=2, flags=[*on_disk("saved"), "--checksums", "off"])
+    assert later.wait_for_exit(later.launchers[-1]) == 0
+
+
+@needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")
     (job.folder / "stop").touch()
