@@ -10,6 +10,7 @@ from harness import program, tool
 from harness.job import ROOT
 from harness.power import PoweredDisk
 from harness.shared_folder import Mount
+from protecting import needs_images, tocsin
 
 
 @pytest.mark.parametrize("ranks, nodes", [(1, 1), (4, 1), (7, 3)])
@@ -104,6 +105,30 @@ def test_nodes_that_share_neither_sizes_nor_locks(job, scenario):
         for node, mount in enumerate((first, second)):
             job.start_node(node, prefix=mount.enter(job.folder))
         assert job.wait() == 0 and len(job.records("passed")) == 4
+
+
+@needs_images
+def test_a_file_that_was_opened_on_its_server_stays_coherent_on_its_clients(job, new_job):
+    server, folder = job.folder / "server", job.folder / "mount"
+    server.mkdir()
+    folder.mkdir()
+    command = [program("open_file"), folder / "data"]
+    options = {"ranks": 2, "nodes": 2, "flags": ["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"]}
+    with Mount(server, folder) as first, Mount(server, folder) as second:
+        job.plan(*command, **options)
+        for node in range(2):
+            job.start_node(node, prefix=["unshare", "--mount", "sh", "-c", 'mount --bind server mount && exec "$@"', "sh"])
+        job.wait_for_output("^waiting", count=2)
+        tocsin(job, "checkpoint", "--stop")
+        assert job.wait() == 85
+        (job.folder / "go").touch()
+        later = new_job()
+        later.folder = job.folder
+        later.plan(*command, **options)
+        for node, mount in enumerate((first, second)):
+            later.start_node(node, prefix=mount.enter(job.folder))
+        assert later.wait() == 0 and later.records("used") == [{"stale": 0}] * 2
+    assert (server / "data").read_bytes()[3 * 8192:] == b"x" * 800
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")

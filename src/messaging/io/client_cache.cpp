@@ -14,6 +14,7 @@
 #include <sstream>
 
 #include "base/descriptor.hpp"
+#include "base/error.hpp"
 
 namespace tocsin::io {
 namespace {
@@ -25,6 +26,11 @@ constexpr long ceph = 0x00c36400;
 constexpr auto coherent =
     std::to_array<long>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                          TMPFS_MAGIC, RAMFS_MAGIC, OVERLAYFS_SUPER_MAGIC, zfs, lustre, gpfs, ceph});
+
+bool is_coherent(int file) {
+  struct statfs found {};
+  return ::fstatfs(file, &found) == 0 && std::ranges::count(coherent, found.f_type) > 0;
+}
 
 void refresh_attributes(int file) {
   struct statx ignored {};
@@ -55,6 +61,19 @@ bool may_cache_old_bytes(const std::string& path) {
   return !is_known || std::ranges::count(coherent, found.f_type) == 0;
 }
 
+// fcntl cannot add O_DSYNC.
+bool write_through_if_cached(int file) {
+  if (is_coherent(file)) return false;
+  const int flags = ::fcntl(file, F_GETFL);
+  if ((flags & O_ACCMODE) == O_RDONLY || (flags & O_DSYNC) != 0) return true;
+  const std::string path = fmt::format("/proc/thread-self/fd/{}", file);
+  const std::string action = "open an MPI file again, on a host that caches it";
+  const Descriptor again(
+      checked(::open(path.c_str(), (flags & O_ACCMODE) | O_DSYNC | O_CLOEXEC), action));
+  checked(::dup3(again.get(), file, O_CLOEXEC), action);
+  return true;
+}
+
 // The time of a file is too coarse to show every change, so new attributes alone are not enough.
 void drop_client_cache(int file) {
   refresh_attributes(file);
@@ -62,8 +81,7 @@ void drop_client_cache(int file) {
 }
 
 void revalidate_size(int file) {
-  struct statfs found {};
-  if (::fstatfs(file, &found) == 0 && std::ranges::count(coherent, found.f_type) > 0) return;
+  if (is_coherent(file)) return;
   const std::string path = fmt::format("/proc/self/fd/{}", file);
   const Descriptor again(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   refresh_attributes(file);

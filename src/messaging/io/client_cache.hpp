@@ -11,6 +11,10 @@ namespace tocsin::io {
 // file need not exist yet.
 [[nodiscard]] bool may_cache_old_bytes(const std::string& path);
 
+// For an open file that this process may now see through another mount. Returns whether that may
+// cache old bytes, and if so opens it again, under the same number, to write through. Throws Error.
+[[nodiscard]] bool write_through_if_cached(int file);
+
 // Makes this node ask the server again for the file's size and contents.
 void drop_client_cache(int file);
 // Does the same for the size alone, even where the server is asked only when a file is opened. That

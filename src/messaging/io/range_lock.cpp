@@ -32,7 +32,11 @@ Extent shifted_for(Generation attempt, Extent range) {
 }  // namespace
 
 Locks::Locks(messaging::Communicator& comm, bool by_messages) : comm_(comm) {
-  if (by_messages) window_.emplace(comm, /*is_target=*/comm.rank() == server);
+  if (by_messages) go_by_messages();
+}
+
+void Locks::go_by_messages() {
+  if (!window_) window_.emplace(comm_, /*is_target=*/comm_.rank() == server);
 }
 
 messaging::Status Locks::lock_at_server() {

@@ -15,6 +15,9 @@ class Locks {
  public:
   Locks(messaging::Communicator& comm, bool by_messages);
 
+  // Every member has to call this at once, while none of them holds an fcntl lock.
+  void go_by_messages();
+
  private:
   friend class RangeLock;
 

@@ -32,6 +32,10 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
   return {.size = before, .error = amount != 0 ? write(file_.get(), 0, bytes).error : 0};
 }
 
+void SharedPointer::on_restored() {
+  if (file_) is_cached_ |= write_through_if_cached(file_.get());
+}
+
 void SharedPointer::close(bool removes_file) {
   file_.reset();
   if (removes_file) ::unlink(path_.c_str());

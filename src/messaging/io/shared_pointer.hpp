@@ -22,6 +22,8 @@ class SharedPointer {
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
   // `Outcome::size` is the value before the addition.
   [[nodiscard]] Outcome fetch_add(std::int64_t amount);
+  // This process may be on another host now.
+  void on_restored();
   // Once all ranks are done with the pointer. At least one has to remove its file.
   void close(bool removes_file);
 

@@ -4,6 +4,7 @@
 #include <algorithm>
 #include <cerrno>
 #include <charconv>
+#include <set>
 #include <system_error>
 
 #include "messaging/io/client_cache.hpp"
@@ -19,6 +20,11 @@ namespace tocsin::mpi {
 namespace {
 
 constinit HandleTable<std::unique_ptr<File>> files(null_file_handle, MPI_ERR_FILE, "a file");
+
+std::set<File*>& open_files() {
+  static auto& all = *new std::set<File*>;  // Never destroyed, like the table.
+  return all;
+}
 
 int class_of(int error) {
   switch (error) {
@@ -90,6 +96,7 @@ MPI_File add_file(std::unique_ptr<File> file) {
   own.name = fmt::format("MPI_File {}", file->path);
   own.errhandler = default_file_errhandler();
   own.handle = files.add(std::move(file));
+  open_files().insert(find_file(own.handle));
   return file_f2c(own.handle);
 }
 
@@ -98,6 +105,18 @@ std::unique_ptr<File> remove_file(MPI_File& handle) {
   auto file = files.remove(number, "fh");
   handle = MPI_FILE_NULL;
   return file;
+}
+
+void note_closed_by_all(File& file) { open_files().erase(&file); }
+
+void adapt_to_restore(File& file) {
+  if (file.descriptor) file.is_cached_here |= io::write_through_if_cached(file.descriptor.get());
+  if (file.comm->group()->nodes().size() > 1) file.locks->go_by_messages();
+  file.shared_pointer.on_restored();
+}
+
+void adapt_files_to_restore() {
+  for (File* file : open_files()) adapt_to_restore(*file);
 }
 
 Errhandler& default_file_errhandler() {

@@ -67,6 +67,14 @@ inline constexpr int null_file_handle = 0x10000000;
 [[nodiscard]] MPI_File add_file(std::unique_ptr<File> file);
 // Sets the handle to null.
 [[nodiscard]] std::unique_ptr<File> remove_file(MPI_File& handle);
+// Until then, a restore may have this rank serve the locks of others.
+void note_closed_by_all(File& file);
+
+// A restored process may see its files through other mounts than those on which it opened them.
+// All ranks are restored at once, but they cannot confer here. So each takes it that the others'
+// mounts keep their locks local.
+void adapt_to_restore(File& file);
+void adapt_files_to_restore();
 
 // The handler of MPI_FILE_NULL, which takes the errors that have no file, and which files inherit.
 [[nodiscard]] Errhandler& default_file_errhandler();

@@ -63,17 +63,24 @@ int open_here(File& file, bool may_create) {
   return 0;
 }
 
-// Collective. The file system may be mounted differently on each node.
-messaging::Status examine_file_system(File& file) {
+// Collective. The file system may be mounted differently on each node. `restores` is this process's
+// count of them from before it opened the file.
+messaging::Status examine_file_system(File& file, std::uint64_t restores) {
   constexpr std::int64_t cached = 1;
   constexpr std::int64_t locks_are_local = 2;
+  constexpr std::int64_t restored = 4;
+  const auto is_restored = [&] { return file.comm->engine().restore_count() != restores; };
   const bool spans_nodes = file.comm->group()->nodes().size() > 1;
   std::int64_t traits = file.is_cached_here ? cached : 0;
   if (spans_nodes && io::may_keep_locks_local(file.descriptor.get())) traits |= locks_are_local;
+  if (is_restored()) traits |= restored;
   const messaging::Status status = allreduce_bits(*file.comm, traits);
   if (!status.ok()) return status;
-  file.is_cached_anywhere = (traits & cached) != 0;
+  // A restore may move ranks to hosts that cache it, and this cannot change within a collective.
+  const bool may_move = file.comm->engine().agent_client().startup_info().is_protected;
+  file.is_cached_anywhere = (traits & cached) != 0 || (may_move && spans_nodes);
   file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0);
+  if ((traits & restored) != 0 || is_restored()) adapt_to_restore(file);
   return status;
 }
 
@@ -134,6 +141,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   messaging::Status status = create(comm, messaging::CreationSpec::duplicate(comm), file->comm);
   if (!status.ok()) return outcome(comm, status);
 
+  const std::uint64_t restores = comm.engine().restore_count();
   Opening opening{.amode = amode};
   if (comm.rank() == 0) {
     opening.error = open_here(*file, true);
@@ -149,7 +157,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
-  status = examine_file_system(*file);
+  status = examine_file_system(*file, restores);
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(
@@ -170,6 +178,7 @@ Result file_close(MPI_File& fh) {
   const int sync_error = is_deleted ? 0 : sync_here(*file);
   const int close_error = error_of(::close(file->descriptor.release()));
   io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
+  note_closed_by_all(*file);
   const bool removes = file->comm->rank() == 0 || !result.status.ok();
   file->shared_pointer.close(removes);
   if (removes && is_deleted) ::unlink(file->path.c_str());

@@ -1,6 +1,7 @@
 #include "mpi/protect/checkpoint_thread.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <poll.h>
 
 #include <array>
@@ -8,11 +9,14 @@
 #include <thread>
 #include <vector>
 
+#include "base/error.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/real_pid.hpp"
 #include "messaging/engine/library_thread.hpp"
 #include "messaging/engine/resender.hpp"
 #include "messaging/engine/safe_point.hpp"
+#include "mpi/environment/abort.hpp"
+#include "mpi/files/file.hpp"
 #include "mpi/protect/descriptor_reserve.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
@@ -46,6 +50,14 @@ std::optional<image::Obstacle> park(Duration patience) {
   }
 }
 
+void adapt_files() {
+  try {
+    adapt_files_to_restore();
+  } catch (const Error& error) {
+    abort_job(EXIT_FAILURE, fmt::format("a restored rank {}.", error.what()));
+  }
+}
+
 image::Range range_of(std::span<const std::byte> bytes) {
   return image::Range::of(bytes.data(), bytes.size());
 }
@@ -72,7 +84,10 @@ class Checkpoint {
     Descriptor new_channel = park_and_save(patience);
     if (!new_channel) family::release_relatives();
     image::resume();
-    if (new_channel) safe_point_.reattach(std::move(new_channel));
+    if (new_channel) {
+      safe_point_.reattach(std::move(new_channel));
+      adapt_files();
+    }
     safe_point_.leave();
   }
 
