@@ -1,7 +1,9 @@
 """MPI_Comm_spawn, with and without deaths."""
 
+import sys
+
 import pytest
-from harness import program
+from harness import BUILD, SANITIZED, program
 
 
 def passed(run, *scenario):
@@ -36,3 +38,33 @@ def test_a_wrapper_that_drops_a_childs_arguments_is_named(run):
     script = 'exec "$0" children_have_their_own_world $([ -z "$TOCSIN_RANK" ] || echo 1)'
     job = run("sh", "-c", script, program("spawns"), ranks=2, nodes=2)
     assert job.status != 0 and "did not pass on the arguments" in job.stderr
+
+
+MANAGER = f"""#!{sys.executable}
+import ctypes, sys
+SELF, COMM_NULL, INFO_NULL, ERRORS_RETURN = 0x44000001, 0x04000000, 0x1C000000, 0x54000001
+mpi = ctypes.CDLL("{BUILD}/lib/libmpi.so", ctypes.RTLD_GLOBAL)
+mpi.MPI_Init(None, None)
+mpi.MPI_Comm_set_errhandler(SELF, ERRORS_RETURN)
+other = ctypes.c_int()
+mpi.MPI_Comm_get_parent(ctypes.byref(other))
+if other.value != COMM_NULL:
+    print("child arguments=" + ",".join(sys.argv[1:]))
+else:
+    for script in "worker.py", __file__:
+        words = (ctypes.c_char_p * 3)(script.encode(), b"one", None)
+        error = mpi.MPI_Comm_spawn(sys.executable.encode(), words, 1, INFO_NULL, 0, SELF, ctypes.byref(other), None)
+        print(f"spawn failed={{error != 0}}")
+mpi.MPI_Finalize()
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="Python cannot load a library that has a sanitizer")
+@pytest.mark.parametrize("command", [["./manager.py"], ["sh", "-c", f'exec {sys.executable} manager.py "$@"', "sh"]],
+                         ids=["script", "wrapper"])
+def test_a_script_is_not_started_in_place_of_another(job, command):
+    (job.folder / "manager.py").write_text(MANAGER)
+    (job.folder / "manager.py").chmod(0o700)
+    assert job.start(*command).wait() == 0
+    assert job.records("spawn") == [{"failed": "True"}, {"failed": "False"}]
+    assert job.records("child") == [{"arguments": "one"}]

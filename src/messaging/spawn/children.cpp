@@ -1,8 +1,13 @@
 #include "messaging/spawn/children.hpp"
 
+#include <unistd.h>
+
 #include <algorithm>
+#include <cerrno>
+#include <filesystem>
 #include <map>
 #include <set>
+#include <span>
 #include <utility>
 
 #include "board/process_arguments.hpp"
@@ -120,6 +125,20 @@ std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& sp
 }
 
 }  // namespace
+
+std::optional<std::string> inescapable_script(Engine& engine) {
+  namespace fs = std::filesystem;
+  const std::vector<std::string>& command = engine.agent_client().startup_info().command;
+  const std::vector<std::string>& own = board::process_arguments();
+  const std::size_t kept = replace_own_arguments(engine, {}).words_kept;
+  const bool is_python = std::string_view(program_invocation_short_name).starts_with("python");
+  for (const std::string& word : std::span(own).first(own.size() - (command.size() - kept))) {
+    const bool is_command = fs::path(word).filename() == fs::path(command[kept - 1]).filename() &&
+                            (kept == 1 || ::access(word.c_str(), X_OK) == 0);
+    if (is_command || (is_python && word.ends_with(".py"))) return word;
+  }
+  return std::nullopt;
+}
 
 Status spawn_children(Communicator& parents, int root,
                       const std::optional<SpawnCommand>& spawn_command, CommunicatorRef& result) {

@@ -16,6 +16,10 @@ struct SpawnCommand {
   std::vector<std::string> arguments;
 };
 
+// The script that this process interprets, if every child would be given it too, whatever its
+// arguments: the job's command is that script, or a wrapper that names it.
+[[nodiscard]] std::optional<std::string> inescapable_script(Engine& engine);
+
 // Collective over the parents. `spawn_command` matters only at the root, which passes none to
 // refuse the spawn. If not all children could be started, the status is ok but `result` is null, at
 // every parent alike.

@@ -17,8 +17,26 @@ bool is_own_program(const std::filesystem::path& command) {
          std::filesystem::equivalent(command, "/proc/self/exe", unreadable);
 }
 
-// The error in the root's arguments, if any.
-std::optional<Failure> check_spawn_arguments(const char* command, int maxprocs) {
+// Where every child gets the script anyway, the arguments have to name it too, and lose it here.
+std::optional<Failure> take_script(const std::string& script, std::vector<std::string>& arguments) {
+  const auto named = std::ranges::find_if(
+      arguments, [](const std::string& word) { return !word.starts_with('-'); });
+  std::error_code unreadable;
+  if (named == arguments.end() ||
+      (*named != script && !std::filesystem::equivalent(*named, script, unreadable))) {
+    return Failure{MPI_ERR_SPAWN,
+                   fmt::format("only the job's own script, \"{0}\", can be started. To start "
+                               "others, run the job as `mpiexec {1} {0}`",
+                               script, program_invocation_short_name)};
+  }
+  arguments.erase(arguments.begin(), named + 1);
+  return std::nullopt;
+}
+
+// Returns the error in the root's arguments, if any.
+std::optional<Failure> read_spawn_command(messaging::Engine& engine, const char* command,
+                                          char** argv, int maxprocs,
+                                          messaging::SpawnCommand& result) {
   if (command == nullptr) return Failure{MPI_ERR_ARG, "command is a null pointer"};
   if (maxprocs <= 0) {
     return Failure{MPI_ERR_ARG, fmt::format("maxprocs is {}, but must be positive", maxprocs)};
@@ -30,7 +48,10 @@ std::optional<Failure> check_spawn_arguments(const char* command, int maxprocs) 
                                "started",
                                command, program_invocation_name)};
   }
-  return std::nullopt;
+  result.size = maxprocs;
+  for (; argv != MPI_ARGV_NULL && *argv != nullptr; ++argv) result.arguments.emplace_back(*argv);
+  const std::optional<std::string> script = inescapable_script(engine);
+  return script ? take_script(*script, result.arguments) : std::nullopt;
 }
 
 }  // namespace
@@ -39,14 +60,12 @@ Result comm_spawn(const char* command, char** argv, int maxprocs, MPI_Info /*inf
                   messaging::Communicator& comm, MPI_Comm& intercomm, int* array_of_errcodes) {
   require_intra(comm, "comm");
   // The root takes part even if its arguments are invalid, or the other ranks would wait forever.
-  const auto argument_error =
-      comm.rank() == root ? check_spawn_arguments(command, maxprocs) : std::nullopt;
   std::optional<messaging::SpawnCommand> spawn_command;
-  if (comm.rank() == root && !argument_error) {
-    spawn_command.emplace().size = maxprocs;
-    for (; argv != MPI_ARGV_NULL && *argv != nullptr; ++argv)
-      spawn_command->arguments.emplace_back(*argv);
-  }
+  const auto argument_error =
+      comm.rank() == root
+          ? read_spawn_command(comm.engine(), command, argv, maxprocs, spawn_command.emplace())
+          : std::nullopt;
+  if (argument_error) spawn_command.reset();
 
   messaging::CommunicatorRef children;
   const messaging::Status status = spawn_children(comm, root, spawn_command, children);

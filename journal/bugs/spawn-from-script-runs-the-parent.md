@@ -1,0 +1,16 @@
+# A script that spawned another got a copy of itself
+
+**Showed.** Under `mpiexec ./manager.py`, `MPI_Comm_spawn(sys.executable, ["worker.py"])` succeeded, and the child ran `manager.py worker.py`.
+
+**Found.** A tester of spawning from Python found it.
+
+**Cause.** The interpreter passed for the job's own program. But an agent starts nothing but the job's command, and that command was the script.
+
+**Fix.** If the job's command is the script, or a wrapper that adds a Python script, the spawn has to name that script, and the child gets it once. Another
+script is not the job's own program, so it fails with `MPI_ERR_SPAWN`. The message gives the command line under which it works.
+
+**Test.** `test_a_script_is_not_started_in_place_of_another` in `tests/jobs/test_spawns.py`.
+
+**Left.** What a wrapper adds for another interpreter cannot be told from an argument of its own.
+
+Reproducers: spawn-from-script-runs-the-parent
