@@ -187,7 +187,7 @@ evidence in itself: `bench/node_loss.py --faults killed` gave 0.05 s (worst 0.20
 
 ## Limits
 
-- An eviction takes several round trips, so the 1 s and 5 s do not hold with 200 ms of delay.
+- With 200 ms of delay [the 1 s cannot hold](bugs/delay-slows-eviction.md), and the 5 s holds only for one node at a time.
 - A node that dies before its sentinel connections are up, or whose close is lost for good, is evicted as a silent one.
 - Successors are watched two positions deep. A node whose whole surroundings go with it can still take 8 s.
 - The proposer's load grows with the job: see [majority.md](majority.md).

@@ -35,6 +35,6 @@ and needs a hold only if it is [loaded](bugs/all-to-all-behind-default-queue-evi
 
 ## Limits
 
-- A port that is bad, and that other traffic keeps loaded through every hold, stays until that traffic pauses or the outage timeout ends the job.
+- A port that is bad, and that other traffic keeps loaded through every hold, stays until that traffic pauses, or [until shortly before the outage timeout](bugs/loaded-bad-port-ends-job.md).
 - A port counts as loaded from 3 Mbit/s with three neighbors, and from 12 with sixteen. A slower one must drain within about 4 s of a hold.
 - A crash during a hold is repaired only after it.

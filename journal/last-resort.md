@@ -34,7 +34,7 @@ On real processes, at default timeouts unless noted, on one overloaded machine. 
 |---|--:|---|
 | Hostile load, TCP | 96 | No eviction, and no report of a link |
 | Hostile load, libfabric | 90 | The same |
-| Two or three lasting faults | 104 | No healthy node lost. One stayed stopped (see the limits) |
+| Two or three lasting faults | 104 | No healthy node lost. One [stayed stopped](bugs/sparse-overlay-misleads-blame.md) |
 | Slow ports and heavy loss everywhere, scaled timeouts | 22 | Every long wait was reported, once |
 
 [The summaries](../docs/data/blame/load-and-lasting.log) are kept. Two bad pairs stopped a job for about 56 s. `tocsin-sim mix` ran 400 mixes of faults on 12 nodes, and all went on within 80 s.
@@ -58,5 +58,4 @@ Blame's numbers are now all in `protocol/paths/thresholds.hpp`. `TcpLink` and th
 
 ## Limits
 
-- On a very sparse overlay the survey may see too little. With `--overlay-degree 4`, 7 nodes, a rack of two and a port that lost 40%, nobody was evicted in 90 s (seed 122).
 - A wildcard receive or a probe counts as waiting on every node that its node has had a link to.

@@ -13,7 +13,7 @@ picked one by one, each by its own ten paths, of which about half are bad on eit
   the tests' traffic, and missed a fault of TCP alone.
 - The time in which TCP fails adds up across silences that promise 6 tolerates. The first second after each counts for a quarter, so that a port which only flaps is safe.
 - Loss does not explain corruption, so a link that [corruption stops](rare-corruption-evicts-healthy-nodes.md) counts whatever the loss. Any other stuck link on a lossy path
-  counts three windows before the outage timeout.
+  counts [shortly before the outage timeout](loaded-bad-port-ends-job.md).
 - The last resort first removes whole groups: those that no good path joins to the largest group, and whose paths to it are bad.
 
 **Test.** The simulator's `port-large-loss-*`, `port-tcp-loss-50`, `network-large-loss-*`, `port-*-and-silent` and `port-corrupts-amid-loss`. `ABadUplinkOfAlmostHalfOfTheJob`,

@@ -78,6 +78,12 @@ void FailureDetector::on_heartbeat(Instant now, NodeId from, const Heartbeat& he
   monitor.on_round_trip(now + milliseconds(heartbeat.next_in) + congestion);
 }
 
+void FailureDetector::set_delay(NodeId node, Duration delay) {
+  if (Neighbor* neighbor = find(node)) {
+    neighbor->monitor.set_delay(std::min(delay, timing::tolerated_delay));
+  }
+}
+
 void FailureDetector::on_non_neighbor(Instant now, NodeId from, const Heartbeat& heartbeat,
                                       Duration congestion) {
   if (heartbeat.wants_answer) {
@@ -249,8 +255,10 @@ void FailureDetector::answer_non_neighbors(Instant now, Effects& out) {
 
 void FailureDetector::update_suspicion_report(Instant now) {
   suspicion_report_.suspicions.clear();
+  suspicion_report_.expects_suspicion = false;
   for (const Neighbor& neighbor : neighbors_) {
     if (neighbor.monitor.overdue(now) < 0s) continue;
+    suspicion_report_.expects_suspicion |= neighbor.monitor.nears_tolerance(now, settings_);
     if (const std::optional<Suspicion> suspicion = neighbor.monitor.suspicion(now, settings_)) {
       suspicion_report_.suspicions.push_back(*suspicion);
     }

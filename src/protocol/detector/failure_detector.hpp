@@ -55,6 +55,8 @@ class FailureDetector {
   void on_successors_changed(Instant now, std::span<const NodeId> successors);
   // `congestion` is how long a round trip to the sender waits in queues.
   void on_heartbeat(Instant now, NodeId from, const Heartbeat& heartbeat, Duration congestion);
+  // How long a datagram takes to `node` at the least. See `timing::tolerated_delay`.
+  void set_delay(NodeId node, Duration delay);
   // True if `node` is a neighbor, and has only now begun to refuse connections.
   bool on_probe_result(Instant now, NodeId node, ProbeResult result);
   // Makes the next `advance` request a TCP probe of that neighbor.

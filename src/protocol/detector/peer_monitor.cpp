@@ -79,18 +79,21 @@ bool PeerMonitor::is_suspect(Instant now) const {
   return refused_ || overdue(now) >= timing::suspect_after;
 }
 
+bool PeerMonitor::nears_tolerance(Instant now, const Settings& settings) const {
+  return is_suspect(now) && silence(now) + timing::ballot_lead(delay_) >= settings.pause_tolerance;
+}
+
 std::optional<Suspicion> PeerMonitor::suspicion(Instant now, const Settings& settings) const {
   if (refused_) return Suspicion{node_, EvictionCause::refused};
 
   const auto make_suspicion = [&](EvictionCause cause, Duration excess) {
     return Suspicion{node_, cause,
-                     excess >= timing::answer_margin ? SuspicionLevel::timed_out
-                                                     : SuspicionLevel::past_tolerance,
+                     excess >= timing::margin_for(delay_) ? SuspicionLevel::timed_out
+                                                          : SuspicionLevel::past_tolerance,
                      last_heard_ >= now - timing::suspect_after};
   };
-  const Duration silence = now - std::max(due_, kernel_alive_until_);
-  if (silence >= settings.pause_tolerance) {
-    return make_suspicion(EvictionCause::silent, silence - settings.pause_tolerance);
+  if (silence(now) >= settings.pause_tolerance) {
+    return make_suspicion(EvictionCause::silent, silence(now) - settings.pause_tolerance);
   }
   if (settings.stall_timeout) {
     const Duration excess =

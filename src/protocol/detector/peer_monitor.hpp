@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 
@@ -38,6 +39,7 @@ class PeerMonitor {
   // The peer's heartbeats arrive, but ours do not reach it. It counts as overdue from `since`.
   void on_stale_echo(Instant since);
   void on_probe_result(Instant now, ProbeResult result);
+  void set_delay(Duration delay) { delay_ = delay; }
   // For when this node was itself paused or cut off, so that the peer's silence proves nothing.
   // `discount` extends the timeouts by the time lost, and `restart` begins them again.
   void discount(Duration lost);
@@ -53,14 +55,21 @@ class PeerMonitor {
   [[nodiscard]] bool is_refused() const { return refused_; }
   // An early warning, for the event log and for detecting isolation. It leads to no eviction.
   [[nodiscard]] bool is_suspect(Instant now) const;
+  // It has been silent for so long that a ballot must begin now to be ready for the suspicion.
+  [[nodiscard]] bool nears_tolerance(Instant now, const Settings& settings) const;
   // The suspicion to report, if any. It times out `timing::answer_margin` after the pause
   // tolerance, or after the stall timeout if the peer's kernel accepts connections. If the kernel
   // refuses them, it times out at once.
   [[nodiscard]] std::optional<Suspicion> suspicion(Instant now, const Settings& settings) const;
 
  private:
+  [[nodiscard]] Duration silence(Instant now) const {
+    return now - std::max(due_, kernel_alive_until_);
+  }
+
   NodeId node_;
   Instant due_;
+  Duration delay_{};
   Instant probe_allowed_{};
   Instant kernel_probe_allowed_{};
   Instant kernel_alive_until_{};

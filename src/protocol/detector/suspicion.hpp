@@ -35,6 +35,7 @@ struct Suspicion {
 // withdrawn by leaving it out.
 struct SuspicionReport {
   std::vector<Suspicion> suspicions;
+  bool expects_suspicion = false;  // See `timing::ballot_lead`. It is no evidence against anybody.
 
   // If so, the report could contribute to an eviction, and the proposer needs it kept up to date.
   [[nodiscard]] bool has_suspicions() const { return !suspicions.empty(); }
@@ -48,11 +49,11 @@ struct SuspicionReport {
     const auto has_history = [](const Suspicion& each) {
       return each.level != SuspicionLevel::new_witness;
     };
-    return std::ranges::any_of(suspicions, has_history);
+    return expects_suspicion || std::ranges::any_of(suspicions, has_history);
   }
 
   friend bool operator==(const SuspicionReport&, const SuspicionReport&) = default;
-  static auto fields(auto& self) { return std::tie(self.suspicions); }
+  static auto fields(auto& self) { return std::tie(self.suspicions, self.expects_suspicion); }
 };
 
 }  // namespace tocsin::protocol

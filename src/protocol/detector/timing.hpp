@@ -33,6 +33,15 @@ inline constexpr Duration kernel_probe_interval = 1s;
 // Added to the pause tolerance, so that a resumed node's reply can cross a slow and lossy link.
 inline constexpr Duration answer_margin = 800ms;
 
+// Promise 6's delay, one way. Up to this much, a witness makes up for a slow network in two ways.
+inline constexpr Duration tolerated_delay = 200ms;
+// A part of the margin passes while the suspicion travels to the proposer, which keeps asking the
+// suspect itself. So the witness leaves that part out.
+[[nodiscard]] inline Duration margin_for(Duration delay) { return answer_margin - delay; }
+// It asks for a ballot this long before the pause tolerance has passed, so that the request and the
+// prepare phase are over by then.
+[[nodiscard]] inline Duration ballot_lead(Duration delay) { return 3 * delay; }
+
 // If the detector runs this late, this node has itself been paused. After `lag_min` it discounts
 // the lost time, and after `stall_min` it restarts its timeouts.
 inline constexpr Duration lag_min = 50ms;

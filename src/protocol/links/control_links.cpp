@@ -183,6 +183,11 @@ Duration ControlLinks::congestion(NodeId peer) const {
   return found == peers_.end() ? 0s : found->second.link.round_trip().congestion();
 }
 
+Duration ControlLinks::least_delay(NodeId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0s : found->second.link.round_trip().least_delay();
+}
+
 bool ControlLinks::is_settled() const {
   return std::ranges::all_of(active_, [](const Peer* peer) { return peer->link.is_settled(); });
 }

@@ -39,6 +39,11 @@ class RoundTripEstimator {
     return std::min(recent - shortest_, believed_max);
   }
 
+  // How long a datagram takes one way when it meets no queue, or zero if that is not known.
+  [[nodiscard]] Duration least_delay() const {
+    return shortest_ == Duration::max() ? 0s : shortest_ / 2;
+  }
+
   // How long to wait for the acknowledgement of a segment, backed off `doublings` times.
   [[nodiscard]] Duration timeout(unsigned doublings) const {
     constexpr Duration slack = 1ms;

@@ -23,6 +23,7 @@ void Membership::on_message(Instant now, NodeId from, const MembershipMessage& m
   std::visit(Overloaded{
                  [&](const Heartbeat& heartbeat) {
                    detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from));
+                   detector_.set_delay(from, host_.least_delay(from));
                  },
                  [&](const ProbeRequest& request) {
                    // The sender has asked the other witnesses too, so we need not.

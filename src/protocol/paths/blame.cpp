@@ -36,7 +36,7 @@ bool awaits_clearing_of_peer(const Edges& edges, NodeId node) {
   bool awaits = false;
   for (const Edge& edge : edges) {
     if (!edge.touches(node) || !edge.is_stopped_by_rare_corruption()) continue;
-    if (is_cleared(edge.other_end(node), edge)) return false;
+    if (edge.will_end_job || is_cleared(edge.other_end(node), edge)) return false;
     awaits = true;
   }
   return awaits;

@@ -23,6 +23,9 @@ namespace tocsin::protocol {
 //                bad paths, and one end of each bad path in use.
 //   otherwise    The network as a whole is at fault, and no node is blamed.
 //
+// A path that load may explain is given the benefit of the doubt, until the outage timeout is about
+// to end the job for it.
+//
 // Like Rapid (ATC 2018), it acts on many observers' reports together and not on single ones. Unlike
 // Rapid, it also demands reports of good paths, since bad ones alone cannot tell a node's fault
 // from the network's.

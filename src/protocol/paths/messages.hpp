@@ -107,6 +107,7 @@ struct PathReport {
   // The path is broken by corruption: of most TCP tests, or of all that a link tries to deliver.
   bool corrupts = false;
   bool was_bad_when_idle = false;  // It stayed bad while the job's traffic was held back.
+  bool will_end_job = false;       // A link has been stalled for `thresholds::fatal_stall_min`.
   TestTally tests;
 
   [[nodiscard]] bool is_bad() const {
@@ -114,7 +115,7 @@ struct PathReport {
   }
   static auto fields(auto& self) {
     return std::tie(self.peer, self.state, self.loss, self.is_in_use, self.is_overdue,
-                    self.corrupts, self.was_bad_when_idle, self.tests);
+                    self.corrupts, self.was_bad_when_idle, self.will_end_job, self.tests);
   }
 };
 

@@ -26,7 +26,6 @@ Path::Path(Instant now, std::uint64_t round, const Settings& settings)
       patience_(thresholds::patience(settings)),
       silence_max_(thresholds::silence_max(settings)),
       stuck_min_(std::max(window_, thresholds::stuck_link_min)),
-      lossy_stuck_min_(std::max(stuck_min_, thresholds::lossy_stuck_link_min(settings))),
       began_(now),
       first_round_(round),
       inbound_(window_),
@@ -98,8 +97,9 @@ void Path::on_tcp_test_ended(Instant now, bool is_intact) {
   failed_earlier_ = 0s;
 }
 
-void Path::on_link_stalled(Instant now, Instant since) {
+void Path::on_link_stalled(Instant now, Instant since, bool is_fatal) {
   stalled_since_ = since;
+  is_stall_fatal_ = is_fatal;
   last_stall_report_ = now;
   on_used(now);
 }
@@ -170,7 +170,9 @@ bool Path::looks_good(Instant now) const {
 }
 
 bool Path::looks_bad(Instant now) const {
-  if (!is_answering(now) || is_congested(now)) return false;
+  if (!is_answering(now)) return false;
+  if (will_end_job(now)) return true;
+  if (is_congested(now)) return false;
   // The peer measures outbound loss. Even tolerated loss slows TCP tests, so allow them longer.
   const LossMeter::Count inbound = inbound_.total(now);
   const Duration tcp_grace = probe_loss(now).mean == 0 ? thresholds::suspicious_delay : window_;
@@ -188,7 +190,6 @@ bool Path::is_doubtful(Instant now) const {
 // in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
 bool Path::is_stuck(Instant now) const {
   if (last_tcp_pass_ < now - window_ / 2) return false;
-  if (link_stalled_for(now, answering_since_) >= lossy_stuck_min_) return true;
   const Instant clean_since =
       std::max({tcp_working_since_, last_recovery_, last_loss_, last_traced_});
   return loss(now).mean == 0 && link_stalled_for(now, answering_since_) >= stuck_min_ &&
@@ -225,7 +226,8 @@ PathReport Path::report(Instant now, NodeId peer) const {
       (corruption_.persists(now) && link_stalled_for(now, steady_since_) >= stuck_min_);
   report.tests = corruption_.tally();
   report.was_bad_when_idle = was_bad_when_idle_;
-  if (failing_for >= window_ || is_stuck(now) || report.corrupts) {
+  report.will_end_job = will_end_job(now);
+  if (failing_for >= window_ || is_stuck(now) || report.corrupts || report.will_end_job) {
     report.state = PathState::broken;
   } else if (failing_for >= window_ / 2 || last_recovery_ >= now - window_ ||
              corruption == Corruption::frequent || is_congested(now)) {

@@ -30,8 +30,8 @@ class Path {
   // `is_node_tracing` says whether `wants_tracing` holds for any path of this node.
   void on_round(Instant now, HoldPhase own_hold, bool has_long_queue, bool is_node_tracing);
   void on_used(Instant now) { last_used_ = std::max(last_used_, now); }
-  // A data link on this path has delivered nothing since then.
-  void on_link_stalled(Instant now, Instant since);
+  // A data link on this path has delivered nothing since then. See `thresholds::fatal_stall_min`.
+  void on_link_stalled(Instant now, Instant since, bool is_fatal);
 
   [[nodiscard]] RoundStamp stamp(Instant now, std::uint64_t round) const;
   // How many probes to send in this round.
@@ -73,6 +73,9 @@ class Path {
   [[nodiscard]] LossRate probe_loss(Instant now) const;
   [[nodiscard]] bool loses_segments(Instant now) const;
   [[nodiscard]] bool is_stuck(Instant now) const;
+  [[nodiscard]] bool will_end_job(Instant now) const {
+    return is_stall_fatal_ && last_stall_report_ >= now - thresholds::report_lifetime;
+  }
   [[nodiscard]] bool is_testing_tcp(Instant now) const;
   [[nodiscard]] Duration tcp_failing_for(Instant now) const;
   [[nodiscard]] Duration link_stalled_for(Instant now, Instant from) const;
@@ -81,7 +84,6 @@ class Path {
   Duration patience_;
   Duration silence_max_;
   Duration stuck_min_;
-  Duration lossy_stuck_min_;
   Instant began_;
   std::uint64_t first_round_;
 
@@ -115,6 +117,7 @@ class Path {
 
   Instant stalled_since_;
   Instant last_stall_report_ = Instant::min();
+  bool is_stall_fatal_ = false;
   Instant last_used_ = Instant::min();
   bool looked_bad_ = false;  // In the last round in which the peer answered.
   Instant bad_since_ = Instant::max();

@@ -124,7 +124,8 @@ Edges merge_reports(const HealthReports& reports, const std::vector<NodeId>& mem
       edge.state = std::max(edge.state, path.state);
       edge.loss = edge.loss.worse_of(path.loss);
       edge.is_in_use |= path.is_in_use;
-      edge.is_overdue |= path.is_overdue;
+      edge.is_overdue |= path.is_overdue || path.will_end_job;
+      edge.will_end_job |= path.will_end_job;
       edge.was_bad_when_idle |= path.was_bad_when_idle;
       edge.corrupts |= path.corrupts;
       edge.tests += path.tests.all;

@@ -21,6 +21,7 @@ struct Edge {
   bool is_overdue = false;
   bool corrupts = false;
   bool was_bad_when_idle = false;
+  bool will_end_job = false;
   int tests = 0;  // See TestTally.
   int corrupt_tests = 0;
   PortLoad load = PortLoad::none;  // At the end that has more.
@@ -46,7 +47,8 @@ struct Edge {
   // A queue that overflows corrupts nothing. It may spare the probes, which have priority in the
   // sender's own queue, and it may be one that neither end can see.
   [[nodiscard]] bool may_be_only_full() const {
-    return (loss.mean > 0 || load != PortLoad::none) && !was_bad_when_idle && !corrupts;
+    return (loss.mean > 0 || load != PortLoad::none) && !was_bad_when_idle && !corrupts &&
+           !will_end_job;
   }
   [[nodiscard]] bool is_stopped_by_rare_corruption() const {
     return corrupts && 2 * corrupt_tests <= tests;

@@ -5,11 +5,20 @@
 #include "protocol/paths/thresholds.hpp"
 
 namespace tocsin::protocol {
+namespace {
+
+Settings without_degree_limit(Settings settings) {
+  settings.degree_limit.reset();
+  return settings;
+}
+
+}  // namespace
 
 PathMonitor::PathMonitor(const Settings& settings, const Overlay& overlay, Instant now,
                          CongestionCheck is_congested)
     : settings_(settings),
       overlay_(overlay),
+      surveyed_(without_degree_limit(settings)),
       is_congested_(std::move(is_congested)),
       window_(thresholds::window(settings)),
       // The nodes of a job start together, and their tests would all meet in one queue.
@@ -77,6 +86,7 @@ void PathMonitor::on_probe(Instant now, NodeId from, const LossProbe& probe) {
 }
 
 void PathMonitor::on_evicted(NodeId node) {
+  surveyed_.remove({&node, 1});
   tests_.erase(node);
   // With only two nodes left, `place_blame` evicts one if their path is bad, having no other path
   // to compare it with. The results so far may reflect a fault of the whole network, so discard
@@ -193,7 +203,7 @@ void PathMonitor::run_round(Instant now, Effects& out) {
   const std::uint8_t hops = survey_hops(now);
   for (auto& [peer, test] : tests_) test.is_active = test.suspected_since.has_value();
   if (hops > 0) {
-    for (const NodeId neighbor : overlay_.neighbors()) test_of(now, neighbor).is_active = true;
+    for (const NodeId neighbor : surveyed_.neighbors()) test_of(now, neighbor).is_active = true;
   }
   std::erase_if(tests_, [now](const auto& entry) {
     return !entry.second.is_active && entry.second.last_request < now - thresholds::report_lifetime;
@@ -213,7 +223,8 @@ void PathMonitor::follow_stalled_links(Instant now, Effects& out) {
     suspect(now, peer);
     if (!tests_.contains(peer)) continue;
     Path& path = tests_.at(peer).path;
-    path.on_link_stalled(stall.last_report, stall.since);
+    path.on_link_stalled(stall.last_report, stall.since,
+                         stall.while_answering >= thresholds::fatal_stall_min(settings_));
     // A peer that does not answer is subject to the stall timeout instead, which may be infinite.
     if (path.is_answering(now)) stall.while_answering += thresholds::round;
     if (stall.while_answering >= settings_.outage_timeout) {

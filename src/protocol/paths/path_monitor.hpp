@@ -107,6 +107,8 @@ class PathMonitor {
 
   Settings settings_;
   const Overlay& overlay_;
+  // The overlay at its full degree. Fewer paths could not tell a rack from the nodes next to it.
+  Overlay surveyed_;
   CongestionCheck is_congested_;
   Duration window_;
   Instant start_;

@@ -95,8 +95,9 @@ inline constexpr Duration backoff_max = 10min;
 // stick.
 inline constexpr Duration stuck_link_min = 10s;
 inline constexpr int stalling_loss_min = tolerated_loss / 2;
-// Loss can stall a sound link for long, so on a lossy path it gets all the time that there is.
-[[nodiscard]] inline Duration lossy_stuck_link_min(const Settings& settings) {
+// Loss or load can stall a sound link for long, so it gets all the time that there is. After this
+// the outage timeout would soon end the job, which is worse than any eviction.
+[[nodiscard]] inline Duration fatal_stall_min(const Settings& settings) {
   return std::max(2 * stuck_link_min, settings.outage_timeout - 3 * window(settings));
 }
 // After a longer silence of the peer, what was known of the path is out of date.

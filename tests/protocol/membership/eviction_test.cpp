@@ -17,6 +17,17 @@ TEST_P(Loss, ASilentNodeGoesWithinFiveSeconds) {
   expect_final_losses(victim);
 }
 
+TEST(LossOnASlowNetwork, ASilentNodeStillGoesWithinFiveSeconds) {
+  for (std::size_t run = 0; run < 32; ++run) {
+    sim::Cluster cluster(
+        {.nodes = 16, .seed = sim::test_seed() + run, .network = {.delay = 200ms}});
+    cluster.run_for(4s + cluster.random().up_to(1s));
+    const NodeId victim = node_at(run % 16);
+    cluster.machine(victim).power_off();
+    EXPECT_TRUE(sim::run_until_evicted(cluster, {victim}, 5s)) << run;
+  }
+}
+
 TEST_P(Loss, ANodeWhoseProgramsAreGoneGoesWithinOneSecond) {
   const Nodes victim = some(1);
   cluster.machine(victim[0]).crash();

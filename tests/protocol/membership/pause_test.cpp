@@ -69,6 +69,23 @@ TEST_P(Interruption, CutsWithTwoHundredMillisecondsOfDelayEachWay) {
   expect_harmless_cuts(some(size() / 2));
 }
 
+// The witnesses know of this delay, and so begin their timeouts earlier.
+TEST_P(Interruption, CutsOnANetworkThatHasAlwaysBeenSlowAndLossy) {
+  if (size() > 16) GTEST_SKIP();
+  for (const std::size_t count : {std::size_t{1}, size() / 2}) {
+    sim::Cluster slow(
+        {.nodes = size(), .seed = sim::test_seed(), .network = {.delay = 200ms, .loss = 0.1}});
+    slow.run_for(3s + slow.random().up_to(1s));
+    const Nodes victims = sim::draw_victims(slow, count);
+    for (int round = 0; round < 3; ++round) {
+      sim::cut_off_for(slow, victims, 3s);
+      slow.run_for(1s);
+    }
+    slow.run_for(5s);
+    EXPECT_THAT(sim::evicted_nodes(slow), IsEmpty());
+  }
+}
+
 TEST_P(Interruption, LossAndJitterAlone) {
   cluster.network().set_conditions({.jitter = 200ms, .loss = 0.1});
   cluster.run_for(size() <= 16 ? 1h : 30s);

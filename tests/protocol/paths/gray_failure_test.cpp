@@ -1,6 +1,7 @@
 // Promises 15 and 16: only nodes with a faulty port or path are evicted, and every long wait is
 // reported.
 #include "sim/scenarios/fault_mix.hpp"
+#include "sim/scenarios/full_port.hpp"
 #include "sim/scenarios/gray_failures.hpp"
 #include "sim/scenarios/ring_workload.hpp"
 #include "tests/protocol/membership/scenario.hpp"
@@ -69,6 +70,28 @@ TEST(ALinkThatStaysStuckOnALossyPath, CostsOneEndBeforeTheOutageTimeout) {
     });
   }
   EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(2)));
+}
+
+// No hold can tell it from a port that is only full, but by then the job would end either way.
+TEST(ABadPortThatOtherTrafficKeepsLoaded, GoesBeforeTheOutageTimeout) {
+  sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = 90s}});
+  const sim::RingWorkload workload(cluster);
+  sim::fill_port(cluster, node_at(0), {.length = 90s, .obeys_holds = false});
+  cluster.network().cut_off({node_at(0)}, 1, {Kind::tcp});
+  cluster.run_for(60s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+  cluster.run_for(30s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(0)));
+}
+
+// Each node's four links would leave some healthy nodes with paths to faulty ones alone.
+TEST(SeveralLastingFaults, AreToldApartOnASparseOverlay) {
+  for (const std::uint64_t seed : {21U, 47U, 74U, 114U}) {
+    const sim::FaultMixOutcome outcome =
+        sim::run_fault_mix({.nodes = 12, .seed = seed, .protocol = {.degree_limit = 4}});
+    EXPECT_EQ(outcome.healthy_evicted, 0U) << outcome.faults;
+    EXPECT_TRUE(outcome.goes_on) << outcome.faults;
+  }
 }
 
 TEST(TheSmallestMtuOfIPv6, CarriesLongMessagesBetweenAgents) {
