@@ -70,7 +70,7 @@ NodeFiles::Work NodeFiles::serve(const Request& request) {
 
 NodeFiles::Work NodeFiles::on(const Cut& cut) {
   const std::multimap<std::uint64_t, Contents::Mapped> mapped = contents().end_all();
-  const std::set<FileId> locked = recorder_.take_locked();
+  const std::set<FileId> locked = recorder_.end_version();
   unsynced_.merge(outputs_.take_unsynced());
   journals_.start_logs(cut.version);
   if (cut.precedes_departure) journals_.open_listed();
@@ -137,7 +137,7 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   contents().end_all();
-  recorder_.take_locked();
+  recorder_.end_version();
   journals_.start_logs(quiesce.version);
   Work work;
   for (const std::string& path : inputs_.take_changed(quiesce.version)) {

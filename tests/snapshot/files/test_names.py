@@ -248,6 +248,23 @@ def test_a_file_that_loses_a_name_amid_another_nodes_writes_keeps_both(new_clust
     assert tree(folder, times=True) == before
 
 
+@pytest.mark.parametrize("linked, copies", [("before the cut", 1), ("after the cut", 0)])
+@pytest.mark.parametrize("then", ["", "rm input"])
+def test_the_removal_of_many_links_copies_their_file_at_most_once(new_cluster, folder, linked, copies, then):
+    (folder / "input").write_text("depths")
+    cluster = new_cluster()
+    link = "for case in 1 2 3; do ln input link$case; done"
+    cluster[0].shell(link if linked == "before the cut" else "")
+    cluster.cut(1)
+    expected = {name: "depths" for name in tree(folder) if name != "input" or not then}
+    cluster[0].shell(f"{link if linked == 'after the cut' else ':'}; rm link?")
+    assert len(list((folder / JOURNAL).glob("1/kept.*"))) == copies
+    subprocess.run(then, shell=True, cwd=folder, check=True)
+    cluster.roll_back(1)
+    assert {name: (folder / name).read_text() for name in tree(folder)} == expected
+    assert len({(folder / name).stat().st_ino for name in expected}) <= 1
+
+
 def test_a_link_from_nowhere_fails_as_it_would_unwatched(new_cluster, folder):
     (folder / "loop").symlink_to("loop")
     (folder / "taken").touch()

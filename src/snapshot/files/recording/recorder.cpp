@@ -112,7 +112,10 @@ std::optional<Sighting> Recorder::after_creation(const Call& call) {
   const std::string& path = *call.may_create;
   const std::optional<Status> status = status_of(path);
   if (!status || status->id == call.found) return std::nullopt;
-  if (!call.opens && status->is_regular()) note_other_name(status->id, path);
+  if (!call.opens && status->is_regular()) {
+    note_other_name(status->id, path);
+    links_made_.emplace(status->id, path);
+  }
   if (call.opens && status->is_regular() && status->stamp.size == 0) {
     // Somebody else has removed the file that the call was expected to open.
     if (call.found) call.journal->append(Created{path}, call.number);
@@ -164,7 +167,9 @@ void Recorder::record(const change::Unprotect& unprotect, Call&) {
 
 void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 
-std::set<FileId> Recorder::take_locked() {
+std::set<FileId> Recorder::end_version() {
+  links_made_.clear();
+  spares_.clear();
   locked_exclusively_.clear();
   return std::exchange(locked_, {});
 }
@@ -257,9 +262,22 @@ void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
   // A program would notice one more link on a file that it still has: gzip then refuses it.
   const std::optional<std::string> twin =
       status.is_regular() && status.links > 1 ? find_twin(status.id, removed.path) : std::nullopt;
-  if (twin && !journals_.is_ignored(*twin)) removed.spare = keep_copy(target, *call.journal);
-  removed.kept = removed.spare ? twin : call.journal->keep(target.handle.get(), status.id.inode);
-  call.kept = status.links == 1 ? removed.kept : removed.spare;
+  if (twin && !journals_.is_ignored(*twin)) {
+    // An undo only removes such a name again, and so needs none of the file's bytes.
+    const bool is_own_link = links_made_.contains({status.id, removed.path});
+    if (!is_own_link) removed.spare = spare_of(target, *call.journal);
+    if (is_own_link || removed.spare) removed.kept = twin;
+  }
+  if (!removed.kept) removed.kept = call.journal->keep(target.handle.get(), status.id.inode);
+  if (status.links == 1) call.kept = removed.kept;
+}
+
+// One copy serves for all of a file's names: the records of the writes since are undone on it.
+std::optional<std::string> Recorder::spare_of(const Target& target, Journal& journal) {
+  std::optional<std::string>& spare =
+      spares_[{target.status.id, generation_of(target.handle.get(), target.status)}];
+  if (!spare) spare = keep_copy(target, journal);
+  return spare;
 }
 
 void Recorder::record(const change::Rename& rename, Call& call) {

@@ -21,7 +21,7 @@ class Recorder {
     bool opens = false;
     std::optional<std::pair<std::string, FileId>> takes;  // A name, from the file that has it.
     std::optional<std::string> subject;  // Where the file that it renames or changes is afterwards.
-    std::optional<std::string> kept;     // A file in the journal that no other call's record needs.
+    std::optional<std::string> kept;     // A link in the journal that no other call's record needs.
     std::vector<std::string> folders;    // Whose entries it changes.
 
     [[nodiscard]] bool is_empty() const { return !written && journal == nullptr; }
@@ -41,8 +41,8 @@ class Recorder {
   // There is no result if the process died before its call was seen to return.
   void after(const Call& call, std::optional<long> result);
 
-  // The files that have been locked since the last call.
-  std::set<FileId> take_locked();
+  // Returns the files that have been locked since the last call.
+  std::set<FileId> end_version();
   void record_lock(const change::Lock& lock);
   [[nodiscard]] Journals& journals() { return journals_; }
   [[nodiscard]] Contents& contents() { return contents_; }
@@ -70,6 +70,7 @@ class Recorder {
   void start_call_if_by_path(const std::string& file, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
   void keep_file(const Target& target, Removed& removed, Call& call);
+  [[nodiscard]] std::optional<std::string> spare_of(const Target& target, Journal& journal);
   // Returns the path that the record has, if the file is rolled back.
   std::optional<std::string> record_attributes(const std::string& file, Call& call);
   [[nodiscard]] std::optional<Sighting> after_creation(const Call& call);
@@ -79,6 +80,8 @@ class Recorder {
   Contents contents_;
   std::set<FileId> locked_;
   std::set<FileId> locked_exclusively_;
+  std::set<std::pair<FileId, std::string>> links_made_;
+  std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::uint64_t call_count_ = 0;
   bool is_in_call_by_path_ = false;
 };

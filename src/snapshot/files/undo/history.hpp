@@ -23,6 +23,7 @@ struct History {
     std::optional<Sighting> made;    // By its call.
     std::optional<InodeState> left;  // The same.
     bool leaves_ignored = false;     // It is a rename from a place that does not go back.
+    bool spares_twin = false;  // It is a removal that can be undone without the file's other name.
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
     // Of its burst.
     Sighting seen;

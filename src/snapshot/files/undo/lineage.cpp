@@ -180,17 +180,20 @@ void Lineage::on_created(const std::string& path, const std::optional<Sighting>&
   File& file = known != nullptr ? *known : files_.emplace_back();
   if (known == nullptr) file.is_old = made && made->has_other_names;
   if (made) note(file, *made);
-  give(path, {&file, is_sure_ && made});
+  give(path, {.file = &file, .is_sure = is_sure_ && made, .is_made = true});
 }
 
 void Lineage::on_removed(Step& step, const Removed& removed) {
   File& file = meet(removed.path, removed.seen);
-  take(removed.path);
+  const bool was_made = take(removed.path)[""].is_made;
   if (!removed.kept) return;
-  if (removed.spare) removals_.emplace_back(&step, &file);
+  step.spares_twin =
+      removed.spare || (was_made && !is_kept_link(*removed.kept, removed.seen.inode));
+  if (step.spares_twin) removals_.emplace_back(&step, &file);
   const auto known = names_.find(*removed.kept);
-  if (removed.spare && known != names_.end() && known->second.file == &file) return;
-  give(*removed.kept, {.file = &file, .is_needed = !removed.spare, .is_touched = !removed.spare});
+  if (step.spares_twin && known != names_.end() && known->second.file == &file) return;
+  give(*removed.kept,
+       {.file = &file, .is_needed = !step.spares_twin, .is_touched = !step.spares_twin});
 }
 
 void Lineage::on_renamed(const Renamed& renamed) {

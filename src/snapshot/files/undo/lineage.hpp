@@ -37,6 +37,7 @@ class Lineage {
     File* file = nullptr;    // Null if the job has left nothing there.
     bool is_sure = true;     // False if the call that last changed it may not have happened.
     bool is_needed = false;  // The undo has to find the file, in order to restore it.
+    bool is_made = false;    // By the job, so the undo ends by removing it.
     bool is_touched = true;  // False for the other name of a removed file, if no record has it.
   };
 
@@ -74,7 +75,7 @@ class Lineage {
   std::map<std::string, Name> names_;
   std::map<std::uint64_t, File*> by_inode_;
   std::map<std::string, std::string> moved_folders_;  // Until something else has the old name.
-  std::vector<std::pair<History::Step*, const File*>> removals_;  // Those with a spare copy.
+  std::vector<std::pair<History::Step*, const File*>> removals_;  // Those that spare a twin.
   std::optional<std::string> surprise_;
   // These are about the step that is being replayed.
   const History::Step* step_ = nullptr;

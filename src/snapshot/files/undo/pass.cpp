@@ -117,7 +117,7 @@ void Pass::undo_bytes(const Step& step) {
 void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
   if (removed.spare) removed.spare = journal_.reach(*removed.spare);
-  if (removed.spare) {
+  if (step.spares_twin) {
     // The job's own writes are undone through either name, so both have to lead to one file.
     const std::optional<Status> twin = reachable_status_of(*removed.kept);
     const bool is_same = twin && twin->id.inode == removed.seen.inode &&
@@ -125,7 +125,7 @@ void Pass::undo_removal(const Step& step, Removed removed) {
     if (is_same || (twin && copies_.contains(twin->id))) {
       removed.spare.reset();
     } else {
-      removed.kept = removed.spare;
+      removed.kept = removed.spare;  // Without one, an empty file holds the name until it goes.
     }
   }
   // The file was never removed, and the link that was kept is to the original.
