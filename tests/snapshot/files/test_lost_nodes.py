@@ -138,6 +138,20 @@ def test_a_frozen_node_does_not_share_a_named_pipe_with_the_restored_job(new_clu
     assert tree(folder) == before
 
 
+@pytest.mark.parametrize("then", ["", "; os.close(pipe)"])
+def test_a_named_pipe_that_leads_out_of_the_job_stays(new_cluster, folder, then):
+    os.mkfifo(folder / "pipe")
+    cluster = new_cluster(2)
+    with open(folder / "pipe", "r+b", buffering=0) as logger:
+        inode = os.fstat(logger.fileno()).st_ino
+        cluster[1].worker()("pipe = os.open('pipe', os.O_WRONLY)" + then)
+        if then:
+            logger.close()  # As between two runs of `cat`.
+        cluster.evict(cluster[1], may_wake=True)
+        cluster.roll_back(0)
+    assert (folder / "pipe").stat().st_ino == inode
+
+
 def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
     cluster = new_cluster(2)
     frozen = cluster[1]

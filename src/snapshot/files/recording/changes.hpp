@@ -41,7 +41,8 @@ struct Unprotect {
   std::function<bool()> is_shared;
 };
 
-// On the whole file or a part. To have a named pipe open counts as an exclusive one.
+// On the whole file or a part. To open a named pipe counts as a shared one, and to have it open in
+// a checkpoint as an exclusive one.
 struct Lock {
   std::string file;
   bool is_shared = false;

@@ -193,7 +193,7 @@ void Recorder::record_lock(const change::Lock& lock) {
 void Recorder::record(const change::Open& open, Call& call) {
   if (is_unwatched(open.file)) return;
   if (const auto cached = cached_status_of(open.file); cached && cached->is_pipe())
-    record_lock({open.file});
+    record_lock({open.file, !open.file.starts_with("/proc/")});  // That is how a restore opens it.
   if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
   const bool changes = (open.flags & (O_CREAT | O_TRUNC)) != 0;
   const std::optional<Status> found = open.file.starts_with("/proc/") ? examine(open.file)

@@ -52,4 +52,15 @@ std::map<std::string, pid_t> find_other_writers(const std::vector<std::string>& 
   return found;
 }
 
+Holders find_holders(const std::string& path, const std::vector<std::string>& writers) {
+  Holders found;
+  const auto is_it = [&](const std::string& descriptor) { return read_link(descriptor) == path; };
+  for (const std::string& name : list_folder("/proc")) {
+    const pid_t process = std::atoi(name.c_str());
+    if (process <= 0 || std::ranges::none_of(descriptors_of(process), is_it)) continue;
+    (is_outsider(process, writers) ? found.outside : found.in_job) = true;
+  }
+  return found;
+}
+
 }  // namespace tocsin::snapshot::files

@@ -13,4 +13,13 @@ namespace tocsin::snapshot::files {
 [[nodiscard]] std::map<std::string, pid_t> find_other_writers(
     const std::vector<std::string>& writers);
 
+struct Holders {
+  bool in_job = false;
+  bool outside = false;
+};
+
+// Who has `path` open, among the same processes.
+[[nodiscard]] Holders find_holders(const std::string& path,
+                                   const std::vector<std::string>& writers);
+
 }  // namespace tocsin::snapshot::files

@@ -187,7 +187,7 @@ void Pass::free_lock(const Step& step, const Locked& locked) {
   const std::string& path = locked.path;
   if (!may_wake_.contains(history_.writer_of(step)) || is_copy(path)) return;
   const std::optional<Status> status = Place(path).status();
-  if (status && status->is_pipe()) return replace_pipe(path, *status);
+  if (status && status->is_pipe()) return free_pipe(locked, *status);
   if (!status || !status->is_regular()) return;
   const Descriptor original = hold(step, path);
   if (!locked.is_shared)
@@ -252,12 +252,17 @@ Status Pass::replace(const Step& step, const std::string& path, std::uint64_t si
   return before;
 }
 
-void Pass::replace_pipe(const std::string& path, const Status& status) {
+// A pipe that leads out of the job cannot go back, and a new one would strand whoever has the old,
+// or waits to open it. That does not show, so the lost node must be known to have it: it had at a
+// cut, or is seen to.
+void Pass::free_pipe(const Locked& locked, const Status& status) {
+  const Holders holders = find_holders(locked.path, journal_.writers());
+  if (holders.outside || (locked.is_shared && !holders.in_job)) return;
   const auto make = [&](const Place& pipe) {
     make_pipe_like(status, pipe);
     return pipe.status().value_or(Status()).id;
   };
-  put_in_place(path, make, [] { return true; });
+  put_in_place(locked.path, make, [] { return true; });
 }
 
 void Pass::put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,

@@ -43,7 +43,7 @@ class Pass {
   [[nodiscard]] Descriptor hold(const History::Step& step, const std::string& path) const;
   // Returns the status that the original had when it was copied.
   Status replace(const History::Step& step, const std::string& path, std::uint64_t size_needed);
-  void replace_pipe(const std::string& path, const Status& status);
+  void free_pipe(const Locked& locked, const Status& status);
   void put_in_place(const std::string& path, const std::function<FileId(const Place&)>& make,
                     const std::function<bool()>& is_up_to_date);
   void check_no_late_writer(int original, const Status& copied, const std::string& path);
