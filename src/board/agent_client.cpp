@@ -1,5 +1,6 @@
 #include "board/agent_client.hpp"
 
+#include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
 
@@ -45,12 +46,13 @@ ChannelMessage<AgentReply> receive_startup_info(Channel& channel) {
 }
 
 Descriptor find_channel() {
-  char* variable = std::getenv(channel_variable);
+  const char* variable = std::getenv(channel_variable);
   if (variable == nullptr) return start_singleton_agent();
   const std::string locator = variable;
-  // A program that this one runs is not a member of the job. The preloaded library, which would put
-  // the variable back, sees that its value is gone.
-  *variable = '\0';
+  // A program that this one runs is not a member of the job, so the preloaded library must not put
+  // the variable back.
+  void* const forget = ::dlsym(RTLD_DEFAULT, "tocsin_forget_job_variables");
+  if (forget != nullptr) reinterpret_cast<void (*)()>(forget)();
   unsetenv(channel_variable);
   return claim_channel(locator);
 }

@@ -10,6 +10,7 @@
 
 #include <algorithm>
 #include <array>
+#include <atomic>
 #include <cstdarg>
 #include <cstdio>
 #include <cstdlib>
@@ -25,8 +26,9 @@ constexpr std::string_view size_prefix = "TOCSIN_SIZE=";
 constexpr std::string_view channel_prefix = "TOCSIN_CHANNEL=";
 
 const char* own_path = nullptr;
-const char* channel_entry = nullptr;  // MPI_Init empties its value, in place.
-std::array<char*, 32> job_entries{};  // The TOCSIN_ variables with which this process began.
+std::atomic<bool> awaits_init = false;  // This process is part of a rank that has yet to attach.
+// Copies of the TOCSIN_ variables with which it began, since setting a title for ps overwrites those.
+std::array<char*, 32> job_entries{};
 std::size_t job_entry_count = 0;
 
 std::span<char* const> entries_of(char* const* environment) {
@@ -44,8 +46,7 @@ char* find_entry(std::span<char* const> entries, std::string_view prefix) {
 // Calls `start` with the environment, or with a mended copy.
 template <typename Start>
 auto with_job_variables(char* const* environment, Start start) {
-  if (channel_entry == nullptr || channel_entry[channel_prefix.size()] == '\0')
-    return start(environment);
+  if (!awaits_init) return start(environment);
   const std::span<char* const> entries = entries_of(environment);
   char* const preload = find_entry(entries, preload_prefix);
   const bool has_library = preload != nullptr && std::strstr(preload, own_path) != nullptr;
@@ -123,11 +124,12 @@ int execute_list(decltype(&::execv) execute, const char* path, const char* first
   Dl_info own{};
   if (size == nullptr || channel == nullptr || ::dladdr(&own_path, &own) == 0) return;
   own_path = own.dli_fname;
-  channel_entry = channel;
   for (char* entry : entries) {
-    if (std::string_view(entry).starts_with("TOCSIN_") && job_entry_count < job_entries.size())
-      job_entries[job_entry_count++] = entry;
+    if (!std::string_view(entry).starts_with("TOCSIN_") || job_entry_count == job_entries.size())
+      continue;
+    if (char* copy = ::strdup(entry)) job_entries[job_entry_count++] = copy;
   }
+  awaits_init = true;
 }
 
 }  // namespace
@@ -135,6 +137,9 @@ int execute_list(decltype(&::execv) execute, const char* path, const char* first
 // NOLINTBEGIN(readability-inconsistent-declaration-parameter-name): the C library's are reserved.
 #pragma GCC visibility push(default)
 extern "C" {
+
+// MPI_Init calls this. What the program runs from then on is not a member of the job.
+void tocsin_forget_job_variables() { awaits_init = false; }
 
 int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
   return with_job_variables(

@@ -69,7 +69,8 @@ def test_a_program_with_address_sanitizer_still_starts(run, tmp_path):
     ["bash", "-c", 'unset LD_LIBRARY_PATH; LD_PRELOAD=libm.so.6 "$0"; true'],
     ["/usr/bin/python3", "-c", "import subprocess, sys; subprocess.run(sys.argv[1], env={})"],
     ["/usr/bin/python3", "-c", "import os, sys; os.environ.clear(); os.system(sys.argv[1])"],
-], ids=["unset", "cleared", "replaced", "subprocess", "system"])
+    ["perl", "-e", '$0 = "a title for ps"; %ENV = (); exec @ARGV'],
+], ids=["unset", "cleared", "replaced", "subprocess", "system", "retitled"])
 def test_a_wrapper_may_clear_the_environment(run, tmp_path, wrapper):
     subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
     job = run(*wrapper, tmp_path / "program", ranks=2)
