@@ -45,6 +45,8 @@ void* run(void* argument) {
 
 const DetachedThreads& detached_threads() { return counts; }
 
+void count_lasting_thread() { ++counts.started; }
+
 void start_detached_thread(Body body) {
   auto owned = std::make_unique<Body>(std::move(body));
   pthread_attr_t attributes;

@@ -15,5 +15,7 @@ struct DetachedThreads {
   std::atomic<long> ended = 0;
 };
 [[nodiscard]] const DetachedThreads& detached_threads();
+// Adds a thread of ours that was started in another way, and that never ends.
+void count_lasting_thread();
 
 }  // namespace tocsin

@@ -9,6 +9,7 @@
 #include <cstddef>
 #include <cstdint>
 
+#include "base/detached_thread.hpp"
 #include "base/raw_system_call.hpp"
 
 namespace tocsin::board {
@@ -32,6 +33,7 @@ pid_t start_exit_witness() {
   const pid_t thread =
       unintercepted_clone(wait_for_ever, stack.data() + stack.size(), as_thread, nullptr);
   raw_system_call(SYS_rt_sigprocmask, SIG_SETMASK, pointer_argument(&blocked), 0, sizeof all);
+  if (thread > 0) count_lasting_thread();
   return std::max(thread, 0);
 }
 

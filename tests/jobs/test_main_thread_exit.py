@@ -18,6 +18,12 @@ def test_a_job_finishes(job, initializer):
     finish(job, 4)
 
 
+def test_a_job_finishes_behind_a_wrapper(job):
+    job.start("sh", "-c", '"$@"; exit $?', "wrapper", PROGRAM, "main", ranks=2)
+    job.wait_for_output("^ready", count=2)
+    finish(job, 2)
+
+
 def test_a_later_death_is_still_seen(job):
     job.start(PROGRAM, "main", ranks=1)
     job.wait_for_output("^ready")
