@@ -10,8 +10,11 @@ TCP connection. That takes the same route, and checks every byte. It also keeps 
 
 **Test.** `test_a_provider_that_only_emulates_a_fabric_gives_way_to_our_own_tcp`.
 
+A tester of the libfabric transport later found that the same provider's sockets leaked into a protected rank's background commands, and so prevented checkpoints. The same change cures that,
+and the test demands that no such socket is opened.
+
 **Cost.** `FI_PROVIDER=tcp` alone no longer exercises libfabric's data path.
 
 **Left.** The provider itself still crashes, if `TOCSIN_EMULATED_FABRIC=1` asks for it, as the other tests do. A real fabric is trusted to protect its own headers.
 
-Reproducers: libfabric-corrupt-header-crashes-rank
+Reproducers: libfabric-corrupt-header-crashes-rank, libfabric-sockets-leak-into-background

@@ -27,7 +27,8 @@ constexpr std::string_view channel_prefix = "TOCSIN_CHANNEL=";
 
 const char* own_path = nullptr;
 std::atomic<bool> awaits_init = false;  // This process is part of a rank that has yet to attach.
-// Copies of the TOCSIN_ variables with which it began, since setting a title for ps overwrites those.
+// Copies of the TOCSIN_ variables with which it began, since setting a title for ps overwrites
+// those.
 std::array<char*, 32> job_entries{};
 std::size_t job_entry_count = 0;
 

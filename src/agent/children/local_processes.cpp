@@ -358,8 +358,11 @@ void LocalProcesses::fail(Start& start, const std::string& error) {
 }
 
 std::optional<std::uint32_t> LocalProcesses::rank_above(pid_t thread) const {
-  const auto child = children_.find(child_above(thread));
-  return child == children_.end() ? std::nullopt : child->second->rank();
+  const pid_t child = child_above(thread);
+  for (const Process& process : processes_ | std::views::values) {
+    if (child != 0 && process.child() == child) return process.rank();
+  }
+  return std::nullopt;
 }
 
 std::size_t LocalProcesses::rank_count() const {
@@ -440,8 +443,13 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
 // Of a witness, or of an orphan that we adopted.
 void LocalProcesses::on_other_change(const ChildChange& change) {
   for (Process& process : processes_ | std::views::values) {
-    if (process.witness() != change.pid) continue;
-    change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
+    if (process.witness() == change.pid) {
+      change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
+    } else if (process.child() == change.pid) {
+      change.exit ? process.on_child_reaped(*change.exit) : process.on_child_stopped();
+    } else if (process.pid() == change.pid && change.exit) {
+      process.on_program_reaped(*change.exit);
+    }
   }
 }
 
@@ -473,7 +481,8 @@ void LocalProcesses::remove_exited() {
     }
   }
   std::erase_if(processes_, [](const auto& entry) { return entry.second.is_gone(); });
-  if (!processes_.empty()) {
+  // What a wrapper has left running before MPI_Init is a leftover, until it makes that call.
+  if (!std::ranges::all_of(processes_ | std::views::values, &Process::is_orphaned)) {
     leftovers_.stop_sweeping();
   } else {
     leftovers_.begin_sweeping(input_feed_ ? input_feed_->reading_end() : -1);

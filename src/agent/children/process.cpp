@@ -26,6 +26,8 @@ constexpr Duration wrapper_grace = 500ms;
 // How long a process that has ended gets to exit, before the agent checks whether it still runs.
 // The delay keeps that read of /proc out of the recovery.
 constexpr Duration exit_grace = 200ms;
+// How long other ranks wait for an orphan's MPI_Init. What holds its channel may be only a monitor.
+constexpr Duration orphan_grace = 10s;
 
 }  // namespace
 
@@ -76,6 +78,10 @@ bool Process::await_init() {
 }
 
 void Process::on_tick(Duration interval) {
+  if (is_orphaned()) {
+    if (awaits_init_) orphaned_for_ += interval;
+    if (orphaned_for_ > orphan_grace || !has_children()) end();
+  }
   if (child_ == 0) return;
   if (is_starting() && !is_restoring()) {
     // A script that polls for something takes less than this.
@@ -115,11 +121,15 @@ void Process::on_stalled() {
 }
 
 void Process::on_child_reaped(ExitStatus status) {
+  const bool may_go_on = status.as_number() == 0 && !terminated_ && !is_doomed_ && !exit_wait_;
+  if (may_go_on) own_end_.reset();  // The channel now closes, unless it has been inherited.
   drain();
+  child_stall_.stop();
+  const bool is_running = (!has_ended() || stage() == Stage::finalized) && child_ != pid();
+  if (may_go_on && is_running && wrapped_program_.has_target() && adopt(pid())) return;
   child_ = 0;
   exit_wait_.reset();
   core_dump_.stop();
-  child_stall_.stop();
   wrapped_program_stall_.stop();
   inner_wrapper_stalls_.clear();
   wrapper_grace_.stop();
@@ -139,9 +149,18 @@ void Process::on_child_reaped(ExitStatus status) {
     // The program has outlived its wrapper. It counts as dead only once its liveness lock is
     // released.
     wrapped_program_.kill();
-  } else {
+  } else if (!may_go_on || !is_orphaned() || is_restoring()) {
     end();
   }
+}
+
+bool Process::adopt(pid_t program) {
+  const pid_t heir = child_above(program);
+  if (heir == 0) return false;
+  child_ = heir;
+  exit_record_.status.reset();
+  exit_record_.is_status_the_programs = heir == program;
+  return true;
 }
 
 // A script may turn a kill into an error of its own, or an error into success. Under --protect that
@@ -165,7 +184,9 @@ void Process::note_exit(const snapshot::files::Exit& exit) {
 
 bool Process::watch_exit(pid_t witness) {
   if (child_ == 0) return true;
-  if (child_above(witness) == child_ && trace_thread(witness)) witness_ = witness;
+  // An inner wrapper may have been left to the agent too.
+  const pid_t ancestor = child_above(witness);
+  if (ancestor != 0 && ancestor == child_above(pid()) && trace_thread(witness)) witness_ = witness;
   // Otherwise tracing is forbidden here, or a debugger has come first.
   return witness_ != 0 || has_memory(witness);
 }
@@ -174,6 +195,11 @@ bool Process::watch_exit(pid_t witness) {
 void Process::on_witness_reaped(ExitStatus status) {
   witness_ = 0;
   if (status.signal != 0) failure_behind_wrapper_ = status;
+}
+
+// No wrapper has seen this status, so none can forgive it.
+void Process::on_program_reaped(ExitStatus status) {
+  if (status.as_number() != 0) failure_behind_wrapper_ = status;
 }
 
 void Process::on_descendant_exit(const snapshot::files::Exit& exit) {
@@ -264,6 +290,7 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
 
 void Process::on_attached(pid_t pid) {
   if (stage() != Stage::started) return;
+  if (is_orphaned()) adopt(pid);
   exit_record_.stage = Stage::attached;
   own_end_.reset();
   start_wait_.reset();

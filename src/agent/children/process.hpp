@@ -26,6 +26,9 @@ namespace tocsin::agent {
 // It *ends* at the first sign that it will do no more work: it announces a fatal signal, releases
 // its liveness lock, closes its channel or is reaped. It is *gone* only when the agent's child has
 // been reaped, which may wait for its memory to be freed, its core dump, and its wrapper.
+//
+// A wrapper may exit with 0 and leave its program running, as `setsid` does. The agent is a
+// subreaper, so the program or an inner wrapper is then its child, and takes the first one's place.
 class Process {
  public:
   class Observer {
@@ -62,6 +65,8 @@ class Process {
   void on_child_stopped();
   void on_child_reaped(ExitStatus status);
   void on_witness_reaped(ExitStatus status);
+  // An inner wrapper has left the program to the agent, and the outer one still runs.
+  void on_program_reaped(ExitStatus status);
   // The program is not the agent's child, but `pid`.
   void on_program_found(pid_t pid);
   // Under --protect, for any process on this host that is not the agent's child.
@@ -97,6 +102,7 @@ class Process {
   [[nodiscard]] ProcessId id() const { return exit_record_.process; }
   [[nodiscard]] std::optional<std::uint32_t> rank() const { return exit_record_.rank; }
   [[nodiscard]] pid_t pid() const { return exit_record_.pid; }
+  [[nodiscard]] pid_t child() const { return child_; }
   // See board/exit_witness.hpp. Zero unless that thread is being traced.
   [[nodiscard]] pid_t witness() const { return witness_; }
   [[nodiscard]] const board::ProcessSlot& slot() const { return slot_; }
@@ -120,6 +126,10 @@ class Process {
            !terminated_;
   }
   [[nodiscard]] bool has_departed() const { return exit_record_.has_departed; }
+  // Its wrapper has exited, and something that it left running may yet call MPI_Init.
+  [[nodiscard]] bool is_orphaned() const {
+    return first_pid_ != 0 && child_ == 0 && stage() == ExitRecord::Stage::started && !has_ended();
+  }
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool has_ended() const { return !channel_; }
   [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
@@ -133,6 +143,8 @@ class Process {
   void read(std::size_t requests_max);
   void on_request(board::AgentRequest request, std::vector<Descriptor> descriptors);
   void on_attached(pid_t pid);
+  // Makes `child_` the agent's child above `program`. False if there is none.
+  bool adopt(pid_t program);
   void note_exit(const snapshot::files::Exit& exit);
   // False if the program has died already.
   [[nodiscard]] bool watch_exit(pid_t witness);
@@ -163,11 +175,12 @@ class Process {
   // How a wrapped program has ended, if that is a failure whatever its wrapper makes of it.
   std::optional<ExitStatus> failure_behind_wrapper_;
   bool is_doomed_ = false;  // That was a fault, of the program or of any process around it.
-  pid_t first_pid_ = 0;     // What `child_` is, or was.
+  pid_t first_pid_ = 0;     // What `child_` was at first.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
   pid_t witness_ = 0;
   Instant attached_at_;
   Duration stuck_for_{};
+  Duration orphaned_for_{};  // While other ranks have called MPI_Init.
   Duration processor_time_{};
   bool is_preparing_ = false;
   bool may_be_debugged_ = false;

@@ -1,0 +1,34 @@
+"""A program whose wrapper exits first runs to its end, and its status is the job's."""
+
+import pytest
+from harness import program
+from protecting import needs_images
+
+PROGRAM = program("outlives_wrapper")
+LEAVES = '"$0" "$1" $$ "$2" & until [ -e release.$$ ]; do sleep 0.02; done'
+at_any_point = pytest.mark.parametrize("point", ["before_init", "after_init", "after_finalize"])
+
+
+@at_any_point
+@pytest.mark.parametrize("flags", [[], pytest.param(["--protect"], marks=needs_images)])
+def test_it_finishes(run, point, flags):
+    job = run("sh", "-c", LEAVES, PROGRAM, point, 0, ranks=2, nodes=2, flags=flags)
+    assert (job.status, job.stdout) == (0, "result\n" * 2)
+
+
+@at_any_point
+@pytest.mark.parametrize("end, status", [("kill", 137), (3, 3)])
+def test_its_failure_is_the_jobs(run, point, end, status):
+    assert run("sh", "-c", LEAVES, PROGRAM, point, end, ranks=2).status == status
+
+
+def test_its_failure_counts_while_an_outer_wrapper_runs(run):
+    # The pipe keeps the outer wrapper until the program has ended.
+    outer = 'sh -c "$@" | cat; sleep 0.5'
+    assert run("sh", "-c", outer, "outer", LEAVES, PROGRAM, "before_init", "kill").status == 137
+
+
+def test_a_monitor_is_not_awaited_for_ever_in_place_of_a_program(run):
+    script = '[ $TOCSIN_RANK = 1 ] || exec "$0" never 0 0; tail -f /dev/null &'
+    job = run("sh", "-c", script, PROGRAM, ranks=2)
+    assert job.status == 1 and "MPI_Init" in job.stderr
