@@ -381,3 +381,5 @@ the case "agent and mpiexec" now also demands that the wrapper's script stands s
 
 `AFlushThatManyNodesRemoveAtOnceGoesWhole` filled a flush with files named `0` to `299`, and **failed** once the store had learned to spare what it has not
 written. They are now named `part-0` to `part-299`. The nodes, the rounds and the assertion are the same.
+
+`known_bugs/parking/signalfd-takes-shielded-sigterm` now runs under `libold_kernel.so`, since the bug is left only before Linux 5.6. A test in `test_protect_parking.py` covers newer kernels.

@@ -11,7 +11,4 @@
 
 **Cost.** None.
 
-**Left.** A `signalfd` has the same hole (`signalfd-takes-shielded-sigterm`). To see its reads, the tracer would have to stop every `read` of every program, or
-add a filter for each number that the descriptor ever gets. To take `SIGTERM` out of its mask would also hide the job's own.
-
 Reproducers: sigwaitinfo-takes-shielded-sigterm

@@ -1,5 +1,7 @@
 """Every rank is parked before any is saved, a dying one is never saved, and a healthy one cannot tell."""
 
+import ctypes
+import errno
 import os
 import signal
 import sys
@@ -142,6 +144,25 @@ def test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too(job):
     job.start(sys.executable, "-c", blocker, PARKING, "polls_for_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
     job.wait_for_output("^ready")
     os.kill(pid_of(job, 0), signal.SIGTERM)
+    finish(job, 1)
+
+
+def lends_descriptors():
+    pidfd_getfd = 438
+    libc = ctypes.CDLL(None, use_errno=True)
+    return libc.syscall(pidfd_getfd, -1, 0, 0) < 0 and ctypes.get_errno() == errno.EBADF
+
+
+@pytest.mark.skipif(not lends_descriptors(), reason="needs Linux 5.6")
+@pytest.mark.parametrize("rollbacks", [0, 1])
+def test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm(job, rollbacks):
+    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
+    job.start(sys.executable, "-c", blocker, PARKING, "reads_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    job.wait_for_output("^ready")
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    checkpoint(job)
+    if rollbacks:
+        kill_rank(job, 0)
     finish(job, 1)
 
 

@@ -1,6 +1,7 @@
 // Ordinary programs that are hard to park, or to save at one moment.
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/signalfd.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <ucontext.h>
@@ -241,6 +242,22 @@ void polls_for_sigterm() {
   }
 }
 
+// The same with a signalfd, which must still show the job's own SIGTERM.
+void reads_sigterm() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  const int requests = signalfd(-1, &signals, SFD_NONBLOCK);
+  say("ready");
+  signalfd_siginfo request{};
+  for (bool is_last = false; !is_last; usleep(1000)) {
+    is_last = exists("stop");
+    CHECK(read(requests, &request, sizeof request) < 0);
+  }
+  raise(SIGTERM);
+  CHECK(read(requests, &request, sizeof request) > 0 && request.ssi_signo == SIGTERM);
+}
+
 // The coroutine computes, and then sleeps, with a kilobyte of stack to spare.
 void small_stack() {
   static struct {
@@ -338,6 +355,6 @@ int main(int argc, char** argv) {
                        SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
                        SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(awaited_death),
                        SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(stolen_signals),
-                       SCENARIO(polls_for_sigterm), SCENARIO(small_stack), SCENARIO(forking),
-                       SCENARIO(window_with_new_child)});
+                       SCENARIO(polls_for_sigterm), SCENARIO(reads_sigterm), SCENARIO(small_stack),
+                       SCENARIO(forking), SCENARIO(window_with_new_child)});
 }

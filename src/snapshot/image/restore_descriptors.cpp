@@ -1,4 +1,5 @@
 #include "snapshot/image/restore_descriptors.hpp"
+#include "base/unwatched.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -167,8 +168,11 @@ void DescriptorTable::open(const OpenFile& file) {
     case Kind::timer:
       return open_timer(file);
     case Kind::signals:
-      return hold(file.number, static_cast<int>(::syscall(SYS_signalfd4, -1, &file.position, 8, 0)),
-                  "create a signalfd");
+      // The tracer has already had its say on the mask.
+      return hold(
+          file.number,
+          static_cast<int>(::syscall(SYS_signalfd4, -1, &file.position, 8, 0, -1, unwatched_mark)),
+          "create a signalfd");
     case Kind::epoll:
       return hold(file.number, ::epoll_create1(0), "create an epoll set");
     case Kind::watches:

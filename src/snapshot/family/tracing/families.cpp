@@ -8,7 +8,7 @@
 #include <algorithm>
 
 #include "snapshot/family/tracing/remote.hpp"
-#include "snapshot/family/tracing/sent_signals.hpp"
+#include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/id_query.hpp"
@@ -93,11 +93,23 @@ void Families::on_signal_from_outside(pid_t thread, int signal) {
     found->second.family->on_asked_to_end(found->first, signal);
 }
 
-void Families::on_kill(pid_t thread, pid_t target, int signal) {
+void Families::shield_signal_descriptor(pid_t thread, int descriptor) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found != processes_.end() && !found->second.expects_sigterm)
+    hide_sigterm(found->first, descriptor);
+}
+
+void Families::on_signal_sent(pid_t thread, const SentSignal& sent) {
+  const auto [target, signal, is_like_kill] = sent;
   if (signal <= 0 || signal > image::signal_count) return;
   const pid_t group = target == 0 ? ::getpgid(thread) : -target;
   for (auto& [pid, process] : processes_) {
     if (target > 0 ? pid != target : ::getpgid(pid) != group) continue;
+    if (signal == SIGTERM) {
+      process.expects_sigterm = true;
+      reveal_sigterm(pid);
+    }
+    if (!is_like_kill && signal != SIGKILL) continue;
     process.sent_by_job |= image::set_of(signal);
     // A process that has been asked to end often sends the same signal to itself.
     if (!process.family->was_asked_to_end(pid)) process.foreign_signals &= ~image::set_of(signal);
@@ -109,6 +121,10 @@ void Families::on_death_signal_set(pid_t thread, int signal) {
   if (found == processes_.end()) return;
   Process& process = found->second;
   process.death_signal = signal;
+  if (signal == SIGTERM) {
+    process.expects_sigterm = true;
+    reveal_sigterm(found->first);
+  }
   if (has_exited(process.parent_thread)) process.parent_thread = parent_of(found->first);
 }
 
@@ -141,8 +157,7 @@ bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
   if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)
     answer_id_query(thread, registers.rsi);
-  if (const auto sent = signal_sent_by(thread, registers))
-    on_kill(thread, sent->target, sent->signal);
+  if (const auto sent = signal_sent_by(thread, registers)) on_signal_sent(thread, *sent);
   if (registers.orig_rax == SYS_prctl && static_cast<int>(registers.rdi) == PR_SET_PDEATHSIG)
     on_death_signal_set(thread, static_cast<int>(registers.rsi));
   if (registers.orig_rax != SYS_write || static_cast<int>(registers.rdi) != exchange_descriptor ||

@@ -8,6 +8,7 @@
 
 #include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/tracing/family.hpp"
+#include "snapshot/family/tracing/sent_signals.hpp"
 #include "snapshot/image/signals.hpp"
 
 namespace tocsin::snapshot::family {
@@ -30,6 +31,8 @@ class Families {
   void on_signal_from_outside(pid_t thread, int signal);
   // Whether a signal that the program has taken by sigwait is a request to end from outside.
   [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
+  // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.
+  void shield_signal_descriptor(pid_t thread, int descriptor) const;
   // For one that has died of SIGKILL, before it is reaped.
   void on_killed(pid_t process);
   struct Ending {
@@ -53,7 +56,7 @@ class Families {
  private:
   [[nodiscard]] bool is_of_job(Family& receiver, pid_t sender) const;
   void add(pid_t process, pid_t parent);
-  void on_kill(pid_t thread, pid_t target, int signal);
+  void on_signal_sent(pid_t thread, const SentSignal& sent);
   void on_death_signal_set(pid_t thread, int signal);
   [[nodiscard]] Family* find(pid_t process) const;
   // Empty if the thread is to see the kernel's ids.
@@ -68,7 +71,8 @@ class Families {
     image::SignalSet foreign_signals = image::set_of(SIGKILL);
     image::SignalSet sent_by_job = 0;  // And not yet delivered.
     pid_t parent_thread = 0;
-    int death_signal = 0;  // See PR_SET_PDEATHSIG.
+    int death_signal = 0;          // See PR_SET_PDEATHSIG.
+    bool expects_sigterm = false;  // From the job. See signal_descriptors.hpp.
 
     [[nodiscard]] bool has_asked_for(int signal) const;
   };

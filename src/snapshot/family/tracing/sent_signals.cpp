@@ -3,10 +3,12 @@
 #include <sys/resource.h>
 #include <sys/syscall.h>
 
+#include <csignal>
 #include <ctime>
 #include <utility>
 
 #include "snapshot/family/named_pids.hpp"
+#include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::family {
@@ -25,10 +27,17 @@ std::optional<std::uint64_t> process_behind(pid_t thread, int descriptor) {
   return image::take_prefix(rest, "/proc/") ? image::take_number(rest) : 0;
 }
 
-std::optional<SentSignal> sent_to(std::optional<std::uint64_t> process, std::uint64_t signal) {
+std::optional<SentSignal> sent_to(std::optional<std::uint64_t> process, std::uint64_t signal,
+                                  bool is_like_kill = false) {
   const auto target = static_cast<pid_t>(process.value_or(0));
   if (target <= 0) return std::nullopt;
-  return SentSignal{target, static_cast<int>(signal)};
+  return SentSignal{target, static_cast<int>(signal), is_like_kill};
+}
+
+// A checkpoint takes out the signals that wait, and puts each back as its sender had sent it.
+bool is_put_back(pid_t thread, std::uint64_t info_address) {
+  const auto info = read_remote<siginfo_t>(thread, info_address);
+  return info && info->si_code == SI_USER;
 }
 
 }  // namespace
@@ -36,16 +45,19 @@ std::optional<SentSignal> sent_to(std::optional<std::uint64_t> process, std::uin
 std::optional<SentSignal> signal_sent_by(pid_t thread, const user_regs_struct& registers) {
   switch (static_cast<long>(registers.orig_rax)) {
     case SYS_kill:
-      return SentSignal{static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi)};
+      return SentSignal{static_cast<pid_t>(registers.rdi), static_cast<int>(registers.rsi), true};
     case SYS_rt_sigqueueinfo:
+      if (is_put_back(thread, registers.rdx)) return std::nullopt;
       return sent_to(registers.rdi, registers.rsi);
+    case SYS_rt_tgsigqueueinfo:
+      if (is_put_back(thread, registers.r10)) return std::nullopt;
+      return sent_to(registers.rdi, registers.rdx);
     case SYS_tkill:
       return sent_to(status_of(static_cast<pid_t>(registers.rdi), "Tgid:"), registers.rsi);
     case SYS_tgkill:
-    case SYS_rt_tgsigqueueinfo:
       return sent_to(registers.rdi, registers.rdx);
     case pidfd_send_signal_number:
-      return sent_to(process_behind(thread, static_cast<int>(registers.rdi)), registers.rsi);
+      return sent_to(process_behind(thread, static_cast<int>(registers.rdi)), registers.rsi, true);
     default:
       return std::nullopt;
   }

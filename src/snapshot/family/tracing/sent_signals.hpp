@@ -14,6 +14,7 @@ inline constexpr long pidfd_send_signal_number = 424;  // Older headers lack it.
 struct SentSignal {
   pid_t target = 0;  // As for kill(2).
   int signal = 0;
+  bool is_like_kill = false;  // It arrives as SI_USER, as one from outside would.
 };
 
 // For a thread that is stopped in a call. Empty unless that sends a signal.

@@ -99,13 +99,16 @@ Code compile() {
     code.insert(code.end(),
                 {if_equal(number, 0, 4), load_argument(1), if_equal(0, 1, 0), trap, allow});
   }
-  const auto trap_if = [&](long number, std::uint32_t argument, std::uint32_t value) {
-    code.insert(code.end(), {if_equal(number, 0, 4), load_argument(argument), if_equal(value, 0, 1),
-                             trap, allow});
+  const auto trap_if_ending = [&](long number, std::uint32_t argument) {
+    code.insert(code.end(), {if_equal(number, 0, 5), load_argument(argument),
+                             if_equal(SIGKILL, 1, 0), if_equal(SIGTERM, 0, 1), trap, allow});
   };
-  for (const long number : {SYS_tkill, SYS_rt_sigqueueinfo}) trap_if(number, 1, SIGKILL);
-  for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if(number, 2, SIGKILL);
-  trap_if(SYS_prctl, 0, PR_SET_PDEATHSIG);
+  for (const long number : {SYS_tkill, SYS_rt_sigqueueinfo}) trap_if_ending(number, 1);
+  for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if_ending(number, 2);
+  code.insert(code.end(), {if_equal(SYS_prctl, 0, 4), load_argument(0),
+                           if_equal(PR_SET_PDEATHSIG, 0, 1), trap, allow});
+  code.push_back(if_equal(SYS_signalfd4, 0, unless_marked.size()));
+  code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   code.push_back(allow);
   return code;
 }

@@ -131,7 +131,7 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
-  if (r.orig_rax == SYS_uname) return resume_until_return(thread);
+  if (r.orig_rax == SYS_uname || r.orig_rax == SYS_signalfd4) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutWrites::is_exposed(thread, r))
@@ -211,6 +211,8 @@ void Tracer::on_call_returned(pid_t thread) {
     if (const auto info = timed_waits_.on_returned(thread, *registers))
       on_signal_taken(thread, *registers, *info);
   }
+  if (registers && registers->orig_rax == SYS_signalfd4 && drops_sigterm_)
+    families_.shield_signal_descriptor(thread, static_cast<int>(registers->rax));
   if (registers && registers->orig_rax == SYS_uname)
     families_.on_uname_returned(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {

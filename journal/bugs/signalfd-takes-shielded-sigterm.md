@@ -1,0 +1,19 @@
+# A rank that read a signalfd was not shielded from SIGTERM
+
+**Showed.** A rank read the scheduler's `SIGTERM` from a `signalfd`, and stopped short. The job ended with status 0 and only part of its steps.
+
+**Found.** The developer who mended [the same hole in `sigtimedwait`](sigwaitinfo-takes-shielded-sigterm.md) found it.
+
+**Cause.** The tracer drops that signal when a thread stops for it, and such a read does not stop. To drop what the read gives would not do either: a program
+that had been told by `poll` that a signal was there would then block.
+
+**Fix.** The tracer takes `SIGTERM` out of the descriptor's mask, and puts it back when the job itself sends one to that process. See
+`snapshot/family/tracing/signal_descriptors.hpp`.
+
+**Test.** `test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm` in `tests/jobs/test_protect_parking.py`.
+
+**Cost.** With `--checkpoint-dir`, a `signalfd` does not show a `SIGTERM` that comes from a timer or from an outsider's `sigqueue`.
+
+**Left.** It needs Linux 5.6. Before that the tracer could not put the signal back, so it leaves the mask alone. The case in `tests/known_bugs` now imitates such a kernel.
+
+Reproducers: signalfd-takes-shielded-sigterm

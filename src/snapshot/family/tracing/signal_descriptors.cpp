@@ -1,0 +1,50 @@
+#include "snapshot/family/tracing/signal_descriptors.hpp"
+
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "base/descriptor.hpp"
+#include "snapshot/image/old_pids.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/signals.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+constexpr long pidfd_getfd_number = 438;  // Older headers lack it.
+
+constexpr image::SignalSet sigterm = image::set_of(SIGTERM);
+constexpr image::SignalSet stand_in = image::set_of(SIGSTKFLT);
+
+// Empty unless it is a signalfd.
+image::SignalSet mask_of(pid_t process, int descriptor) {
+  const image::ShortText info("/proc/{}/fdinfo/{}", process, descriptor);
+  return image::read_field(info.c_str(), "sigmask:", 16).value_or(0);
+}
+
+// All copies of a descriptor share the mask.
+void set_mask(pid_t process, int descriptor, image::SignalSet mask) {
+  const Descriptor owner(static_cast<int>(::syscall(image::pidfd_open_number, process, 0)));
+  const Descriptor copy(
+      static_cast<int>(::syscall(pidfd_getfd_number, owner.get(), descriptor, 0)));
+  if (copy) ::syscall(SYS_signalfd4, copy.get(), &mask, sizeof mask, 0);
+}
+
+}  // namespace
+
+void hide_sigterm(pid_t process, int descriptor) {
+  const image::SignalSet mask = mask_of(process, descriptor);
+  if ((mask & sigterm) != 0) set_mask(process, descriptor, (mask & ~sigterm) | stand_in);
+}
+
+void reveal_sigterm(pid_t process) {
+  image::NumberReader descriptors(image::ShortText("/proc/{}/fd", process).c_str());
+  while (const std::optional<int> descriptor = descriptors.next()) {
+    const image::SignalSet mask = mask_of(process, *descriptor);
+    if ((mask & (sigterm | stand_in)) == stand_in) set_mask(process, *descriptor, mask | sigterm);
+  }
+}
+
+}  // namespace tocsin::snapshot::family

@@ -1,0 +1,16 @@
+// A read from a signalfd takes a signal without a stop, so the tracer cannot drop a scheduler's
+// SIGTERM there. Instead it takes SIGTERM out of the descriptor's mask, until the job itself sends
+// one. SIGSTKFLT, which Linux never raises, stands in for it, so an image needs no record of that.
+//
+// Both do nothing before Linux 5.6, where the tracer cannot reach another process's signalfd.
+#pragma once
+
+#include <sys/types.h>
+
+namespace tocsin::snapshot::family {
+
+void hide_sigterm(pid_t process, int descriptor);
+// On all of the process's descriptors.
+void reveal_sigterm(pid_t process);
+
+}  // namespace tocsin::snapshot::family
