@@ -9,8 +9,10 @@
 **Fix.** If the job's command is the script, or a wrapper that adds a Python script, the spawn has to name that script, and the child gets it once. Another
 script is not the job's own program, so it fails with `MPI_ERR_SPAWN`. The message gives the command line under which it works.
 
-**Test.** `test_a_script_is_not_started_in_place_of_another` in `tests/jobs/test_spawns.py`.
+A tester of that fix found that it took any argument with the same last name as the wrapper for the script. It now has to be the very path that was executed.
+
+**Test.** `test_a_script_is_not_started_in_place_of_another` and `test_an_argument_that_a_wrapper_is_named_after_is_no_script` in `tests/jobs/test_spawns.py`.
 
 **Left.** What a wrapper adds for another interpreter cannot be told from an argument of its own.
 
-Reproducers: spawn-from-script-runs-the-parent
+Reproducers: spawn-from-script-runs-the-parent, wrappers-argument-taken-for-script

@@ -75,6 +75,14 @@ board::SpawnArguments replace_own_arguments(Engine& engine, std::vector<std::str
   return {static_cast<std::uint32_t>(command.rend() - last_kept), std::move(arguments)};
 }
 
+// The kernel gives an interpreter the path by which its script was executed.
+bool is_script_of(const std::string& command, const std::string& argument) {
+  if (command.find('/') != std::string::npos) return argument == command;
+  std::error_code unreadable;
+  return argument.ends_with('/' + command) && ::access(argument.c_str(), X_OK) == 0 &&
+         std::filesystem::is_regular_file(argument, unreadable);
+}
+
 // Each child goes to the least loaded node, so a replacement tends to land where a process died.
 void start(const Communicator& parents, const SpawnCommand& spawn_command, bool is_last_resort,
            ChildLauncher& launcher, std::vector<ProcessId>& children) {
@@ -127,15 +135,12 @@ std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& sp
 }  // namespace
 
 std::optional<std::string> inescapable_script(Engine& engine) {
-  namespace fs = std::filesystem;
   const std::vector<std::string>& command = engine.agent_client().startup_info().command;
   const std::vector<std::string>& own = board::process_arguments();
   const std::size_t kept = replace_own_arguments(engine, {}).words_kept;
   const bool is_python = std::string_view(program_invocation_short_name).starts_with("python");
   for (const std::string& word : std::span(own).first(own.size() - (command.size() - kept))) {
-    const bool is_command = fs::path(word).filename() == fs::path(command[kept - 1]).filename() &&
-                            (kept == 1 || ::access(word.c_str(), X_OK) == 0);
-    if (is_command || (is_python && word.ends_with(".py"))) return word;
+    if (is_script_of(command[kept - 1], word) || (is_python && word.ends_with(".py"))) return word;
   }
   return std::nullopt;
 }
