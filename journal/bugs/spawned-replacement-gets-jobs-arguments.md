@@ -11,8 +11,11 @@ parent, so it did a parent's work, and the job exited with 0 and a wrong sum.
 would not do: programs choose their role by `MPI_Comm_get_parent`, and the parents' communicator holds the dead process for good.
 Shrinking, and recovering from a revoke, work as before.
 
-**Test.** `test_a_spawned_process_is_not_replaced_by_one_without_parents` in `tests/jobs/test_checkpoint_usage.py`.
+A tester of that fix found that only survivors had a say, so parents still replaced their only child in a merged communicator. Now each rank
+also refuses if any member is neither from its `tocsin_start` nor a replacement that it has seen made.
+
+**Test.** `test_a_spawned_process_is_not_replaced_by_one_without_parents` and `..._by_its_parents_either` in `tests/jobs/test_checkpoint_usage.py`.
 
 **Cost.** Children that never needed their arguments or their parents are no longer repaired.
 
-Reproducers: spawned-replacement-gets-jobs-arguments
+Reproducers: spawned-replacement-gets-jobs-arguments, merged-child-replaced-by-parent

@@ -3,6 +3,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <set>
 
 #pragma GCC visibility push(default)
 #include <tocsin/recovery.h>
@@ -23,6 +24,9 @@ namespace {
 struct State {
   RecoveryPolicy policy;
   Checkpoints checkpoints;
+  // The processes that are known to run the job's own command, as a replacement would.
+  messaging::GroupRef first_group;
+  std::set<ProcessId> replacements;
   int role = TOCSIN_ORIGINAL;
   int recoveries = 0;
   int recoveries_since_death = 0;
@@ -90,6 +94,22 @@ RecoveryPolicy recovery_policy(int wanted) {
   return is_spawned ? RecoveryPolicy::repair_without_replacing : RecoveryPolicy::repair;
 }
 
+// The dead have no vote, so the others have to speak for a spawned member.
+RecoveryPolicy policy_for(const Communicator& comm) {
+  const State& own = state();
+  if (own.policy != RecoveryPolicy::repair || comm.group() == own.first_group) return own.policy;
+  const bool are_replaceable = std::ranges::all_of(comm.members(), [&](ProcessId member) {
+    return own.first_group->contains(member) || own.replacements.contains(member);
+  });
+  return are_replaceable ? own.policy : RecoveryPolicy::repair_without_replacing;
+}
+
+void note_replacements(const RecoveryResult& result) {
+  if (state().policy == RecoveryPolicy::shrink) return;
+  for (const auto rank : result.dead_ranks)
+    state().replacements.insert(result.recovered->members()[rank]);
+}
+
 void start(int policy, const char* folder, MPI_Comm* comm) {
   require(started == nullptr, "it was called before");
   require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
@@ -117,6 +137,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
     *comm = MPI_COMM_WORLD;
     world.set_policy(revoking_on_death(world.policy()));
   }
+  started->first_group = to_comm(*comm).group();
   started->checkpoints.on_new_communicator(to_comm(*comm), started->recoveries);
 }
 
@@ -200,7 +221,7 @@ void warn_of_repeated_recoveries(const RecoveryResult& result) {
 RecoveryResult recover_or_exit(Communicator& comm, WorkOutcome own) {
   try {
     return recover_communicator(
-        comm, state().policy, own,
+        comm, policy_for(comm), own,
         {.recoveries = state().recoveries + 1, .world = state().checkpoints.world()});
   } catch (const RecoveryError&) {
     throw;
@@ -221,6 +242,7 @@ int recover(MPI_Comm* handle, int error) {
   }
 
   state().role = TOCSIN_SURVIVOR;
+  note_replacements(result);
   state().checkpoints.on_new_communicator(*result.recovered, ++state().recoveries);
   if (result.first_survivor) log_recovery(result, Clock::now() - began);
   warn_of_repeated_recoveries(result);

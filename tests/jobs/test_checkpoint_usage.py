@@ -60,6 +60,11 @@ def test_a_spawned_process_is_not_replaced_by_one_without_parents(run):
     assert job.status != 0 and "a process that MPI_Comm_spawn started has died" in job.stderr
 
 
+def test_a_spawned_process_is_not_replaced_by_its_parents_either(run):
+    job = run(USAGE, "only_child", "", ranks=2, nodes=2)
+    assert job.status != 0 and "a process that MPI_Comm_spawn started has died" in job.stderr
+
+
 def test_the_ranks_of_a_node_must_name_one_folder(run, tmp_path):
     def run_in_own_directories(folder):
         script = f'mkdir -p {tmp_path}/run.$TOCSIN_RANK && cd {tmp_path}/run.$TOCSIN_RANK && exec "$@"'

@@ -148,6 +148,25 @@ static void spawns(char** argv, const char* who) {
   if (is_child && rank == 0) printf("restored version=%d\n", (int)version);
 }
 
+/* The only child dies, and the parents try to repair what they had merged with it. */
+static void loses_its_only_child(char** argv) {
+  MPI_Comm other = MPI_COMM_NULL;
+  tocsin_status status;
+  check(tocsin_get_status(&status));
+  if (status.role == TOCSIN_REPLACEMENT) return;
+  MPI_Comm_get_parent(&other);
+  const int is_child = other != MPI_COMM_NULL;
+  if (!is_child)
+    MPI_Comm_spawn(argv[0], argv + 1, 1, MPI_INFO_NULL, 0, comm, &other, MPI_ERRCODES_IGNORE);
+  MPI_Intercomm_merge(other, is_child, &comm);
+  MPI_Comm_set_errhandler(comm, MPI_ERRORS_RETURN);
+  int all = 1;
+  MPIX_Comm_agree(comm, &all);
+  if (is_child) raise(SIGKILL);
+  const int error = tocsin_recover(&comm, MPI_SUCCESS);
+  if (error != TOCSIN_AGAIN) check(error);
+}
+
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
   check(tocsin_start(strstr(argv[1], "shrinks") ? TOCSIN_SHRINK : TOCSIN_REPAIR, argv[2], &comm));
@@ -164,6 +183,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "whole_then_half") == 0) saves_whole_then_half();
   if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
   if (strstr(argv[1], "asks_again")) asks_again_after_a_death();
+  if (strcmp(argv[1], "only_child") == 0) loses_its_only_child(argv);
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();
