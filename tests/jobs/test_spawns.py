@@ -71,7 +71,7 @@ def test_a_script_is_not_started_in_place_of_another(job, command):
 
 
 def test_an_argument_that_a_wrapper_is_named_after_is_no_script(job):
-    wrapper = job.folder / "children_have_their_own_world"
-    wrapper.write_text(f'#!/bin/sh\n[ $# != 0 ] || set -- {wrapper.name}\nexec {program("spawns")} "$@"\n')
+    wrapper = job.folder / "1"
+    wrapper.write_text(f'#!/bin/sh\n[ $# != 0 ] || set -- children_have_their_own_world 1\nexec {program("spawns")} "$@"\n')
     wrapper.chmod(0o700)
     assert job.start(f"./{wrapper.name}", ranks=2).wait() == 0 and len(job.records("passed")) == 5
