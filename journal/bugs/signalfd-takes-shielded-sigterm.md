@@ -10,10 +10,13 @@ that had been told by `poll` that a signal was there would then block.
 **Fix.** The tracer takes `SIGTERM` out of the descriptor's mask, and puts it back when the job itself sends one to that process. See
 `snapshot/family/tracing/signal_descriptors.hpp`.
 
+A tester of that fix found that a `SIGTERM` to a helper lifted the rank's shield for good, since they share the mask. A descriptor that another program has merely left
+open is now passed over, and one that a forked helper shares is hidden again once that helper has ended.
+
 **Test.** `test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm` in `tests/jobs/test_protect_parking.py`.
 
 **Cost.** With `--checkpoint-dir`, a `signalfd` does not show a `SIGTERM` that comes from a timer or from an outsider's `sigqueue`.
 
 **Left.** It needs Linux 5.6. Before that the tracer could not put the signal back, so it leaves the mask alone. The case in `tests/known_bugs` now imitates such a kernel.
 
-Reproducers: signalfd-takes-shielded-sigterm
+Reproducers: signalfd-takes-shielded-sigterm, helpers-sigterm-lifts-signalfd-shield

@@ -248,8 +248,17 @@ void reads_sigterm() {
   sigemptyset(&signals);
   sigaddset(&signals, SIGTERM);
   const int requests = signalfd(-1, &signals, SFD_NONBLOCK);
-  say("ready");
   signalfd_siginfo request{};
+  // Helpers share the descriptor. One reads its own SIGTERM there, and the others know nothing of
+  // it.
+  const pid_t helper = fork();
+  if (helper == 0) {
+    while (read(requests, &request, sizeof request) < 0) usleep(1000);
+    _exit(0);
+  }
+  CHECK(kill(helper, SIGTERM) == 0 && waitpid(helper, nullptr, 0) == helper);
+  CHECK(std::system("kill $$") >= 0);
+  say("ready");
   for (bool is_last = false; !is_last; usleep(1000)) {
     is_last = exists("stop");
     CHECK(read(requests, &request, sizeof request) < 0);

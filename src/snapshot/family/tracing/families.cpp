@@ -6,6 +6,7 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <vector>
 
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
@@ -99,16 +100,27 @@ void Families::shield_signal_descriptor(pid_t thread, int descriptor) const {
     hide_sigterm(found->first, descriptor);
 }
 
+// The mask is shared, so this waits for the last relative that is to hear from the job.
+void Families::shield_again(const Family& family) {
+  std::vector<pid_t> relatives;
+  for (auto& [pid, process] : processes_) {
+    if (process.family.get() != &family) continue;
+    if (process.expects_sigterm) {
+      process.has_revealed_sigterm = true;
+      return;
+    }
+    relatives.push_back(pid);
+  }
+  std::ranges::for_each(relatives, hide_sigterm_again);
+}
+
 void Families::on_signal_sent(pid_t thread, const SentSignal& sent) {
   const auto [target, signal, is_like_kill] = sent;
   if (signal <= 0 || signal > image::signal_count) return;
   const pid_t group = target == 0 ? ::getpgid(thread) : -target;
   for (auto& [pid, process] : processes_) {
     if (target > 0 ? pid != target : ::getpgid(pid) != group) continue;
-    if (signal == SIGTERM) {
-      process.expects_sigterm = true;
-      reveal_sigterm(pid);
-    }
+    if (signal == SIGTERM) process.expect_sigterm(pid);
     if (!is_like_kill && signal != SIGKILL) continue;
     process.sent_by_job |= image::set_of(signal);
     // A process that has been asked to end often sends the same signal to itself.
@@ -121,11 +133,13 @@ void Families::on_death_signal_set(pid_t thread, int signal) {
   if (found == processes_.end()) return;
   Process& process = found->second;
   process.death_signal = signal;
-  if (signal == SIGTERM) {
-    process.expects_sigterm = true;
-    reveal_sigterm(found->first);
-  }
+  if (signal == SIGTERM) process.expect_sigterm(found->first);
   if (has_exited(process.parent_thread)) process.parent_thread = parent_of(found->first);
+}
+
+void Families::Process::expect_sigterm(pid_t pid) {
+  expects_sigterm = true;
+  has_revealed_sigterm |= reveal_sigterm(pid);
 }
 
 bool Families::Process::has_asked_for(int signal) const {
@@ -147,6 +161,7 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
   const std::shared_ptr<Family>& family = entry.mapped().family;
   const bool is_fault = WIFSIGNALED(wait_status) && (entry.mapped().foreign_signals &
                                                      image::set_of(WTERMSIG(wait_status))) != 0;
+  if (entry.mapped().has_revealed_sigterm) shield_again(*family);
   family->on_ended(thread, is_fault);
   if (family->is_empty()) restored_.erase(family);
   if (thread == family->first()) return std::nullopt;

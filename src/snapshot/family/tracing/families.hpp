@@ -56,6 +56,7 @@ class Families {
  private:
   [[nodiscard]] bool is_of_job(Family& receiver, pid_t sender) const;
   void add(pid_t process, pid_t parent);
+  void shield_again(const Family& family);
   void on_signal_sent(pid_t thread, const SentSignal& sent);
   void on_death_signal_set(pid_t thread, int signal);
   [[nodiscard]] Family* find(pid_t process) const;
@@ -73,7 +74,9 @@ class Families {
     pid_t parent_thread = 0;
     int death_signal = 0;          // See PR_SET_PDEATHSIG.
     bool expects_sigterm = false;  // From the job. See signal_descriptors.hpp.
+    bool has_revealed_sigterm = false;
 
+    void expect_sigterm(pid_t pid);
     [[nodiscard]] bool has_asked_for(int signal) const;
   };
 

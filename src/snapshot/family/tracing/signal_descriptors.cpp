@@ -1,11 +1,14 @@
 #include "snapshot/family/tracing/signal_descriptors.hpp"
 
+#include <linux/kcmp.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
+#include <filesystem>
 
 #include "base/descriptor.hpp"
+#include "snapshot/family/tracing/survey.hpp"
 #include "snapshot/image/old_pids.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/signals.hpp"
@@ -32,6 +35,20 @@ void set_mask(pid_t process, int descriptor, image::SignalSet mask) {
   if (copy) ::syscall(SYS_signalfd4, copy.get(), &mask, sizeof mask, 0);
 }
 
+// Whether an ancestor that runs another program has the same one, as the caller of system() has.
+bool is_left_open(pid_t process, int descriptor) {
+  const auto program_of = [](pid_t pid) {
+    std::error_code unreadable;
+    return std::filesystem::read_symlink(image::ShortText("/proc/{}/exe", pid).c_str(), unreadable);
+  };
+  for (pid_t above = parent_of(process);
+       above > 0 && ::syscall(SYS_kcmp, process, above, KCMP_FILE, descriptor, descriptor) == 0;
+       above = parent_of(above)) {
+    if (program_of(above) != program_of(process)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 void hide_sigterm(pid_t process, int descriptor) {
@@ -39,11 +56,22 @@ void hide_sigterm(pid_t process, int descriptor) {
   if ((mask & sigterm) != 0) set_mask(process, descriptor, (mask & ~sigterm) | stand_in);
 }
 
-void reveal_sigterm(pid_t process) {
+bool reveal_sigterm(pid_t process) {
+  bool has_revealed = false;
   image::NumberReader descriptors(image::ShortText("/proc/{}/fd", process).c_str());
   while (const std::optional<int> descriptor = descriptors.next()) {
     const image::SignalSet mask = mask_of(process, *descriptor);
-    if ((mask & (sigterm | stand_in)) == stand_in) set_mask(process, *descriptor, mask | sigterm);
+    if ((mask & (sigterm | stand_in)) != stand_in || is_left_open(process, *descriptor)) continue;
+    set_mask(process, *descriptor, mask | sigterm);
+    has_revealed = true;
+  }
+  return has_revealed;
+}
+
+void hide_sigterm_again(pid_t process) {
+  image::NumberReader descriptors(image::ShortText("/proc/{}/fd", process).c_str());
+  while (const std::optional<int> descriptor = descriptors.next()) {
+    if ((mask_of(process, *descriptor) & stand_in) != 0) hide_sigterm(process, *descriptor);
   }
 }
 

@@ -2,7 +2,7 @@
 // SIGTERM there. Instead it takes SIGTERM out of the descriptor's mask, until the job itself sends
 // one. SIGSTKFLT, which Linux never raises, stands in for it, so an image needs no record of that.
 //
-// Both do nothing before Linux 5.6, where the tracer cannot reach another process's signalfd.
+// All do nothing before Linux 5.6, where the tracer cannot reach another process's signalfd.
 #pragma once
 
 #include <sys/types.h>
@@ -10,7 +10,10 @@
 namespace tocsin::snapshot::family {
 
 void hide_sigterm(pid_t process, int descriptor);
-// On all of the process's descriptors.
-void reveal_sigterm(pid_t process);
+// On all of the process's descriptors, but those that another program has merely left open in it.
+// Returns whether there were any.
+[[nodiscard]] bool reveal_sigterm(pid_t process);
+// For a process that may share descriptors with one that no longer needs them revealed.
+void hide_sigterm_again(pid_t process);
 
 }  // namespace tocsin::snapshot::family
