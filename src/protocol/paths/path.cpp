@@ -244,7 +244,12 @@ PathReport Path::report(Instant now, NodeId peer) const {
 // A path that passes no TCP at all is blocked, and not lossy.
 LossRate Path::loss(Instant now) const {
   const LossRate probes = probe_loss(now);
-  return is_blocked(now) ? probes : probes.worse_of(segments_.rate(now, probes.mean));
+  LossRate rate = is_blocked(now) ? probes : probes.worse_of(segments_.rate(now, probes.mean));
+  // Loss that is too light to be measured can still stall a link or fail some tests in a row, so
+  // the path must not pass for a lossless one.
+  if (segments_.recent_before(now, last_tcp_pass_).percent() >= thresholds::segment_loss_min)
+    rate = rate.worse_of({.mean = thresholds::stalling_loss_min});
+  return rate;
 }
 
 LossRate Path::probe_loss(Instant now) const {

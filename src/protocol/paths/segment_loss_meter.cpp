@@ -40,6 +40,11 @@ bool SegmentLossMeter::is_clearly_lossy(Instant now, int probe_loss) const {
   return count(now, window_).percent() >= thresholds::bad_port_loss && exceeds(now, probe_loss, 4);
 }
 
+LossMeter::Count SegmentLossMeter::recent_before(Instant now, Instant end) const {
+  const Instant start = now - windows_kept * window_;
+  return end <= start ? LossMeter::Count{} : count(end, end - start);
+}
+
 bool SegmentLossMeter::exceeds(Instant now, int probe_loss, int deviations) const {
   const int expected = std::max(probe_loss, thresholds::tolerated_loss);
   return count(now, window_).exceeds(expected, deviations) ||

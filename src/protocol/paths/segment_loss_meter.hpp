@@ -24,6 +24,8 @@ class SegmentLossMeter {
 
   [[nodiscard]] LossRate rate(Instant now, int probe_loss) const;
   [[nodiscard]] bool is_clearly_lossy(Instant now, int probe_loss) const;
+  // Of the tests of the last few windows that began before `end`.
+  [[nodiscard]] LossMeter::Count recent_before(Instant now, Instant end) const;
   [[nodiscard]] LossMeter::Count last_third(Instant now) const { return count(now, window_ / 3); }
 
  private:

@@ -95,6 +95,8 @@ inline constexpr Duration backoff_max = 10min;
 // stick.
 inline constexpr Duration stuck_link_min = 10s;
 inline constexpr int stalling_loss_min = tolerated_loss / 2;
+// The few segments of the TCP tests may show such loss as this little.
+inline constexpr int segment_loss_min = 3;
 // Loss or load can stall a sound link for long, so it gets all the time that there is. After this
 // the outage timeout would soon end the job, which is worse than any eviction.
 [[nodiscard]] inline Duration fatal_stall_min(const Settings& settings) {

@@ -72,6 +72,19 @@ TEST(ALinkThatStaysStuckOnALossyPath, CostsOneEndBeforeTheOutageTimeout) {
   EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(2)));
 }
 
+// With a round trip of 400 ms, such loss keeps a record on its way for longer than a window.
+TEST(ALinkThatToleratedLossOfTcpAloneStalls, CostsNobody) {
+  sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed()});
+  cluster.network().cut_off({node_at(2)}, 0.1, {Kind::tcp});
+  for (Duration stall = 1s; stall < 60s; stall += 1s) {
+    cluster.run_for(1s);
+    cluster.machine(node_at(1)).submit([stall](Node& node, Instant now) {
+      node.report_stalled_link(now, node_at(2), now - stall);
+    });
+  }
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+}
+
 // No hold can tell it from a port that is only full, but by then the job would end either way.
 TEST(ABadPortThatOtherTrafficKeepsLoaded, GoesBeforeTheOutageTimeout) {
   sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = 90s}});
