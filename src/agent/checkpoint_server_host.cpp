@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "agent/protect/case_marking.hpp"
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
 #include "store/server.hpp"
@@ -100,6 +101,10 @@ store::ServerInterface& CheckpointServerHost::server() {
     const store::FolderUser user{
         .job = settings.job,
         .checked_folder = settings.protect ? settings.protect->checked_folder : "",
+        .on_held =
+            [protect = settings.protect, job = settings.job] {
+              return protect && !protect->folder.empty() ? mark_case(*protect, job) : "";
+            },
         .on_refusal =
             [this](const std::string& text) {
               context_.loop.post([this, text] { stop_job_(text); });

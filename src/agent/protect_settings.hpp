@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,8 +22,9 @@ struct ProtectSettings {
   std::string folder;                      // Absolute. Empty if checkpoints stay in memory.
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
-  std::vector<std::string> case_marks;  // To leave there once the job has formed.
-  std::optional<Duration> time_limit;   // What is left of the allocation when the agent starts.
+  std::vector<std::string> case_marks;  // To leave there; see protect/case_marking.hpp.
+  std::set<std::string> markers_at_launch;
+  std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };
 
 }  // namespace tocsin::agent

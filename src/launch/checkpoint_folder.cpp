@@ -6,8 +6,8 @@
 #include <algorithm>
 #include <filesystem>
 
+#include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
-#include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
 #include "launch/remote/launch_commands.hpp"
@@ -150,6 +150,7 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   const auto stale_locks = store::await_vacancy(folder.get(), std::nullopt);
   if (!stale_locks)
     throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
+  options.job.protect->markers_at_launch = agent::list_markers(folder.route());
   if (const std::string difference = folder.difference(); !difference.empty()) {
     throw Error(fmt::format(
         "the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.", name,
@@ -165,13 +166,6 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
     options.job.protect->case_marks.push_back(mark.name);
   options.job.protect->checked_folder = folder.route();
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
-}
-
-void leave_case_marks(const agent::ProtectSettings& settings) {
-  for (const std::string& mark : settings.case_marks) {
-    if (!leave_mark(settings.checked_folder, mark))
-      throw_system_error("write to " + settings.folder);
-  }
 }
 
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {

@@ -2,6 +2,7 @@
 //
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
 //   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
+//   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
@@ -26,9 +27,6 @@ inline constexpr std::string_view how_to_start_afresh =
 // Makes the folder if need be, checks it, and keeps it open in `options`. Call it before entering
 // the working folder. The nodes lock it once their job has an id.
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);
-
-// Call it once the job has formed, so that all its hosts have made their checks.
-void leave_case_marks(const agent::ProtectSettings& settings);
 
 // Frees the space of a finished job's checkpoints.
 void remove_checkpoints_if_finished(const agent::ProtectSettings& settings);

@@ -123,7 +123,6 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
         });
     resources.answer_bootstrap = std::bind_front(&agent::Bootstrap::answer, &*bootstrap);
   }
-  if (has_checkpoint_folder(settings)) leave_case_marks(*settings.protect);
   if (!options.output_folder.empty()) {
     // A job that resumes does not print its earlier lines again.
     output.keep_copies(fmt::format("{}/node-{}", options.output_folder, index),

@@ -61,10 +61,8 @@ class FolderLock::Shared {
       is_last = is_released_;
       if (must_refuse() && !is_last) {
         has_refused = true;
-        user_.on_refusal(
-            fmt::format("the checkpoint folder {} is held by a job that is running\n"
-                        "  Give each job a folder of its own.",
-                        path_));
+        user_.on_refusal(fmt::format(
+            "the checkpoint folder {} {}\n  Give each job a folder of its own.", path_, refusal_));
       }
       if (stage_ == Stage::looking && !others_held_.empty() && !is_last)
         others_held_ = user_.pool_held_locks(others_held_);
@@ -173,6 +171,11 @@ class FolderLock::Shared {
       Descriptor file = make_lock(handle, name_, node_count_);
       if (std::ranges::includes(*stale, foreign_locks(handle, user_.job))) {
         for (const std::string& name : *stale) ::unlinkat(handle, name.c_str(), 0);
+        if (!is_admitted()) {
+          ::unlinkat(handle, name_.c_str(), 0);
+          enter(Stage::refused);
+          return {};
+        }
         struct stat status {};
         checked(::fstat(file.get(), &status), "examine its lock");
         if (!enter(Stage::held, "", status.st_uid)) ::unlinkat(handle, name_.c_str(), 0);
@@ -183,6 +186,13 @@ class FolderLock::Shared {
       enter(Stage::looking);
       std::this_thread::sleep_for(random() % 200 * 1ms);
     }
+  }
+
+  bool is_admitted() {
+    const std::string refusal = user_.on_held();
+    const std::lock_guard lock(mutex_);
+    if (!refusal.empty()) refusal_ = refusal;
+    return refusal.empty();
   }
 
   // Only the renewing thread can reach the agent, so the result lags a little.
@@ -242,6 +252,7 @@ class FolderLock::Shared {
   Instant entered_ = Clock::now();
   std::optional<Instant> renewing_since_;
   std::string problem_;
+  std::string refusal_ = "is held by a job that is running";
   uid_t owner_ = ::geteuid();
   std::set<NodeId> evicted_;
   std::vector<std::string> obsolete_;  // The locks of evicted nodes, still to be removed.

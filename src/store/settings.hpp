@@ -23,6 +23,10 @@ struct FolderUser {
   JobId job{};
   // A path through a descriptor, if the launcher has opened and checked the folder already.
   std::string checked_folder;
+  // Called once this node holds the folder, before anything is read or written there. It returns
+  // why the job may not use it after all, or nothing. It blocks, on any thread, and may throw
+  // Error.
+  std::function<std::string()> on_held = [] { return std::string(); };
   // Another job holds the folder, so this one must end. May be called on any thread.
   std::function<void(const std::string& text)> on_refusal = [](const std::string&) {};
   // Tells the job's other nodes of lock files that are held here, and returns those that any node

@@ -9,7 +9,7 @@ import time
 
 import pytest
 import recovering
-from harness import HANG_LIMIT, tool
+from harness import HANG_LIMIT, processes, tool
 from protecting import ORDINARY, check_files, finish, needs_images, tocsin
 from recovering import checkpoints, confirmed, wait_for_checkpoint
 
@@ -233,6 +233,22 @@ def test_a_suspended_job_keeps_its_folder_after_half_of_its_nodes_have_left(job,
     job.freeze_nodes(0)
     second = run(ORDINARY, "files", ranks=2, nodes=2, flags=on_disk(tmp_path / "saved"))
     assert second.status != 0 and "held by a job that is running" in second.stderr
+
+
+@needs_images
+def test_a_case_that_starts_with_another_leaves_no_mark_and_takes_no_checkpoint(job, new_job, tmp_path):
+    """The slow one has checked the empty folder, and then waits for its second host."""
+    flags, slow = on_disk(tmp_path / "saved"), new_job()
+    slow.plan(ORDINARY, "files", ranks=2, nodes=2, flags=flags)
+    first_host = slow.start_node(0)
+    slow.wait_until(lambda: processes.children(first_host.pid) and (tmp_path / "saved/.tocsin-job").exists(), "the check")
+    job.start(ORDINARY, "files", ranks=2, nodes=2, flags=flags)
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+    (slow.folder / "stop").touch()
+    slow.start_node(1, ["--checkpoint-dir", "own"])
+    assert slow.wait() == 1 and "started at the same time" in slow.stderr
+    again = next_run(new_job, slow).start(ORDINARY, "files", ranks=2, nodes=2, flags=flags)
+    assert again.wait() == 1 and "belongs to another job" in again.stderr
 
 
 def start_on_own_disks(job, top, *command, flags=()):

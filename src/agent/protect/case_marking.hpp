@@ -1,0 +1,19 @@
+// Leaves a job's case marks (launch/case_marks.hpp) in its checkpoint folder. Only the job that
+// holds the folder does, or one that is refused would make the folder its own as well.
+#pragma once
+
+#include <set>
+#include <string>
+
+#include "agent/protect_settings.hpp"
+#include "base/ids.hpp"
+
+namespace tocsin::agent {
+
+// Names the jobs that have added marks. Throws Error.
+[[nodiscard]] std::set<std::string> list_markers(const std::string& folder);
+
+// For store::FolderUser::on_held.
+[[nodiscard]] std::string mark_case(const ProtectSettings& settings, JobId job);
+
+}  // namespace tocsin::agent
