@@ -5,6 +5,8 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <fstream>
+#include <regex>
 
 #include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
@@ -89,6 +91,7 @@ class CheckedFolder {
                               : flushes.empty() ? ""
                                                 : store::name_of(flushes[0]);
     if (!has(job_record)) {
+      check_not_of_older_release();
       if (clash.empty()) return;
       throw Error(
           fmt::format("the --checkpoint-dir {} already holds `{}`, which is not this job's and "
@@ -101,6 +104,20 @@ class CheckedFolder {
         fmt::format("the --checkpoint-dir {} belongs to another job\n"
                     "  It holds    {}  and this is {}  To start afresh, {}.",
                     name_, theirs, describe(options_), how_to_start_afresh));
+  }
+
+  // Its record had this name, which a file of the user's may have too.
+  void check_not_of_older_release() const {
+    std::error_code ignored;
+    if (!fs::is_regular_file(route() / "job", ignored)) return;
+    std::array<char, 64> head{};
+    std::ifstream(route() / "job").read(head.data(), head.size() - 1);
+    if (!std::regex_search(head.data(), std::regex("^[0-9]+ ranks on [0-9]+ nodes:"))) return;
+    throw Error(
+        fmt::format("the --checkpoint-dir {} is of an older release, and its job has {}\n  {}",
+                    name_, has("finished") ? "finished" : "yet to finish",
+                    has("finished") ? "To run it again, over its results, name another folder."
+                                    : "Finish it with that release."));
   }
 
   const RunOptions& options_;

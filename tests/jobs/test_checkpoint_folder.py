@@ -251,6 +251,17 @@ def test_a_case_that_starts_with_another_leaves_no_mark_and_takes_no_checkpoint(
     assert again.wait() == 1 and "belongs to another job" in again.stderr
 
 
+@needs_images
+@pytest.mark.parametrize("left, said", [("finished", "has finished"), ("undo", "Finish it with that release")])
+def test_the_folder_of_an_older_release_is_named_and_left_alone(run, tmp_path, left, said):
+    (tmp_path / "saved").mkdir(mode=0o700)
+    (tmp_path / "saved/job").write_text("1 ranks on 1 nodes: true\n")
+    (tmp_path / "saved" / left).touch()
+    job = run("true", flags=on_disk(tmp_path / "saved"))
+    assert job.status == 1 and said in job.stderr
+    assert {path.name for path in (tmp_path / "saved").iterdir()} == {"job", left}
+
+
 def start_on_own_disks(job, top, *command, flags=()):
     job.plan(*command, ranks=3, nodes=3, flags=flags)
     for node in range(3):
