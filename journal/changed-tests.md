@@ -383,3 +383,7 @@ the case "agent and mpiexec" now also demands that the wrapper's script stands s
 written. They are now named `part-0` to `part-299`. The nodes, the rounds and the assertion are the same.
 
 `known_bugs/parking/signalfd-takes-shielded-sigterm` now runs under `libold_kernel.so`, since the bug is left only before Linux 5.6. A test in `test_protect_parking.py` covers newer kernels.
+## A rank sleeps through `syscall`
+
+`unread_creation.cpp` replaced `epoll_wait` to take a sleeping rank's timeout away, and to learn that it slept. The library has since come to call `syscall`, so
+`test_a_revoke_wakes_a_rank_whose_agent_has_yet_to_read_of_the_group` **hung** before its fault. It now replaces that. The scenario and the assertions are the same.

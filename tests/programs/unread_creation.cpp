@@ -1,6 +1,7 @@
 // Rank 1 creates a group and blocks in it while its agent is stopped, and then rank 0 revokes that
 // group. The agent resumes and gets the notice before it has read that any group is being created.
-#include <sys/epoll.h>
+#include <dlfcn.h>
+#include <sys/syscall.h>
 
 #include "scenario.hpp"
 
@@ -35,16 +36,19 @@ void revoke_overtakes_the_agent() {
 
 }  // namespace
 
-// Replaces the C library's epoll_wait(). A sleeping rank wakes periodically to poll, which would
-// turn a lost wake-up into a mere delay.
-extern "C" [[gnu::visibility("default")]] int long_sleep(int epoll, epoll_event* events, int most,
-                                                         int timeout) asm("epoll_wait");
-int long_sleep(int epoll, epoll_event* events, int most, int timeout) {
-  if (disables_timeout && timeout > 0) {
+// Replaces the C library's syscall(), through which a rank sleeps. It wakes periodically to poll,
+// which would turn a lost wake-up into a mere delay.
+extern "C" [[gnu::visibility("default")]] long long_sleep(long number, long first, long second,
+                                                          long third, long fourth, long fifth,
+                                                          long sixth) asm("syscall");
+long long_sleep(long number, long first, long second, long third, long fourth, long fifth,
+                long sixth) {
+  const auto real = reinterpret_cast<long (*)(long, ...)>(dlsym(RTLD_NEXT, "syscall"));
+  if (number == SYS_epoll_wait && disables_timeout && static_cast<int>(fourth) > 0) {
     signal_file("asleep");
-    timeout = -1;
+    fourth = -1;
   }
-  return epoll_pwait(epoll, events, most, timeout, nullptr);
+  return real(number, first, second, third, fourth, fifth, sixth);
 }
 
 int main(int argc, char** argv) {
