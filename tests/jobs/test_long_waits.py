@@ -39,6 +39,13 @@ def test_a_first_rank_may_compute_before_mpi_init_for_as_long_as_it_needs(job):
     assert job.wait() == 0
 
 
+def test_a_wrapper_may_compute_before_mpi_init_in_many_short_commands(job):
+    (job.folder / "stop").touch()
+    work = "while ((SECONDS < 9)); do head -c 1M /dev/zero | sha256sum >/dev/null; done"
+    start_with_prelude(job, f"bash -c '{work}'", *SHORT_OUTAGE)
+    assert job.wait() == 0
+
+
 def test_a_first_rank_may_wait_in_a_debugger(job):
     (job.folder / "stop").touch()
     start_with_prelude(job, "sleep 7", *SHORT_OUTAGE, "--stall-timeout", "never")

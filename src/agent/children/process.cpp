@@ -85,7 +85,8 @@ void Process::on_tick(Duration interval) {
   if (child_ == 0) return;
   if (is_starting() && !is_restoring()) {
     // A script that polls for something takes less than this.
-    const Duration before = std::exchange(processor_time_, processor_time_below(child_));
+    const Duration before =
+        std::exchange(processor_time_, std::max(processor_time_, processor_time_below(child_)));
     is_preparing_ = may_be_debugged_ || processor_time_ - before >= interval / 10;
   }
   if (!exit_wait_) return check_core_dump(interval);

@@ -292,12 +292,32 @@ std::uint64_t bytes_written_by(pid_t pid) {
   return 0;
 }
 
-// Reading /proc/PID/stat would wait for a process that is stuck in execve.
+namespace {
+
+// Reading /proc/PID/stat would wait for a process that is stuck in execve, so only one that sleeps
+// is asked.
+Duration time_of_reaped_children(pid_t pid) {
+  constexpr int fields_before = 13;  // Between the name and cutime.
+  if (read_status(pid).state != 'S') return {};
+  std::string line;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), line, '\0');
+  std::istringstream fields(line.substr(line.rfind(')') + 1));
+  for (int index = 0; index < fields_before; ++index) fields >> line;
+  std::int64_t user = 0;
+  std::int64_t system = 0;
+  fields >> user >> system;
+  return (user + system) * Duration(1s) / ::sysconf(_SC_CLK_TCK);
+}
+
+}  // namespace
+
 Duration processor_time_below(pid_t pid) {
   clockid_t clock = 0;
   timespec time{};
   if (::clock_getcpuclockid(pid, &clock) != 0 || ::clock_gettime(clock, &time) != 0) return {};
   Duration total = std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+  // First, or a child that is reaped meanwhile would count twice.
+  total += time_of_reaped_children(pid);
   for (const pid_t thread : threads_of(pid)) {
     for (const pid_t child : children_of_thread(thread)) total += processor_time_below(child);
   }

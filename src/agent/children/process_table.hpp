@@ -102,7 +102,7 @@ struct Activity {
 [[nodiscard]] bool is_dumping_core(pid_t pid);
 // To any file or pipe. This may block while the process is in execve.
 [[nodiscard]] std::uint64_t bytes_written_by(pid_t pid);
-// Of the process and its live descendants.
+// Of the process and its descendants. Those that have ended may be left out at times.
 [[nodiscard]] Duration processor_time_below(pid_t pid);
 // The bytes that it has written to its private mappings.
 [[nodiscard]] std::uint64_t private_memory(pid_t pid);
