@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <cerrno>
 #include <charconv>
@@ -236,11 +237,31 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
   });
 }
 
+namespace {
+
+// The program may write to this disk too, and must not find it full for a flush that will fail
+// anyway. The margin is for that, and for the steps that other nodes have under way.
+void check_room(int file, std::uint64_t bytes_left, std::uint64_t size, const fs::path& path) {
+  struct statvfs disk {};
+  if (::fstatvfs(file, &disk) != 0 || disk.f_blocks == 0) return;
+  const std::uint64_t room = disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
+  const std::uint64_t margin =
+      std::min({disk.f_frsize * disk.f_blocks / 50, 16 * size, 1024 * step_size});
+  if (room >= bytes_left + margin) return;
+  errno = ENOSPC;
+  throw_system_error("write " + path.string());
+}
+
+}  // namespace
+
 void Folder::write_pieces(int folder, const fs::path& path, const std::vector<ByteView>& pieces,
                           const std::function<bool()>& stop_requested) const {
   const PendingFile file(folder, path);
+  std::uint64_t size = 0;
+  for (const ByteView piece : pieces) size += piece.size();
   std::uint64_t written = 0;
   std::uint64_t settled = 0;
+  std::uint64_t next_check = 0;
   // Waiting in steps shows progress, leaves fsync little to do, and keeps the page cache small.
   const auto settle_until = [&](std::uint64_t end) {
     for (; settled < end; settled += step_size) {
@@ -251,6 +272,10 @@ void Folder::write_pieces(int folder, const fs::path& path, const std::vector<By
   for (ByteView rest : pieces) {
     while (!rest.empty()) {
       if (stop_requested()) throw Error("the job is over");
+      if (written >= next_check) {
+        check_room(file.get(), size - written, size, path);
+        next_check = written + step_size;
+      }
       const ByteView step = take_front(rest, step_size);
       append(file.get(), step, "write " + path.string());
       written += step.size();

@@ -118,6 +118,17 @@ def test_on_a_full_disk_the_commands_fail_and_the_job_runs_on(job, full_disk):
     assert job.wait() == SAVED and generation(job) == 0
 
 
+def test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program(job, full_disk):
+    os.truncate(full_disk / "ballast", 56 << 20)
+    job.start(ORDINARY, "holds_much", flags=[*ON_DEMAND, "--checkpoint-dir", full_disk / "saved"])
+    await_steps(job)
+    with ThreadPoolExecutor() as pool:
+        commands = pool.submit(lambda: [tocsin(job, "checkpoint") for _ in range(20)])
+        while not commands.done():
+            assert os.statvfs(full_disk).f_bavail > 0
+    assert all("No space left on device" in command.stderr for command in commands.result())
+
+
 def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):
     job.plan(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=ON_DEMAND)
     for node in range(4):
