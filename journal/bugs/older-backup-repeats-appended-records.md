@@ -3,18 +3,21 @@
 **Showed.** A stopped job's folder was backed up, the job ran on, and the backup was put back. The next run exited with 0, and its
 log had a whole stretch twice.
 
-**Found by.** A tester of the operator's tools.
+**Found by.** A tester of the operator's tools. Another broke the first fix in two ways: it went by a file's time of birth, so it
+missed older files and refused a whole job that had been archived.
 
 **Cause.** A file that is longer than the checkpoint left it, after the undo, was taken to hold a note of the user's. But the
 records of the later run were in the folder that had been lost.
 
 **Fix.** Marks in the journal that nothing touches show by their times whether it is a copy. If so, the job does not go on with a
-file that has grown, nor append to one that was made after the checkpoint. It names the file and the length to cut it to. Nothing
-is left that could tell the job's bytes from the user's.
+listed file that has grown, nor append to any that was written between the checkpoint and this run. It names the file and the
+cure. Nothing is left that could tell the job's bytes from the user's.
 
-**Test.** `test_a_backup_does_not_repeat_what_a_later_run_has_appended` in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_backup_does_not_repeat_what_a_later_run_has_appended` and `test_a_job_resumes_from_an_archive_of_all_its_files`
+in `tests/jobs/test_protect_resuming.py`.
 
-**Cost.** A folder that was copied to another disk, with a note added to the job's log as well, is refused too. Not noticed: a
-snapshot of the folder's file system that is rolled back, which keeps all times, and a later file where no time of birth is kept.
+**Cost.** With a folder that was copied, a note that the user has added to such a file is refused too, and so is a copy of the
+file that has not kept its time. A checkpoint holds each host's time. Not noticed: a snapshot of the folder's file system that is
+rolled back, which keeps all times.
 
-Reproducers: older-backup-repeats-appended-records
+Reproducers: older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused

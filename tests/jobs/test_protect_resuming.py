@@ -226,21 +226,38 @@ def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
 
 
 @pytest.mark.parametrize("copy", ["cp -a", "cp -r"])
-@pytest.mark.parametrize("step, name", [("0=two", "log"), ("0:echo two >> later", "later")])
-def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, step, name):
+@pytest.mark.parametrize("first, later, before", [(["0+log", "0=one"], "0=two", ""), ([], "0:echo two >> log", ""),
+                                                  ([], "0:echo two >> log", "one\n")], ids=["open", "new", "older"])
+def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, first, later, before):
     def start():
-        return next_run().start(STEPS, "0+log", "0=one", "@a", step, "@b", flags=ON_DISK)
+        job = next_run()
+        if before and not (job.folder / "log").exists():
+            (job.folder / "log").write_text(before)
+        return job.start(STEPS, *first, "@a", later, "@b", flags=ON_DISK)
 
     job = start()
     stop_at(job, "a")
+    right = processes.text_of(job.folder / "log")
     assert job.launch("sh", "-c", "cp -a saved backup").wait() == 0
     stop_at(start(), "b")
     assert job.launch("sh", "-c", f"rm -r saved; sleep 0.1; {copy} backup saved").wait() == 0
     refused = start()
-    assert refused.wait() == 1 and f"{job.folder}/{name} has grown" in refused.stderr
-    os.truncate(job.folder / name, int(re.search(r"truncate -s (\d+)", refused.stderr)[1]))
+    assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "is a copy" in refused.stderr
+    os.truncate(job.folder / "log", len(right))
+    assert job.launch(*re.search("`(.*)`", refused.stderr)[1].split(), "log").wait() == 0
     assert start().wait() == 0
-    assert (job.folder / name).read_text().count("two") == 1
+    assert (job.folder / "log").read_text() == right + "two\n"
+
+
+def test_a_job_resumes_from_an_archive_of_all_its_files(next_run):
+    def start():
+        return next_run().start(STEPS, "0+log", "0=one", "@a", "0:echo new >> table", flags=ON_DISK)
+
+    job = next_run()
+    (job.folder / "table").write_text("old\n")
+    stop_at(start(), "a")
+    assert job.launch("sh", "-c", "sleep 0.1; mkdir kept; mv saved table log kept; cp -a kept/. .").wait() == 0
+    assert start().wait() == 0 and (job.folder / "table").read_text() == "old\nnew\n"
 
 
 @needs_root

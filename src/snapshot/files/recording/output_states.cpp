@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/checksum.hpp"
+#include "base/time.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -80,12 +81,26 @@ Difference compare(const OutputState& state) {
           : "Put it back as it was"));
 }
 
+// What a checkpoint holds of one host.
+struct HostOutputs {
+  std::string writer;
+  std::int64_t cut_ns = 0;
+  std::vector<OutputState> states;
+
+  static auto fields(auto& self) { return std::tie(self.writer, self.cut_ns, self.states); }
+};
+
+HostOutputs decode_host(const Bytes& part) {
+  auto decoded = wire::decode<HostOutputs>(part);
+  if (!decoded) throw Error("a checkpoint's list of files is damaged");
+  return std::move(*decoded);
+}
+
 std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
   std::vector<OutputState> states;
   for (const Bytes& part : parts) {
-    const auto decoded = wire::decode<std::vector<OutputState>>(part);
-    if (!decoded) throw Error("a checkpoint's list of files is damaged");
-    states.insert(states.end(), decoded->begin(), decoded->end());
+    HostOutputs host = decode_host(part);
+    std::ranges::move(host.states, std::back_inserter(states));
   }
   return states;
 }
@@ -94,6 +109,7 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
 
 OutputStates::OutputStates(const Journals& journals, const Settings& settings)
     : journals_(journals),
+      home_(settings.journal),
       writer_(writer_name(settings.job, settings.host)),
       open_max_(std::max(open_per_job / settings.host_count, open_per_host_min)),
       closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
@@ -124,19 +140,25 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
   return found && file ? found->id == file->id && found->stamp == file->stamp : !found && !file;
 }
 
-// A later run may also have begun files of which the checkpoint knows nothing.
-void OutputStates::check_not_begun_later(const change::Open& open) const {
+// A later run may also have written to files of which the checkpoint knows nothing.
+void OutputStates::check_not_written_later(const change::Open& open) const {
   const bool goes_on = (open.flags & (O_APPEND | O_TRUNC | O_EXCL)) == O_APPEND;
   if (!unrecorded_ || !goes_on || knows(open.file) || doubts_.contains(open.file) ||
       journals_.is_ignored(open.file))
     return;
   const std::optional<Status> file = status_of(open.file);
-  if (file && file->is_regular() && file->stamp.size > 0 && unrecorded_->contains(file->born_ns))
-    refuse({.path = open.file}, Difference::perhaps_ahead);
+  if (!file || !file->is_regular() || file->stamp.size == 0 ||
+      !unrecorded_->contains(file->stamp.modified_ns))
+    return;
+  throw Error(fmt::format(
+      "{} has been written since the checkpoint, whose folder is a copy and may be older than the "
+      "job's last run\n  Take out whatever a later run has added, and then mark the file as right "
+      "with `touch -d @{}`.",
+      open.file, unrecorded_->first_ns / 1'000'000'000 - 1));
 }
 
 void OutputStates::before_open(const change::Open& open) {
-  check_not_begun_later(open);
+  check_not_written_later(open);
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);
@@ -188,7 +210,7 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
     if (!doubt.is_own || known_.contains(path) || doubt_count++ >= closed_max_) continue;
     if (doubt.is_about(status_of(path))) states.push_back(doubt.state);
   }
-  return wire::encode(states);
+  return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states)});
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
@@ -209,7 +231,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     });
   };
 
-  if (refresh.resumes && !states.empty()) note_unrecorded_time(states);
+  if (refresh.resumes) note_unrecorded_time(refresh);
   known_.clear();
   doubts_.clear();
   has_doubted_inode_ = false;
@@ -237,12 +259,21 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   return warnings;
 }
 
-void OutputStates::note_unrecorded_time(const std::vector<OutputState>& states) {
-  const OutputState& newest = *std::ranges::max_element(
-      states, {}, [](const OutputState& state) { return state.stamp.modified_ns; });
-  const std::optional<Status> began = status_of(join(newest.journal, "home." + writer_));
-  if (began && is_journal_a_copy(newest))
-    unrecorded_ = {newest.stamp.modified_ns + 1, began->stamp.modified_ns - 1};
+// A file server's clock may be ahead of the hosts', so the files' own times count too.
+void OutputStates::note_unrecorded_time(const Refresh& refresh) {
+  bool is_copy = false;
+  std::int64_t cut_ns = 0;
+  for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
+    for (const Bytes& part : *parts) {
+      const HostOutputs host = decode_host(part);
+      if (parts == &refresh.outputs) is_copy |= Journal::is_copy(home_, host.writer, host.cut_ns);
+      cut_ns = std::max(cut_ns, host.cut_ns);
+      for (const OutputState& state : host.states)
+        cut_ns = std::max(cut_ns, state.stamp.modified_ns);
+    }
+  }
+  const std::optional<Status> began = status_of(join(home_, "home." + writer_));
+  if (began && is_copy) unrecorded_ = {cut_ns + 1, began->stamp.modified_ns - 1};
 }
 
 // For a file that differs from `state`.

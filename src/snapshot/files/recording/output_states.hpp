@@ -75,11 +75,12 @@ class OutputStates {
 
  private:
   [[nodiscard]] static bool bring_up_to_date(Known& known);
-  void note_unrecorded_time(const std::vector<OutputState>& states);
-  void check_not_begun_later(const change::Open& open) const;
+  void note_unrecorded_time(const Refresh& refresh);
+  void check_not_written_later(const change::Open& open) const;
   static void check(const OutputState& state, std::vector<std::string>& warnings);
 
   const Journals& journals_;
+  std::string home_;
   std::string writer_;
   std::size_t open_max_;
   std::size_t closed_max_;
@@ -87,7 +88,7 @@ class OutputStates {
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
-  // If the journal is a copy: from the checkpoint's last write until this job began.
+  // If the journal is a copy: from the checkpoint until this job began.
   std::optional<TimeRange> unrecorded_;
 };
 
