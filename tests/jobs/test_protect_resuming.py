@@ -77,7 +77,8 @@ def test_a_finished_jobs_results_outlast_the_power(job, disk):
     assert processes.text_of(disk.view / "result").split() == [str(number) for number in range(1, 10001)]
 
 
-def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk):
+@pytest.mark.parametrize("failure", [PoweredDisk.fail, PoweredDisk.turn_read_only])
+def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk, failure):
     def folder_of(node):
         return ["--checkpoint-dir", disk.folder / "saved"] if node == 2 else own_folder(node)
 
@@ -85,7 +86,7 @@ def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk):
                 own_flags=folder_of, prefix=disk.enter(job.folder))
     save_at(job, "a")
     go_on(job, "a", "b")
-    disk.fail()
+    failure(disk)
     kill_rank(job, 1)
     (job.folder / "b").touch()
     job.wait()

@@ -198,7 +198,7 @@ struct NewJournal {
   static auto fields(auto& self) { return std::tie(self.folder, self.entries); }
 };
 
-// Comes before an error that would end the job, if this node cannot read its home journal. Other
+// Comes before an error that would end the job, if this node cannot use its home journal. Other
 // nodes may well be able to go on.
 struct HomeFailed {
   std::string reason;

@@ -57,7 +57,7 @@ bool NodeFiles::can_serve(const Request& request) const {
 
 std::optional<HomeFailed> NodeFiles::probe_home() {
   try {
-    std::ignore = journals_.home().is_fenced(journals_.home().writer());
+    journals_.home().probe();
     return std::nullopt;
   } catch (const Error& error) {
     return HomeFailed{error.what()};

@@ -24,7 +24,7 @@ class NodeFiles {
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }
   // False while the request has to wait for a call that is under way.
   [[nodiscard]] bool can_serve(const Request& request) const;
-  // Empty if the home journal can be read.
+  // Empty if the home journal can be used.
   [[nodiscard]] std::optional<HomeFailed> probe_home();
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);

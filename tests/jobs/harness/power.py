@@ -47,6 +47,14 @@ class PoweredDisk(contextlib.AbstractContextManager):
         fcntl.ioctl(root, SHUT_DOWN, struct.pack("I", WITHOUT_FLUSH))
         os.close(root)
 
+    def turn_read_only(self):
+        """As after an error. The device is this disk's own."""
+        device = self.view.stat().st_dev
+        assert device != self.view.parent.stat().st_dev
+        subprocess.run([*self.enter("/"), "mount", "-o", "remount,errors=remount-ro", self.folder], check=True)
+        name = Path(f"/sys/dev/block/{os.major(device)}:{os.minor(device)}").resolve().name
+        Path(f"/sys/fs/ext4/{name}/trigger_fs_error").write_text("test")
+
     def cut_power(self, pids=()):
         """Kills `pids`, which must be all that use the disk, and mounts what it then holds."""
         processes.send(pids, signal.SIGSTOP)

@@ -141,6 +141,13 @@ std::string Journal::path_for_copy() {
   return join(make_version_folder(version_), fmt::format("kept.{}.{}", writer_, copy_count_++));
 }
 
+void Journal::probe() const {
+  if (is_fenced(writer_)) return;
+  const std::string path = fence_path(writer_);
+  if (::utimensat(AT_FDCWD, path.c_str(), nullptr, 0) != 0 && (errno == EROFS || errno == EIO))
+    throw_system_error("write " + name_of(path));
+}
+
 void Journal::check_fence() const {
   if (!is_fenced(writer_)) return;
   throw Error(fmt::format("this node has been fenced, or somebody has removed {}", folder()));

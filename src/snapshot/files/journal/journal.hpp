@@ -73,6 +73,8 @@ class Journal {
   // For a new file in the journal, which goes with the current version.
   [[nodiscard]] std::string path_for_copy();
 
+  // Throws if its disk has failed or turned read-only.
+  void probe() const;
   void check_fence() const;
   [[nodiscard]] bool is_fenced(const std::string& writer) const;
   // From now on no commit of that writer succeeds. All its earlier ones can be read.
