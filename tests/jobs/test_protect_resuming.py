@@ -292,3 +292,13 @@ def test_a_host_that_has_the_only_copy_of_a_file_is_not_drained(job, flags):
     assert tocsin(job, "drain", 1).returncode == 0
     (job.folder / "a").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
+
+
+@needs_root
+def test_a_host_whose_ranks_hold_a_file_that_the_others_lack_is_not_drained(job):
+    start_hosts(job, "2+own/log", "@a", flags=[*ON_DEMAND, "--protect-ignore", "own"], prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    refused = tocsin(job, "drain", 2)
+    assert refused.returncode != 0 and f"{job.folder}/own/log, which another node lacks" in refused.stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0

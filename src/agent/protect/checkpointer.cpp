@@ -151,6 +151,8 @@ void Checkpointer::on_decided(const protocol::Decided& decided) {
       return on_parking_decided(decided.decision);
     case Question::saved:
       return on_saving_decided(decided.decision);
+    case Question::movable:
+      return on_moving_decided(decided.decision);
   }
 }
 
@@ -187,7 +189,8 @@ void Checkpointer::on_parking_decided(const Decision& decision) {
   }
   question_ = Question::saved;
   precedes_departure_ = must_halt() && !services_.demands.is_stopping();
-  snapshot_->save({stamp_, precedes_departure_}, std::bind_front(&Checkpointer::on_saved, this));
+  snapshot_->save({stamp_, precedes_departure_, is_leaving()},
+                  std::bind_front(&Checkpointer::on_saved, this));
 }
 
 void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
@@ -224,7 +227,29 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
   if (all_saved) obstacles_.clear();
   halts_ = all_saved && (decision.flags & knows_why_to_halt) != 0;
   if (!halts_) resume();
-  all_saved ? on_all_saved() : postpone();
+  if (!all_saved) return postpone();
+  stranded_.clear();
+  const auto leaver = std::ranges::find_if(
+      roster_.outputs, [](const HostFiles& host) { return host.held_paths.has_value(); });
+  halts_&& leaver != roster_.outputs.end() ? check_departure(*leaver) : on_all_saved();
+}
+
+bool Checkpointer::is_leaving() const {
+  return precedes_departure_ && services_.demands.has_turn(context_.settings.self);
+}
+
+void Checkpointer::check_departure(const HostFiles& leaver) {
+  question_ = Question::movable;
+  services_.files.check_departure(
+      {is_leaving(), leaver.held_paths.value_or(std::vector<std::string>())}, lifetime_,
+      [this](const std::string& error) {
+        vote({.notes = std::vector<Bytes>(error.empty() ? 0 : 1, wire::encode(error))});
+      });
+}
+
+void Checkpointer::on_moving_decided(const Decision& decision) {
+  for (const Bytes& note : decision.notes) stranded_ = wire::decode<std::string>(note).value_or("");
+  on_all_saved();
 }
 
 void Checkpointer::on_all_saved() {

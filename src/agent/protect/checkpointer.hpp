@@ -43,12 +43,14 @@ class Checkpointer {
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
+  // Why the ranks of the host that is to leave could not be restored elsewhere, or nothing.
+  [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
   [[nodiscard]] bool is_obstructed() const { return retry_delay_ != Duration::zero(); }
 
  private:
   // What the agreement that comes next is about.
-  enum class Question : std::uint8_t { ready, parked, saved };
+  enum class Question : std::uint8_t { ready, parked, saved, movable };
 
   void begin();
   [[nodiscard]] bool is_ready() const;
@@ -61,6 +63,9 @@ class Checkpointer {
   void on_parking_decided(const Decision& decision);
   void on_saved(const std::optional<Obstacle>& obstacle);
   void on_saving_decided(const Decision& decision);
+  [[nodiscard]] bool is_leaving() const;
+  void check_departure(const HostFiles& leaver);
+  void on_moving_decided(const Decision& decision);
   void on_all_saved();
   void on_confirmed(const store::Version& version, const std::string& error);
   void resume();
@@ -80,6 +85,7 @@ class Checkpointer {
   bool has_given_up_ = false;
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
+  std::string stranded_;
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<HostSnapshot> snapshot_;

@@ -97,8 +97,9 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
-void FileRollback::check_departure(const Lifetime& caller, Handler done) {
-  ask(files::CheckDeparture{},
+void FileRollback::check_departure(const files::CheckDeparture& check, const Lifetime& caller,
+                                   Handler done) {
+  ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }
 

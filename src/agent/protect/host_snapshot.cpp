@@ -105,10 +105,11 @@ void HostSnapshot::save(const snapshot::files::Cut& cut, Handler done) {
     part.stage = Stage::saving;
   }
   flush_output();
-  services_.files.cut(cut, lifetime_, [this](const snapshot::files::Answer& answer) {
+  services_.files.cut(cut, lifetime_, [this, cut](const snapshot::files::Answer& answer) {
     files_ = {.job = services_.context.settings.job,
               .states = answer.outputs,
-              .nameless = answer.nameless};
+              .nameless = answer.nameless,
+              .held_paths = cut.is_leaving ? std::optional(answer.held_paths) : std::nullopt};
     count_down_or_fail(answer.error);
   });
 }
@@ -217,7 +218,8 @@ std::vector<Bytes> HostSnapshot::notes() const {
   for (const protocol::Placement::Block& block : placement().blocks()) {
     if (block.host == settings.self) outputs.logical_nodes.push_back(block.node);
   }
-  if ((outputs.states.empty() && outputs.nameless.empty()) || outputs.logical_nodes.empty())
+  if ((outputs.states.empty() && outputs.nameless.empty() && !outputs.held_paths) ||
+      outputs.logical_nodes.empty())
     return {};
   return {wire::encode(outputs)};
 }

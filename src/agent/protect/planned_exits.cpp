@@ -20,11 +20,10 @@ Duration margin_before(Duration time_limit) { return std::min<Duration>(time_lim
 
 }  // namespace
 
-PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
-                           Handlers handlers, const std::function<void()>& on_change)
+PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, Handlers handlers,
+                           const std::function<void()>& on_change)
     : context_(context),
       store_(store),
-      files_(files),
       handlers_(std::move(handlers)),
       demands_(context, on_change),
       time_limit_(context.loop, [this] { demands_.ask_to_stop("its time limit is near"); }),
@@ -63,10 +62,8 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   const Duration waited = Clock::now() - turn_->began;
   const bool is_saved = checkpointer != nullptr && has_last_checkpoint(*placement, *checkpointer);
   if (waited < (is_saved ? departure_grace : departure_patience)) return;
-  if (is_saved && placement->has_ranks(self)) {
-    if (!turn_->stranded_files) return ask_about_files();
-    if (!turn_->stranded_files->empty()) return refuse_to_leave(*turn_->stranded_files);
-  }
+  if (is_saved && placement->has_ranks(self) && !checkpointer->stranded().empty())
+    return refuse_to_leave(checkpointer->stranded());
   if (store_.is_indispensable()) {
     return refuse_to_leave(
         "the others would have no room for checkpoints (see --checkpoint-memory and "
@@ -96,13 +93,6 @@ bool PlannedExits::has_last_checkpoint(const protocol::Placement& placement,
   const store::Confirmed confirmed = store_.confirmed();
   return (uses_disk ? confirmed.newest_flushed_or_failed() : confirmed.in_memory.version).stamp >=
          *turn_->wanted;
-}
-
-void PlannedExits::ask_about_files() {
-  if (std::exchange(turn_->has_asked_about_files, true)) return;
-  files_.check_departure(lifetime_, [this](const std::string& error) {
-    if (turn_ && turn_->has_asked_about_files) turn_->stranded_files = error;
-  });
 }
 
 void PlannedExits::refuse_to_leave(const std::string& reason) {

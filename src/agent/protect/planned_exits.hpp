@@ -18,8 +18,8 @@ class PlannedExits {
   };
 
   // `on_change` is to call `advance`.
-  PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
-               Handlers handlers, const std::function<void()>& on_change);
+  PlannedExits(const AgentContext& context, ImageStore& store, Handlers handlers,
+               const std::function<void()>& on_change);
 
   [[nodiscard]] Demands& demands() { return demands_; }
   void fail(const std::string& text) const { handlers_.stop_job(1, text); }
@@ -32,14 +32,11 @@ class PlannedExits {
     std::uint64_t attempt = 0;
     Instant began;
     std::optional<store::Stamp> wanted;  // The checkpoint that a spare has asked for.
-    bool has_asked_about_files = false;
-    std::optional<std::string> stranded_files;  // The answer. Empty text means none.
   };
 
   void leave_in_turn(const protocol::Placement* placement, const Checkpointer* checkpointer);
   [[nodiscard]] bool has_last_checkpoint(const protocol::Placement& placement,
                                          const Checkpointer& checkpointer);
-  void ask_about_files();
   void refuse_to_leave(const std::string& reason);
   void stop(const Checkpointer* checkpointer);
   void on_unsaved(std::uint64_t attempt, const std::string& error);
@@ -47,7 +44,6 @@ class PlannedExits {
 
   const AgentContext& context_;
   ImageStore& store_;
-  FileRollback& files_;
   Handlers handlers_;
   Demands demands_;
   Timer time_limit_;

@@ -18,9 +18,10 @@ struct HostFiles {
   std::vector<NodeId> logical_nodes;  // Those that it ran.
   Bytes states;                       // See snapshot/files/recording/output_states.hpp.
   std::vector<snapshot::files::NamelessFile> nameless;
+  std::optional<std::vector<std::string>> held_paths;  // Only of a host that is about to leave.
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.logical_nodes, self.states, self.nameless);
+    return std::tie(self.job, self.logical_nodes, self.states, self.nameless, self.held_paths);
   }
 };
 

@@ -54,13 +54,21 @@ struct ListEntry {
 struct Cut {
   std::uint64_t version = 0;
   bool precedes_departure = false;  // This node signs each journal that it can reach.
+  bool is_leaving = false;          // The answer has the paths that its processes hold.
 
-  static auto fields(auto& self) { return std::tie(self.version, self.precedes_departure); }
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.precedes_departure, self.is_leaving);
+  }
 };
 
-// Follows such a cut on every node. It fails, naming a file, if this node has written where no
-// other can reach.
-struct CheckDeparture {};
+// Follows such a cut on every node. It fails, naming a file, if the one that is leaving has written
+// where no other can reach, or holds a path that this one lacks.
+struct CheckDeparture {
+  bool is_leaving = false;
+  std::vector<std::string> held_paths;
+
+  static auto fields(auto& self) { return std::tie(self.is_leaving, self.held_paths); }
+};
 
 // Makes all that was written before the last cut survive a loss of power, if the journal is
 // durable. Ranks may run meanwhile.
@@ -154,11 +162,12 @@ struct Answer {
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<ListEntry> entries;
   std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
+  std::vector<std::string> held_paths;
   bool is_to_forget = false;
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
-                    self.nameless, self.is_to_forget);
+                    self.nameless, self.held_paths, self.is_to_forget);
   }
 };
 

@@ -10,6 +10,7 @@
 
 #include "snapshot/files/tracing/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
+#include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/undo.hpp"
 
 namespace tocsin::snapshot::files {
@@ -25,6 +26,27 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
     if (permissions.ends_with('s')) inodes.insert(inode);
   }
   return inodes;
+}
+
+// The working folders and open files that a restore would have to find. They pass through an
+// agreement, so there is a limit. Standard input is the new agent's to give.
+std::vector<std::string> paths_held_by(const auto& processes) {
+  constexpr std::size_t count_max = 256;
+  std::set<std::string> paths;
+  for (const pid_t process : processes) {
+    std::vector<std::string> links = descriptors_of(process);
+    links.push_back(fmt::format("/proc/{}/cwd", process));
+    for (const std::string& link : links) {
+      const std::optional<std::string> path =
+          link.ends_with("/fd/0") ? std::nullopt : read_link(link);
+      if (!path || !path->starts_with('/') || is_kernel_interface(*path) ||
+          paths.size() == count_max)
+        continue;
+      const std::optional<Status> status = reachable_status_of(*path);
+      if (status && (status->is_regular() || status->is_folder())) paths.insert(*path);
+    }
+  }
+  return {paths.begin(), paths.end()};
 }
 
 }  // namespace
@@ -79,11 +101,18 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
                      .outputs = save_outputs(),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
-                                                  : std::vector<NamelessFile>()}};
+                                                  : std::vector<NamelessFile>(),
+                     .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes())
+                                                  : std::vector<std::string>()}};
 }
 
-NodeFiles::Work NodeFiles::on(const CheckDeparture&) {
-  check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
+NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
+  if (check.is_leaving)
+    check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
+  for (const std::string& path : check.held_paths) {
+    if (!reachable_status_of(path))
+      throw Error(fmt::format("its ranks use {}, which another node lacks", path));
+  }
   return {};
 }
 

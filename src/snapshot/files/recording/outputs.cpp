@@ -124,7 +124,7 @@ void check_others_reach(ByteView manifest, Journals& journals, JobId job) {
              !journal->is_fenced(writer);
     };
     if (journal == nullptr || std::ranges::any_of(journal->writers(), is_other_node)) continue;
-    throw Error(fmt::format("it holds the only copy of {} (see --protect-ignore)", entry.file));
+    throw Error(fmt::format("it holds the only copy of {}", entry.file));
   }
 }
 
