@@ -29,6 +29,7 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   history_ = recovery::restore(comm, server_, blocks_, scope, history_);
   restored_on_ = comm.context_id();
   savers_ = comm.group();
+  has_recovered_since_ = false;
   saved_since_restore_ = false;
 
   if (history_.latest && comm.rank() == 0) {
@@ -107,7 +108,7 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
                               writer.size(),
                               wire::encode(ids)});
   history_.latest = version;
-  savers_ = comm.group();
+  has_recovered_since_ = false;
   saved_since_restore_ = true;
   if (comm.rank() == 0) warn_of_disk(before, false);
 }
@@ -174,15 +175,15 @@ void Checkpoints::wait(Communicator& comm, StorageLevel level) {
 }
 
 void Checkpoints::finish(Communicator& comm) {
-  if (!history_.latest || server_.folder().empty()) return;
+  if (!history_.latest || !savers_ || server_.folder().empty()) return;
   // The latest may never be completed if a fault has come between, or may come unseen by `comm`.
   const auto is_watched = [&](ProcessId saver) { return comm.group()->rank_of(saver).has_value(); };
-  if (!savers_ || !std::ranges::all_of(savers_->members(), is_watched)) {
-    return await_last(watermarks().committed.version(), comm);
-  }
-  const store::Await await{history_.latest, StorageLevel::disk, true};
-  const auto watermarks = server_.call(await, &comm).response.status;
-  if (savers_->members().front() != comm.engine().self()) return;
+  const bool will_complete =
+      !has_recovered_since_ && std::ranges::all_of(savers_->members(), is_watched);
+  const store::Watermarks watermarks =
+      await_last(will_complete ? history_.latest : this->watermarks().committed.version(), comm);
+  const auto first = std::ranges::find_if(savers_->members(), is_watched);
+  if (first == savers_->members().end() || *first != comm.engine().self()) return;
   const Version& committed = watermarks.committed.version();
   if (!saved_since_restore_ || committed == history_.latest) return warn_of_disk(watermarks, true);
 
@@ -193,12 +194,15 @@ void Checkpoints::finish(Communicator& comm) {
              "tocsin: checkpoint {} did not reach the disk: {}\n"
              "  It was the last, so a new job may resume from an earlier one.\n",
              history_.latest.label,
-             failed ? watermarks.failure_of(history_.latest) : "a later restore has abandoned it");
+             failed          ? watermarks.failure_of(history_.latest)
+             : will_complete ? "a later restore has abandoned it"
+                             : "it was not complete when the work ended");
   await_last(committed, comm);
 }
 
-void Checkpoints::await_last(const Version& committed, Communicator& comm) {
-  if (committed) server_.call(store::Await{committed, StorageLevel::disk, true}, &comm);
+store::Watermarks Checkpoints::await_last(const Version& version, Communicator& comm) {
+  if (!version) return watermarks();
+  return server_.call(store::Await{version, StorageLevel::disk, true}, &comm).response.status;
 }
 
 void Checkpoints::warn_of_disk(const store::Watermarks& watermarks, bool is_last) {

@@ -21,7 +21,7 @@ class Checkpoints {
   // For the communicator that tocsin_start or tocsin_recover gives.
   void on_new_communicator(const Communicator& comm, int recoveries) {
     series_.on_new_communicator(comm, recoveries);
-    savers_.reset();
+    has_recovered_since_ = true;
   }
 
   [[nodiscard]] ProcessId world() const { return series_.world(); }
@@ -46,7 +46,7 @@ class Checkpoints {
                                                   const std::vector<BlockRange>& ids,
                                                   const store::Watermarks& watermarks,
                                                   const std::string& no_room);
-  void await_last(const store::Version& committed, Communicator& comm);
+  store::Watermarks await_last(const store::Version& version, Communicator& comm);
   void warn_of_disk(const store::Watermarks& watermarks, bool is_last);
 
   CheckpointClient server_;
@@ -54,9 +54,8 @@ class Checkpoints {
   BlockMap blocks_;
   SharedBlocks shared_;
   std::optional<ContextId> restored_on_;
-  // That communicator's members, unless there has been a recovery since they last saved or
-  // restored.
-  messaging::GroupRef savers_;
+  messaging::GroupRef savers_;        // That communicator's members.
+  bool has_recovered_since_ = false;  // Since they last saved or restored.
   RankHistory history_;
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;

@@ -25,6 +25,12 @@ def test_a_last_checkpoint_that_has_no_room_for_its_copies_is_reported(run):
     assert job.status == 0 and "checkpoint 7 did not reach the disk: node" in job.stderr
 
 
+def test_it_is_reported_after_a_recovery_with_no_restore_too(run):
+    job = run(USAGE, "shrinks_at_the_end", "saved", ranks=4, nodes=4,
+              flags=["--checkpoint-memory", "5M", "--checkpoint-spill", "none"])
+    assert job.status == 0 and job.stderr.count("checkpoint 7 did not reach the disk") == 1
+
+
 def test_one_part_of_the_job_may_save_and_a_second_is_refused(run, tmp_path):
     refused = run(USAGE, "two_halves", tmp_path / "saved", ranks=4, nodes=2)
     assert refused.status == 3 and "on another communicator" in refused.stderr

@@ -119,6 +119,15 @@ static void asks_again_after_a_death(void) {
   }
 }
 
+/* The last version has no room for its copies. Then a rank dies, and nobody restores. */
+static void finishes_after_a_death(void) {
+  int all = 1;
+  saves_once(3 << 20);
+  MPIX_Comm_agree(comm, &all);
+  if (rank == 0) raise(SIGKILL);
+  if (tocsin_recover(&comm, MPIX_ERR_PROC_FAILED) != TOCSIN_AGAIN) MPI_Abort(comm, 5);
+}
+
 /* Only the first of these is flushed unasked. The communicator lacks rank 0. */
 static void saves_on_derived(void) {
   MPI_Comm part = MPI_COMM_NULL;
@@ -184,6 +193,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
   if (strstr(argv[1], "asks_again")) asks_again_after_a_death();
   if (strcmp(argv[1], "only_child") == 0) loses_its_only_child(argv);
+  if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();
