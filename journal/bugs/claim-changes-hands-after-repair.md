@@ -1,17 +1,18 @@
 # A recovery gave the job's checkpoints to the wrong part
 
-**Showed.** One half of a job kept checkpoints, and the other had been refused. After a repair the other half asked first, and
+**Showed.** One half of a job kept checkpoints, and the other had been refused. After a recovery the other half asked first, and
 restored the first one's state with success.
 
-**Found by.** A tester of the core.
+**Found by.** A tester of the core. Another broke the first fix with a shrink that moved the border between the halves.
 
 **Cause.** The claim named a process, which a recovery may replace, so it was granted anew after each.
 
-**Fix.** Under repair it names a rank of the whole job, and lasts. A shrink divides the job anew, so there a process remembers
-that it was refused, and its part stays refused unless it has gained a member that held the series.
+**Fix.** Under repair it names a rank of the whole job, and lasts. A shrink divides the job anew, so there each process remembers
+whether it was refused. A part with such a member needs the first survivor of the last holder.
 
 **Test.** `test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery` in `tests/jobs/test_checkpoint_usage.py`.
 
-**Cost.** None. Not covered: a second part that first asks after a shrink or a restart, ahead of the holder.
+**Cost.** None. Not covered: a second part that first asks after a shrink or a restart, ahead of the holder. After a shrink it
+looks like one part whose border has moved.
 
-Reproducers: claim-changes-hands-after-repair
+Reproducers: claim-changes-hands-after-repair, claim-changes-hands-after-shrink

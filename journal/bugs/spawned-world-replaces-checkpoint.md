@@ -15,4 +15,7 @@ their parents' once they restore on a merged communicator.
 **Cost.** The first restore of a job waits for one more decision of the store. Watermarks and a replacement's note have new
 fields.
 
+A driver that spawns a solver a second time can no longer restore the first one's checkpoint in that job (respawned-solver-is-refused). That is
+what `recovery.h` says, and nothing could tell it from a driver that spawns another case, which would get the last one's state.
+
 Reproducers: spawned-world-replaces-checkpoint

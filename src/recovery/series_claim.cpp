@@ -12,7 +12,7 @@ namespace {
 
 [[noreturn]] void refuse() {
   throw RecoveryError(TOCSIN_ERR_USAGE,
-                      "other ranks keep checkpoints on another communicator, and each would "
+                      "other ranks have kept checkpoints on another communicator, and each would "
                       "replace the other's. Save all parts of the job on one communicator, with "
                       "different block ids");
 }
@@ -62,21 +62,34 @@ ProcessId SeriesClaim::holder_of(const store::Claim& claim) const {
   return has_rank ? whole_->members()[claim.rank] : claim.member;
 }
 
+bool SeriesClaim::lacks_last_holder(const Communicator& comm) const {
+  if (!last_holder_ || keeps_ranks_) return false;
+  const auto is_dead = [&](ProcessId member) { return comm.engine().is_dead(member); };
+  const auto first = std::ranges::find_if_not(last_holder_->members(), is_dead);
+  return first != last_holder_->members().end() && lacks(comm, *first);
+}
+
 // A restore after a recovery finds its world's claim granted, and so waits for no node.
 void SeriesClaim::take(Communicator& comm, CheckpointClient& server,
                        const store::Watermarks& status) {
   const bool world_holds = status.world_granted == store::Claim{restarts_of(comm) + 1, world_};
-  std::array<std::uint64_t, 5> maxima{first_ && lacks(comm, holder_of(*first_)), has_held_,
-                                      was_refused_, world_holds ? pack(world_) : 0,
+  std::array<std::uint64_t, 6> maxima{first_ && lacks(comm, holder_of(*first_)),
+                                      last_holder_ != nullptr,
+                                      lacks_last_holder(comm),
+                                      was_refused_,
+                                      world_holds ? pack(world_) : 0,
                                       comm.rank() == 0 && comm.size() < whole_->size()};
   allreduce(comm, messaging::Operator::maximum, maxima);
-  const auto [lacks_first, any_has_held, any_was_refused, holder, is_part] = maxima;
-  if (lacks_first != 0 || (is_part != 0 && any_was_refused > any_has_held)) refuse();
+  const auto [lacks_first, any_has_held, has_moved, any_was_refused, holder, is_part] = maxima;
+  // A shrink moves the borders of parts. That matters only if there is a second that wants to save.
+  const bool is_second =
+      is_part != 0 && any_was_refused != 0 && (any_has_held == 0 || has_moved != 0);
+  if (lacks_first != 0 || is_second) refuse();
   // Spawned processes that have been merged with the holder's share its series from then on.
   world_ = holder != 0 ? unpack(holder, comm) : take_for_world(comm, server);
   if (is_part != 0) take_for_part(comm, server);
   if (!first_ || comm.engine().is_dead(holder_of(*first_))) first_ = claim_of(comm);
-  has_held_ = true;
+  last_holder_ = comm.group();
 }
 
 ProcessId SeriesClaim::take_for_world(Communicator& comm, CheckpointClient& server) const {

@@ -25,6 +25,7 @@ class SeriesClaim {
  private:
   [[nodiscard]] ProcessId take_for_world(Communicator& comm, CheckpointClient& server) const;
   void take_for_part(Communicator& comm, CheckpointClient& server);
+  [[nodiscard]] bool lacks_last_holder(const Communicator& comm) const;
   [[nodiscard]] store::Claim claim_of(const Communicator& comm) const;
   [[nodiscard]] ProcessId holder_of(const store::Claim& claim) const;
 
@@ -35,7 +36,7 @@ class SeriesClaim {
   // Of the first communicator on which this process has restored since the last shrink.
   std::optional<store::Claim> first_;
   // A claim does not outlast a shrink, but these do.
-  bool has_held_ = false;
+  messaging::GroupRef last_holder_;  // Of those that this process was a member of.
   bool was_refused_ = false;
 };
 

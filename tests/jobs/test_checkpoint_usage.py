@@ -48,8 +48,9 @@ def test_a_part_may_not_replace_what_the_whole_job_has_saved(run):
 
 
 @pytest.mark.parametrize("usage", ["asks_again", "shrinks_and_asks_again"])
-def test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery(run, usage):
-    assert run(USAGE, usage, "", ranks=4, nodes=2).status == 0
+@pytest.mark.parametrize("victim", [0, 5])
+def test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery(run, usage, victim):
+    assert run(USAGE, usage, "", victim, ranks=6, nodes=2).status == 0
 
 
 def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):

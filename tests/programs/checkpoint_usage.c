@@ -97,15 +97,17 @@ static void saves_whole_then_half(void) {
   if (rank >= size / 2) check(tocsin_restore(half, &version));
 }
 
-/* The ranks below 2 save, and the others are refused. Rank 0 dies, and then the others ask first.
+/* The lower half saves, and the upper is refused. One rank dies, and then the upper asks first.
  */
-static void asks_again_after_a_death(void) {
+static void asks_again_after_a_death(int victim) {
   tocsin_status status;
   check(tocsin_get_status(&status));
-  const int saves = rank < 2;
   check(tocsin_protect(0, &size, sizeof size));
   for (int pass = status.recoveries; pass < 2; ++pass) {
     MPI_Comm half = MPI_COMM_NULL;
+    MPI_Comm_rank(comm, &rank);
+    MPI_Comm_size(comm, &size);
+    const int saves = rank < size / 2;
     MPI_Comm_split(comm, saves, rank, &half);
     for (int turn = 0; turn < 2; ++turn, MPI_Barrier(comm)) {
       if ((turn == pass) != saves) continue;
@@ -114,7 +116,7 @@ static void asks_again_after_a_death(void) {
     }
     int all = 1;
     if (pass == 0) MPIX_Comm_agree(comm, &all);
-    if (pass == 0 && rank == 0) raise(SIGKILL);
+    if (pass == 0 && rank == victim) raise(SIGKILL);
     if (pass == 0 && tocsin_recover(&comm, MPI_SUCCESS) != TOCSIN_AGAIN) MPI_Abort(comm, 5);
   }
 }
@@ -191,8 +193,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "two_halves") == 0) saves_in_halves(2);
   if (strcmp(argv[1], "whole_then_half") == 0) saves_whole_then_half();
   if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
-  if (strstr(argv[1], "asks_again")) asks_again_after_a_death();
   if (strcmp(argv[1], "only_child") == 0) loses_its_only_child(argv);
+  if (strstr(argv[1], "asks_again")) asks_again_after_a_death(atoi(argv[3]));
   if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
