@@ -14,6 +14,7 @@ restored from the first.
 **Cost.** Speed: the tracer looks at the cached status of each file that is opened.
 
 **Then.** A second tester found that this stranded a logger outside the job. A pipe is now made anew only if the lost node had it open at a cut or is seen to
-have it, and nobody else is. Test: `test_a_named_pipe_that_leads_out_of_the_job_stays`.
+have it, and nobody else is. Test: `test_a_named_pipe_that_leads_out_of_the_job_stays`. A process that was waiting to open it is not seen, so each
+`open` of a pipe also checks the fence: `test_a_fenced_node_cannot_open_a_named_pipe_again`.
 
-Reproducers: fifo-kept-by-frozen-node, new-fifo-strands-outside-reader, fifo-opened-twice-repeats-bytes
+Reproducers: fifo-kept-by-frozen-node, waiting-reader-keeps-fifo, new-fifo-strands-outside-reader, fifo-opened-twice-repeats-bytes

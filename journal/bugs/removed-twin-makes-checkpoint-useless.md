@@ -16,6 +16,7 @@ logs has changed.
 **Then.** The first form of this fix also took the copy when the job itself had gone on writing by the other name, and so kept those writes.
 `test_races.py` found that. Test: `test_a_file_that_loses_a_name_amid_another_nodes_writes_keeps_both`. It also copied the file again for each
 name, until the disk was full, which a tester of the recent fixes found. A node now copies a file once between two checkpoints, and not at all for a name that
-it has made in that time. Test: `test_the_removal_of_many_links_copies_their_file_at_most_once`.
+it has made in that time. Test: `test_the_removal_of_many_links_copies_their_file_at_most_once`. And it knew the other name by its inode
+number, which a copy of the folder between two runs changes: `test_a_later_job_links_a_removed_name_again_though_the_inodes_are_new`.
 
-Reproducers: removed-twin-makes-checkpoint-useless, removed-name-splits-written-file, removed-links-fill-the-disk
+Reproducers: removed-twin-makes-checkpoint-useless, staged-folder-splits-linked-file, removed-name-splits-written-file, removed-links-fill-the-disk

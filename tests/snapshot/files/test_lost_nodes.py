@@ -3,6 +3,7 @@
 import os
 import random
 import signal
+import subprocess
 import struct
 
 import operations
@@ -152,6 +153,19 @@ def test_a_named_pipe_that_leads_out_of_the_job_stays(new_cluster, folder, then)
     assert (folder / "pipe").stat().st_ino == inode
 
 
+def test_a_fenced_node_cannot_open_a_named_pipe_again(new_cluster, folder):
+    os.mkfifo(folder / "pipe")
+    cluster = new_cluster(2)
+    fenced = cluster[1]
+    worker = fenced.worker()
+    worker("os.close(os.open('pipe', os.O_RDWR))")
+    cluster.evict(fenced, may_wake=True)
+    cluster.roll_back(0)
+    worker.send("os.open('pipe', os.O_RDWR); os._exit(0)")
+    with pytest.raises(Refused, match="fenced"):
+        fenced.wait(worker.pid)
+
+
 def test_a_node_that_wakes_after_the_jobs_end_changes_nothing(new_cluster, folder):
     cluster = new_cluster(2)
     frozen = cluster[1]
@@ -268,6 +282,19 @@ def test_a_later_job_undoes_a_journal_that_has_been_moved(new_node, folder, tmp_
     first.kill()
     (tmp_path / "saved").rename(tmp_path / "moved")
     Cluster([new_node(folder, 0, job=2, durable=True, journal=tmp_path / "moved/undo")]).roll_back(0)
+    assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("work", ["echo more >> draft; rm draft", "rm draft"])
+def test_a_later_job_links_a_removed_name_again_though_the_inodes_are_new(new_node, folder, work):
+    (folder / "draft").write_text("old")
+    (folder / "result").hardlink_to(folder / "draft")
+    before = tree(folder, times=True)
+    first = new_node(folder, 0, durable=True)
+    first.shell(work)
+    first.kill()
+    subprocess.run("cp -a work staged; rm -r work; mv staged work", shell=True, cwd=folder.parent, check=True)
+    Cluster([new_node(folder, 0, job=2, durable=True)]).roll_back(0)
     assert tree(folder, times=True) == before
 
 

@@ -192,8 +192,12 @@ void Recorder::record_lock(const change::Lock& lock) {
 
 void Recorder::record(const change::Open& open, Call& call) {
   if (is_unwatched(open.file)) return;
-  if (const auto cached = cached_status_of(open.file); cached && cached->is_pipe())
-    record_lock({open.file, !open.file.starts_with("/proc/")});  // That is how a restore opens it.
+  if (const auto cached = cached_status_of(open.file); cached && cached->is_pipe()) {
+    const bool is_by_name = !open.file.starts_with("/proc/");  // A restore opens it otherwise.
+    // A fenced process that was waiting here calls again when it wakes.
+    if (is_by_name) journals_.check_fence_at(open.file);
+    record_lock({open.file, is_by_name});
+  }
   if ((open.flags & (O_ACCMODE | O_CREAT | O_TRUNC)) == O_RDONLY) return;
   const bool changes = (open.flags & (O_CREAT | O_TRUNC)) != 0;
   const std::optional<Status> found = open.file.starts_with("/proc/") ? examine(open.file)

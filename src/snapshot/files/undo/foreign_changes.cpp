@@ -64,9 +64,7 @@ class Audit {
       throw;
     }
     // The undo then leaves this name alone, and takes the spare copy if it has to.
-    if (!name.is_touched &&
-        !(status && status->id.inode == name.file->last.inode && name.file->is_written()))
-      return true;
+    if (!name.is_touched && !(status && name.file->is_written())) return true;
     if (status && status->is_regular()) stamps[status->id] = status->stamp;
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;

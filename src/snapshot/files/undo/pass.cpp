@@ -118,10 +118,14 @@ void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept) removed.kept = journal_.reach(*removed.kept);
   if (removed.spare) removed.spare = journal_.reach(*removed.spare);
   if (step.spares_twin) {
-    // The job's own writes are undone through either name, so both have to lead to one file.
+    // The job's own writes are undone through either name, so both have to lead to one file. The
+    // audit has then seen to it that the twin is that file.
     const std::optional<Status> twin = reachable_status_of(*removed.kept);
-    const bool is_same = twin && twin->id.inode == removed.seen.inode &&
-                         (step.removes_written || twin->stamp == removed.seen.stamp);
+    const bool has_other_number = twin && twin->id.inode != removed.seen.inode &&
+                                  !history_.is_networked && !history_.is_of_earlier_job(step);
+    const bool is_same =
+        twin && twin->is_regular() &&
+        (step.removes_written || (twin->stamp == removed.seen.stamp && !has_other_number));
     if (is_same || (twin && copies_.contains(twin->id))) {
       removed.spare.reset();
     } else {
