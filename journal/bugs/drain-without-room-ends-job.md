@@ -9,11 +9,15 @@ checkpoint. Without `--checkpoint-dir` all its work was lost.
 works out which nodes' heirs could not hold two versions (`protocol/checkpoints/crowding.cpp`). Such a node refuses to leave, and
 the job runs on.
 
-**Test.** `test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints` in `tests/jobs/test_protect_departures.py`.
+A tester of that fix found a band of limits in which the job still ended. The estimate now also counts the slack of the buffers, and the
+parity that the restored version had before the drain.
+
+**Test.** `test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints` and
+`test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on` in `tests/jobs/test_protect_departures.py`.
 
 **Cost.** Reports and watermarks have a field more. The estimate counts the heir's share of parity, so it may refuse a drain that
 would just have fitted.
 
 **Left.** A spill folder is taken to have room. The memory of the ranks that move is not counted.
 
-Reproducers: drain-without-room-ends-job
+Reproducers: drain-without-room-ends-job, drain-underestimates-room

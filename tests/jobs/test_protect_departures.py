@@ -169,3 +169,16 @@ def test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints(job, spa
         assert tocsin(job, "checkpoint").returncode == 0
     assert bool(job.events("eviction")) != bool(status)
     finish_with_no_step_twice(job, 4)
+
+
+def test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on(job):
+    """The limit has room for eight images, but not for the buffers that hold them."""
+    job.start(ORDINARY, "holds_much", ranks=4, nodes=4,
+              flags=[*ON_DEMAND, "--checkpoint-memory", "137M", "--checkpoint-spill", "none"])
+    await_steps(job)
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+    tocsin(job, "drain", 1)
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+    finish_with_no_step_twice(job, 4)

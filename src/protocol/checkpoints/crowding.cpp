@@ -8,13 +8,26 @@
 namespace tocsin::checkpoints {
 namespace {
 
-// For two versions, on a node whose column is `own`, when no other's is larger than `other`.
-std::uint64_t room_needed(std::uint64_t own, std::uint64_t other, std::size_t node_count) {
-  if (node_count < coded_nodes_min || std::max(own, other) <= copied_bytes_max) {
-    return 2 * (own + other * std::min(parity_count_max, node_count - 1));
-  }
-  const std::size_t lanes = std::min(node_count, group_size_min) - parity_count_max;
-  return 2 * (own + other * parity_count_max / lanes);
+// An image's buffer is reserved before its size is known.
+constexpr std::uint64_t slack_per_shard = 1 << 20;
+
+// What a node holds of one version for the others, when no column is larger than `column`.
+std::uint64_t redundancy(std::uint64_t column, bool is_small, std::size_t node_count) {
+  if (node_count < coded_nodes_min || is_small)
+    return column * std::min(parity_count_max, node_count - 1);
+  return column * parity_count_max / (std::min(node_count, group_size_min) - parity_count_max);
+}
+
+// For two versions, on a node whose column is `own`, when no other's is larger than `other`, and
+// `node_count` remain. The version that is restored may also keep its redundancy from before.
+std::uint64_t room_needed(std::uint64_t own, std::uint64_t own_shards, std::uint64_t other,
+                          std::size_t node_count) {
+  const std::uint64_t after =
+      redundancy(other, std::max(own, other) <= copied_bytes_max, node_count);
+  const std::uint64_t for_others =
+      2 * after + redundancy(other, other <= copied_bytes_max, node_count + 1);
+  // A buffer that is used again may be larger than what it holds.
+  return 2 * (own + own / 128 + own_shards * slack_per_shard) + for_others + for_others / 8;
 }
 
 }  // namespace
@@ -22,8 +35,11 @@ std::uint64_t room_needed(std::uint64_t own, std::uint64_t other, std::size_t no
 std::vector<NodeId> find_indispensable(const RootStep& step, const Version& version) {
   if (step.job.rooms.empty() || step.view.live().size() < 2) return {};
   std::map<NodeId, std::uint64_t> bytes;
+  std::map<NodeId, std::uint64_t> shards;
   for (const Holding& holding : step.job.held) {
-    if (holding.version == version) bytes[holding.node] = holding.bytes;
+    if (holding.version != version) continue;
+    bytes[holding.node] = holding.bytes;
+    shards[holding.node] = count_of(holding.shards);
   }
   std::vector<std::pair<std::uint64_t, NodeId>> loads;
   for (const NodeId node : step.view.live()) loads.emplace_back(bytes[node], node);
@@ -34,7 +50,8 @@ std::vector<NodeId> find_indispensable(const RootStep& step, const Version& vers
     const auto& [heirs_load, heir] = loads[node == loads[0].second ? 1 : 0];
     const auto room = std::ranges::find(step.job.rooms, heir, &Room::node);
     if (room != step.job.rooms.end() &&
-        room->bytes < room_needed(load + heirs_load, loads.back().first, loads.size() - 1)) {
+        room->bytes < room_needed(load + heirs_load, shards[node] + shards[heir],
+                                  loads.back().first, loads.size() - 1)) {
       indispensable.push_back(node);
     }
   }
