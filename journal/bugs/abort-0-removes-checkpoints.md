@@ -2,6 +2,8 @@
 
 **Showed.** The job was marked as finished, and the same command would not go on.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The status alone was taken for success.
 
 **Fix.** A job has succeeded only if its result has no explanation either. The exit status is still the code that the program gave.

@@ -3,6 +3,8 @@
 **Showed.** All ranks called `MPI_Abort`, and rank 0 first wrote the reason to a file. Once, on a loaded machine, the file was missing.
 So it was in one run of four when 500 ranks started on one core, with rank 0 at the lowest priority.
 
+**Found by.** A test that failed on a busy machine.
+
 **Cause.** The others had a second by the wall clock. `MPI_Init` is no barrier, so rank 0 may have all its start still before it, and
 may spend that second waiting for a core or a disk.
 

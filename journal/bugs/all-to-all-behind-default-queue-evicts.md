@@ -3,6 +3,8 @@
 **Showed.** With no fault, a healthy node was evicted by an all-to-all behind `pfifo_fast`, by a checkpoint that waited behind a long message, by a gather
 through a queue of 3.6 s, and by a rank that read from a file server.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only lost probes were ever put down to load, and a hold was trusted to remove it. But the probes have priority in the sender's queue, so TCP tests
 failed while none was lost. A file server obeys no hold. The checkpoint's stream has the lowest priority, so it starved, and was taken for a stuck link. And a heartbeat's
 echo that was over 1.6 s old counted as silence.

@@ -2,6 +2,8 @@
 
 **Showed.** When the last task of an array stopped for its time limit, finished and cancelled tasks ran again.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** That task's `SLURM_JOB_ID` is also the id of the array.
 
 **Fix.** The script names the task as `ARRAY_INDEX`.

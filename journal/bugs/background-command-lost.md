@@ -2,6 +2,8 @@
 
 **Showed** What a rank had started by `system("plot &")` was killed by a rollback and never ran again. The job exited with 0, without its file.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A checkpoint waited for the rank's children, and that command was no longer one.
 
 **Fix** The tracer knows which rank each process descends from, and [all are saved with it](../wrappers.md).

@@ -2,6 +2,8 @@
 
 **Showed.** A wrapper ended with `(sleep 2; touch copied) &`. The step was killed half a second after the ranks.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** All that read no pipe was taken for a monitor, which would run for ever.
 
 **Fix.** What began after `MPI_Init`, or in a job that has none, is a step. It is waited for, and if it stays idle for `--outage-timeout`, it is killed and the job fails.

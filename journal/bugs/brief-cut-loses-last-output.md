@@ -2,6 +2,8 @@
 
 **Showed.** The launcher was cut off from rank 0's host for 4 s as the job ended. It exited with 0, and printed neither the result nor a note.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** It gave up on all hosts after 5 s of silence, and TCP's next resend came after 6.
 
 **Fix.** A host's last report lists the evicted nodes. The launcher waits for every other host up to `--outage-timeout`, and says so after 10 s. If one never reports,

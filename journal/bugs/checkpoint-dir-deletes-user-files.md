@@ -2,6 +2,8 @@
 
 **Showed.** With `--checkpoint-dir .`, a job that succeeded removed `version-*`, `undo/` and `job.0`. A file named `finished` made it exit with 0 without running.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The folder's own files had common names, and were removed by prefix.
 
 **Fix.** They are now named `.tocsin-*`. Only a folder whose whole name is that of a flush is removed, through `store::Folder`. A folder that has an `undo` or a flush, but

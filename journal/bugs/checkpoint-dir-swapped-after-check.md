@@ -2,6 +2,8 @@
 
 **Showed.** A member of the group renamed a folder of their own into the place of the `--checkpoint-dir`, just after `mpiexec` had checked it.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The check was made once, by path. `recovery.h` made none.
 
 **Fix.** `mpiexec` opens the folder, checks what it has opened, and the agents use that descriptor. In both modes the store reaches each file with `openat`, follows no link

@@ -2,6 +2,8 @@
 
 **Showed** With no fault, a checkpoint changed the data below a small stack, and the job ended with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The park signal's frame and its handler took several kilobytes of whatever stack the thread was on.
 
 **Fix** The tracer moves the thread to a stack of ours before the kernel makes the frame (`snapshot/image/park_stack.hpp`). `sigaltstack`

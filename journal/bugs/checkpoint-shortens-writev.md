@@ -2,6 +2,8 @@
 
 **Showed** With no fault, `writev`, `sendfile` and a `read` of `/dev/urandom` returned early, and real-time signals came out of order.
 
+**Found by.** The review of b32fbab.
+
 **Cause** Only `write` was finished after the park signal. A thread that went on took its first waiting signal and queued it again behind
 the others, and held signals were queued again while other threads already ran.
 

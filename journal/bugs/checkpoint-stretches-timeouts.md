@@ -3,6 +3,8 @@
 **Showed** With no fault, an `epoll_wait` or `sigtimedwait` of 8 s took 14. Under a stream of ignored signals it never ended, and a `write` to a
 full pipe returned with a part done.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The kernel tells nobody when such a wait began, so it was begun again. And it wakes a traced thread even for a signal that is ignored.
 
 **Fix** The start of such a wait stops for the tracer, which notes the time. It tells the park signal's handler, and shortens a wait that it

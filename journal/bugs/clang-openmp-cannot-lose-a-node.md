@@ -2,6 +2,8 @@
 
 **Showed.** The job ended, saying that the lost node held the only copy of `/dev/shm/__KMP_REGISTERED_LIB_PID_UID`.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** That runtime leaves the marker as it starts, to notice a second copy of itself in the process. It counted as output.
 
 **Fix.** Files of that name are not rolled back, in whichever folder the runtime puts them. Other files in `/dev/shm` may be data that the program reads later,

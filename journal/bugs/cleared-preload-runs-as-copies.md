@@ -3,6 +3,8 @@
 **Showed.** With `env -u LD_PRELOAD -u LD_LIBRARY_PATH ./model`, a program that was built for MPICH ran as two jobs of one rank, with status 0.
 `env -i` did that to any program.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** The library that [leads a program to our MPI](other-mpi-runs-as-copies.md), and the way to the agent, are both in the environment.
 
 **Fix.** The wrapper itself has loaded that library. It now takes the calls that execute a program, and puts itself back at the end of `LD_PRELOAD`,

@@ -2,6 +2,8 @@
 
 **Showed.** `mpiexec ./model >&-` exited with 0.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** `mpiexec` opened /dev/null in place of a closed stream, so that no socket would get its number.
 
 **Fix.** For output it opens a folder instead. Writes fail as they do on a closed descriptor, and [a failed write fails the job](full-disk-loses-output-silently.md).

@@ -2,6 +2,8 @@
 
 **Showed.** When all ranks read the same 4 MB in small pieces, one rank grew by 4 MB for each of them. A write of one region did the same.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** An aggregator keeps each rank's share of its window, and the list of its pieces. That is bounded by the window only if the
 shares are disjoint.
 

@@ -3,6 +3,8 @@
 **Showed.** A short message was corrupted on its way after `MPI_Send` had returned. Its sender then waited, outside MPI, for a file that the receiver
 was to write. The job hung, and no wait was reported. A reset or a silent connection did the same.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A link kept the record, but only MPI calls took the new connection from the agent and wrote to it.
 
 **Fix.** A thread does that four times a second, if no thread is in an MPI call (`messaging/engine/resender.hpp`). It also reports and replaces a silent

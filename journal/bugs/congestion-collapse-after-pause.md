@@ -3,6 +3,8 @@
 **Showed.** Twelve idle nodes, whose ports carried 120 packets a second behind a queue of 1,000. Half were paused for 2.5 s, twice. The queues never
 drained, nobody had a majority, and all exited with 75. A cut of 3 s did the same, and so did a starved delay line in the tests.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Everything that an agent does about a late answer made the next one later: ten probes a second to each neighbor, three copies of each by
 detours, TCP probes, path tests of 90 packets a second on every link, and ballots. And a heartbeat whose echo was over 1.6 s old counted as silence.
 

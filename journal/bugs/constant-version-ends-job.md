@@ -2,6 +2,8 @@
 
 **Showed.** A program that passed 0 to every `tocsin_checkpoint` was ended at its tenth crash, though hundreds of checkpoints lay in between.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Progress meant a new label.
 
 **Fix.** The store counts confirmations too. To take each for progress would be as wrong, since many programs save the state that they have just

@@ -3,6 +3,8 @@
 **Showed.** A node was cut off from the others, but not from the files. The job restarted without it, and its rank 0, which was computing, appended a record
 beside its successor's. Another rank was in a long `MPI_File_write`, and wrote an old step over the finished file. Both jobs exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only the start of an MPI call read the lease. And one neighbor's echo renewed it, so two nodes that were cut off together kept theirs for about 4 s after their eviction.
 
 **Fix.** [A node without a lease is stopped](../leases.md): by its supervisor, or else by a thread in each rank. The lease needs the echoes of most neighbors.

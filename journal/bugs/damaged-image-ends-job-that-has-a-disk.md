@@ -3,6 +3,8 @@
 **Showed.** Under `--protect`, with a rank's image and its parity damaged in memory, the next rollback ended the job with "no good
 copy", though that checkpoint was whole in `--checkpoint-dir`.
 
+**Found by.** The review of b32fbab, which suspected it but had no reproducer.
+
 **Cause.** Only a restorer reads an image, in the last phase of a rollback, and a failure there was final. The one retry that
 earlier phases had was spent for the life of the view. A search of the disks also skipped shards whose damage nobody had noticed
 yet.

@@ -2,6 +2,8 @@
 
 **Showed.** With the first 512 bytes of a log zeroed, a resumed job undid nothing, wrote every record twice, and exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A frame with an impossible length ended the reading.
 
 **Fix.** Each frame holds its own offset. After the first bad one the reader searches every byte for more, and reports damage if one of them shows that the bad

@@ -3,6 +3,8 @@
 **Showed** A rank's handler of `SIGTERM` only set a flag, and the rank killed itself at the end of its step. A checkpoint in between replaced
 the good one, every restore died again, and the job ended.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause** Once the handler has returned, nothing tells such a rank from a healthy one.
 
 **Fix** A process that has been given `SIGHUP`, `SIGINT`, `SIGQUIT` or `SIGTERM` from outside the job, or has taken one by `sigwait`, is never saved again. It has

@@ -2,6 +2,8 @@
 
 **Showed** With no fault, an ordinary user's job of 128 ranks ended, if half of them began an exchange while the rest still computed.
 
+**Found by.** The review of b32fbab.
+
 **Cause** New links wait in the channels of ranks that compute, and use up the user's allowance of descriptors in flight. The order to park
 carried one more, and the agent took `ETOOMANYREFS` for fatal.
 

@@ -3,6 +3,8 @@
 **Showed.** If every rank protects its own state as block 0, as libraries with ids for each rank allow, a restore gave all ranks
 of a node one rank's bytes, and no error.
 
+**Found by.** The review of b32fbab, which suspected it but had no reproducer.
+
 **Cause.** Ids are global, and a restore takes a block from any shard that has it. The rule was documented, and not checked.
 
 **Fix.** When the set of ids changes, the ranks find out which are shared. Each checkpoint then compares the checksums of just

@@ -3,6 +3,8 @@
 **Showed.** A parent that waited for a file which its worker wrote after `MPI_Finalize` hung. Workers piled up, and the loss of any of them, or of its
 node, failed the job at its end.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** `MPI_Finalize` returned only once every process of the job had called it.
 
 **Fix.** A spawned process keeps track of whom it is connected to. If none in its world is connected to an outsider, they depart: their agents let

@@ -3,6 +3,8 @@
 **Showed.** Three nodes that were drained or signalled at once took the confirmed checkpoint with them, if spares were among them or a
 checkpoint took 30 s.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Spares took no turn, every host's patience began when it was asked, and nobody looked at the checkpoint's redundancy.
 
 **Fix.** The hosts agree on each turn. Patience begins with it, and a host leaves only once what the last one held has been rebuilt. See

@@ -3,6 +3,8 @@
 **Showed.** With little `--checkpoint-memory` and no spill folder, `tocsin drain` succeeded, and the job ended at its next
 checkpoint. Without `--checkpoint-dir` all its work was lost.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** Nobody asked whether the nodes that remained could hold the checkpoints.
 
 **Fix.** A node that has no spill folder and little to spare reports its limit along with its parity. At each commit the root

@@ -2,6 +2,8 @@
 
 **Showed.** A user added a line to one of the job's files. A rollback removed it, and the job exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The audit grouped records by inode number, so the first burst on an editor's new file was compared with nothing. It skipped every path below a folder
 that the job had renamed.
 

@@ -3,6 +3,8 @@
 **Showed.** With a checkpoint folder or a working folder on each host, or a read-only one, the loss of a host or of its disk left its changes to
 shared files in place. The job wrote them again, and exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A journal was listed only in its writer's home journal, and reached other hosts only with the next checkpoint's manifest, in memory. A home
 on one host's disk also took the records of shared files on the same device.
 

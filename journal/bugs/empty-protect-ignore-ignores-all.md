@@ -2,6 +2,8 @@
 
 **Showed.** With `--protect-ignore "$UNSET"` no file went back, and the job exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Every path begins with the empty one.
 
 **Fix.** The parser refuses an empty value for any flag.

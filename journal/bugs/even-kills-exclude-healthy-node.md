@@ -2,6 +2,8 @@
 
 **Showed.** With two working nodes and two spares, kills in strict turn got one node excluded.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The mean of the deaths elsewhere was taken over all other nodes, though nothing can die on an idle spare.
 
 **Fix.** It is taken over the working nodes, or by the share of the ranks that this node runs, whichever expects more deaths here.

@@ -3,6 +3,8 @@
 **Showed.** Ranks that interleaved `MPI_LONG`s by a stride in bytes overwrote each other, and every call succeeded. A read that met the end
 of the file within an item of its datatype dropped that item's numbers.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A view scaled every displacement of the filetype by the ratio of the etype's two sizes. MPI takes a filetype as if its
 constructors had run on a machine whose memory is like the file: displacements in items follow the items, and those in bytes stand.
 A read converted only whole items.

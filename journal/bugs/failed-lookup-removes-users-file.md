@@ -3,6 +3,8 @@
 **Showed.** A file server failed a few look-ups with EIO. The job appended to a file, and a rollback removed it with all its old contents. A removal under a
 path longer than PATH_MAX was not undone.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The recorder took any failed `stat` for a missing file, and any folder that it could not open for a call that would fail.
 
 **Fix.** Only ENOENT and ENOTDIR mean absence (`look_up`). Other errors are tried eight times, and then the tracer fails the program's call with that errno, so

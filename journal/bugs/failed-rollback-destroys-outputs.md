@@ -2,6 +2,8 @@
 
 **Showed** `rm -rf run; mkdir run; cd run; model; cp *.nc ..` lost its results, with status 0. A rollback that failed left what `rm -f restart.*` had removed.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A rollback ran the job's command again, before the files had gone back, and undid its changes afterwards.
 
 **Fix** The wrapper is [saved with its rank](../wrappers.md), and no longer runs again. Nothing of the job runs until every rank is restored.

@@ -2,6 +2,8 @@
 
 **Showed.** A fenced node's write was refused. It ended its part, removed the shared journal, and so ended the healthy majority.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A node gives up waiting for the others' votes a second after a fatal error, and took that for the end of the job.
 
 **Fix.** The result says whether it was agreed. A node removes the journal, or marks the job as finished, only after an agreed end, or when a majority has told it that they

@@ -2,6 +2,8 @@
 
 **Showed.** After a node was lost with no spare, `MPI_File_write_all` hung within a few calls.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The library's own allreduce laid its ranks out by the hosts on which they now run, but combined them in the shared
 memory of their home node. The two differ once ranks have moved.
 

@@ -3,6 +3,8 @@
 **Showed.** A node froze while its rank held the lock of the shared file pointer. It was evicted and the file was revoked, and another
 rank stayed in `MPI_File_write_shared`. Atomic mode did the same, even after a restart of the job.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The rank waited in `fcntl`, where no notice reaches it. The kernel frees the lock of a process that dies, and not of one that
 is only fenced.
 

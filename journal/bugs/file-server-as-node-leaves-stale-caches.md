@@ -2,6 +2,8 @@
 
 **Showed.** A rank still saw a file that the undo had removed, skipped its work, and the job exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The node that undid saw the folder as local, and so listed no paths for the others to look up again.
 
 **Fix.** The paths are always listed.

@@ -3,6 +3,8 @@
 **Showed.** A file that was published by `link` and `unlink`, made with `O_TMPFILE`, named `.nfs_timings` or renamed by another host lost all that was
 written after a rollback, with status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The name in `/proc` was believed. If it was marked as deleted, or began with `.nfs`, the file came back as a nameless copy. If another host
 had given it to a new file, that was opened.
 

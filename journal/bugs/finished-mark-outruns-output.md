@@ -2,6 +2,8 @@
 
 **Showed.** After a power cut the same command said that the job had finished. Its results were empty, and its checkpoints gone.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Outputs were synced only for a checkpoint. What was written after the last one was in memory when the mark was synced.
 
 **Fix.** A host with ranks does not vote that its processes are gone before its tracer has synced all that they wrote (`Rollback::secure_results`).

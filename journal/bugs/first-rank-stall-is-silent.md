@@ -3,6 +3,8 @@
 **Showed.** A first rank that blocked before `MPI_Init`, a core dump to a frozen disk, and a rank's child that the kernel held were each waited for in
 silence, for ever.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A first rank was not expected to call `MPI_Init`, since the program might not use MPI. A dump was never hurried. Only the agent's own
 children had a limit on their exit.
 

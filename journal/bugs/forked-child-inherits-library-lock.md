@@ -3,6 +3,8 @@
 **Showed** With no fault, a child hung in `MPI_Comm_rank`, and nested OpenMP regions with `OMP_PROC_BIND` stood still for 5 s at a
 checkpoint.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A child could be born while the checkpoint thread held the library's lock. A new bound thread waits for its creator with every
 signal blocked, and the creator could be parked first.
 

@@ -2,6 +2,8 @@
 
 **Showed.** `tocsin_protect` of `u(1:n,1:n)` succeeded. Freed memory was saved, and the restore overwrote the heap.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The interface took an assumed-size array, so the compiler passed a packed copy.
 
 **Fix.** The interface takes the array's C descriptor, and a section with gaps fails with `TOCSIN_ERR_USAGE`.

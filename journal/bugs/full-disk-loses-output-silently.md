@@ -3,6 +3,8 @@
 **Showed.** With standard output on a full disk, the job printed nothing and exited with 0. So it did when a host's login broke,
 and when the launcher was stopped over the job's end.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A failed write was ignored. A proxy dropped output as soon as the launcher had been silent for 10 s, and then exited,
 with its note of that still unsent. The launcher took any one host's word for the end.
 

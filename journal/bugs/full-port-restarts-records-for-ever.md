@@ -2,6 +2,8 @@
 
 **Showed.** 144 ranks each sent 1 MiB to one, through a port of 20 Mbit/s with a short queue. The port stayed full, and the gather never ended.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A connection was replaced if TCP timed out a few times in a row at any moment over 4 s after it had first done so. The next began its record of 1 MiB from the first byte.
 
 **Fix.** A connection is replaced only when it has carried no byte for the whole interval. The interval doubles with each redial, to 128 s, until a record is acknowledged

@@ -2,6 +2,8 @@
 
 **Showed.** A wrapper mounted an image by FUSE, as container runtimes without privilege do. The job hung at the first file that it opened there.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The tracer examined the path, which waited for the server, whose answer is a write that waited for the tracer.
 
 **Fix.** A mount of that type is refused at the call, with the cure: mount it before the job, or start `mpiexec` inside the container. Such a mount could not be

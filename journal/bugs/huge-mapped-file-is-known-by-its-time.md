@@ -2,6 +2,8 @@
 
 **Showed** A host was refused if its copy of a mapped file over 1 GiB had the same bytes but another time.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause** Such a file was not read, since the whole job is paused meanwhile.
 
 **Fix** Every mapped file is read. The first checkpoint reads up to 8 GiB of it, and each later one 256 MiB more. What has been read is kept through a

@@ -2,6 +2,8 @@
 
 **Showed** With no fault, a job hung under a preloaded I/O profiler, or if a thread with a waiting signal had been cancelled.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The code that saves called the C library's `open`, `read` and the like. A profiler's versions take a lock that a parked thread may
 hold, and a parked thread was cancelled in them.
 

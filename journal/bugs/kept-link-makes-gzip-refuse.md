@@ -2,6 +2,8 @@
 
 **Showed.** With no fault, `ln restart restart.old; mv new restart; gzip restart.old` left the file uncompressed.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Every removed name was kept by a link in the journal, even if the file had another name.
 
 **Fix.** If this node has made the other name, or it is in the same folder, the record names that, and an undo links from there. Such a call takes the total

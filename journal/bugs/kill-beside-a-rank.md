@@ -2,6 +2,8 @@
 
 **Showed** A script's `cp` or `tee` was killed, the script went on, and the job exited with 0 without its results.
 
+**Found by.** A developer, while mending or attacking another fix; who it was is not recorded.
+
 **Cause** The agent watched only its own child and the program.
 
 **Fix** The tracer sees each `kill` that the job makes. A process of a rank's [family](../wrappers.md) that dies of any other sender's signal, or of the kernel's SIGKILL,

@@ -2,6 +2,8 @@
 
 **Showed** A program was killed while it wrote its results, its script went on, and the job exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The agent looked for the program's status only when the script had ended, among the last 4,096 exits. And it took every SIGTERM for the script's own.
 
 **Fix** The agent notes the program's status as soon as the tracer reports it, and kills the script if it was a signal. The tracer says whether a SIGTERM came from outside the job.

@@ -3,6 +3,8 @@
 **Showed.** Once, in a sanitized run on a loaded machine, a job exited with 3 and named a survivor, though another rank had been
 killed first.
 
+**Found by.** A test that failed on a busy machine.
+
 **Cause.** A death is reported once its process has been reaped, which can take long. A node that had by then heard of a death
 elsewhere kept its own, earlier one to itself.
 

@@ -3,6 +3,8 @@
 **Showed.** A firewall rejected a node's datagrams for 2 s. If an agent was killed meanwhile, its leave notice was never delivered. If the job ended meanwhile, the other node
 exited without passing on the result. Either way the node had no majority, and exited with 75.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** "Port unreachable" was taken to mean that the node's agent had gone.
 
 **Fix.** A leave proxy ignores it. At the job's end it counts only once the node's kernel has closed the sentinel connection.

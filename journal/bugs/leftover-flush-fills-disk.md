@@ -3,6 +3,8 @@
 **Showed.** After one kill during a flush, every later one failed for lack of room. A last checkpoint with no room for its copies never
 reached the disk, and nothing said so.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Unfinished flushes were removed only after a later one had succeeded. `tocsin_recover` warned only of flushes that had begun.
 
 **Fix.** Each node removes what no search would take before it writes. `tocsin_recover` warns of a last version that was never committed,

@@ -3,6 +3,8 @@
 **Showed.** A rank of a program that uses parallel HDF5 crashed while it wrote, and the job exited with 0 and no message. So did a
 job with `recovery.h` whose rank 0 was killed after `MPI_Finalize`.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** One flag for the whole attempt, set by the first `MPI_ERRORS_RETURN` on any communicator, excused every death.
 
 **Fix.** Each death is accounted for. A rank lists, in `MPI_Finalize`, the deaths that its calls reported, and the agent itself

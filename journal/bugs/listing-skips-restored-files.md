@@ -2,6 +2,8 @@
 
 **Showed.** A rank that removed each input as `readdir` gave it used half of them after a rollback, on tmpfs and XFS, with status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The folder was opened again at its old position. The undo had put the removed entries back at other places.
 
 **Fix.** A save reads the rest of each listing into the process's memory, and after a restore `getdents64` is answered from there, until the

@@ -2,6 +2,8 @@
 
 **Showed.** The other nodes saved the job and exited, and it ended as TIMEOUT. Their output was lost.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only the script requeued the job, and it had died.
 
 **Fix.** The script starts a step on the last node, which requeues the job 10 s before its limit if a checkpoint has been written in this allocation. It also gives an `--output-dir`.

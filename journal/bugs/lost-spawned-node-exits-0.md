@@ -3,6 +3,8 @@
 **Showed.** A worker had disconnected from its parent, and its node was lost. The job exited with 0, and the worker's result was
 missing.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only the placement of the first ranks was known to other nodes, so that node passed for a spare.
 
 **Fix.** A node announces the spawned processes that have joined the job there. Its loss is the death of each.

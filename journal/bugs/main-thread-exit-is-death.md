@@ -2,6 +2,8 @@
 
 **Showed** A live rank was declared dead and killed. Under `--protect` the job was refused.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The main thread held the liveness lock. To move the lock would not do: the kernel reaches a process's memory and its `/proc` only by way
 of the main thread, and a thread of ours would keep the process from ending with the program's last.
 

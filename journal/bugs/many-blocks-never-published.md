@@ -3,6 +3,8 @@
 **Showed.** With 50,000 blocks on each rank, a version was not confirmed until every rank called `recovery.h` again. With one host's spill
 disk frozen, the job waited for ever, and nothing named that disk. A wait for a flush never ended if a shard could not be rebuilt.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The request did not fit in the socket, and nothing sent the rest. The store's own thread was stuck in the disk. The root had no
 rule for that flush.
 

@@ -3,6 +3,8 @@
 **Showed** With 64 or more ranks on a node, `--protect` took few checkpoints or none, and often ended a job that had no fault. Ranks that
 polled for a file kept rank 0 from writing it.
 
+**Found by.** The review of b32fbab.
+
 **Cause** `waitpid` reports the newest thread that has stopped, and the tracer served each at once. Threads that stopped again quickly were
 served for ever. Each rank's own poll of `/proc`, while it waited for its threads to park, was such a thread.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A rank had a settings file mapped read-only, from a descriptor that could write. A user changed a word in it, and a rollback put the old one back.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Any such mapping counted as a write of the whole file, since `mprotect` could make it writable unseen.
 
 **Fix.** The filter traps `mprotect` for writing. A read-only mapping gets its records only when a shared mapping is made writable.

@@ -2,6 +2,8 @@
 
 **Showed.** A job with a folder, whose wrapper kept a file open, ran on after SIGTERM until it was killed.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The stop waited for a checkpoint without limit.
 
 **Fix.** After 40 s in which every try has met an obstacle, the newest checkpoint goes to disk, and the job ends with 1 and says why. What

@@ -2,6 +2,8 @@
 
 **Showed.** Through MPICH's `mpi_f08`, `MPI_Isend` of a row with a datatype that reverses it delivered the row as it was.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A section with gaps is sent as plain bytes, after a check only that the datatype has no gaps.
 
 **Fix.** The check also packs one item, and refuses a datatype that moves any byte. The message names the cure: copy the section

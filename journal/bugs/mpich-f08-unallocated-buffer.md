@@ -2,6 +2,8 @@
 
 **Showed.** Through MPICH's `mpi_f08`, `MPI_Gather` crashed where only the root had allocated the receive buffer.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The array's unset bounds were taken for those of a section, which was then copied.
 
 **Fix.** An array with no address has no gaps.

@@ -3,6 +3,8 @@
 **Showed.** After a rollback `nc_create` refused a new file as open already, SQLite refused to write to its database, and `INQUIRE` took a new file
 for a scratch unit.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** An undo replaces a lost node's files by copies, and an unlinked file is made anew. Libraries remember the old device and inode numbers,
 which the file system then gives to other files.
 

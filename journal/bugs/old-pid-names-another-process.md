@@ -4,6 +4,8 @@
 A script's `pgrep -P $$` found nothing. Where pids had begun again, a new thread could get another rank's old id, and so passed for the owner
 of a mutex that they shared. The status was 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause** Each process had only its own tables, and what `/proc` shows was not translated at all.
 
 **Fix** A restored rank has the tracer read its family's tables (`snapshot/family/tracing/known_ids.hpp`). The tracer then answers for the

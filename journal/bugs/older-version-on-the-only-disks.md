@@ -3,6 +3,8 @@
 **Showed.** Three nodes save version 10 on their own disks. Node 2 is evicted, and the others go on to version 20. A new job that
 has only node 2's disk resumes from 10.
 
+**Found by.** The review of b32fbab, which suspected it but had no reproducer.
+
 **Cause.** That disk is, byte for byte, what it would be had the job ended at 10 and lost the other two disks, and from that it
 must resume (`test_a_spare_finds_a_relative_folder_in_its_own_directory`). A node that is evicted is often dead or cut off, so
 nothing can mark its disk. The layout does show that disks are missing, in both cases alike.

@@ -3,6 +3,8 @@
 **Showed** After a rollback a rank read another file through its descriptor, a mapped file had lost writes, or no host could restore a rank
 because a mapped file was "not the same file any more". The first two ended with status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A host saved its processes and cut its undo log as soon as its own ranks were parked. Ranks on other hosts could still rename and
 write the files whose names, contents and times it was noting.
 

@@ -4,6 +4,8 @@
 the address 1 gave -1. `OMPI_COMM_TYPE_HOST` gave no communicator, and `OMPI_COMM_TYPE_HWTHREAD` the whole node. After an error handler
 had left by `longjmp`, a request that the call had freed still had its handle.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** That layer did not mark keys as Fortran's, as our own Fortran library does. It took every address 1 for `MPI_IN_PLACE`, and passed
 on split types that it did not know. It converts arguments back in destructors, which a `longjmp` skips.
 

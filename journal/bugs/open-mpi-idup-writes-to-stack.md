@@ -3,6 +3,8 @@
 **Showed.** When `MPI_Comm_idup` failed, four bytes of the program's stack changed. And a death or a revoke had MPICH's error
 class, which a program built for Open MPI does not know.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The library keeps the address of the new handle, to set it to null on failure, and the converting layer had given it
 that of a temporary. The table of constants lacked ULFM's, which Open MPI 4's header does not have.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With another `--wdir` or `-x`, a job exited with 0 and never ran, or gave the first case's answer. Resumed in a copy of its folder, it overwrote the original's results.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The folder recorded only the shape and the command, with its words joined by spaces.
 
 **Fix.** It now records the variables of `-x` too, quotes each word, and has a mark for each host's working folder, with links resolved. It has marks too for the

@@ -2,6 +2,8 @@
 
 **Showed.** Hosts that were started by `--node-index` were given different standard input. Rank 0 moved, and read that of its new host, with status 0.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** Inputs were compared only by the length that had been read.
 
 **Fix.** The host that feeds rank 0 announces the length and the checksum of what it has given: of all of a file, and of as much of a stream as has come.

@@ -3,6 +3,8 @@
 **Showed.** With MPICH's or Open MPI's folder in `DT_RPATH`, or after `module load` in a wrapper, `-n 4` ran four jobs of one
 rank, with a wrong sum and status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** `mpiexec` relied on being first in `LD_LIBRARY_PATH`, which both of those outrank.
 
 **Fix.** `mpiexec` preloads a small library with no MPI in it (`src/preload`). In a process that has loaded another MPI under one

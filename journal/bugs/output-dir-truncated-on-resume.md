@@ -2,6 +2,8 @@
 
 **Showed.** After a stop, the same command truncated `node-N.out`, and the first run's lines were gone.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The copies were always opened with `O_TRUNC`.
 
 **Fix.** A job with `--checkpoint-dir` appends to them. It does so at its first start too, since a host with an empty disk cannot

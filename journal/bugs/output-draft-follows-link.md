@@ -2,6 +2,8 @@
 
 **Showed.** A link named `FILE.PID.draft` made `tocsin report` overwrite the file behind it. A stream of connections to the job's abstract socket kept `tocsin status` and `--stop` from finding it.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The draft's name could be guessed, and it was opened without `O_EXCL`. The agent took one stranger's connection each millisecond from a long queue, and the tool gave up when that was full.
 
 **Fix.** The draft has a random name, and is made anew. `FILE` itself is written through only if it is a link or a device of the user's or of root's; another user's is replaced.

@@ -3,6 +3,8 @@
 **Showed.** With `exec ./model > >(filter >results)`, a filter that needed 2 s after its input had ended was killed. The status
 was 0, and there were no results.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Whatever the ranks left running got half a second.
 
 **Fix.** A leftover that reads a pipe of the job's making, on its standard input or by name, is waited for

@@ -3,6 +3,8 @@
 **Showed.** While the reader of a protected job's output paused, checkpoints were still confirmed. After the loss of a node,
 hundreds of lines and half of one never appeared, and the status was 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A restored program does not print its earlier lines again, and they were still in its pipe or in the agent's buffer.
 
 **Fix.** Each checkpoint sends a flush after the output, through every process of ours that it passes (`agent/output/flush.hpp`).

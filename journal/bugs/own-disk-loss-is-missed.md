@@ -3,6 +3,8 @@
 **Showed.** A rank wrote into a folder on its host's own disk, and renamed the folder. The host was lost, and the job went on without the file, to
 status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The manifest names a file by the path that it was written under, and none of those was left.
 
 **Fix.** The paths follow each rename. A restored host also takes over those of the checkpoint.

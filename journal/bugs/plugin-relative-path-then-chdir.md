@@ -3,6 +3,8 @@
 **Showed.** A plugin was rebuilt and a rank was killed, and the job exited with 0 and a wrong sum. The plugin had been opened by a relative path before a
 `chdir`, or opened and closed by another plugin, or had its mode changed, or kept its build ID, or was reached by a link that moved to another name.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Builds were known by their IDs and matched by their names. A file that seemed removed, or had a late change time, was exempt for good.
 Only objects that were loaded before `libmpi` had their `dlclose` watched. And the job compared no file beyond its first 4,096.
 

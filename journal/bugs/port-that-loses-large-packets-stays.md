@@ -3,6 +3,8 @@
 **Showed.** Nobody was evicted for a port that lost half of its large packets, for one that passed no TCP and was also cut off for 1.5 s in every 6.5, or for one that corrupted
 beside 5% of loss everywhere. For a bad uplink between 19 nodes and 21, the last resort took nodes of both sides, or none. A tester of network faults found all four.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Loss was measured with small datagrams alone. Each silence erased a path's evidence. A stuck link counted only on a path without loss. And cut-off nodes were
 picked one by one, each by its own ten paths, of which about half are bad on either side.
 

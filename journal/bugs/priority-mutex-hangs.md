@@ -2,6 +2,8 @@
 
 **Showed** A thread waited for ever for a `PTHREAD_PRIO_INHERIT` mutex, and its owner could not unlock it.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The mutex held its owner's old id, which the kernel looks up for this kind of futex.
 
 **Fix** A restored process does those operations itself, on a plain futex (`snapshot/image/priority_futex.hpp`).

@@ -2,6 +2,8 @@
 
 **Showed.** Another program of the user's used up the limit on processes. The node left, and the job's work was lost.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The tracer starts a thread to sync or remove files at each checkpoint, and died of the exception.
 
 **Fix.** Without a thread it does that work itself.

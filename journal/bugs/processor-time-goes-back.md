@@ -3,6 +3,8 @@
 **Showed** `cpu_time`, `clock()` and `getrusage` gave negative intervals across a rollback. On a host that was booted later, so did
 `CLOCK_MONOTONIC_COARSE`, and `CLOCK_MONOTONIC` when read by the system call.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A new process has used no processor time, and only the vDSO's precise clocks were shifted.
 
 **Fix** A restored process adds what it and each thread had used (`snapshot/image/processor_time.hpp`). `clock_gettime` is diverted unless

@@ -2,6 +2,8 @@
 
 **Showed.** Four ranks each rotated `log` to `log.old`. After a rollback the original was gone, on one node or on four, with status 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A record described the names as the tracer had seen them, and another process changed them before the call ran. A call that looked bound to fail ran
 with no record, and sometimes succeeded.
 

@@ -2,6 +2,8 @@
 
 **Showed** No checkpoint was taken, and nothing was said, while a rank had yet to call `MPI_Init`, or while the job kept spawning.
 
+**Found by.** The review of b32fbab.
+
 **Cause** Neither the wait for a host's processes to be ready nor a checkpoint that a spawn had made incomplete was registered as a wait.
 
 **Fix** Both are, and so are reported after 10 s.

@@ -2,6 +2,8 @@
 
 **Showed** SIGSTOP to either hung the job for ever, in silence.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A process had one stall detector, which watched the program from `MPI_Init` on, and ignored its wrapper meanwhile.
 
 **Fix** There is one for each, and the program's begins when the restorer has forked it.

@@ -2,6 +2,8 @@
 
 **Showed.** A job under `recovery.h` ended though it had a spare, with status 15 or with "an error that recovery cannot cure".
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only a failure inside `tocsin_recover` made the rank exit. In an MPI call it aborted the job, and in a checkpoint or a restore it was
 returned, so that the rank voted to give up.
 

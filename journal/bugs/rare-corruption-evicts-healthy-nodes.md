@@ -3,6 +3,8 @@
 **Showed.** A port that corrupted 0.8% of its large packets stayed, and each node that sent to it was evicted. A burst of corruption of one second cost a sender that then
 computed. On a network that dropped packets over 1,300 bytes, a node went every 15 s. A tester of network faults found all three.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A link that was stuck while the tests passed made its path the only bad one, and the higher end went. But the other paths were good only because they had never had to
 carry what that link did: a record of 1 MiB, or a datagram of 1,400 bytes. After the burst, the receiver went on calling its link stalled though nobody was trying to send.
 

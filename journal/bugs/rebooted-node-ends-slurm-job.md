@@ -2,6 +2,8 @@
 
 **Showed.** A node that rebooted, or one connection that was reset, made `srun` kill every task. A node that fell silent stopped the input of all.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** One `srun` carried every host. It aborts its step at any error on any connection, and frees an input buffer only when every task has taken it.
 
 **Fix.** One `srun`, and so one step, for each host, 32 being started at a time. `SLURM_PROCID`, `SLURM_NODEID` and the counts are set as one step set them.

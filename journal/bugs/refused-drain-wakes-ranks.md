@@ -3,6 +3,8 @@
 **How it showed.** Under load, `test_of_three_drains_at_once_on_three_nodes_one_is_refused` once found
 the line that says output is repeated, though the ranks should have stayed parked.
 
+**Found by.** A test that failed on a busy machine.
+
 **Cause,** from the job's log and from reading. The last node refused its own drain as soon as the
 other had left. That resumed its ranks, a moment before the rollback for the other's ranks.
 

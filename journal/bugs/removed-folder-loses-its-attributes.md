@@ -2,6 +2,8 @@
 
 **Showed.** After a rollback the job found a folder's attributes gone. Access control lists are such attributes.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A folder cannot be kept by a link, and was made anew from its mode and owner alone.
 
 **Fix.** The extended attributes of whatever is removed without a link being kept are recorded.

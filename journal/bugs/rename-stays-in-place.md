@@ -4,6 +4,8 @@
 without its file. Likewise a folder that had been moved out of an ignored one stayed, if the job had used its old name again. The review of the undo's code
 suspected the first, and fixing it showed the second.
 
+**Found by.** The review of b32fbab, which suspected it but had no reproducer.
+
 **Cause.** A rename whose old name was taken counted as one that had never run.
 
 **Fix.** What has the old name must be of the recorded type, and the recorded inode must not be under the new name. Otherwise the job ends before it touches

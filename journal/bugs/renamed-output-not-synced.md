@@ -2,6 +2,8 @@
 
 **Showed.** After a power cut, outputs from before a checkpoint that was confirmed on disk were empty, and the job resumed and exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** They were synced by the paths that they had been written under. A rename of their folder, or of the file while the sync ran, left nothing
 or another file there.
 

@@ -2,6 +2,8 @@
 
 **Showed.** Another program had a log open that a frozen node had written. Its lines after the rollback went to a file with no name.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The undo replaces such a file to fence the node, and that fences every writer.
 
 **Fix.** Before it replaces a file, the undo looks in `/proc` for a process outside the job that has it open for writing. Then it ends the job, naming both.

@@ -4,6 +4,8 @@
 was given an empty pipe, it saw an ordinary end of file. A Fortran rank that had opened `/dev/stdin` got its input again after a
 rollback. Each time the status was 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only a protected job kept its input. The only way to say "no more here" was to close the pipe. And the agent and the
 image judged in different ways whether the input had ended: gfortran opens it for writing too, so for the image it never does.
 

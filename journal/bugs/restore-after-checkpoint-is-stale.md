@@ -2,6 +2,8 @@
 
 **Showed.** With no fault, `tocsin_checkpoint` and then `tocsin_restore` gave the version before, or `TOCSIN_NO_VERSION`.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A quick rank listed the store before a slow one had published its shard.
 
 **Fix.** A restore begins with a request to the rank's own server, which answers in order, and an allreduce.

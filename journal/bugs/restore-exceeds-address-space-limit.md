@@ -4,6 +4,8 @@
 host's memory, used over half of `ulimit -n`, or wrote to a file of mode 444. A host was refused if its copy of a mapped file over 1 MiB had
 another time.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The restore asked for more than the saved process ever had: a mapping of the whole image, one request for what the kernel had
 merged, a second set of descriptors, and a permission that the first `open` had not needed.
 

@@ -2,6 +2,8 @@
 
 **Showed** A rank with fewer than 20 descriptors to spare under its hard limit was saved, and the job ended at its first fault.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause** A restore has its channels, the image and some copies open beside the image's files.
 
 **Fix** A protected rank holds 32 descriptors in reserve, and lets go of them for each checkpoint (`mpi/protect/descriptor_reserve.hpp`). A process that

@@ -2,6 +2,8 @@
 
 **Showed.** A cancelled job said to run the same command again. That began at step 0, and truncated the saved run's output.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** `examples/protect.sbatch` named the folder after Slurm's job id.
 
 **Fix.** It names it after the program, its arguments, `-x`, `--wdir`, `--export` and the index in an array. Other flags of `mpiexec` may change from one submission to the next.

@@ -2,6 +2,8 @@
 
 **Showed.** A user added a line to a log after a crash. The job rightly refused to resume, advising that flag, and with the flag refused again.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The flag only kept new records from being made.
 
 **Fix.** The undo leaves out the records on ignored paths. If an older file was renamed between an ignored path and another, it asks for both to be named.

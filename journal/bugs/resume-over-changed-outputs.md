@@ -3,6 +3,8 @@
 **Showed.** A job resumed over an output that a test run had rewritten, without the files on its hosts' own disks, or without its undo records. It
 exited with 0 and wrong files.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A checkpoint said nothing of files, and a listed journal that was missing was taken for another host's.
 
 **Fix.** The roster holds the size, time and fingerprint of the open and the recent outputs (`OutputStates`), which are compared once the undo is

@@ -2,6 +2,8 @@
 
 **Showed.** A user added a line to a file after its writer's node, or the whole job, had been killed. The next undo removed it.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A burst with no end explained any state of its file, and an undo that continued an interrupted one made no audit.
 
 **Fix.** A node keeps a mark of each burst up to date around every write (`journal/marks.hpp`), which stands in for the missing end. Where a mark can be lost

@@ -2,6 +2,8 @@
 
 **Showed.** A rank removed a file and linked a new one under its name, which got the same inode number. The next rollback ended the job.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The audit took both for one file.
 
 **Fix.** A creation begins a new file in the lineage, unless it is a further name of a known one.

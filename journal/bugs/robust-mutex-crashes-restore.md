@@ -2,6 +2,8 @@
 
 **Showed** A main thread that used a robust mutex of its own got `SIGSEGV` at most restores.
 
+**Found by.** The review of b32fbab.
+
 **Cause** Its list of robust mutexes led to the liveness lock on the board, which is mapped again only after the threads go on.
 
 **Fix** In a protected rank a thread of the library's holds the liveness lock.

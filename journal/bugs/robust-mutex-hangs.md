@@ -2,6 +2,8 @@
 
 **Showed** A thread held a robust mutex through a rollback and then ended. The next to lock it waited for ever.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The mutex held the thread's old id, so the kernel did not mark it.
 
 **Fix** A restored process diverts a thread's exit, and puts the real id into the robust mutexes that the thread still holds.

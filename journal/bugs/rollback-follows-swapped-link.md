@@ -3,6 +3,8 @@
 **Showed.** In a folder that the group could write to, a member put a link to the owner's private file in the place of an output, and the restored rank
 overwrote that. Or they put a file of the same size and time there, and the undo wrote private bytes into it.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The audit compared only stamps, and passed over links. The undo and the restore opened by path.
 
 **Fix.** The audit compares type, owner and inode. The undo (`undo/place.hpp`) and the restore (`image/open_again.hpp`) reach a file's folder through no link of

@@ -2,6 +2,8 @@
 
 **How it showed.** The `checkpoint_server` fuzzer timed out now and then. It has not been seen in a job.
 
+**Found by.** A fuzzer.
+
 **Cause.** The watermarks held a load order from a later view than the root's own. Each adoption that
 the root decided ranked below it, so the root decided again, and never went back to its event loop.
 

@@ -2,6 +2,8 @@
 
 **Showed.** The first job of a script outlived a node. The second asked `srun` for it, and blamed every host.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Slurm's variables still name a node that it has taken away.
 
 **Fix.** A job with spares asks `squeue` which nodes are left, and gives up a spare for each that is not. The working nodes stay as many. Without enough spares, the error names that host.

@@ -2,6 +2,8 @@
 
 **Showed.** Two nodes appended to a log in turns, and so did a user, once. A rollback removed the user's line.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** After 16 turns the tracers stopped comparing stamps, and nothing else was compared.
 
 **Fix.** Each burst counts the bytes that it appends, and notes how far its other writes reach. A file that is longer than all bursts can have made it has

@@ -3,6 +3,8 @@
 **Showed.** With each rank in a user namespace of its own, as under Apptainer, `MPI_Win_allocate` and `MPI_Win_allocate_shared` failed
 with "out of memory".
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The members opened rank 0's memory as `/proc/PID/fd/N`, which the kernel allows only to a process that may trace it.
 
 **Fix.** Rank 0 sends the descriptor to the agent, which passes it to the others (`messaging/one_sided/shared_memory.hpp`). If a rollback

@@ -3,6 +3,8 @@
 **Showed.** A `TOCSIN_SHRINK` program that deals its blocks in turn needs a few blocks of every old shard. Each node ran out of
 `--checkpoint-memory`, and the job ended.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A rank could only fetch whole shards, which its node then kept.
 
 **Fix.** A rank fetches a shard only if it needs half of it or more. Any other is read and verified by one rank, on the node that

@@ -2,6 +2,8 @@
 
 **Showed** SIGBUS to a wrapped program during a rollback ended the job. So did every restore of a program that loads MPI in a second thread.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The agent learnt which process was the program only when it attached, and until then took the script's status for the program's own. And a restore began in whichever thread loaded the library.
 
 **Fix** The restorer reports the program's pid as soon as it exists, and the script stays parked until the rank goes on. A restore begins before any code of the program.

@@ -3,6 +3,8 @@
 **Showed** One fatal signal, sent to a parked rank or to one whose handler reports a crash as gfortran's does, ended the job. The dying
 image replaced the good one and died at every restore. On disk, no later run could resume.
 
+**Found by.** The review of b32fbab.
+
 **Cause** An image holds the signals that wait, and whatever a thread is doing, and nothing asked whether the process would live.
 
 **Fix** `snapshot/image/fatal_signals.hpp`. A waiting signal from outside kills the saved process, but no restored one, as if it had come

@@ -2,6 +2,8 @@
 
 **Showed** With `exec >log` in its script, a job ended after a node had fallen silent, or at any rollback on a file server.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The script's second run had opened the file before the undo removed or replaced it.
 
 **Fix** The wrapper is [saved with its rank](../wrappers.md), and no longer runs again. Its files are opened after the undo.

@@ -3,6 +3,8 @@
 **Showed** A `setuid` that was under way hung after a restore. Waiting signals beyond 1,024 vanished. A `signalfd` gave a wrapper its child's
 new pid. Locked pages came back unlocked, and ranges without their NUMA policy.
 
+**Found by.** The review of b32fbab, which suspected it but had no reproducer.
+
 **Cause** The C library's signal for `setuid` is the park signal, which was left in the kernel. The table of signals had a fixed size. The rest was
 not saved or translated.
 

@@ -3,6 +3,8 @@
 **Showed.** A spawned process that always crashed under `--protect`, and a rank that always crashed before the first `tocsin_restore`, were retried
 without end. When SIGKILL struck a different rank each time, it took 200 rollbacks for every rank.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Deaths were counted for each rank, on its own node, and only once the program had looked for a checkpoint.
 
 **Fix.** Spawned processes share one count. Every node counts the whole job's recoveries too, and ends it after 200 and a minute with no checkpoint.

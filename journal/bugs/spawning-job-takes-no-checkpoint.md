@@ -2,6 +2,8 @@
 
 **Showed** A protected job that spawned often went for minutes without a checkpoint, and said so.
 
+**Found by.** A developer, while mending or attacking another fix; who it was is not recorded.
+
 **Cause** A checkpoint needs a stretch in which no spawn is under way on any host, and only waited for one.
 
 **Fix** Once a checkpoint is due, an agent holds new requests back (`agent/protect/spawn_hold.hpp`). As the processes park it sends each one back, to be

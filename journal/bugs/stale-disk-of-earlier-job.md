@@ -3,6 +3,8 @@
 **Showed.** A host came back with the folder of a discarded job, whose checkpoint was restored in place of the new job's. Two runs with no
 disk in common were restored as one version.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A protected job numbered its runs by counting what its folders held, so unrelated jobs gave the same stamps.
 
 **Fix.** Stamps begin above the time of day, a version names the job that saved it, and a fresh start voids all that came before. See [the

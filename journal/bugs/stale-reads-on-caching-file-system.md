@@ -3,6 +3,8 @@
 **Showed.** On mounts that cache as NFS does, a rank read old bytes after its own collective write, and after sync, barrier and
 sync.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The library took every file system to be coherent. An aggregator on another node had written the bytes, and nothing
 told this node to forget its pages or the file's size. The shared pointer's file had the same fault.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A job that wrote no file there stood still for as long as the folder's server did. After SIGINT every node stayed until the server was back.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** After each checkpoint the tracer's one thread listed every journal, to remove old records, and ranks need that thread even to print. Killed ranks
 cannot be reaped until their tracer has seen them go, the agent waited for that, and `mpiexec` then looked into the folder.
 

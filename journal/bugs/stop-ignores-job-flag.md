@@ -2,6 +2,8 @@
 
 **Showed.** `tocsin checkpoint --stop` stopped another job with the same key.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only the search on this machine looked at the id.
 
 **Fix.** The job that answers must have that id, or the command fails and says which one it found.

@@ -3,6 +3,8 @@
 **Showed.** Flushes failed with no word, `tocsin checkpoint` never returned, and `--stop` ended the job unsaved and exited with 0, as it did
 whenever it lost contact. One small disk of five made every flush fail.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only ranks under `recovery.h` printed warnings. The commands polled for success alone. A failed stop had no way back.
 
 **Fix.** The store's root prints the warnings. A command is told its outcome, and fails if it is not. A stop that cannot be saved is

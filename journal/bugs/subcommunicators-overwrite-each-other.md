@@ -3,6 +3,8 @@
 **Showed.** Two halves of a job each saved on their own communicator, and both got the later one's state. Ranks in their own directories,
 with a relative folder, started afresh at random.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The store has one series of versions and one folder on each node, and took whatever it heard last.
 
 **Fix.** Both are refused at the first restore, with `TOCSIN_ERR_USAGE`, before anything is saved over. A communicator that is smaller than

@@ -2,6 +2,8 @@
 
 **Showed.** A job that was suspended in a rollback for longer than `--outage-timeout` ended with 127 when it woke.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The limits on a start, on a killed process's exit and on an idle filter went by the clock.
 
 **Fix.** They count the agent's own ticks.

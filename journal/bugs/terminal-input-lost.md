@@ -2,6 +2,8 @@
 
 **Showed.** Rank 0 summed the numbers from a terminal. After a rollback the sum lacked three of them, and the status was 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The rank read the terminal itself, so nothing kept the lines.
 
 **Fix.** With `--protect` or `--max-restarts`, the agent reads the terminal, and keeps it as it does a pipe. It reads only while `mpiexec` is in the foreground.

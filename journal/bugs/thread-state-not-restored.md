@@ -4,6 +4,8 @@
 `CLOCK_THREAD_CPUTIME_ID` counted the main thread's time, and `membarrier` failed. An instant on `CLOCK_BOOTTIME` was shifted as if it were on
 `CLOCK_MONOTONIC`, and one in processor time not at all.
 
+**Found by.** The review of b32fbab.
+
 **Cause** Files and clocks were restored under the thread's old id, or before the thread was there. `/proc` does not say which thread made a timer.
 
 **Fix** The restored process opens such files once its threads run (`snapshot/image/thread_files.hpp`), names clocks by the new ids, and registers

@@ -2,6 +2,8 @@
 
 **Showed** With no fault, 3 MB of threadprivate data under `ulimit -s unlimited` ended a protected job at its start.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The C library takes a thread's local storage out of its stack, and the default stack is then 2 MiB.
 
 **Fix** Every thread that the library starts in a rank gets the default stack, or 2 MiB if that is more, plus the storage

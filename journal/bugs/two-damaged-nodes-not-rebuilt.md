@@ -3,6 +3,8 @@
 **Showed.** Two nodes with damaged memory, or a pause of 2.5 s during a search, made a version look lost. `tocsin_restore_older` failed on
 one folder that could not be listed. A resume had no room, for what it had read of an unfinished flush.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A rebuild that a damaged node broke off kept the bytes that had come from it. The root took the highest layout that any node
 reported, even from an earlier order. A failed listing ended every search. Unfinished flushes were read first, and kept.
 

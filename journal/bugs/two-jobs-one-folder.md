@@ -2,6 +2,8 @@
 
 **Showed.** A second `recovery.h` job deleted the first one's checkpoints, and the first then restored the second's state. A second protected job got in once host 0 was lost.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** `recovery.h` took no lock. `--protect` tried only the lock of its own first node, and none where `flock` is missing.
 
 **Fix.** Every node's store holds a lease in the folder, and a new job looks at all of them: see [folder-locks.md](../folder-locks.md). A node without its lease removes nothing.

@@ -2,6 +2,8 @@
 
 **Showed.** Two jobs each lost a node at the same moment. One renamed the other's copy over its own output, and exited with 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Every undo made its copies under the name `.tocsin-copy`, and undid an exchange by way of `.tocsin-exchange`.
 
 **Fix.** Both names are random. An undo logs a copy's name before it makes it, so the next can remove what an interrupted one has left.

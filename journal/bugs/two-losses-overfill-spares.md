@@ -3,6 +3,8 @@
 **Showed.** With three times the state as `--checkpoint-memory`, and no spill folder, a job that lost two nodes restored and then
 ended at its next checkpoint.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A spare rebuilt one lost node's shards and was given the other's ranks, whose shards it fetched too. It kept both until
 the next version was confirmed, and the root could even make it the owner of both.
 

@@ -3,6 +3,8 @@
 **Showed.** The job went back to A, files included. A newer B became readable later, and was restored over A's files: status 0, with steps
 missing from the output.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A search took the highest stamp that it could read. Nothing said that B had been given up.
 
 **Fix.** A search takes only flushes that have a commit record or that the job knows to be committed. One that may leave such a version

@@ -3,6 +3,8 @@
 **Showed.** The undo folder stayed after a failed start, or a kill of the only tracer or agent, or of `mpiexec`. So did a copy that had filled the disk, and a
 shared file pointer's file after `MPI_Abort`.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only an agent that saw the job end, or the last of all nodes to leave, removed the journal. Only `MPI_File_close` removed the pointer's file.
 
 **Fix.** An `mpiexec` that ran all of the job's nodes removes the journals once they are gone, and so do agents whose job dies with it. An agent that cannot

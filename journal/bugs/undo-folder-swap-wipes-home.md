@@ -3,6 +3,8 @@
 **Showed.** Another user made `.tocsin-undo-JOB` first, or renamed it and left a link. The job emptied its owner's home, gave away private files, or
 ended. A user's own `undo` in the `--checkpoint-dir` was emptied too.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The name followed from the job's id, which is public. The folder was checked once and then used by path, the check trusted a file that the
 other user could have made, and the job's end removed whatever had the name.
 

@@ -2,6 +2,8 @@
 
 **Showed.** With `SQUEUE_PARTITION` set to another partition, the job ran into its limit.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** `squeue` printed nothing, which was taken for no limit.
 
 **Fix.** Its variables are unset, the line is chosen by the job's id, and it is tried three times. If it still does not say, `mpiexec` warns.

@@ -3,6 +3,8 @@
 **Showed.** Ranks on three hosts opened one scratch file and unlinked it. After a rollback one wrote to it, another read old bytes, and the status was
 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Each image holds a copy of such a file. The check for other holders looked only at the processes of one machine.
 
 **Fix.** At each cut a tracer lists the open files without a name, and the lists go with the votes on the checkpoint. If one host writes such a file

@@ -2,6 +2,8 @@
 
 **Showed.** With `sh -c './model; true'`, a program that was killed after `MPI_Finalize`, as it wrote its results, gave status 0.
 
+**Found by.** An attack on an earlier fix, or a check of the promises.
+
 **Cause.** Only a parent learns how a process has ended, and the agent saw the wrapper's status alone.
 
 **Fix.** In `MPI_Finalize` a wrapped program starts one idle thread, which the agent traces (`board/exit_witness.hpp`). A thread ends with

@@ -3,6 +3,8 @@
 **Showed.** A wrapper's companion waited in `splice` from a quiet pipe to a file, and the cut waited for that call for good. Another's `open` spanned an undo,
 and its bytes were lost.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** Only ranks were parked for a checkpoint, and wrappers ran again before the undo.
 
 **Fix.** Both went with the saving of wrappers. A companion is now parked too, which interrupts its call, and no process runs during an undo, so no `open` can

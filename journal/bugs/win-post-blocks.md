@@ -2,6 +2,8 @@
 
 **Showed.** Two ranks had each started 128 MiB of sends to the other, and both stayed in `MPI_Win_post`.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A post waited until its empty notice was sent. To a throttled peer every message goes by rendezvous, so that took the other
 rank's `MPI_Win_start`. `MPI_Win_complete` waited for `MPI_Win_wait` in the same way.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A loop on `MPI_Win_sync` waited for ever for a flag that a dead rank was to set.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** That call alone did not look at the window's health.
 
 **Fix.** It fails as the other calls that synchronise do.

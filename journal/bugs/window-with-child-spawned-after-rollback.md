@@ -2,6 +2,8 @@
 
 **Showed** A restored rank and a newer child tried for ever to share a window's memory.
 
+**Found by.** The review of b32fbab.
+
 **Cause** They compared how often each had been restored, to see whether the memory's handle was stale.
 
 **Fix** Each member compares only its own count, from before a barrier that precedes the handle.

@@ -2,6 +2,8 @@
 
 **Showed** `mkdir out && model` ended or hung the job at its first rollback. So did a Python program that made a folder before it loaded MPI.
 
+**Found by.** The review of b32fbab.
+
 **Cause** A process was held for its image only when it loaded the MPI library, and all before that ran again.
 
 **Fix** The agent starts a restorer of its own in place of the job's command ([more](../wrappers.md)).

@@ -2,6 +2,8 @@
 
 **Showed** Names from `mktemp`, `$$` or a counter differed after a rollback, so results were lost or split. A step in the background ran twice.
 
+**Found by.** The review of b32fbab.
+
 **Cause** The script ran again, and kept that run's variables and children.
 
 **Fix** The wrapper is [saved with its rank](../wrappers.md), and no longer runs again. It keeps its own pid and those of its children (`snapshot/image/old_pids.hpp`).

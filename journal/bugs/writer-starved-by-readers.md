@@ -3,6 +3,8 @@
 **Showed.** While some ranks polled a flag under shared locks, the rank that would set it never got its exclusive one. While they polled
 under exclusive locks, the window's owner never got its own.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** A lock went to whoever could have it at that moment. New readers overtook a writer, and an unlock was followed at once by the
 next remote request, before the owner looked.
 

@@ -2,6 +2,8 @@
 
 **Showed.** A program with `mpif.h`, built with that flag, timed a sleep of 1 s as 0.
 
+**Found by.** The review of b32fbab.
+
 **Cause.** The header declared the clock's functions as DOUBLE PRECISION, which the flag widens to 16 bytes.
 
 **Fix.** All three Fortran interfaces declare them with kind 8.
