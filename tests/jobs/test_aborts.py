@@ -51,6 +51,11 @@ def test_a_rank_that_the_machine_holds_back_is_waited_for(run):
     assert (job.status, job.stdout) == (7, "the reason is 7")
 
 
+def test_the_other_nodes_do_not_end_the_job_while_such_a_rank_is_waited_for(run):
+    job = run(ABORTS, "stdout", 4000, "disk", ranks=8, nodes=4)
+    assert (job.status, job.stdout) == (7, "the reason is 7")
+
+
 def test_a_rank_that_exits_once_others_have_aborted_causes_no_restart(run):
     job = run(ABORTS, "stdout", 500, "exit", ranks=8, nodes=4, flags=["--max-restarts", 2])
     assert job.status == 7 and "the reason is 7" in job.stdout

@@ -9,7 +9,6 @@ namespace tocsin::agent {
 namespace {
 
 constexpr Duration grace = 1s;
-constexpr Duration grace_max = 10s;
 // Time is counted in ticks, so that it stands still while the agent itself gets no core.
 constexpr Duration interval = 100ms;
 
@@ -29,7 +28,7 @@ void AbortGrace::tick() {
     if (!process.has_ended() && process.stage() < ExitRecord::Stage::finalizing)
       is_over &= charge(process);
   }
-  if (is_over || elapsed >= grace_max) return local_processes_.terminate();
+  if (is_over || elapsed >= longest) return local_processes_.terminate();
   timer_.start(interval);
 }
 

@@ -12,6 +12,8 @@ namespace tocsin::agent {
 // longer.
 class AbortGrace {
  public:
+  static constexpr Duration longest = 10s;
+
   AbortGrace(EventLoop& loop, LocalProcesses& local_processes);
 
   // Only the first call counts.

@@ -35,7 +35,9 @@ void Termination::advance() {
       const NodeId origin = *attribution_.abort_origin();
       on_end(flags, context_.node.is_evicted(origin) ? context_.settings.self : origin);
     } else if (!explanation_timer_.running()) {
-      explanation_timer_.start(explanation_timeout);
+      // Another node's ranks may need all of their grace, which this node's end would cut short.
+      explanation_timer_.start(explanation_timeout +
+                               (attribution_.has_abort_with_grace() ? AbortGrace::longest : 0s));
     }
   }
   if (final_flags_) conclude();
@@ -46,7 +48,7 @@ void Termination::on_end(StatusFlags flags, NodeId reporter) {
   final_flags_ = flags;
   reporter_ = reporter;
   if (const auto victim = recovery_.untold_death()) attribution_.blame_untold_death(*victim);
-  if (!explanation_timer_.running()) explanation_timer_.start(explanation_timeout);
+  explanation_timer_.start(explanation_timeout);
 }
 
 void Termination::conclude() {
