@@ -46,6 +46,20 @@ def test_a_wrapper_may_compute_before_mpi_init_in_many_short_commands(job):
     assert job.wait() == 0
 
 
+def test_a_first_rank_may_prepare_in_many_short_steps(job):
+    (job.folder / "stop").touch()
+    start_with_prelude(job, "for file in $(seq 25); do sleep 0.4; done", *SHORT_OUTAGE)
+    assert job.wait() == 0
+
+
+def test_a_first_rank_may_wait_for_its_input_before_mpi_init(job):
+    (job.folder / "stop").touch()
+    script = '[ $TOCSIN_RANK != 0 ] || read line; exec "$@"'
+    job.start("sh", "-c", script, "sh", program("restartable"), 0, ranks=2, flags=SHORT_OUTAGE,
+              under=["sh", "-c", '{ sleep 10; echo mesh; } | "$@"', "sh"])
+    assert job.wait() == 0
+
+
 def test_a_first_rank_may_wait_in_a_debugger(job):
     (job.folder / "stop").touch()
     start_with_prelude(job, "sleep 7", *SHORT_OUTAGE, "--stall-timeout", "never")

@@ -58,6 +58,8 @@ bool InputFeed::has_ended() const {
   return ::poll(&entry, 1, 0) > 0;
 }
 
+bool InputFeed::is_starved() const { return !is_readable(reading_end()); }
+
 std::uint64_t InputFeed::position() const {
   return has_bait_ ? fed_ : fed_ - unread_size(reading_end());
 }

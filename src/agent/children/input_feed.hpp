@@ -32,6 +32,8 @@ class InputFeed {
   [[nodiscard]] int reading_end() const { return reading_.get(); }
   // Whether all input is in the pipe, and nobody has that open to write. An image then holds it.
   [[nodiscard]] bool has_ended() const;
+  // Whether the pipe is empty, with more to come.
+  [[nodiscard]] bool is_starved() const;
   // Calls `on_missing` now if that is due. Nothing that the rank has done may count before this.
   void check_bait();
 

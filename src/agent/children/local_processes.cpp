@@ -327,12 +327,20 @@ void LocalProcesses::renew_start_timeout() {
   start_idle_for_ = {};
 }
 
+// A program may read its input before MPI_Init, from a person or from a slow command.
+bool LocalProcesses::may_await_input(const Process& process) const {
+  const InputSpool* spool = resources_.input_spool.get();
+  if (process.rank() != 0 || !process.is_in_first_start() || spool == nullptr) return false;
+  return input_feed_ ? input_feed_->is_starved()
+                     : spool->kind() == InputSpool::Kind::device && !spool->is_empty();
+}
+
 void LocalProcesses::tick() {
   ticker_.start(tick_interval);
   for (Process& process : processes_ | std::views::values) {
     process.on_tick(tick_interval);
     if (program_.time_to_init() && process.await_init()) renew_start_timeout();
-    if (process.is_preparing()) start_idle_for_ = {};
+    if (process.is_preparing() || may_await_input(process)) start_idle_for_ = {};
   }
   // A stall in loading a library looks like a wait before MPI_Init, so allow for the usual wait.
   const Duration limit =

@@ -122,6 +122,7 @@ class LocalProcesses {
   void on_other_change(const ChildChange& change);
   [[nodiscard]] bool is_starting() const;
   void renew_start_timeout();
+  [[nodiscard]] bool may_await_input(const Process& process) const;
   void tick();
   void fail(Start& start, const std::string& error);
   [[nodiscard]] std::vector<std::string> variables_of(const Start& start,

@@ -70,7 +70,7 @@ bool Process::await_init() {
       std::exchange(awaits_init_, true) || start_wait_) {
     return false;
   }
-  may_be_debugged_ = !context_.settings.stall_timeout;
+  is_first_start_ = true;
   start_wait_ = context_.waits.add(
       WaitKind::program, fmt::format("the program {} to call MPI_Init, as it has elsewhere",
                                      context_.settings.command.front()));
@@ -84,10 +84,12 @@ void Process::on_tick(Duration interval) {
   }
   if (child_ == 0) return;
   if (is_starting() && !is_restoring()) {
-    // A script that polls for something takes less than this.
-    const Duration before =
-        std::exchange(processor_time_, std::max(processor_time_, processor_time_below(child_)));
-    is_preparing_ = may_be_debugged_ || processor_time_ - before >= interval / 10;
+    const Duration before = processor_time_;
+    processor_time_ = std::max(processor_time_below(child_), is_first_start_ ? Duration() : before);
+    // Nothing tells how long a first start should take: it may copy slowly, poll for what another
+    // rank prepares, or share a core with many. A later one has to do more than poll.
+    is_preparing_ = is_first_start_ ? processor_time_ != before || !context_.settings.stall_timeout
+                                    : processor_time_ - before >= interval / 10;
   }
   if (!exit_wait_) return check_core_dump(interval);
   stuck_for_ += interval;

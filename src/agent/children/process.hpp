@@ -113,13 +113,15 @@ class Process {
   [[nodiscard]] bool is_restoring() const { return exit_record_.is_restored; }
   [[nodiscard]] Instant attached_at() const { return attached_at_; }
   [[nodiscard]] bool is_starting() const { return start_wait_ && !has_ended(); }
-  // It is starting, and has been computing since the last tick.
+  // It is starting, and began before any process of the job had called MPI_Init.
+  [[nodiscard]] bool is_in_first_start() const { return is_starting() && is_first_start_; }
+  // It is starting, and has been at work since the last tick, or may be in a debugger.
   [[nodiscard]] bool is_preparing() const { return is_starting() && is_preparing_; }
   // Until it has, it has had no contact with any peer.
   [[nodiscard]] bool has_reported_code() const { return has_reported_code_; }
   // Whether it has been killed, and the kernel has kept it for the outage timeout.
   [[nodiscard]] bool is_stuck() const {
-    return exit_wait_ && stuck_for_ >= context_.settings.outage_timeout;
+    return exit_wait_ && stuck_for_ > context_.settings.outage_timeout;
   }
   [[nodiscard]] bool may_depart() const {
     return is_disconnected_ && stage() == ExitRecord::Stage::finalizing && !has_ended() &&
@@ -183,7 +185,7 @@ class Process {
   Duration orphaned_for_{};  // While other ranks have called MPI_Init.
   Duration processor_time_{};
   bool is_preparing_ = false;
-  bool may_be_debugged_ = false;
+  bool is_first_start_ = false;
   bool has_dump_stalled_ = false;
   bool has_reported_code_ = false;
   bool released_ = false;

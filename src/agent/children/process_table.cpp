@@ -219,6 +219,7 @@ Instant start_time_of(pid_t pid) {
   return boot + ticks * (Duration(1s) / ::sysconf(_SC_CLK_TCK));
 }
 
+// Reading /proc/PID/stat would wait for a process that is stuck in execve.
 Activity activity_from(pid_t pid) {
   Activity activity;
   clockid_t clock = 0;

@@ -13,8 +13,6 @@
 
 #include "base/time.hpp"
 
-#include "base/time.hpp"
-
 namespace tocsin::snapshot::files {
 class Watcher;
 }
