@@ -15,7 +15,6 @@ to finish. `agent/children/leftovers.hpp` has the table.
 **Cost.** A monitor that the script leaves running delays the job's end by 3 s. One that began after `MPI_Init`, or that never idles, holds the end for
 `--outage-timeout` and then fails the job.
 
-**Left.** idle-step-taken-for-monitor: `(sleep 60; cp a b) & ./model` and `(while sleep 60; do date; done) & ./model` look the same from outside
-when the model ends, and only running them tells which one halts. Failing both would fail sound jobs, whose ranks have all finished.
+A step that is idle when the model ends has [its own page](idle-step-taken-for-monitor.md).
 
 Reproducers: background-step-killed-at-end

@@ -2,6 +2,7 @@
 
 import signal
 import subprocess
+import sys
 import time
 
 import pytest
@@ -140,6 +141,27 @@ QUICK = [program("rank_failure"), "wait", 0, "after_init", "never"]
 def test_a_background_step_is_waited_for(run, script, flags):
     job = run("sh", "-c", script, "wrapper", *QUICK, flags=flags)
     assert job.status == 0 and (job.folder / "copied").exists()
+
+
+EARLY_STEPS = {
+    "sleeps": "sleep 8; sleep 6",
+    "polls": "until [ -e ended ]; do sleep 8; done",
+    "waits_for_a_time": f"{sys.executable} -c 'import time; time.sleep(9)'",
+    "sends": f"{sys.executable} -c 'import os, select\nidle = os.pipe()[0]\n"
+             "for _ in range(160): os.write(1, bytes(1 << 20)), select.select([idle], [], [], 0.05)' >/dev/null",
+}
+
+
+@pytest.mark.parametrize("flags", [[], pytest.param(PROTECT, marks=protected)], ids=["plain", "protected"])
+@pytest.mark.parametrize("name", EARLY_STEPS)
+def test_a_step_that_began_before_the_program_is_waited_for(run, name, flags):
+    job = run("sh", "-c", f'({EARLY_STEPS[name]}; touch copied) & sleep 0.5; "$@"; touch ended', "wrapper", *QUICK, flags=flags)
+    assert job.status == 0 and (job.folder / "copied").exists()
+
+
+def test_a_monitor_shows_itself_by_sleeping_as_long_again(run):
+    job = run("sh", "-c", 'while sleep 5; do :; done & "$@"', "wrapper", *QUICK)
+    assert job.status == 0 and "killed as a monitor" in job.stderr
 
 
 def test_a_step_that_never_ends_is_killed_and_fails_the_job(run):

@@ -12,6 +12,8 @@ constexpr Duration grace = 500ms;
 constexpr Duration sweep_interval = 20ms;
 constexpr Duration waiting_interval = 250ms;
 constexpr Duration companion_idle_max = 3s;
+// In one interval. A copy to another machine is seldom caught running.
+constexpr std::uint64_t busy_written_min = 64 << 10;
 
 }  // namespace
 
@@ -65,13 +67,34 @@ Leftovers::Kind Leftovers::kind_of(pid_t pid) const {
   return is_daemon || start_time_of(pid) <= last_init_ ? Kind::companion : Kind::step;
 }
 
+bool Leftovers::has_written_much(const Offspring& offspring, Activity& activity) {
+  std::uint64_t written = 0;
+  for (const pid_t pid : offspring.pids) written += bytes_written_by(pid);
+  return written >= std::exchange(activity.written, written) + busy_written_min;
+}
+
+// A step may be about to wake and do its work. A monitor shows itself by sleeping as long again.
+bool Leftovers::is_in_new_sleep(const Offspring& offspring, Activity& activity) const {
+  for (const pid_t pid : offspring.pids) {
+    const std::optional<std::chrono::seconds> length = timed_sleep_of(pid);
+    if (!length || !activity.sleeps.insert(*length).second) continue;
+    const Duration end = waited_for_ + *length;
+    if (end + 2 * companion_idle_max < context_.settings.outage_timeout)
+      activity.wakes_by = std::max(activity.wakes_by, end);
+  }
+  return waited_for_ < activity.wakes_by;
+}
+
 bool Leftovers::spares(pid_t pid, const Offspring& offspring) {
   const Kind kind = kind_of(pid);
   if (kind == Kind::sleeper) return false;
   Activity& activity = activities_[pid];
+  // The first test keeps the others from waiting for a process that is stuck in execve.
+  const bool is_busy = offspring.is_busy || has_written_much(offspring, activity);
   // A monitor runs now and then too, but is seldom caught at it twice in a row.
-  const bool was_busy = std::exchange(activity.was_busy, offspring.is_busy);
-  const bool is_working = offspring.is_busy && (was_busy || kind == Kind::filter);
+  const bool was_busy = std::exchange(activity.was_busy, is_busy);
+  const bool is_working = is_busy ? was_busy || kind == Kind::filter
+                                  : kind == Kind::companion && is_in_new_sleep(offspring, activity);
   activity.idle_for = is_working ? Duration::zero() : activity.idle_for + waiting_interval;
 
   const std::string name = name_of_process(pid);

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -21,7 +22,8 @@ namespace tocsin::agent {
 //   began before MPI_Init, or is a daemon       companion  a few seconds, with a message
 //   is anything else, such as `cp a b &`        step       the outage timeout, and fails the job
 //
-// A companion that stays busy for the outage timeout fails the job too.
+// A companion that stays busy for the outage timeout fails the job too. It is not idle in its first
+// timed sleep of each length, unless that would outlast the timeout.
 class Leftovers {
  public:
   // Gets the name of a process whose work may have been cut short.
@@ -50,12 +52,17 @@ class Leftovers {
   struct Activity {
     Duration idle_for{};
     bool was_busy = false;  // At the last sweep.
+    std::uint64_t written = 0;
+    std::set<std::chrono::seconds> sleeps;  // The lengths that have been seen.
+    Duration wakes_by{};                    // As a value of `waited_for_`.
   };
 
   void sweep();
   void await_killed();
   // Whether to wait for it any longer.
   [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
+  [[nodiscard]] static bool has_written_much(const Offspring& offspring, Activity& activity);
+  [[nodiscard]] bool is_in_new_sleep(const Offspring& offspring, Activity& activity) const;
   [[nodiscard]] Kind kind_of(pid_t pid) const;
 
   const AgentContext& context_;

@@ -68,7 +68,9 @@ long InterruptedCall::wait() {
   while (true) {
     if (!unblocks_itself && claim_pending_signal(blocked).has_handler()) return -EINTR;
     const bool can_resume = interruption_.kind == Kind::resumable && !timeout_.spans_a_restore();
-    const SystemCall call = can_resume ? SystemCall{SYS_restart_syscall} : timeout_.shorten(call_);
+    // The kernel ignores the arguments, but /proc shows them, and the agent reads them there.
+    const SystemCall call =
+        can_resume ? SystemCall{SYS_restart_syscall, call_.arguments} : timeout_.shorten(call_);
     if (const auto result =
             call_unblocked(call, unblocks_itself ? all_signals : blocked, program_stack_)) {
       return *result;
