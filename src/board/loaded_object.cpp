@@ -101,17 +101,29 @@ std::vector<std::string> LoadedObject::names(Elf64_Sxword tag) const {
   return found;
 }
 
-void LoadedObject::redirect_calls(std::string_view name, Elf64_Addr target) const {
+std::vector<Elf64_Rela> LoadedObject::relocations_for(std::string_view name) const {
+  std::vector<Elf64_Rela> found;
   for (const auto& [start, size] : {std::pair(DT_JMPREL, DT_PLTRELSZ), {DT_RELA, DT_RELASZ}}) {
     for (const Elf64_Rela& relocation :
          std::span(table<Elf64_Rela>(start), dynamic_entry(size) / sizeof(Elf64_Rela))) {
       const auto type = ELF64_R_TYPE(relocation.r_info);
       if (type != R_X86_64_JUMP_SLOT && type != R_X86_64_GLOB_DAT) continue;
       const Elf64_Sym& symbol = table<Elf64_Sym>(DT_SYMTAB)[ELF64_R_SYM(relocation.r_info)];
-      if (name == table<char>(DT_STRTAB) + symbol.st_name)
-        overwrite(base_ + relocation.r_offset, target);
+      if (name == table<char>(DT_STRTAB) + symbol.st_name) found.push_back(relocation);
     }
   }
+  return found;
+}
+
+bool LoadedObject::imports(std::string_view name) const {
+  return std::ranges::any_of(relocations_for(name), [this](const Elf64_Rela& relocation) {
+    return table<Elf64_Sym>(DT_SYMTAB)[ELF64_R_SYM(relocation.r_info)].st_shndx == SHN_UNDEF;
+  });
+}
+
+void LoadedObject::redirect_calls(std::string_view name, Elf64_Addr target) const {
+  for (const Elf64_Rela& relocation : relocations_for(name))
+    overwrite(base_ + relocation.r_offset, target);
 }
 
 // Follows the name's chain in DT_GNU_HASH, which has a symbol for each of its versions.

@@ -26,6 +26,8 @@ class LoadedObject {
   [[nodiscard]] std::string hash_of_constant_parts() const;
   // The values of its DT_NEEDED or DT_SONAME entries.
   [[nodiscard]] std::vector<std::string> names(Elf64_Sxword tag) const;
+  // Whether it calls a function of that name which it does not define.
+  [[nodiscard]] bool imports(std::string_view name) const;
 
   // Sets each slot of the global offset table through which the object calls `name`.
   void redirect_calls(std::string_view name, Elf64_Addr target) const;
@@ -43,6 +45,8 @@ class LoadedObject {
   [[nodiscard]] Elf64_Xword dynamic_entry(Elf64_Sxword tag) const;
   template <typename Row>
   [[nodiscard]] const Row* table(Elf64_Sxword tag) const;
+  // Those that fill a slot of the global offset table with the address of `name`.
+  [[nodiscard]] std::vector<Elf64_Rela> relocations_for(std::string_view name) const;
   void overwrite(Elf64_Addr address, Elf64_Addr value) const;
 
   const char* path_;

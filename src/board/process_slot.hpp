@@ -33,6 +33,8 @@ class ProcessSlot {
   std::atomic<bool> may_stop_itself;
   std::atomic<bool> has_stopped_itself;
   std::atomic<pid_t> supervisor;  // It is set before `may_stop_itself`.
+  // Set by tocsin_start, if the program has no call of tocsin_restore.
+  std::atomic<bool> never_restores;
 
   // Prepares the slot for a new process.
   void reset();

@@ -9,6 +9,7 @@
 #include <tocsin/recovery.h>
 #pragma GCC visibility pop
 
+#include "board/loaded_object.hpp"
 #include "mpi/communicators/handles.hpp"
 #include "mpi/environment/abort.hpp"
 #include "mpi/environment/join_result.hpp"
@@ -110,6 +111,15 @@ void note_replacements(const RecoveryResult& result) {
     state().replacements.insert(result.recovered->members()[rank]);
 }
 
+// That tells a crash before the first restore from one in a program that keeps its own checkpoints.
+bool is_restore_called_anywhere() {
+  bool is_called = false;
+  board::LoadedObject::for_each([&](const board::LoadedObject& object) {
+    is_called = is_called || object.imports("tocsin_restore");
+  });
+  return is_called;
+}
+
 void start(int policy, const char* folder, MPI_Comm* comm) {
   require(started == nullptr, "it was called before");
   require(policy == TOCSIN_REPAIR || policy == TOCSIN_SHRINK,
@@ -127,6 +137,7 @@ void start(int policy, const char* folder, MPI_Comm* comm) {
   if (handler.is_fatal()) handler = mpi::Errhandler(MPI_ERRORS_RETURN);
   mpi::announce_error_handling();
   mpi::is_expendable = true;
+  mpi::engine().agent_client().slot().never_restores = !is_restore_called_anywhere();
 
   if (const auto join_result = std::exchange(mpi::join_result(), std::nullopt)) {
     started->role = TOCSIN_REPLACEMENT;

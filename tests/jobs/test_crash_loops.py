@@ -14,6 +14,11 @@ def test_checkpoints_count_as_progress_whatever_their_labels(run):
     assert job.status == 0 and len(job.events("death")) == 60
 
 
+def test_a_program_that_keeps_its_own_checkpoints_may_crash_at_a_steady_rate(job):
+    job.start(program("saves_itself"), ranks=2)
+    assert job.wait(limit=300) == 0 and len(job.events("death")) > 100
+
+
 @pytest.mark.parametrize("name", ["crashes_before_its_restore", "saves_and_crashes_in_place"])
 def test_a_rank_that_always_crashes_at_one_point_ends_the_job(job, name):
     job.start(CRASH_LOOPS, name, ranks=4, nodes=2)

@@ -33,6 +33,7 @@ struct ExitRecord {
   bool is_restored = false;             // Its program called MPI_Init in an earlier generation.
   bool is_spawned = false;              // As a replacement is.
   bool has_departed = false;            // Its MPI_Finalize returned before the job's.
+  bool never_restores = false;          // Its program has no call of tocsin_restore.
   std::uint64_t collectives = 0;        // Completed, on the groups that it used last.
   std::optional<ExitStatus> status;     // Empty if the agent could not learn it.
 

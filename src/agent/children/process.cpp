@@ -342,6 +342,7 @@ void Process::end() {
   exit_record_.time_ns = wall_clock_ns();
   for (const CollectiveCount& completed : slot_.completed_collectives())
     exit_record_.collectives += completed.count;
+  exit_record_.never_restores = slot_.never_restores;
   channel_watch_.reset();
   backlog_timer_.stop();
   if (!exit_record_.wrapped) child_stall_.stop();

@@ -13,9 +13,14 @@ namespace {
 constexpr std::uint64_t saves_in_place_max = 2;
 
 // Timing may let one run get slightly further than another before the same fault.
+constexpr std::uint64_t collectives_slack = 2;
+
+std::uint64_t distance(std::uint64_t one, std::uint64_t other) {
+  return std::max(one, other) - std::min(one, other);
+}
+
 bool is_same_point(std::uint64_t collectives, std::uint64_t other) {
-  const auto [fewer, more] = std::minmax(collectives, other);
-  return more - fewer <= 2 + more / 16;
+  return distance(collectives, other) <= collectives_slack + std::max(collectives, other) / 16;
 }
 
 }  // namespace
@@ -26,14 +31,18 @@ std::optional<CrashLoopDetector::Verdict> CrashLoopDetector::count(Instant now,
   // Without protection, only the program itself starts a spawned process again.
   if (!exit_record.rank && !is_protected_) return std::nullopt;
   note(checkpoints);
+  const std::uint64_t before = std::exchange(last_collectives_, exit_record.collectives);
+  if (deaths_++ == 0 || distance(before, last_collectives_) <= collectives_slack) ++deaths_in_place_;
   if (const std::optional<std::string> history = count_for_rank(exit_record)) {
     const char* who = exit_record.rank ? "that rank has" : "spawned processes have";
     return Verdict{fmt::format("{} {}", who, *history), true};
   }
   // A job that shrinks runs out of ranks by itself.
   const bool was_recovered = is_protected_ || exit_record.is_spawned;
+  // Kills from outside strike at any point, and may yet stop.
+  const bool is_storm = 4 * deaths_in_place_ < 3 * deaths_;
   if (!was_recovered || is_progress_unseen() || recoveries_ < recoveries_max ||
-      now - first_recovery_ < recoveries_tolerated_for) {
+      now - first_recovery_ < (is_storm ? storm_tolerated_for : recoveries_tolerated_for)) {
     return std::nullopt;
   }
   return Verdict{
@@ -44,7 +53,11 @@ std::optional<CrashLoopDetector::Verdict> CrashLoopDetector::count(Instant now,
 
 std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& exit_record) {
   Record& record = records_[exit_record.rank];
+  // Spawned processes that die together are one fault.
+  if (!exit_record.rank && std::exchange(record.last_recovery, recoveries_) == recoveries_)
+    return std::nullopt;
   const bool is_unseen = is_progress_unseen();
+  const bool saves_itself = is_unseen && !checkpoints_.are_relied_on && exit_record.never_restores;
   const std::uint64_t before = std::exchange(record.collectives, exit_record.collectives);
   if (is_unseen && !is_same_point(before, record.collectives))
     record = {.collectives = record.collectives};
@@ -54,6 +67,7 @@ std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& e
 
   if (exit_record.job_status() != 128 + SIGKILL && exit_record.job_status() != 128 + SIGTERM) {
     const int limit = is_protected_ ? protected_crashes_max
+                      : saves_itself ? self_saving_deaths_max
                       : is_unseen   ? unseen_crashes_max
                                     : crashes_max;
     if (!counts || ++record.crashes < limit) return std::nullopt;
@@ -63,8 +77,8 @@ std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& e
 
   ++record.kills;
   if (counts && exit_record.rank) ++record.kills_in_a_row;
-  if (record.kills_in_a_row < (is_unseen ? unseen_kills_in_a_row_max : kills_in_a_row_max))
-    return std::nullopt;
+  const int limit = saves_itself ? self_saving_deaths_max : is_unseen ? unseen_kills_in_a_row_max : kills_in_a_row_max;
+  if (record.kills_in_a_row < limit) return std::nullopt;
   return fmt::format("been killed {} times {}.\nIt may need more memory than a node has.",
                      record.kills, how);
 }
@@ -83,7 +97,7 @@ void CrashLoopDetector::note(const Checkpoints& checkpoints) {
     return;
   }
   records_.clear();
-  recoveries_ = 0;
+  recoveries_ = deaths_ = deaths_in_place_ = 0;
   has_repeated_label_ = false;
 }
 

@@ -15,8 +15,10 @@ namespace tocsin::agent {
 // the first few deaths of a rank. And every node counts the whole job's recoveries.
 //
 //   one rank, with no new checkpoint       10 crashes (5 under --protect), or 20 kills in a row
-//   any processes, with no new checkpoint  200 recoveries, over a minute or more
+//   any processes, with no new checkpoint  200 recoveries, over a minute if the deaths come at one
+//                                          point, and otherwise over ten
 //   one rank, if progress cannot be seen   50 crashes, or 200 kills in a row, at the same point
+//   the same, with its own checkpoints     400 of either
 //
 // The limits for SIGKILL and SIGTERM are higher than for crashes, because somebody may be killing
 // ranks at random. A rank that is killed at random sometimes survives the death of another rank,
@@ -29,8 +31,11 @@ class CrashLoopDetector {
   static constexpr int kills_in_a_row_max = 20;
   static constexpr int recoveries_max = 200;
   static constexpr Duration recoveries_tolerated_for = 1min;
+  static constexpr Duration storm_tolerated_for = 10min;
   static constexpr int unseen_crashes_max = 50;
   static constexpr int unseen_kills_in_a_row_max = 200;
+  // Such a program may be getting on between deaths that come at a steady rate, as from a leak.
+  static constexpr int self_saving_deaths_max = 400;
 
   // What this node knows of the job's checkpoints.
   struct Checkpoints {
@@ -65,6 +70,7 @@ class CrashLoopDetector {
     int kills_in_a_row = 0;
     std::uint64_t collectives = 0;  // That the last process had completed.
     bool was_pardoned = false;
+    int last_recovery = -1;  // The value of `recoveries_` at the last death.
   };
 
   void note(const Checkpoints& checkpoints);
@@ -80,6 +86,9 @@ class CrashLoopDetector {
   int recoveries_ = 0;
   Instant first_recovery_;
   bool has_repeated_label_ = false;
+  int deaths_ = 0;
+  int deaths_in_place_ = 0;  // After as many collectives as the death before.
+  std::uint64_t last_collectives_ = 0;
 };
 
 }  // namespace tocsin::agent

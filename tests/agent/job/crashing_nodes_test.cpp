@@ -75,6 +75,25 @@ TEST(CrashLoopDetector, DeathsOnOtherNodesCountTowardsTheJobsLimit) {
   EXPECT_TRUE(crash_loops.count(Instant() + 1h, death_of(2, SIGKILL), {}));
 }
 
+TEST(CrashLoopDetector, KillsThatStrikeAtAnyPointAreToleratedForLonger) {
+  CrashLoopDetector crash_loops(true);
+  for (std::uint32_t count = 0; count < 2 * CrashLoopDetector::recoveries_max; ++count) {
+    ASSERT_FALSE(crash_loops.count(Instant() + 2min, death_of(count, SIGKILL, count % 7 * 10), {}));
+    recover(crash_loops, {});
+  }
+  EXPECT_TRUE(crash_loops.count(Instant() + 1h, death_of(1, SIGKILL), {}));
+}
+
+TEST(CrashLoopDetector, SpawnedProcessesThatCrashTogetherCountOnce) {
+  CrashLoopDetector crash_loops(true);
+  const ExitRecord crash = death_of(std::nullopt, SIGBUS);
+  for (int round = 1; round < CrashLoopDetector::protected_crashes_max; ++round) {
+    for (int worker = 0; worker < 16; ++worker) ASSERT_FALSE(crash_loops.count(Instant(), crash, {}));
+    recover(crash_loops, {});
+  }
+  EXPECT_TRUE(crash_loops.count(Instant(), crash, {}));
+}
+
 TEST(CrashLoopDetector, SavingTheRestoredStateAgainIsNoProgress) {
   const auto save_twice = [](auto& checkpoints, auto&) { checkpoints.count += 2; };
   EXPECT_EQ(crashes_to_the_end({true, 5, 5}, save_twice), CrashLoopDetector::crashes_max);
