@@ -13,8 +13,11 @@
 identify_run() {
   while [[ $1 == -* ]]; do
     case $1 in
-      -x | --wdir) echo "$1 $2" && shift ;;
-      -- | --*=* | --protect) ;;
+      -x | -wd | --wdir) echo "$1 $2" && shift ;;
+      -env | -genv) echo "$1 $2 $3" && shift 2 ;;
+      -x=* | -wd=* | --wdir=*) echo "$1" ;;
+      --mca) shift 2 ;;
+      -- | -*=* | --protect | --oversubscribe | --allow-run-as-root | -genvall | -disable-auto-cleanup) ;;
       *) shift ;;
     esac
     shift || break
@@ -32,12 +35,12 @@ fi
 # wait for that. Slurm itself decides whether the job runs again.
 signalled=
 trap 'signalled=yes' TERM
-trap : USR1 USR2 # These are for the program.
+trap : USR1 USR2 ALRM XCPU # These are for the program.
 
 # If this machine is lost, the job goes on and saves itself, but this script is gone. So the last node
 # stands by, and requeues the job at the last moment if this allocation has taken it further.
 stand_by() {
-  trap '' USR1 USR2
+  trap '' USR1 USR2 ALRM XCPU
   local began end
   began=$(date +%s)
   while end=$(SLURM_TIME_FORMAT=%s scontrol show job "$1" | grep -oP '\bEndTime=\K\d+') || return

@@ -19,6 +19,6 @@
 | 240 | 3.0, 2.9, 3.5 | 5.4, 3.9, 3.7 |
 | 512 | 16.5, 14.4 | 7.0, 7.2 |
 
-**Left.** A reset still costs its node, so a launcher's machine that resets all its connections at once, and can still reach the controller, ends the job.
+Resets of all connections at once have [their own page](resets-at-launcher-end-slurm-job.md).
 
 Reproducers: rebooted-node-ends-slurm-job, one-reset-ends-slurm-job, silent-node-blocks-slurm-input

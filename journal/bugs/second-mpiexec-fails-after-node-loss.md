@@ -12,6 +12,6 @@
 
 **Cost.** One call of `squeue` at the start of a job with spares.
 
-**Left.** A node that is dead, and that Slurm has not yet marked down, still fails the start.
+A dead node that Slurm has not yet marked down is [left out too](launch-fails-though-job-could-run.md).
 
 Reproducers: second-mpiexec-fails-after-node-loss

@@ -26,7 +26,8 @@ void block_signals() {
   // A log whose reader has gone, or a file at its limit, is then an error of one call.
   for (const int signal : {SIGPIPE, SIGXFSZ}) ::sigaddset(&signals, signal);
   // A scheduler sends these to every process of a job, and means them for the program.
-  for (const int signal : {SIGUSR1, SIGUSR2}) ::sigaddset(&signals, signal);
+  for (const int signal : {SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU}) ::sigaddset(&signals, signal);
+  for (int signal = SIGRTMIN; signal <= SIGRTMAX; ++signal) ::sigaddset(&signals, signal);
   ::pthread_sigmask(SIG_BLOCK, &signals, nullptr);
 }
 

@@ -71,7 +71,7 @@ std::optional<int> check_hosts(launch::RunOptions options, launch::Words words,
   job_spec.is_check_only = true;
   launch::ProxySet proxies(launch::plan_launch_commands(options, words), job_spec);
   const std::vector<std::string> problems =
-      launch::run_preflight(proxies, options, launch::PreflightMode::doctor);
+      launch::run_preflight(proxies, options, launch::PreflightMode::doctor).problems;
   add_results_of(proxies, results);
   if (const auto warning = launch::compare_processors(proxies, options)) {
     results.push_back({Severity::warning, *warning});

@@ -1,8 +1,10 @@
 """No one connection of the launcher's takes the job or its output along, and our batch script is safe to copy."""
 
+import contextlib
 import re
 import signal
 import subprocess
+import time
 
 import pytest
 from harness import processes, program
@@ -32,6 +34,50 @@ def test_a_reset_of_sruns_connection_costs_only_that_node(new_site, job):
     job.wait_for_output("^running.* size=3", count=3)
     (job.folder / "stop").touch()
     assert job.wait_for_exit(launcher) == 0 and len(job.records("done")) == 3
+
+
+@pytest.mark.parametrize("status", [0, pytest.param(85, marks=needs_images)])
+def test_a_job_with_an_output_folder_outlives_a_reset_of_every_connection(new_site, job, status):
+    site = new_site(3).start_slurm()
+    flags = ["--protect", "--checkpoint-dir", "saved"] if status else []
+    launcher = site.launch(job, "salloc", "-Q", "--no-kill", "-N3", "mpiexec", "--output-dir", "logs", *flags, ORDINARY, "files")
+    job.wait_for_output("^running", count=3)
+    site.network.reset_connections([site.login], site.hosts, None)
+    site.wait_until(lambda: not any(f"{address}:" in site.on_login("ss", "-Htn", "state", "established")
+                                    for address in site.network.addresses[:3]), "the resets")
+    site.network.heal()
+    if status:
+        site.on_login("scancel", "--signal=TERM", "1")
+    else:
+        (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) == status and "All of it is in the --output-dir" in job.stderr
+
+
+def test_a_login_outlasts_a_cut_that_the_job_does(new_site, job):
+    """The shorter interval makes seconds of what would take minutes."""
+    site = new_site(2).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "--ssh", "ssh -oServerAliveInterval=1", "--outage-timeout", "1h",
+                           "sh", "-c", "echo waiting; until [ -e go ]; do sleep 0.05; done; echo result")
+    job.wait_for_output("^waiting", count=2)
+    servers = pids_of(site, 0, "sshd") + pids_of(site, 0, "sshd-session")
+    processes.send(servers, signal.SIGSTOP)
+    time.sleep(12)
+    processes.send(servers, signal.SIGCONT)
+    (job.folder / "go").touch()
+    assert job.wait_for_exit(launcher) == 0 and job.stdout.count("result") == 2
+
+
+@pytest.mark.parametrize("way", ["ssh", "stalled ssh", "slurm"])
+def test_a_spare_makes_up_for_a_host_that_is_dead_at_the_start(new_site, job, way):
+    site = new_site(3).start_slurm() if way == "slurm" else new_site(3).start_sshd()
+    if way == "stalled ssh":
+        (site.home / ".bashrc").write_text('[ "$(hostname)" != h1 ] || sleep 1000\n')
+    else:
+        site.power_off(1)
+    start = ["salloc", "-Q", "--no-kill", "-N3", "mpiexec"] if way == "slurm" else ["mpiexec", "--hosts", "h0,h1,h2"]
+    launcher = site.launch(job, *start, "--spare-nodes", 1, "--stall-timeout", "15s", "hostname")
+    assert job.wait_for_exit(launcher, limit=120) == 0 and sorted(job.stdout.split()) == ["h0", "h2"]
+    assert "the job starts without h1" in job.stderr
 
 
 def test_a_silent_node_holds_up_no_other_nodes_input(new_site, job):
@@ -111,7 +157,7 @@ def test_a_signal_for_the_program_harms_none_of_tocsins_processes(new_site, job)
     launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "sh", "-c", script)
     job.wait_for_output("^waiting", count=2)
     ours = [pid for host in site.hosts for pid in site.pids(host) if "tocsin\0proxy" in processes.read(pid, "cmdline")]
-    for number in signal.SIGUSR1, signal.SIGUSR2:
+    for number in signal.SIGUSR1, signal.SIGUSR2, signal.SIGALRM, signal.SIGXCPU, signal.SIGRTMIN:
         processes.send([launcher.pid, *ours], number)
     (job.folder / "go").touch()
     assert job.wait_for_exit(launcher) == 0 and job.stderr == ""
@@ -125,6 +171,22 @@ def test_the_time_limit_is_found_or_its_lack_is_mentioned(new_site, job, works):
     setting = "SQUEUE_NAMES=another" if works else "PATH=$PWD:$PATH"
     site.launch(job, "salloc", "-Q", "--time=60", "sh", "-c", f"{setting} mpiexec --protect --checkpoint-dir saved true")
     assert job.wait() == 0 and ("did not give the time limit" in job.stderr) != works
+
+
+@needs_images
+def test_a_slow_start_counts_against_the_time_limit(new_site, job):
+    """The start takes all of the time. A job that missed that would see the file `stop`, and finish."""
+    site = new_site(1).start_slurm()
+    for name, script in ("squeue", "echo $SLURM_JOB_ID 0:15"), ("srun", 'sleep 15; exec /usr/bin/srun "$@"'):
+        (job.folder / name).write_text(f"#!/bin/sh\n{script}\n")
+        (job.folder / name).chmod(0o700)
+    launcher = site.launch(job, "salloc", "-Q", "sh", "-c", 'PATH=$PWD:$PATH "$@"', "sh", "mpiexec", "--protect",
+                           "--checkpoint-dir", "saved", "--events", "events.jsonl", ORDINARY, "files")
+    job.wait_until(lambda: job.events("start"), "the start")
+    with contextlib.suppress(subprocess.TimeoutExpired):
+        launcher.wait(8)
+    (job.folder / "stop").touch()
+    assert job.wait_for_exit(launcher) == 85
 
 
 def test_a_spare_makes_up_for_a_host_that_the_allocation_has_lost(new_site, job):
@@ -170,3 +232,12 @@ def test_a_task_of_an_array_has_a_folder_of_its_own_and_requeues_only_itself(job
     job.wait_for_output("^running", count=2)
     stop_mpiexec(job, tasks[0])
     assert re.findall("^scontrol.*", job.stdout, re.MULTILINE) == ["scontrol requeue 7_0"]
+
+
+@needs_images
+@pytest.mark.parametrize("words", [["--oversubscribe", "{}"], ["--wdir={}", "true"], ["-wd", "{}", "true"]])
+def test_two_runs_get_two_folders_whatever_their_flags(job, submit, words):
+    for number, name in enumerate(["env", "pwd"]):
+        (job.folder / name).mkdir()
+        assert job.wait_for_exit(submit(number, *(word.format(name) for word in words))) == 0
+    assert len(list(job.folder.glob("checkpoints-*"))) == 2

@@ -32,15 +32,16 @@ std::optional<LauncherMessage> ControlChannel::next_message() {
   return next;
 }
 
-void ControlChannel::send_final(const Ended& ended, Duration patience) {
+bool ControlChannel::send_final(const Ended& ended, Duration patience) {
   send(ended);
   Timer waiting(loop_, [] {});
   for (waiting.start(patience); !has_ended() && (silence_.running() || waiting.running());
        run_once()) {
     while (const std::optional<LauncherMessage> next = next_message()) {
-      if (std::holds_alternative<Released>(*next)) return;
+      if (std::holds_alternative<Released>(*next)) return true;
     }
   }
+  return false;
 }
 
 void ControlChannel::flush() {

@@ -25,8 +25,8 @@ class ControlChannel {
   // Waits until everything has been written, or the launcher is gone.
   void flush();
   // Sends `ended`, and waits until the launcher acknowledges it or is gone. One that is only
-  // silent may have been stopped, and is given `patience` more.
-  void send_final(const Ended& ended, Duration patience);
+  // silent may have been stopped, and is given `patience` more. True if it was acknowledged.
+  [[nodiscard]] bool send_final(const Ended& ended, Duration patience);
 
   [[nodiscard]] bool is_drained() const { return reports_.is_drained(); }
   [[nodiscard]] std::size_t backlog_size() const { return reports_.backlog_size(); }

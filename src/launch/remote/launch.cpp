@@ -85,13 +85,6 @@ std::vector<HostIndex> hosts_with_gaps(const ProxySet& proxies, const RunOptions
   return {hosts.begin(), hosts.end()};
 }
 
-std::string names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts) {
-  std::vector<std::string> names;
-  names.reserve(hosts.size());
-  for (const HostIndex host : hosts) names.push_back(proxies.hosts()[host].name);
-  return list_briefly(names);
-}
-
 // One host's word is not enough unless it is final: that host may be cut off from the rest.
 bool has_ended(const ProxySet& proxies, const RunOptions& options) {
   if (!proxies.outcome() || !proxies.outcome()->job_is_over) return false;
@@ -145,67 +138,65 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
     if (silence > WaitRegistry::long_wait && !std::exchange(has_named_wait, true)) {
       proxies.print_message(
           fmt::format("the job has ended, and its last output is still awaited from {}",
-                      names_of(proxies, awaited)));
+                      list_briefly(names_of(proxies, awaited))));
     }
   }
 }
 
-// Slurm's variables still name the hosts that the allocation has lost, perhaps in an earlier job of
-// the same script. Spares make up for them. `words` is the command line, which the proxies parse.
-void leave_out_lost_hosts(RunOptions& options, std::vector<std::string>& words) {
-  if (!options.through_slurm || options.job.spare_nodes == 0) return;
-  const std::vector<std::string> left = hosts_left_in_allocation();
-  const auto is_lost = [&](const std::string& host) { return std::ranges::count(left, host) == 0; };
-  std::vector<std::string> lost;
-  std::ranges::copy_if(options.hosts, std::back_inserter(lost), is_lost);
+// Gives up a spare for each node of those hosts, or returns false. `words` is the command line,
+// which the proxies parse.
+bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options, std::vector<std::string>& words) {
   const std::size_t lost_nodes = lost.size() * options.local_nodes;
-  if (lost.empty() || lost_nodes > options.job.spare_nodes) return;
-
-  std::erase_if(options.hosts, is_lost);
+  if (lost.empty() || lost_nodes > options.job.spare_nodes) return false;
+  std::vector<std::string> names;
+  std::vector<std::string> kept;
+  for (HostIndex host = 0; host < options.hosts.size(); ++host)
+    (std::ranges::count(lost, host) > 0 ? names : kept).push_back(options.hosts[host]);
+  options.hosts = kept;
   options.job.spare_nodes -= static_cast<std::uint32_t>(lost_nodes);
   auto flags_end = words.end() - std::ssize(options.job.command);
   if (flags_end[-1] == "--") --flags_end;
   words.insert(flags_end, fmt::format("--spare-nodes={}", options.job.spare_nodes));
-  fmt::print(
-      stderr, "{}",
-      as_message(fmt::format("the allocation has lost {}, so the job starts with {} spare nodes",
-                             list_briefly(lost), options.job.spare_nodes)));
+  fmt::print(stderr, "{}",
+             as_message(fmt::format("the job starts without {}, and so with {} spare nodes",
+                                    list_briefly(names), options.job.spare_nodes)));
+  return true;
 }
 
-std::optional<std::uint32_t> time_to_save_in(const RunOptions& options) {
+// Slurm's variables still name the hosts that the allocation has lost, perhaps in an earlier job of
+// the same script.
+std::vector<HostIndex> hosts_lost_from_allocation(const RunOptions& options) {
+  if (!options.through_slurm || options.job.spare_nodes == 0) return {};
+  const std::vector<std::string> left = hosts_left_in_allocation();
+  std::vector<HostIndex> lost;
+  for (HostIndex host = 0; host < options.hosts.size(); ++host) {
+    if (std::ranges::count(left, options.hosts[host]) == 0) lost.push_back(host);
+  }
+  return lost;
+}
+
+std::optional<Instant> end_of_allocation(const RunOptions& options) {
   if (!options.through_slurm || !has_checkpoint_folder(options.job)) return std::nullopt;
   try {
-    return seconds_left_in_allocation();
+    if (const auto seconds = seconds_left_in_allocation()) return Clock::now() + *seconds * 1s;
   } catch (const Error& error) {
     fmt::print(stderr, "{}", as_message(error.what()));
-    return std::nullopt;
   }
+  return std::nullopt;
 }
 
-}  // namespace
-
-int launch_job(RunOptions options, Words given) {
-  prepare_process();
-  std::vector<std::string> words(given.begin(), given.end());
-  leave_out_lost_hosts(options, words);
-  JobSpec job_spec = make_job_spec(options);
-  job_spec.seconds_left = time_to_save_in(options);
-  ProxySet proxies(plan_launch_commands(options, words), job_spec);
+// Every host is ready.
+int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_spec,
+               std::optional<Instant> time_limit) {
   if (!options.warning.empty()) proxies.print_message(options.warning);
-
-  std::vector<std::string> problems = run_preflight(proxies, options, PreflightMode::launch);
-  if (proxies.signal() || !problems.empty()) {
-    problems.resize(std::min(problems.size(), problems_shown_max));
-    for (const std::string& problem : problems) proxies.print_message(problem);
-    proxies.terminate();
-    return problems.empty() ? 128 + proxies.signal().value() : EXIT_FAILURE;
-  }
-
   if (const auto warning = compare_processors(proxies, options)) proxies.print_message(*warning);
 
   const agent::status::DiscoveryServer discovery(proxies.loop(),
                                                  contact_nodes_of(proxies, job_spec));
-  proxies.send(Go{});
+  Go go;
+  if (time_limit)
+    go.seconds_left = static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s);
+  proxies.send(go);
   wait_for_job(proxies, options);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});
   if (!outcome.job_is_over) {
@@ -217,7 +208,7 @@ int launch_job(RunOptions options, Words given) {
     const bool is_kept = !options.output_folder.empty();
     proxies.print_message(fmt::format(
         "contact with {} was lost, so output from there may be missing\n  {}",
-        names_of(proxies, silent),
+        list_briefly(names_of(proxies, silent)),
         is_kept ? "All of it is in the --output-dir." : "--output-dir would have kept it."));
     if (outcome.status == EXIT_SUCCESS && !is_kept) outcome.status = EXIT_FAILURE;
   }
@@ -227,6 +218,31 @@ int launch_job(RunOptions options, Words given) {
   const std::optional<int> signal = proxies.signal();
   const bool stopped_by_us = signal && (outcome.status == 128 + SIGINT || !outcome.job_is_over);
   return stopped_by_us ? 128 + *signal : outcome.status;
+}
+
+}  // namespace
+
+int launch_job(RunOptions options, Words given) {
+  prepare_process();
+  std::vector<std::string> words(given.begin(), given.end());
+  leave_out(hosts_lost_from_allocation(options), options, words);
+  const std::optional<Instant> time_limit = end_of_allocation(options);
+  // A host's index is on its command line, so all log in again if one is left out.
+  while (true) {
+    const JobSpec job_spec = make_job_spec(options);
+    ProxySet proxies(plan_launch_commands(options, words), job_spec);
+    auto [problems, unreachable] = run_preflight(proxies, options, PreflightMode::launch);
+    if (!proxies.signal() && problems.empty())
+      return run_to_end(proxies, options, job_spec, time_limit);
+
+    problems.resize(std::min(problems.size(), problems_shown_max));
+    for (const std::string& problem : problems) proxies.print_message(problem);
+    const bool was_refused = std::ranges::any_of(proxies.hosts(), &ProxySet::Host::has_refused);
+    proxies.terminate();
+    if (problems.empty()) return 128 + proxies.signal().value();
+    if (proxies.signal() || was_refused || !leave_out(unreachable, options, words))
+      return EXIT_FAILURE;
+  }
 }
 
 }  // namespace tocsin::launch

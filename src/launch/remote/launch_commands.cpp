@@ -1,6 +1,7 @@
 #include "launch/remote/launch_commands.hpp"
 
 #include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -9,6 +10,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "agent/children/input_spool.hpp"
 #include "launch/addresses.hpp"
 
 namespace tocsin::launch {
@@ -38,6 +40,12 @@ constexpr std::array<std::string_view, 17> variables_hidden_from_srun{"SLURM_CPU
                                                                       "SLURM_UNBUFFEREDIO",
                                                                       "SLURM_STDOUTMODE",
                                                                       "SLURM_STDERRMODE"};
+
+// Where srun finds this variable, it lets its step run on when their connection breaks.
+constexpr const char* keeps_step_variable = "SLURM_PTY_PORT";
+
+constexpr Duration keepalive_interval = 15s;
+constexpr Duration retransmission_timeout_max = 2min;  // Linux's.
 
 struct Remedy {
   std::string_view symptom;
@@ -85,14 +93,27 @@ LaunchCommand directly(HostIndex host, Words words) {
 
 LaunchCommand by_ssh(const RunOptions& options, HostIndex host, Words words) {
   LaunchCommand launch{LaunchCommand::Kind::ssh, options.ssh, host};
+  // A login must outlast any cut that the job does, and TCP's wait to resend after it.
+  const auto keepalives = (options.job.outage_timeout + retransmission_timeout_max) / keepalive_interval;
   // ssh uses the first value of an option, so the user's options come before these.
   append(launch.command,
-         {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5", "-oServerAliveInterval=15",
-           "-oServerAliveCountMax=8", "--", options.hosts[host], "exec"}});
+         {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5", fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
+           fmt::format("-oServerAliveCountMax={}", keepalives), "--", options.hosts[host], "exec"}});
   for (const std::string& word : proxy_command(host, words)) {
     launch.command.push_back(shell_word(word));
   }
   return launch;
+}
+
+// Otherwise it is better that srun kills a node that has lost its connection: the ranks then move
+// to where they can read and print.
+bool can_do_without_launcher(const RunOptions& options) {
+  struct stat input {};
+  ::fstat(STDIN_FILENO, &input);
+  const bool is_sent_at_once =
+      S_ISREG(input.st_mode) ? static_cast<std::uint64_t>(input.st_size) <= agent::InputSpool::short_size_max
+                             : S_ISCHR(input.st_mode) && ::isatty(STDIN_FILENO) == 0;
+  return is_sent_at_once && !options.output_folder.empty();
 }
 
 // One step for all hosts would be no safer than its weakest connection: srun kills the whole step
@@ -102,6 +123,8 @@ LaunchCommand by_srun(const RunOptions& options, HostIndex host, Words words) {
   for (const std::string_view name : variables_hidden_from_srun) {
     launch.command.push_back(fmt::format("--unset={}", name));
   }
+  if (can_do_without_launcher(options))
+    launch.command.push_back(fmt::format("{}=0", keeps_step_variable));
   append(launch.command,
          {{"srun", "--nodelist=" + options.hosts[host], "--nodes=1", "--ntasks=1",
            "--ntasks-per-node=1",
@@ -160,6 +183,7 @@ std::vector<std::string> unescape_words(Words words) {
 }
 
 void describe_all_steps(HostIndex host, const std::vector<std::string>& hosts) {
+  ::unsetenv(keeps_step_variable);
   for (const char* name : {"SLURM_NODEID", "SLURM_PROCID"})
     ::setenv(name, std::to_string(host).c_str(), 1);
   for (const char* name : {"SLURM_NNODES", "SLURM_NTASKS", "SLURM_NPROCS"})

@@ -47,7 +47,6 @@ class LaunchProxy {
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.input_checksum = job_spec.input_checksum;
     options_.launcher_marks = job_spec.launcher_marks;
-    if (job_spec.seconds_left) options_.job.protect->time_limit = *job_spec.seconds_left * 1s;
   }
 
   // False if the launcher cancels the job.
@@ -68,7 +67,10 @@ class LaunchProxy {
     locate(*table);
     if (!is_check_only) shares_ = plan_cores(options_, first_);
     control_.send(try_others(check, *table));
-    return control_.await<Go>(options_.start_timeout).has_value();
+    const std::optional<Go> go = control_.await<Go>(options_.start_timeout);
+    if (go && go->seconds_left && options_.job.protect)
+      options_.job.protect->time_limit = *go->seconds_left * 1s;
+    return go.has_value();
   }
 
   int run() {

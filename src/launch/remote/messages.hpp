@@ -41,14 +41,13 @@ struct JobSpec {
   std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
   std::optional<std::uint64_t> input_checksum;
   std::vector<CaseMark> launcher_marks;
-  std::optional<std::uint32_t> seconds_left;  // Of the allocation.
   bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
                     self.environment, self.checkpoint_folder, self.input_checksum,
-                    self.launcher_marks, self.seconds_left, self.through_slurm, self.is_check_only);
+                    self.launcher_marks, self.through_slurm, self.is_check_only);
   }
 };
 
@@ -59,7 +58,11 @@ struct AddressTable {
   static auto fields(auto& self) { return std::tie(self.nodes, self.hosts_to_try); }
 };
 
-struct Go {};
+struct Go {
+  std::optional<std::uint32_t> seconds_left;  // Of the allocation.
+  static auto fields(auto& self) { return std::tie(self.seconds_left); }
+};
+
 struct LauncherHeartbeat {};  // Lets a proxy tell a slow launcher from a dead one.
 struct Stop {
   bool saves = false;  // The job is first to save itself.
@@ -131,6 +134,10 @@ struct Flush {
 };
 
 struct StdinAck {};
+
+// What a proxy exits with if the job has succeeded, and its Ended has not been acknowledged. srun
+// learns that by another connection. It would not do to use 0, which srun gives for a lost node.
+inline constexpr int unheard_success_status = 86;
 
 struct Ended {
   agent::NodeExit outcome;

@@ -21,27 +21,34 @@ constexpr std::uint32_t hosts_to_try_at_launch = 2;
 constexpr std::uint32_t hosts_to_try_for_doctor = 64;
 constexpr std::size_t names_max = 4;
 
-std::vector<std::string> names_of(const ProxySet& proxies, const auto& selects) {
-  std::vector<std::string> names;
-  for (const Host& host : proxies.hosts()) {
-    if (selects(host)) names.push_back(host.name);
+std::vector<HostIndex> select(const ProxySet& proxies, const auto& selects) {
+  std::vector<HostIndex> hosts;
+  for (HostIndex host = 0; host < proxies.hosts().size(); ++host) {
+    if (selects(proxies.hosts()[host])) hosts.push_back(host);
   }
-  return names;
+  return hosts;
 }
 
 // Returns the hosts that had not answered when the time ran out.
-std::vector<std::string> await(ProxySet& proxies, const auto& has_answered, Duration timeout,
-                               PreflightMode mode) {
+std::vector<HostIndex> await(ProxySet& proxies, const auto& has_answered, const RunOptions& options,
+                             PreflightMode mode) {
+  const std::vector<Host>& hosts = proxies.hosts();
   const auto is_awaited = [&](const Host& host) { return !host.problem && !has_answered(host); };
-  const auto has_failed = [](const Host& host) { return host.problem.has_value(); };
+  const std::ptrdiff_t spare_hosts = options.job.spare_nodes / options.local_nodes;
   const Instant begin = Clock::now();
   Instant reminder = begin + first_reminder;
-  while (!proxies.signal() && std::ranges::any_of(proxies.hosts(), is_awaited)) {
-    if (mode == PreflightMode::launch && std::ranges::any_of(proxies.hosts(), has_failed)) break;
+  while (!proxies.signal() && std::ranges::any_of(hosts, is_awaited)) {
     const Instant now = Clock::now();
-    if (now - begin >= timeout) return names_of(proxies, is_awaited);
+    bool is_late = now - begin >= options.start_timeout;
+    if (mode == PreflightMode::launch) {
+      const std::ptrdiff_t lost = std::ranges::count_if(hosts, &Host::is_unreachable);
+      if (lost > spare_hosts || std::ranges::any_of(hosts, &Host::has_refused)) break;
+      is_late |= lost + std::ranges::count_if(hosts, is_awaited) <= spare_hosts &&
+                 options.job.stall_timeout && now - proxies.last_heard() >= *options.job.stall_timeout;
+    }
+    if (is_late) return select(proxies, is_awaited);
     if (now >= reminder) {
-      proxies.print_message("still waiting for " + list_briefly(names_of(proxies, is_awaited)));
+      proxies.print_message("still waiting for " + list_briefly(names_of(proxies, select(proxies, is_awaited))));
       reminder = now + (now - begin);
     }
     proxies.run_once();
@@ -49,8 +56,7 @@ std::vector<std::string> await(ProxySet& proxies, const auto& has_answered, Dura
   return {};
 }
 
-std::vector<std::string> problems_of(const ProxySet& proxies,
-                                     const std::vector<std::string>& late) {
+Preflight sum_up(const ProxySet& proxies, const std::vector<HostIndex>& late) {
   std::map<std::string, std::vector<std::string>> hosts_by_problem;
   for (const Host& host : proxies.hosts()) {
     if (host.problem) hosts_by_problem[*host.problem].push_back(host.name);
@@ -64,9 +70,11 @@ std::vector<std::string> problems_of(const ProxySet& proxies,
     problems.push_back(fmt::format(
         "gave up waiting for {}\n  See whether a login there hangs, as it does when a file system "
         "is stuck, or raise --start-timeout.",
-        list_briefly(late)));
+        list_briefly(names_of(proxies, late))));
   }
-  return problems;
+  std::vector<HostIndex> unreachable = select(proxies, std::mem_fn(&Host::is_unreachable));
+  unreachable.insert(unreachable.end(), late.begin(), late.end());
+  return {problems, unreachable};
 }
 
 // Either end of a failed path may be at fault. Blames the host that is in the most failed paths,
@@ -120,13 +128,12 @@ std::vector<std::string> explain_blocked_ports(const ProxySet& proxies,
 
 }  // namespace
 
-std::vector<std::string> run_preflight(ProxySet& proxies, const RunOptions& options,
-                                       PreflightMode mode) {
+Preflight run_preflight(ProxySet& proxies, const RunOptions& options, PreflightMode mode) {
   const bool launching = mode == PreflightMode::launch;
   const auto is_ready = [](const Host& host) { return host.ready.has_value(); };
-  std::vector<std::string> late = await(proxies, is_ready, options.start_timeout, mode);
-  std::vector<std::string> problems = problems_of(proxies, late);
-  if (proxies.signal() || !late.empty() || (launching && !problems.empty())) return problems;
+  const std::vector<HostIndex> late = await(proxies, is_ready, options, mode);
+  Preflight result = sum_up(proxies, late);
+  if (proxies.signal() || !late.empty() || (launching && !result.problems.empty())) return result;
 
   AddressTable table{.hosts_to_try = launching ? hosts_to_try_at_launch : hosts_to_try_for_doctor};
   for (const Host& host : proxies.hosts()) {
@@ -135,11 +142,10 @@ std::vector<std::string> run_preflight(ProxySet& proxies, const RunOptions& opti
   }
   proxies.send(table);
   const auto has_checked = [](const Host& host) { return host.checked.has_value(); };
-  late = await(proxies, has_checked, options.start_timeout, mode);
-  problems = problems_of(proxies, late);
+  result = sum_up(proxies, await(proxies, has_checked, options, mode));
   std::ranges::move(explain_blocked_ports(proxies, options.local_nodes),
-                    std::back_inserter(problems));
-  return problems;
+                    std::back_inserter(result.problems));
+  return result;
 }
 
 std::optional<std::string> compare_processors(const ProxySet& proxies, const RunOptions& options) {
@@ -148,6 +154,13 @@ std::optional<std::string> compare_processors(const ProxySet& proxies, const Run
     if (host.ready) hosts.push_back({host.name, host.ready->processor});
   }
   return options.job.protect ? compare_processors(hosts) : std::nullopt;
+}
+
+std::vector<std::string> names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts) {
+  std::vector<std::string> names;
+  names.reserve(hosts.size());
+  for (const HostIndex host : hosts) names.push_back(proxies.hosts()[host].name);
+  return names;
 }
 
 std::string list_briefly(const std::vector<std::string>& names) {

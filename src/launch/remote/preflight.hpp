@@ -9,19 +9,24 @@
 namespace tocsin::launch {
 
 enum class PreflightMode {
-  launch,  // Stops at the first host that fails, and tries only a few paths from each.
+  launch,  // Stops once spares cannot make up for the hosts that fail, and tries only a few paths from each.
   doctor,
 };
 
-// Has every host prepare itself and then try to reach other hosts. Returns the problems that
-// prevent the job, each with its remedy. A signal ends the checks early.
-[[nodiscard]] std::vector<std::string> run_preflight(ProxySet& proxies, const RunOptions& options,
-                                                     PreflightMode mode);
+struct Preflight {
+  std::vector<std::string> problems;  // They prevent the job. Each has its remedy.
+  std::vector<HostIndex> unreachable;  // The hosts whose login has failed, or that did not answer.
+};
+
+// Has every host prepare itself and then try to reach other hosts. A signal ends the checks early.
+[[nodiscard]] Preflight run_preflight(ProxySet& proxies, const RunOptions& options,
+                                      PreflightMode mode);
 
 // Under --protect, a warning if some host that is ready could not restore the ranks of another.
 [[nodiscard]] std::optional<std::string> compare_processors(const ProxySet& proxies,
                                                             const RunOptions& options);
 
+[[nodiscard]] std::vector<std::string> names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts);
 // "a, b, c and 5 more"
 [[nodiscard]] std::string list_briefly(const std::vector<std::string>& names);
 

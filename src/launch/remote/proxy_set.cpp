@@ -195,8 +195,20 @@ void ProxySet::on_signal(int signal) {
     process->on_reaped();
     const LaunchCommand& command = process->launch_command();
     Host& host = hosts_[command.host];
-    if (!host.problem) host.problem = explain_failure(command.kind, other_output_[command.host]);
+    if (started_ && !host.exit) on_unheard_end(change->exit->code);
+    if (host.problem) continue;
+    host.problem = explain_failure(command.kind, other_output_[command.host]);
+    host.is_unreachable = true;
   }
+}
+
+void ProxySet::on_unheard_end(int status) {
+  if (status != unheard_success_status && status != agent::saved_status) return;
+  last_heard_ = Clock::now();
+  if (outcome_ && outcome_->job_is_over) return;
+  outcome_ = {.status = status == unheard_success_status ? EXIT_SUCCESS : status,
+              .job_is_over = true,
+              .is_final = true};
 }
 
 }  // namespace tocsin::launch

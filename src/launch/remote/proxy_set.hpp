@@ -27,6 +27,9 @@ class ProxySet {
     std::optional<std::string> problem;   // Why it cannot take part.
     std::optional<agent::NodeExit> exit;  // Once it has come, so has all the host's output.
     bool has_dropped_output = false;
+    bool is_unreachable = false;  // Its problem is that the login has failed or ended.
+
+    [[nodiscard]] bool has_refused() const { return problem && !is_unreachable; }
   };
 
   // There is one command for each host, in their order.
@@ -68,6 +71,8 @@ class ProxySet {
   void on_output(HostIndex host, const OutputData& output);
   void on_other_line(HostIndex host, std::string_view line);
   void on_signal(int signal);
+  // A host's proxy has exited with that status, and its last report has not come.
+  void on_unheard_end(int status);
   void resume_printed();
   [[nodiscard]] ProxyProcess& process_of(HostIndex host) { return processes_[host]; }
 

@@ -90,9 +90,11 @@ class StdioRelay {
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
     flush_watch_.reset();
-    control_.send_final({outcome, has_dropped_},
+    const bool is_heard = control_.send_final({outcome, has_dropped_},
                         arrived_count_ < sent_count_ ? settings_.output_patience : Duration());
-    return outcome.status;
+    if (is_heard) return outcome.status;
+    if (outcome.status == EXIT_SUCCESS && outcome.is_final) return unheard_success_status;
+    return outcome.status == unheard_success_status ? EXIT_FAILURE : outcome.status;
   }
 
  private:
