@@ -9,6 +9,7 @@ import time
 import pytest
 from harness import processes, program
 from harness.job import ROOT
+from harness.power import PoweredDisk
 from protecting import ORDINARY, needs_images
 from test_protect_slurm import await_steps, check_one_unbroken_run
 
@@ -129,6 +130,31 @@ def test_output_that_never_comes_fails_the_job(new_site, job, flags, status):
 def test_a_job_that_has_failed_says_that_output_is_missing(new_site, job):
     launcher, _ = end_with_the_first_login_stopped(new_site(3).start_sshd(), job, status=7)
     assert job.wait_for_exit(launcher) == 7 and "contact with h0 was lost" in job.stderr
+
+
+@needs_images
+def test_no_checkpoint_covers_output_that_the_launcher_could_not_write(new_site, job):
+    site = new_site(2).start_sshd()
+    (job.folder / "marks").mkdir()
+    with open("/dev/full", "w") as full:
+        launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "--protect", "--checkpoint-dir", "saved",
+                               "--checkpoint-every", "1h", program("printer"), 10, stdout=full)
+    job.wait_for_output("could not be written")
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == 1 and not list(job.folder.glob("saved/version-*"))
+
+
+@needs_images
+def test_the_launchers_output_outlasts_the_power_once_the_job_has_finished(new_site, job, tmp_path):
+    site = new_site(2).start_sshd()
+    with PoweredDisk(tmp_path / "disk") as disk:
+        with open(disk.view / "results", "w") as results:
+            launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "-n", 1, "--protect", "--checkpoint-dir", "saved",
+                                   "printf", "42", stdout=results)
+        assert job.wait_for_exit(launcher) == 0
+        site.wait_until_clean()
+        disk.cut_power()
+        assert processes.text_of(disk.view / "results") == "42"
 
 
 def test_no_login_shell_sees_anything_that_it_could_act_on(new_site, job):

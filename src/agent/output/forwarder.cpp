@@ -10,6 +10,15 @@
 #include "base/error.hpp"
 
 namespace tocsin::agent {
+namespace {
+
+void forward_all(const ChildOutput& child) {
+  for (const auto& source : {child.output.lock(), child.errors.lock()}) {
+    if (source) source->forward_all();
+  }
+}
+
+}  // namespace
 
 OutputForwarder::OutputForwarder(int output, int errors)
     : wakeup_(checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")),
@@ -58,6 +67,11 @@ void OutputForwarder::serve_flushes(FlushSocket socket, ChildOutput child) {
   if (thread_.valid()) wake();  // No flush comes before the first child.
 }
 
+void OutputForwarder::pass_on_unfinished(ChildOutput child) {
+  const std::scoped_lock lock(mutex_);
+  inbox_.flushing.push_back(std::move(child));
+}
+
 void OutputForwarder::print(std::string_view lines) {
   const std::scoped_lock lock(mutex_);
   inbox_.lines += lines;
@@ -90,6 +104,7 @@ bool OutputForwarder::take_inbox() {
   }
   std::ranges::move(inbox.sources, std::back_inserter(sources_));
   std::ranges::move(inbox.clients, std::back_inserter(clients_));
+  std::ranges::for_each(inbox.flushing, forward_all);
   if (inbox.lines.empty() && !inbox.closing) return true;
   for (const auto& source : sources_) inbox.closing ? source->close() : source->forward();
   sinks_.print(inbox.lines);
@@ -104,9 +119,7 @@ void OutputForwarder::answer(Client& client) {
   }
   // The second read finds the end of a pipe, and so passes on its last line.
   for (const auto& source : sources_) source->forward(), source->forward();
-  for (const auto& source : {client.child.output.lock(), client.child.errors.lock()}) {
-    if (source) source->forward_all();
-  }
+  forward_all(client.child);
   client.socket.send(sinks_.flush(*request));
 }
 

@@ -42,6 +42,8 @@ class OutputForwarder {
   // Answers the flushes that come on this socket. If they come from a child that is a forwarder
   // itself, its unfinished lines are passed on too.
   void serve_flushes(FlushSocket socket, ChildOutput child = {});
+  // The same, for a child whose flushes come on a socket that others share. Call it before each.
+  void pass_on_unfinished(ChildOutput child);
 
   // Prints whole lines on standard error, after what the children have printed so far.
   void print(std::string_view lines);
@@ -62,6 +64,7 @@ class OutputForwarder {
   struct Inbox {
     Sources sources;
     std::vector<Client> clients;
+    std::vector<ChildOutput> flushing;
     std::optional<std::string> stem_of_copies;
     bool appends = false;
     std::string lines;

@@ -84,7 +84,8 @@ struct Released {};
 
 struct FlushAck {
   std::uint64_t number = 0;
-  static auto fields(auto& self) { return std::tie(self.number); }
+  agent::FlushReply reply;
+  static auto fields(auto& self) { return std::tie(self.number, self.reply); }
 };
 
 using LauncherMessage =
@@ -127,10 +128,11 @@ struct OutputData {
   static auto fields(auto& self) { return std::tie(self.is_error, self.text); }
 };
 
-// Answered by a FlushAck, which shows that all earlier output has arrived.
+// Answered by a FlushAck, which shows that the launcher has written all earlier output, or has failed to.
 struct Flush {
   std::uint64_t number = 0;
-  static auto fields(auto& self) { return std::tie(self.number); }
+  agent::FlushRequest request;
+  static auto fields(auto& self) { return std::tie(self.number, self.request); }
 };
 
 struct StdinAck {};

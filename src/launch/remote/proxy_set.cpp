@@ -54,6 +54,10 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
   std::signal(SIGPIPE, SIG_IGN);
   agent::block_signals();
   signals_ = agent::watch_signals(loop_, [this](int signal) { on_signal(signal); });
+  auto [asking, answering] = agent::FlushSocket::make_pair();
+  flush_socket_ = std::move(asking);
+  forwarder_.serve_flushes(std::move(answering));
+  flush_watch_ = {loop_, flush_socket_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_flushed(); }};
   heartbeat_.start(heartbeat_interval);
 }
 
@@ -61,6 +65,7 @@ void ProxySet::run_once() {
   start_logins();
   loop_.run_once();
   resume_printed();
+  begin_flush();
 }
 
 void ProxySet::start_logins() {
@@ -133,7 +138,7 @@ void ProxySet::on_report(HostIndex index, ProxyMessage report) {
           },
           [&](Checked& checked) { host.checked = std::move(checked); },
           [&](const OutputData& output) { on_output(index, output); },
-          [&](Flush flush) { process_of(index).to_proxy().write(framed(FlushAck{flush.number})); },
+          [&](Flush flush) { waiting_flushes_[index] = flush; },
           [&](StdinAck) { awaits_input_ = true; },
           [&](const Ended& ended) {
             host.exit = ended.outcome;
@@ -151,7 +156,7 @@ void ProxySet::on_output(HostIndex host, const OutputData& output) {
   if (!printer.output) {
     Pipe printed = make_pipe();
     Pipe errors = make_pipe();
-    forwarder_.adopt(std::move(printed.reading), std::move(errors.reading));
+    printer.child = forwarder_.adopt(std::move(printed.reading), std::move(errors.reading));
     printer.output.emplace(loop_, std::move(printed.writing));
     printer.errors.emplace(loop_, std::move(errors.writing));
   }
@@ -170,6 +175,28 @@ void ProxySet::resume_printed() {
     return printers_[host].output->is_drained() && printers_[host].errors->is_drained();
   });
   for (const HostIndex host : busy_printers_) process_of(host).reports().pause(true);
+}
+
+void ProxySet::begin_flush() {
+  if (!running_flushes_.empty()) return;
+  agent::FlushRequest request;
+  std::erase_if(waiting_flushes_, [&](const auto& entry) {
+    const auto& [host, flush] = entry;
+    if (busy_printers_.contains(host)) return false;
+    forwarder_.pass_on_unfinished(printers_[host].child);
+    request.is_durable |= flush.request.is_durable;
+    running_flushes_.insert(entry);
+    return true;
+  });
+  if (!running_flushes_.empty()) flush_socket_.send(request);
+}
+
+void ProxySet::on_flushed() {
+  const std::optional<agent::FlushReply> reply = flush_socket_.receive<agent::FlushReply>();
+  if (!reply) return flush_watch_.reset();
+  last_heard_ = Clock::now();  // Those hosts were waiting for the launcher.
+  for (const auto& [host, flush] : std::exchange(running_flushes_, {}))
+    process_of(host).to_proxy().write(framed(FlushAck{flush.number, *reply}));
 }
 
 void ProxySet::on_other_line(HostIndex host, std::string_view line) {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <deque>
+#include <map>
 #include <optional>
 #include <set>
 #include <string>
@@ -64,6 +65,7 @@ class ProxySet {
   struct Printer {
     std::optional<PipeWriter> output;
     std::optional<PipeWriter> errors;
+    agent::ChildOutput child;
   };
 
   void start_logins();
@@ -74,6 +76,8 @@ class ProxySet {
   // A host's proxy has exited with that status, and its last report has not come.
   void on_unheard_end(int status);
   void resume_printed();
+  void begin_flush();
+  void on_flushed();
   [[nodiscard]] ProxyProcess& process_of(HostIndex host) { return processes_[host]; }
 
   agent::OutputForwarder forwarder_;
@@ -90,6 +94,12 @@ class ProxySet {
   std::vector<Host> hosts_;
   std::deque<Printer> printers_;
   std::set<HostIndex> busy_printers_;
+
+  // One flush of the forwarder answers all the hosts that were waiting when it began.
+  agent::FlushSocket flush_socket_;
+  IoWatcher flush_watch_;
+  std::map<HostIndex, Flush> waiting_flushes_;
+  std::map<HostIndex, Flush> running_flushes_;
 
   bool started_ = false;
   bool awaits_input_ = true;

@@ -101,7 +101,10 @@ class StdioRelay {
   void handle(const LauncherMessage& message) {
     if (const auto* stop = std::get_if<Stop>(&message))
       ::kill(child_, stop->saves ? agent::save_signal : SIGINT);
-    if (const auto* ack = std::get_if<FlushAck>(&message)) arrived_count_ = ack->number;
+    if (const auto* ack = std::get_if<FlushAck>(&message)) {
+      arrived_count_ = ack->number;
+      reply_ = ack->reply;
+    }
     const auto* input = std::get_if<StdinData>(&message);
     if (input == nullptr) return;
     is_input_cut_ |= input->is_cut;
@@ -130,18 +133,20 @@ class StdioRelay {
   }
 
   void on_flush() {
-    if (!flushes_.receive<agent::FlushRequest>()) return flush_watch_.reset();
+    const auto request = flushes_.receive<agent::FlushRequest>();
+    if (!request) return flush_watch_.reset();
     output_.catch_up();
     errors_.catch_up();
     awaited_count_ = sent_count_;
-    if (std::exchange(asked_count_, sent_count_) != sent_count_) control_.send(Flush{sent_count_});
+    if (std::exchange(asked_count_, sent_count_) != sent_count_) control_.send(Flush{sent_count_, *request});
   }
 
   void answer_flush() {
     if (!awaited_count_) return;
     const bool has_arrived = arrived_count_ >= *awaited_count_;
     if (!has_arrived && !control_.is_launcher_gone()) return;
-    flushes_.send(agent::FlushReply{.is_unconfirmed = !has_arrived || has_dropped_});
+    reply_.is_unconfirmed = !has_arrived || has_dropped_;
+    flushes_.send(reply_);
     awaited_count_.reset();
   }
 
@@ -173,6 +178,7 @@ class StdioRelay {
   std::uint64_t asked_count_ = 0;
   std::uint64_t arrived_count_ = 0;
   std::optional<std::uint64_t> awaited_count_;  // By the flush that has no answer yet.
+  agent::FlushReply reply_;  // The launcher's latest.
 
   bool must_ack_input_ = false;
   bool input_has_ended_ = false;
