@@ -4,9 +4,9 @@
 
 #include <algorithm>
 #include <array>
+#include <cstring>
 #include <filesystem>
 #include <fstream>
-#include <sstream>
 
 #include "agent/code/pinned_files.hpp"
 
@@ -19,8 +19,33 @@ using Names = std::set<std::string, std::less<>>;
 
 constexpr std::size_t scanned_max = 256 << 20;
 
+constexpr std::size_t paths_tried_max = 4096;
+
 bool is_in_name(char letter) {
   return std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == '_';
+}
+
+bool is_in_path(char letter) {
+  return is_in_name(letter) || std::string_view("./+-").find(letter) != std::string_view::npos;
+}
+
+// It is what tells the cases of an array apart.
+bool is_array_index(std::string_view name) {
+  constexpr auto names = std::to_array<std::string_view>(
+      {"LSB_JOBINDEX", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "SGE_TASK_ID", "SLURM_ARRAY_TASK_ID"});
+  return std::ranges::count(names, name) > 0;
+}
+
+// These say where software is, and `module load` changes them. INPUT_PATH is not one.
+bool is_search_path(std::string_view name) {
+  constexpr auto names =
+      std::to_array<std::string_view>({"CLASSPATH", "CPATH", "FPATH", "INFOPATH", "MANPATH",
+                                       "MODULEPATH", "NLSPATH", "PATH", "PYTHONPATH"});
+  constexpr auto suffixes =
+      std::to_array<std::string_view>({"LIBRARY_PATH", "INCLUDE_PATH", "PLUGIN_PATH", "PREFIX_PATH",
+                                       "PKG_CONFIG_PATH", "PROVIDER_PATH", "LD_RUN_PATH"});
+  return std::ranges::count(names, name) > 0 ||
+         std::ranges::any_of(suffixes, [&](std::string_view each) { return name.ends_with(each); });
 }
 
 // Schedulers, shells and libraries set these. They count only if -x names them.
@@ -29,6 +54,7 @@ bool describes_the_run(std::string_view name) {
       {"_",    "BASH", "COBALT_", "CUDA_",   "FI_",   "FLUX_", "JOB_", "LC_",
        "LD_",  "LSB_", "LSF_",    "OMP_",    "OMPI_", "PBS_",  "PMI",  "ROCR_",
        "SGE_", "SSH_", "TERM",    "TOCSIN_", "UCX_",  "XDG_"});
+  if (is_array_index(name)) return false;
   constexpr auto names = std::to_array<std::string_view>(
       {"COLUMNS", "ENVIRONMENT", "HOME", "LANG", "LINES", "LOGNAME", "NSLOTS", "OLDPWD", "PWD",
        "SHELL", "SHLVL", "TEMP", "TMP", "USER"});
@@ -47,30 +73,99 @@ bool is_users_program(const fs::path& path) {
          real.extension() == ".py";
 }
 
-// In a binary, short names would turn up by chance.
-void find_names(std::istream& source, const Names& wanted, std::set<std::string>& found) {
-  constexpr std::size_t binary_name_size_min = 3;
-  const bool is_binary = source.peek() == '\x7f';
-  std::string word;
-  std::istreambuf_iterator<char> next(source);
-  for (std::size_t count = 0; count < scanned_max; ++count, ++next) {
-    const bool is_over = next == std::istreambuf_iterator<char>();
-    if (!is_over && is_in_name(*next)) {
-      word += *next;
-      continue;
-    }
-    const bool counts = !is_binary || word.size() >= binary_name_size_min;
-    if (counts && !word.empty() && wanted.contains(word)) found.insert(word);
-    if (is_over) return;
-    word.clear();
+std::string read_start_of(const fs::path& path) {
+  std::error_code error;
+  const std::uintmax_t size = fs::file_size(path, error);
+  std::string text(error ? 0 : std::min<std::uintmax_t>(size, scanned_max), '\0');
+  std::ifstream(path, std::ios::binary).read(text.data(), std::ssize(text));
+  return text;
+}
+
+void for_each_word(std::string_view text, bool (*belongs)(char), const auto& visit) {
+  for (const auto* next = text.begin(); next != text.end();) {
+    const auto* const first = std::find_if(next, text.end(), belongs);
+    next = std::find_if_not(first, text.end(), belongs);
+    if (first != next) visit(std::string_view(first, next));
   }
 }
+
+bool has(std::string_view text, std::string_view part) {
+  return ::memmem(text.data(), text.size(), part.data(), part.size()) != nullptr;
+}
+
+// Fortran's literals have no terminator, so in such a binary a name may run into its neighbours.
+bool reads_variables_in_fortran(std::string_view binary) {
+  constexpr auto functions = std::to_array<std::string_view>(
+      {"get_environment_variable", "_gfortran_getenv", "for_getenv", "GetEnvVariable"});
+  return std::ranges::any_of(functions, [&](std::string_view name) { return has(binary, name); });
+}
+
+class Search {
+ public:
+  Search(Names wanted, fs::path folder) : wanted_(std::move(wanted)), folder_(std::move(folder)) {}
+
+  // A word of the command line may itself be a script.
+  void add_word(const std::string& word) {
+    if (is_users_program(folder_ / word)) {
+      add_program(folder_ / word);
+    } else if (const auto found = agent::search_path(word)) {
+      add_program(*found);
+    }
+    add_script(word, folder_);
+  }
+
+  [[nodiscard]] const std::set<std::string>& found() const { return found_; }
+
+ private:
+  // Many of a site's tools are in PATH, so from there a script's word leads only to an MPI program.
+  void add_program(const fs::path& path, bool must_use_mpi = false) {
+    std::error_code ignored;
+    if (!is_users_program(path) || !programs_.insert(fs::canonical(path, ignored)).second) return;
+    const std::string text = read_start_of(path);
+    if (must_use_mpi && !has(text, "libmpi")) return;
+    text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
+  }
+
+  void add_script(std::string_view text, const fs::path& own_folder) {
+    for_each_word(text, is_in_name, [&](std::string_view word) { add_name(word); });
+    for_each_word(text, is_in_path, [&](std::string_view word) {
+      if (paths_.size() >= paths_tried_max || !paths_.emplace(word).second) return;
+      add_program(folder_ / word);
+      add_program(own_folder / fs::path(word).relative_path());  // As in "$(dirname $0)/model".
+      if (const auto found = agent::search_path(std::string(word))) add_program(*found, true);
+    });
+  }
+
+  // Short names would turn up by chance.
+  void add_binary(std::string_view text) {
+    constexpr std::size_t name_size_min = 3;
+    for_each_word(text, is_in_name, [&](std::string_view word) {
+      if (word.size() >= name_size_min) add_name(word);
+    });
+    if (!reads_variables_in_fortran(text)) return;
+    for (const std::string& name : wanted_) {
+      if (name.size() >= name_size_min && has(text, name)) found_.insert(name);
+    }
+  }
+
+  void add_name(std::string_view word) {
+    if (wanted_.contains(word)) found_.emplace(word);
+  }
+
+  Names wanted_;
+  fs::path folder_;
+  Names paths_;
+  std::set<fs::path> programs_;
+  std::set<std::string> found_;
+};
 
 }  // namespace
 
 bool describes_the_site(std::string_view name) {
-  return name.ends_with("PATH") || name.starts_with("SLURM_") || name.starts_with("HOST") ||
-         name == "TMPDIR" || name == "DISPLAY";
+  constexpr auto names =
+      std::to_array<std::string_view>({"DISPLAY", "HOST", "HOSTNAME", "HOSTTYPE", "TMPDIR"});
+  return is_search_path(name) || (name.starts_with("SLURM_") && !is_array_index(name)) ||
+         std::ranges::count(names, name) > 0;
 }
 
 std::set<std::string> named_variables(const std::vector<std::string>& command,
@@ -81,18 +176,9 @@ std::set<std::string> named_variables(const std::vector<std::string>& command,
     const std::string_view name = text.substr(0, text.find('='));
     if (!describes_the_site(name) && !describes_the_run(name)) wanted.emplace(name);
   }
-  std::set<std::string> found;
-  for (const std::string& word : command) {
-    std::istringstream text(word);
-    find_names(text, wanted, found);
-    fs::path path = fs::path(folder) / word;
-    if (!is_users_program(path) && word.find('/') == word.npos)
-      path = agent::search_path(word).value_or("");
-    if (!is_users_program(path)) continue;
-    std::ifstream file(path, std::ios::binary);
-    find_names(file, wanted, found);
-  }
-  return found;
+  Search search(std::move(wanted), folder);
+  for (const std::string& word : command) search.add_word(word);
+  return search.found();
 }
 
 }  // namespace tocsin::launch

@@ -14,7 +14,7 @@ namespace tocsin::launch {
 [[nodiscard]] bool describes_the_site(std::string_view name);
 
 // The other variables of this process that `command` names, by its words or in the programs and
-// scripts among them. Relative paths start at `folder`.
+// scripts among them, or in those that the scripts name. Relative paths start at `folder`.
 [[nodiscard]] std::set<std::string> named_variables(const std::vector<std::string>& command,
                                                     const std::string& folder);
 

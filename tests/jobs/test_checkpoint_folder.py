@@ -133,6 +133,26 @@ def test_saved_ranks_are_not_resumed_with_other_links(job, new_job):
 
 
 @needs_images
+@pytest.mark.parametrize("name, words", [
+    ("INPUT_PATH", ["-x", "INPUT_PATH", "true"]),
+    ("SLURM_ARRAY_TASK_ID", ["-x", "SLURM_ARRAY_TASK_ID", "true"]),
+    ("STORM", ["./model"]),
+    ("STORM", ["./wrapper"]),
+], ids=["path", "array", "fortran", "wrapper"])
+def test_any_variable_that_the_program_reads_tells_cases_apart(job, name, words):
+    if name == "STORM":
+        if not shutil.which("gfortran"):
+            pytest.skip("needs gfortran")
+        (job.folder / "model.f90").write_text('character(9) :: s\ncall get_environment_variable("STORM", s)\nprint *, s\nend\n')
+        subprocess.run(["gfortran", "-o", "model", "model.f90"], cwd=job.folder, check=True)
+        (job.folder / "wrapper").write_text('#!/bin/sh\nexec "$(dirname "$0")/model"\n')
+        (job.folder / "wrapper").chmod(0o700)
+    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", tool("mpiexec"), *on_disk("saved"), *words))
+                for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
+
+
+@needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")
     (job.folder / "stop").touch()

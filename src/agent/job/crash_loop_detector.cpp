@@ -32,7 +32,8 @@ std::optional<CrashLoopDetector::Verdict> CrashLoopDetector::count(Instant now,
   if (!exit_record.rank && !is_protected_) return std::nullopt;
   note(checkpoints);
   const std::uint64_t before = std::exchange(last_collectives_, exit_record.collectives);
-  if (deaths_++ == 0 || distance(before, last_collectives_) <= collectives_slack) ++deaths_in_place_;
+  if (deaths_++ == 0 || distance(before, last_collectives_) <= collectives_slack)
+    ++deaths_in_place_;
   if (const std::optional<std::string> history = count_for_rank(exit_record)) {
     const char* who = exit_record.rank ? "that rank has" : "spawned processes have";
     return Verdict{fmt::format("{} {}", who, *history), true};
@@ -66,10 +67,10 @@ std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& e
   const bool counts = exit_record.stage != ExitRecord::Stage::started || is_protected_;
 
   if (exit_record.job_status() != 128 + SIGKILL && exit_record.job_status() != 128 + SIGTERM) {
-    const int limit = is_protected_ ? protected_crashes_max
+    const int limit = is_protected_  ? protected_crashes_max
                       : saves_itself ? self_saving_deaths_max
-                      : is_unseen   ? unseen_crashes_max
-                                    : crashes_max;
+                      : is_unseen    ? unseen_crashes_max
+                                     : crashes_max;
     if (!counts || ++record.crashes < limit) return std::nullopt;
     return fmt::format("crashed {} times {}.\nEach {} leads back to the same bug.", record.crashes,
                        how, is_protected_ ? "rollback" : "repair");
@@ -77,7 +78,9 @@ std::optional<std::string> CrashLoopDetector::count_for_rank(const ExitRecord& e
 
   ++record.kills;
   if (counts && exit_record.rank) ++record.kills_in_a_row;
-  const int limit = saves_itself ? self_saving_deaths_max : is_unseen ? unseen_kills_in_a_row_max : kills_in_a_row_max;
+  const int limit = saves_itself ? self_saving_deaths_max
+                    : is_unseen  ? unseen_kills_in_a_row_max
+                                 : kills_in_a_row_max;
   if (record.kills_in_a_row < limit) return std::nullopt;
   return fmt::format("been killed {} times {}.\nIt may need more memory than a node has.",
                      record.kills, how);

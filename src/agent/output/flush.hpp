@@ -2,7 +2,8 @@
 //
 //   rank -> agent -> supervisor (of several nodes) -> launch proxy -> launcher
 //
-// A flush follows it, and is answered once all that came before has been written at the end of that way.
+// A flush follows it, and is answered once all that came before has been written at the end of that
+// way.
 #pragma once
 
 #include <sys/socket.h>

@@ -145,7 +145,8 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
 
 // Gives up a spare for each node of those hosts, or returns false. `words` is the command line,
 // which the proxies parse.
-bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options, std::vector<std::string>& words) {
+bool leave_out(const std::vector<HostIndex>& lost, RunOptions& options,
+               std::vector<std::string>& words) {
   const std::size_t lost_nodes = lost.size() * options.local_nodes;
   if (lost.empty() || lost_nodes > options.job.spare_nodes) return false;
   std::vector<std::string> names;
@@ -195,7 +196,8 @@ int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_
                                                  contact_nodes_of(proxies, job_spec));
   Go go;
   if (time_limit)
-    go.seconds_left = static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s);
+    go.seconds_left =
+        static_cast<std::uint32_t>(std::max(*time_limit - Clock::now(), Duration()) / 1s);
   proxies.send(go);
   wait_for_job(proxies, options);
   agent::NodeExit outcome = proxies.outcome().value_or(agent::NodeExit{EXIT_FAILURE});

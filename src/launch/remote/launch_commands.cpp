@@ -94,11 +94,13 @@ LaunchCommand directly(HostIndex host, Words words) {
 LaunchCommand by_ssh(const RunOptions& options, HostIndex host, Words words) {
   LaunchCommand launch{LaunchCommand::Kind::ssh, options.ssh, host};
   // A login must outlast any cut that the job does, and TCP's wait to resend after it.
-  const auto keepalives = (options.job.outage_timeout + retransmission_timeout_max) / keepalive_interval;
+  const auto keepalives =
+      (options.job.outage_timeout + retransmission_timeout_max) / keepalive_interval;
   // ssh uses the first value of an option, so the user's options come before these.
-  append(launch.command,
-         {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5", fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
-           fmt::format("-oServerAliveCountMax={}", keepalives), "--", options.hosts[host], "exec"}});
+  append(launch.command, {{"-T", "-x", "-oBatchMode=yes", "-oConnectTimeout=5",
+                           fmt::format("-oServerAliveInterval={}", keepalive_interval / 1s),
+                           fmt::format("-oServerAliveCountMax={}", keepalives), "--",
+                           options.hosts[host], "exec"}});
   for (const std::string& word : proxy_command(host, words)) {
     launch.command.push_back(shell_word(word));
   }
@@ -111,8 +113,9 @@ bool can_do_without_launcher(const RunOptions& options) {
   struct stat input {};
   ::fstat(STDIN_FILENO, &input);
   const bool is_sent_at_once =
-      S_ISREG(input.st_mode) ? static_cast<std::uint64_t>(input.st_size) <= agent::InputSpool::short_size_max
-                             : S_ISCHR(input.st_mode) && ::isatty(STDIN_FILENO) == 0;
+      S_ISREG(input.st_mode)
+          ? static_cast<std::uint64_t>(input.st_size) <= agent::InputSpool::short_size_max
+          : S_ISCHR(input.st_mode) && ::isatty(STDIN_FILENO) == 0;
   return is_sent_at_once && !options.output_folder.empty();
 }
 

@@ -128,7 +128,8 @@ struct OutputData {
   static auto fields(auto& self) { return std::tie(self.is_error, self.text); }
 };
 
-// Answered by a FlushAck, which shows that the launcher has written all earlier output, or has failed to.
+// Answered by a FlushAck, which shows that the launcher has written all earlier output, or has
+// failed to.
 struct Flush {
   std::uint64_t number = 0;
   agent::FlushRequest request;

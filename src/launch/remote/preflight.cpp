@@ -44,11 +44,13 @@ std::vector<HostIndex> await(ProxySet& proxies, const auto& has_answered, const 
       const std::ptrdiff_t lost = std::ranges::count_if(hosts, &Host::is_unreachable);
       if (lost > spare_hosts || std::ranges::any_of(hosts, &Host::has_refused)) break;
       is_late |= lost + std::ranges::count_if(hosts, is_awaited) <= spare_hosts &&
-                 options.job.stall_timeout && now - proxies.last_heard() >= *options.job.stall_timeout;
+                 options.job.stall_timeout &&
+                 now - proxies.last_heard() >= *options.job.stall_timeout;
     }
     if (is_late) return select(proxies, is_awaited);
     if (now >= reminder) {
-      proxies.print_message("still waiting for " + list_briefly(names_of(proxies, select(proxies, is_awaited))));
+      proxies.print_message("still waiting for " +
+                            list_briefly(names_of(proxies, select(proxies, is_awaited))));
       reminder = now + (now - begin);
     }
     proxies.run_once();

@@ -9,12 +9,13 @@
 namespace tocsin::launch {
 
 enum class PreflightMode {
-  launch,  // Stops once spares cannot make up for the hosts that fail, and tries only a few paths from each.
+  launch,  // Stops once spares cannot make up for the hosts that fail, and tries only a few paths
+           // from each.
   doctor,
 };
 
 struct Preflight {
-  std::vector<std::string> problems;  // They prevent the job. Each has its remedy.
+  std::vector<std::string> problems;   // They prevent the job. Each has its remedy.
   std::vector<HostIndex> unreachable;  // The hosts whose login has failed, or that did not answer.
 };
 
@@ -26,7 +27,8 @@ struct Preflight {
 [[nodiscard]] std::optional<std::string> compare_processors(const ProxySet& proxies,
                                                             const RunOptions& options);
 
-[[nodiscard]] std::vector<std::string> names_of(const ProxySet& proxies, const std::vector<HostIndex>& hosts);
+[[nodiscard]] std::vector<std::string> names_of(const ProxySet& proxies,
+                                                const std::vector<HostIndex>& hosts);
 // "a, b, c and 5 more"
 [[nodiscard]] std::string list_briefly(const std::vector<std::string>& names);
 

@@ -57,7 +57,8 @@ ProxySet::ProxySet(const std::vector<LaunchCommand>& commands, const JobSpec& jo
   auto [asking, answering] = agent::FlushSocket::make_pair();
   flush_socket_ = std::move(asking);
   forwarder_.serve_flushes(std::move(answering));
-  flush_watch_ = {loop_, flush_socket_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_flushed(); }};
+  flush_watch_ = {loop_, flush_socket_.descriptor(), EPOLLIN,
+                  [this](std::uint32_t) { on_flushed(); }};
   heartbeat_.start(heartbeat_interval);
 }
 
@@ -129,25 +130,25 @@ void ProxySet::terminate() {
 void ProxySet::on_report(HostIndex index, ProxyMessage report) {
   last_heard_ = Clock::now();
   Host& host = hosts_[index];
-  std::visit(
-      Overloaded{
-          [&](Ready& ready) { host.ready = std::move(ready); },
-          [&](Refusal& refusal) {
-            if (started_) print_message(fmt::format("on {}, {}", host.name, refusal.reason));
-            host.problem = std::move(refusal.reason);
-          },
-          [&](Checked& checked) { host.checked = std::move(checked); },
-          [&](const OutputData& output) { on_output(index, output); },
-          [&](Flush flush) { waiting_flushes_[index] = flush; },
-          [&](StdinAck) { awaits_input_ = true; },
-          [&](const Ended& ended) {
-            host.exit = ended.outcome;
-            host.has_dropped_output = ended.has_dropped_output;
-            if (!outcome_ || ended.outcome.knows_more_than(*outcome_)) outcome_ = ended.outcome;
-            process_of(index).to_proxy().write(framed(Released{}));
-          },
-      },
-      report);
+  std::visit(Overloaded{
+                 [&](Ready& ready) { host.ready = std::move(ready); },
+                 [&](Refusal& refusal) {
+                   if (started_) print_message(fmt::format("on {}, {}", host.name, refusal.reason));
+                   host.problem = std::move(refusal.reason);
+                 },
+                 [&](Checked& checked) { host.checked = std::move(checked); },
+                 [&](const OutputData& output) { on_output(index, output); },
+                 [&](Flush flush) { waiting_flushes_[index] = flush; },
+                 [&](StdinAck) { awaits_input_ = true; },
+                 [&](const Ended& ended) {
+                   host.exit = ended.outcome;
+                   host.has_dropped_output = ended.has_dropped_output;
+                   if (!outcome_ || ended.outcome.knows_more_than(*outcome_))
+                     outcome_ = ended.outcome;
+                   process_of(index).to_proxy().write(framed(Released{}));
+                 },
+             },
+             report);
 }
 
 // Each host has pipes of its own into the forwarder, which is what keeps its lines whole.

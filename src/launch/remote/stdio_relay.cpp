@@ -90,8 +90,9 @@ class StdioRelay {
                        .value_or(agent::NodeExit{});
     outcome.status = exit_->as_number();
     flush_watch_.reset();
-    const bool is_heard = control_.send_final({outcome, has_dropped_},
-                        arrived_count_ < sent_count_ ? settings_.output_patience : Duration());
+    const bool is_heard =
+        control_.send_final({outcome, has_dropped_},
+                            arrived_count_ < sent_count_ ? settings_.output_patience : Duration());
     if (is_heard) return outcome.status;
     if (outcome.status == EXIT_SUCCESS && outcome.is_final) return unheard_success_status;
     return outcome.status == unheard_success_status ? EXIT_FAILURE : outcome.status;
@@ -138,7 +139,8 @@ class StdioRelay {
     output_.catch_up();
     errors_.catch_up();
     awaited_count_ = sent_count_;
-    if (std::exchange(asked_count_, sent_count_) != sent_count_) control_.send(Flush{sent_count_, *request});
+    if (std::exchange(asked_count_, sent_count_) != sent_count_)
+      control_.send(Flush{sent_count_, *request});
   }
 
   void answer_flush() {
@@ -178,7 +180,7 @@ class StdioRelay {
   std::uint64_t asked_count_ = 0;
   std::uint64_t arrived_count_ = 0;
   std::optional<std::uint64_t> awaited_count_;  // By the flush that has no answer yet.
-  agent::FlushReply reply_;  // The launcher's latest.
+  agent::FlushReply reply_;                     // The launcher's latest.
 
   bool must_ack_input_ = false;
   bool input_has_ended_ = false;

@@ -88,7 +88,8 @@ TEST(CrashLoopDetector, SpawnedProcessesThatCrashTogetherCountOnce) {
   CrashLoopDetector crash_loops(true);
   const ExitRecord crash = death_of(std::nullopt, SIGBUS);
   for (int round = 1; round < CrashLoopDetector::protected_crashes_max; ++round) {
-    for (int worker = 0; worker < 16; ++worker) ASSERT_FALSE(crash_loops.count(Instant(), crash, {}));
+    for (int worker = 0; worker < 16; ++worker)
+      ASSERT_FALSE(crash_loops.count(Instant(), crash, {}));
     recover(crash_loops, {});
   }
   EXPECT_TRUE(crash_loops.count(Instant(), crash, {}));
