@@ -451,7 +451,7 @@ void NodeAgent::on_signal(int signal) {
     if (exit_deadline_.running()) return;
     exit_deadline_.start(is_leaving ? leave_timeout(context_.settings) : exit_deadline);
   } else if (signal == save_signal && has_checkpoint_folder(context_.settings)) {
-    protection_->demands().ask_to_stop("it got SIGTERM");
+    protection_->demands().ask_to_terminate("it got SIGTERM");
   } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {
     const std::string cause = "it got SIGTERM";
     if (!context_.settings.sigterm_leaves) return protection_->demands().ask_to_terminate(cause);

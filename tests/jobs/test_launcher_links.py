@@ -177,6 +177,21 @@ def test_sigterm_saves_the_job_through_one_login(new_site, job):
     assert job.wait_for_exit(launcher) == 85
 
 
+@needs_images
+def test_sigterm_ends_a_job_that_is_outside_mpi_for_long(new_site, new_job):
+    """One job is before MPI_Init and has a launcher, and the other is past MPI_Finalize."""
+    early, late = new_job(), new_job()
+    flags = ["--protect", "--checkpoint-dir", "saved"]
+    script = "echo waiting; sleep 1000"
+    new_site(1).start_sshd().launch(early, "mpiexec", "--hosts", "h0", *flags, "sh", "-c", script)
+    late.start("sh", "-c", f'"$@"; {script}', "sh", program("rank_failure"), "wait", 0, "after_init", "never", flags=flags)
+    for job in early, late:
+        job.wait_for_output("^waiting")
+        job.launchers[0].terminate()
+    for job in early, late:
+        assert job.wait_for_exit(job.launchers[0], limit=120) == 1 and "no checkpoint could be taken" in job.stderr
+
+
 def test_a_signal_for_the_program_harms_none_of_tocsins_processes(new_site, job):
     site = new_site(2).start_sshd()
     script = "echo waiting; until [ -e go ]; do sleep 0.05; done"

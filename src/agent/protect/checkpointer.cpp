@@ -122,6 +122,11 @@ bool Checkpointer::is_ready() const {
          std::ranges::all_of(processes, is_open);
 }
 
+bool Checkpointer::is_obstructed() const {
+  return retry_delay_ != Duration::zero() || readiness_wait_ ||
+         (is_past_finalize() && !services_.attempt.local_processes().is_gone());
+}
+
 // A process that MPI_Finalize has let go may exit at any time. The last checkpoint then covers it.
 bool Checkpointer::is_past_finalize() const {
   return services_.attempt.local_processes().is_released();

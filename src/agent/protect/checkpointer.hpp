@@ -46,7 +46,7 @@ class Checkpointer {
   // Why the ranks of the host that is to leave could not be restored elsewhere, or nothing.
   [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
-  [[nodiscard]] bool is_obstructed() const { return retry_delay_ != Duration::zero(); }
+  [[nodiscard]] bool is_obstructed() const;
 
  private:
   // What the agreement that comes next is about.
