@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <array>
 #include <cerrno>
@@ -52,6 +53,27 @@ Descriptor open_folder_by_trusted_links(std::string_view path) {
     rest.insert(0, *target + '/');
   }
   return folder;
+}
+
+Descriptor open_file_by_trusted_links(std::string_view path, int flags) {
+  const std::size_t slash = path.rfind('/');
+  const std::string name(path.substr(slash + 1));
+  const Descriptor folder = open_folder_by_trusted_links(path.substr(0, slash));
+  if (!folder) return {};
+  Descriptor file(::openat(folder.get(), name.c_str(), (flags & ~O_TRUNC) | O_NOFOLLOW, 0666));
+  if (!file) {
+    const auto target = errno == ELOOP ? read_trusted_link(folder.get(), name) : std::nullopt;
+    return target ? Descriptor(::openat(folder.get(), target->c_str(), flags, 0666)) : Descriptor();
+  }
+  struct stat own {};
+  struct stat above {};
+  if (::fstat(file.get(), &own) != 0 || ::fstat(folder.get(), &above) != 0) return {};
+  if (own.st_nlink > 1 && above.st_uid != own.st_uid) {
+    errno = EMLINK;
+    return {};
+  }
+  const bool must_truncate = (flags & O_TRUNC) != 0 && S_ISREG(own.st_mode);
+  return must_truncate && ::ftruncate(file.get(), 0) != 0 ? Descriptor() : std::move(file);
 }
 
 }  // namespace tocsin

@@ -11,4 +11,8 @@ namespace tocsin {
 // Empty on failure, with errno set: to ELOOP for another user's link.
 [[nodiscard]] Descriptor open_folder_by_trusted_links(std::string_view path);
 
+// The same for a file, which is opened with `flags`. In another user's folder, it also refuses a
+// file that has a second name.
+[[nodiscard]] Descriptor open_file_by_trusted_links(std::string_view path, int flags);
+
 }  // namespace tocsin

@@ -11,6 +11,7 @@
 
 #include "agent/code/pinned_files.hpp"
 #include "base/error.hpp"
+#include "base/trusted_links.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -86,7 +87,14 @@ std::string prepare_output_folder(const std::string& path) {
   std::error_code ignored;  // Other hosts may be making it too.
   std::filesystem::create_directories(path, ignored);
   checked(::access(path.c_str(), W_OK | X_OK), "write output to " + path);
-  return std::filesystem::absolute(path);
+  std::string absolute = std::filesystem::absolute(path);
+  if (!open_folder_by_trusted_links(absolute) && errno == ELOOP) {
+    throw Error(
+        fmt::format("the way to the --output-dir {} has another user's link in it\n"
+                    "  If you trust that link, name the folder by its real path.",
+                    path));
+  }
+  return absolute;
 }
 
 std::string working_folder() {

@@ -116,3 +116,19 @@ def test_only_a_ranks_own_descendants_are_given_its_channel(job):
     assert run_as_user(ASK_FOR_THE_CHANNEL, locator, user=0) == ""
     (job.folder / "go").touch()
     assert job.wait() == 0
+
+
+@needs_root
+@pytest.mark.parametrize("link", ["to the file", "to its folder", "hard"])
+def test_a_link_that_another_user_has_planted_gets_no_output(job, link):
+    precious, logs = job.folder / "home/node-0.out", job.folder / "logs"
+    precious.parent.mkdir()
+    precious.write_text("precious")
+    if link == "to its folder":
+        logs.symlink_to(precious.parent)
+    else:
+        logs.mkdir()
+        (os.link if link == "hard" else os.symlink)(precious, logs / "node-0.out")
+    os.lchown(logs / "node-0.out" if link == "to the file" else logs, NOBODY, NOBODY)
+    job.start("echo", "output", flags=["--output-dir", "logs"])
+    assert job.wait() == 1 and precious.read_text() == "precious"

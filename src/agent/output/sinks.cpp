@@ -6,6 +6,8 @@
 
 #include <system_error>
 
+#include "base/trusted_links.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -37,7 +39,7 @@ void Sinks::open_copies(const std::string& stem, bool appends) {
   copies_[1].path = stem + ".err";
   const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (appends ? O_APPEND : O_TRUNC);
   for (Copy& copy : copies_) {
-    copy.file.reset(::open(copy.path.c_str(), flags, 0666));
+    copy.file = open_file_by_trusted_links(copy.path, flags);
     copy.open_error = copy.file ? 0 : errno;
     copy.sink = LineSink(copy.file.get());
   }
