@@ -5,6 +5,7 @@ import shutil
 import signal
 import subprocess
 import time
+from pathlib import Path
 
 import pytest
 from harness import SANITIZED, processes, tool
@@ -233,3 +234,32 @@ def test_a_protected_rank_makes_no_file_beside_its_plugins(model):
     name_plugins(model, "./plugin.so")
     model.start("./plugin_list", flags=PROTECT)
     assert model.finish() == 0 and "made" not in model.job.stdout
+
+
+def test_a_later_rank_may_open_a_new_plugin_without_a_module_of_the_systems(model):
+    name_plugins(model, next(path for depth in ("", "*/") for path in Path("/usr").glob(f"lib*/{depth}gconv/UTF-16.so")))
+    ranks = model.start("./plugin_list", flags=RESTART)
+    model.build_library(2, model.job.folder / "kernel.so")
+    name_plugins(model, "./kernel.so")
+    kill(ranks[1])
+    assert_runs_again(model)
+
+
+def test_a_worker_may_open_a_plugin_that_its_parent_has_just_compiled(model):
+    (model.job.folder / "farm.c").write_text("""
+        #include <dlfcn.h>
+        #include <mpi.h>
+        #include <stdlib.h>
+        int main(int count, char** words) {
+          MPI_Comm other;
+          MPI_Init(&count, &words);
+          MPI_Comm_get_parent(&other);
+          if (!dlopen(other == MPI_COMM_NULL ? "./plugin.so" : "./kernel.so", RTLD_NOW)) return 8;
+          if (other == MPI_COMM_NULL) {
+            if (system("sleep 0.1; echo 'int answer;' | cc -shared -xc - -o kernel.so; sleep 0.1") != 0) return 9;
+            MPI_Comm_spawn(words[0], MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
+          }
+          return MPI_Barrier(other) || MPI_Finalize();
+        }""")
+    subprocess.run([tool("mpicc"), "farm.c", "-ldl", "-o", "farm"], cwd=model.job.folder, check=True)
+    assert model.job.start("./farm").wait() == 0

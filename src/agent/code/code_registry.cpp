@@ -24,6 +24,13 @@ std::string normal_path_of(const CodeFile& file) {
   return std::filesystem::path(file.path).lexically_normal();
 }
 
+// The C library loads such modules as it needs them, to convert text or to look up a user.
+bool is_unrelated_system_library(const CodeFile& old, const CodeFile& file) {
+  using std::filesystem::path;
+  return (old.path.starts_with("/usr/lib") || old.path.starts_with("/lib")) &&
+         path(old.path).filename() != path(file.path).filename();
+}
+
 }  // namespace
 
 void CodeRegistry::Record::insert(const CodeFile& file) {
@@ -79,7 +86,7 @@ void CodeRegistry::add_original(std::optional<std::uint32_t> rank,
   add(rank, loaded, loaded.search_paths);
 }
 
-const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank,
+const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank, bool may_stand_in,
                                         const board::CodeLoaded& loaded, BuildSet& of_process) {
   if (rank && !of_ranks_.contains(*rank)) of_ranks_[*rank] = assumed_record(*rank);
   const Record& record = rank ? of_ranks_[*rank] : of_job_;
@@ -92,7 +99,7 @@ const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank,
     // A build that no rank has had must not displace that of any.
     const Record& at_path = of_job_.builds.contains(file) ? record : of_job_;
     if (displaces_at_its_path(file, at_path, of_process) ||
-        displaces_from_elsewhere(file, record, of_process, has_other_search_paths)) {
+        displaces_from_elsewhere(file, record, of_process, may_stand_in, has_other_search_paths)) {
       return &file;
     }
   }
@@ -127,12 +134,15 @@ bool CodeRegistry::displaces_at_its_path(const CodeFile& file, const Record& rec
 }
 
 bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& record,
-                                            const BuildSet& of_process,
+                                            const BuildSet& of_process, bool may_stand_in,
                                             bool has_other_search_paths) const {
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
-    const bool could_be_found_for_it = (file.is_linked && old->is_linked) || file.is_recent ||
-                                       has_other_search_paths || removed_.contains(old->path);
+    const bool has_way_changed =
+        removed_.contains(old->path) ||
+        ((file.is_recent || has_other_search_paths) && !is_unrelated_system_library(*old, file));
+    const bool could_be_found_for_it =
+        (file.is_linked && old->is_linked) || (may_stand_in && has_way_changed);
     return could_be_found_for_it && !of_process.contains(*old) &&
            !may_be_generated_again(*old, record);
   });

@@ -25,6 +25,8 @@ namespace tocsin::agent {
 //   - both are the executable, or are linked to it, or
 //   - something has changed by which the one could be found for the other: the old file is gone,
 //     the new one or a link to it is newer than the job, or the search paths are others.
+// The last does not hold for a spawned process before any death, which stands in for nobody. Nor
+// does it for a library of the system that is still there, unless the two have one name.
 // Code that the job has generated may be generated again, with any contents.
 class CodeRegistry {
  public:
@@ -46,7 +48,7 @@ class CodeRegistry {
   // The same for a later process. Returns the first file that displaces another, and then adds
   // nothing. `of_process` collects what that process has reported.
   [[nodiscard]] const board::CodeFile* add_later(std::optional<std::uint32_t> rank,
-                                                 const board::CodeLoaded& loaded,
+                                                 bool may_stand_in, const board::CodeLoaded& loaded,
                                                  BuildSet& of_process);
 
  private:
@@ -65,7 +67,7 @@ class CodeRegistry {
            std::uint64_t search_paths);
   [[nodiscard]] Record assumed_record(std::uint32_t rank) const;
   [[nodiscard]] bool displaces_from_elsewhere(const board::CodeFile& file, const Record& record,
-                                              const BuildSet& of_process,
+                                              const BuildSet& of_process, bool may_stand_in,
                                               bool has_other_search_paths) const;
   [[nodiscard]] bool displaces_at_its_path(const board::CodeFile& file, const Record& record,
                                            const BuildSet& of_process) const;

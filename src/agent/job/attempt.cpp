@@ -315,7 +315,11 @@ void Attempt::on_code_loaded(Process& process, const board::CodeLoaded& loaded) 
   }
   if (number_ == 0 && placement_.rank_of(process.id()))
     return code.add_original(process.rank(), loaded);
-  const board::CodeFile* other = code.add_later(process.rank(), loaded, process.builds);
+  const bool may_stand_in =
+      process.rank() || !std::ranges::all_of(local_processes_.board().failures(),
+                                             &board::FailureRecord::has_departed);
+  const board::CodeFile* other =
+      code.add_later(process.rank(), may_stand_in, loaded, process.builds);
   if (other == nullptr) return;
 
   const std::string cause = other->path + " is another build than the job loaded";

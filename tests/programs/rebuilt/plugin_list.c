@@ -28,8 +28,10 @@ int main(int argc, char** argv) {
   FILE* list = fopen(path, "r");
   while (list != NULL && fscanf(list, "%4095s", path) == 1) {
     int (*library_build)(void) = NULL;
-    *(void**)&library_build = dlsym(dlopen(path, RTLD_NOW), "library_build");
-    library_build();
+    void* plugin = dlopen(path, RTLD_NOW);
+    if (plugin == NULL) abort();
+    *(void**)&library_build = dlsym(plugin, "library_build");
+    if (library_build != NULL) library_build();
   }
   const int folder = open(".", O_RDONLY);
   if (argc > 1 && chdir("/") != 0) return 1;

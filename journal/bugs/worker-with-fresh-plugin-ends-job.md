@@ -1,0 +1,16 @@
+# A worker that opened a freshly compiled plugin ended a healthy job
+
+**Showed.** A manager compiled a kernel and spawned a worker to open it. The job ended with 127, if the manager had any library that the worker lacked.
+
+**Found by** a tester of recent fixes. It came with [the rule of contents](../same-code.md).
+
+**Cause.** A file that is newer than the job was held to displace any that the process lacked, though this process stood in for nobody.
+
+**Fix.** Until some process has died, a spawned one is judged only by its paths and by what is linked to it. And a library of the system that is still in place, such as a module
+of `iconv`, is displaced only by one of its own name.
+
+**Test.** `test_a_worker_may_open_a_plugin_that_its_parent_has_just_compiled` and the test before it, in `tests/jobs/test_same_code.py`.
+
+**Cost.** None.
+
+Reproducers: worker-with-fresh-plugin-ends-job
