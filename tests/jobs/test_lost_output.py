@@ -6,7 +6,7 @@ import sys
 import time
 
 import pytest
-from harness import SANITIZED, program
+from harness import SANITIZED, program, tool
 
 PRINTER = program("printer")
 PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
@@ -157,6 +157,25 @@ EARLY_STEPS = {
 def test_a_step_that_began_before_the_program_is_waited_for(run, name, flags):
     job = run("sh", "-c", f'({EARLY_STEPS[name]}; touch copied) & sleep 0.5; "$@"; touch ended', "wrapper", *QUICK, flags=flags)
     assert job.status == 0 and (job.folder / "copied").exists()
+
+
+def test_a_step_is_judged_by_its_own_ranks_mpi_init(job):
+    """It begins after that, and before the MPI_Init of a spawned process."""
+    (job.folder / "model.c").write_text("""
+        #include <mpi.h>
+        #include <stdlib.h>
+        int main(int count, char** words) {
+          MPI_Comm other;
+          MPI_Init(&count, &words);
+          MPI_Comm_get_parent(&other);
+          if (other == MPI_COMM_NULL) {
+            if (system("sleep 0.1; (for round in 1 2 3 4 5 6 7 8 9; do sleep 1; done; touch copied) & sleep 0.1") != 0) return 9;
+            MPI_Comm_spawn(words[0], MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
+          }
+          return MPI_Finalize();
+        }""")
+    subprocess.run([tool("mpicc"), "model.c", "-o", "model"], cwd=job.folder, check=True)
+    assert job.start("./model").wait() == 0 and (job.folder / "copied").exists()
 
 
 def test_a_monitor_shows_itself_by_sleeping_as_long_again(run):

@@ -31,6 +31,12 @@ bool Leftovers::has_groups() {
   return !groups_.empty();
 }
 
+void Leftovers::note_init(pid_t group, Instant time) {
+  last_init_ = std::max(last_init_, time);
+  if (group != 0) inits_[group] = time;
+  std::erase_if(inits_, [](const auto& entry) { return ::kill(-entry.first, 0) < 0; });
+}
+
 void Leftovers::on_finalizing() { ended_pipes_ = ended_inputs_below(::getpid()); }
 
 void Leftovers::begin_sweeping(int input) {
@@ -64,7 +70,9 @@ Leftovers::Kind Leftovers::kind_of(pid_t pid) const {
   if (std::ranges::any_of(pipes_read_by(pid), is_jobs_own)) return Kind::filter;
   if (command_of(pid) == "sleep") return Kind::sleeper;
   const bool is_daemon = ::getsid(pid) != ::getsid(0);
-  return is_daemon || start_time_of(pid) <= last_init_ ? Kind::companion : Kind::step;
+  const auto own = inits_.find(::getpgid(pid));
+  const Instant init = own != inits_.end() ? own->second : last_init_;
+  return is_daemon || start_time_of(pid) <= init ? Kind::companion : Kind::step;
 }
 
 bool Leftovers::has_written_much(const Offspring& offspring, Activity& activity) {

@@ -34,8 +34,8 @@ class Leftovers {
   // Keeps the process group of an ended process alive until then.
   void add_group(KillGuard group);
   [[nodiscard]] bool has_groups();
-  // A process that has ended had called MPI_Init at that time.
-  void note_init(Instant time) { last_init_ = std::max(last_init_, time); }
+  // A process that has ended had led that group, and had called MPI_Init at that time.
+  void note_init(pid_t group, Instant time);
   // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the
   // like.
   void on_finalizing();
@@ -73,7 +73,8 @@ class Leftovers {
   std::map<pid_t, Activity> activities_;
   bool is_abandoned_ = false;
   bool has_named_companion_ = false;
-  Instant last_init_;
+  std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
+  Instant last_init_;               // For a leftover that has left its group.
   // Sums of intervals, so that a pause of the agent adds nothing.
   Duration waited_for_{};
   Duration stuck_for_{};

@@ -483,7 +483,7 @@ void LocalProcesses::remove_exited() {
       // It must not take input from a replacement's feed, on another node of this machine.
       if (process.stage() != ExitRecord::Stage::finalized) input_feed_.reset();
     }
-    if (process.is_gone()) leftovers_.note_init(process.attached_at());
+    if (process.is_gone()) leftovers_.note_init(process.group(), process.attached_at());
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
       leftovers_.add_group(process.take_group());
     }

@@ -135,6 +135,7 @@ class Process {
   [[nodiscard]] bool is_terminated() const { return terminated_; }
   [[nodiscard]] bool has_ended() const { return !channel_; }
   [[nodiscard]] bool is_gone() const { return has_ended() && child_ == 0; }
+  [[nodiscard]] pid_t group() const { return first_pid_; }
   // Destroying the result kills the rest of its process group.
   [[nodiscard]] KillGuard take_group() { return std::move(group_); }
 
