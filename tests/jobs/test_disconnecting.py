@@ -79,3 +79,10 @@ def test_no_rollback_gives_a_new_worker_the_id_of_one_that_has_exited(job, spare
     (job.folder / "go").touch()
     assert job.wait() == 0
     assert job.records("batch") == [{"sum": 5}, {"sum": 4 + workers}] and "SIGABRT" not in job.stderr
+
+
+@needs_images
+def test_a_helper_that_a_worker_has_left_holds_no_later_worker_for_ever(job):
+    job.start(WORKERS, 50, "helped", flags=["--protect", "--checkpoint-every", "20ms"])
+    job.wait_for_output("^round number=49")
+    assert finish(job) == 0

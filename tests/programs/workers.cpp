@@ -6,6 +6,7 @@
 //   merged   They merge with their parents first, and all free that communicator.
 //   kept     The parents keep that communicator, and receive on it only after disconnecting.
 //   failing  As plain, but the workers exit with 3.
+//   helped   As plain, but the first workers leave a helper running until `stop` exists.
 // After the last round, rank 0 waits for a file named `stop`.
 #include <fcntl.h>
 #include <mpi.h>
@@ -41,6 +42,8 @@ int work(MPI_Comm parents, int rank, const std::string& way) {
   MPI_Comm_disconnect(&parents);
   MPI_Finalize();
   ::close(::creat(result_file(round, rank).c_str(), 0600));
+  const char* const helper = "until [ -e stop ]; do sleep 0.1; done &";
+  if (way == "helped" && round == 0) return std::system(helper);
   return way == "failing" ? 3 : 0;
 }
 

@@ -17,6 +17,11 @@ constexpr Duration readiness_interval = 10ms;
 constexpr Duration retry_delay_min = 20ms;
 constexpr Duration retry_delay_max = 2s;
 
+// A process that has departed may wait for one that is held, or leave a helper that never exits. So
+// the rest are held for only a part of each period.
+constexpr Duration departure_hold_max = 5s;
+constexpr Duration departure_hold_period = 1min;
+
 // The flags of the votes. Each holds for the job if it holds on every host.
 constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t knows_why_to_halt = 2;
@@ -95,13 +100,16 @@ void Checkpointer::begin() {
   // Otherwise one process after another could put the checkpoint off.
   const bool is_any_departing = services_.attempt.local_processes().is_any_departing();
   const bool may_begin = !is_any_departing && is_ready();
-  services_.attempt.early_exits().hold(may_begin || is_any_departing);
+  const Instant now = Clock::now();
+  if (!readiness_wait_) unready_since_ = now;
+  const bool may_hold = (now - unready_since_) % departure_hold_period < departure_hold_max;
+  services_.attempt.early_exits().hold(may_begin || (is_any_departing && may_hold));
   if (!may_begin) {
     if (!readiness_wait_) {
       readiness_wait_ = context_.waits.add_indirect(
           WaitKind::program,
           "a chance to take a checkpoint: a process has yet to finish MPI_Init, to answer, or to "
-          "exit");
+          "exit with all that it has started");
     }
     return timer_.start(readiness_interval);
   }

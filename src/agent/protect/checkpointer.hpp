@@ -98,6 +98,7 @@ class Checkpointer {
   Duration processor_time_before_{};
   Duration retry_delay_{};
   WaitRegistry::Registration readiness_wait_;
+  Instant unready_since_;  // When that wait began.
   SpawnHold spawn_hold_{context_.loop, services_.attempt.spawner()};
   ObstacleHistory obstacles_{context_.waits};
   Lifetime lifetime_;
