@@ -387,3 +387,8 @@ written. They are now named `part-0` to `part-299`. The nodes, the rounds and th
 
 `unread_creation.cpp` replaced `epoll_wait` to take a sleeping rank's timeout away, and to learn that it slept. The library has since come to call `syscall`, so
 `test_a_revoke_wakes_a_rank_whose_agent_has_yet_to_read_of_the_group` **hung** before its fault. It now replaces that. The scenario and the assertions are the same.
+## More signals, and two narrower known issues
+
+`test_a_signal_for_the_program_harms_none_of_tocsins_processes` sends three more signals. The known issues `idle-step-taken-for-monitor` and
+`resets-at-launcher-end-slurm-job` now hold, and have tests in `tests/jobs`. What is left of each is a known issue under a new name: a step that loops, and a job
+with no `--output-dir`.

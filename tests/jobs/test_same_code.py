@@ -237,7 +237,7 @@ def test_a_protected_rank_makes_no_file_beside_its_plugins(model):
 
 
 def test_a_later_rank_may_open_a_new_plugin_without_a_module_of_the_systems(model):
-    name_plugins(model, next(path for depth in ("", "*/") for path in Path("/usr").glob(f"lib*/{depth}gconv/UTF-16.so")))
+    name_plugins(model, [*Path("/usr/lib").glob("x86_64*/gconv/UTF-16.so"), "/usr/lib64/gconv/UTF-16.so"][0])
     ranks = model.start("./plugin_list", flags=RESTART)
     model.build_library(2, model.job.folder / "kernel.so")
     name_plugins(model, "./kernel.so")
