@@ -13,6 +13,9 @@ records of the later run were in the folder that had been lost.
 listed file that has grown, nor append to any that was written between the checkpoint and this run. It names the file and the
 cure. Nothing is left that could tell the job's bytes from the user's.
 
+A third tester found that one more stop made the job forget that stretch of time. Each checkpoint now carries it on, also to a host that takes ranks over
+(`test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup`).
+
 **Test.** `test_a_backup_does_not_repeat_what_a_later_run_has_appended` and `test_a_job_resumes_from_an_archive_of_all_its_files`
 in `tests/jobs/test_protect_resuming.py`.
 
@@ -20,4 +23,4 @@ in `tests/jobs/test_protect_resuming.py`.
 file that has not kept its time. A checkpoint holds each host's time. Not noticed: a snapshot of the folder's file system that is
 rolled back, which keeps all times.
 
-Reproducers: older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused
+Reproducers: older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused, backup-forgotten-after-one-stop

@@ -250,6 +250,21 @@ def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, 
     assert (job.folder / "log").read_text() == right + "two\n"
 
 
+def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(next_run):
+    def start():
+        return next_run().start(STEPS, "@a", "@b", "0:echo one >> log", "@c", flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
+    stop_at(start(), "c")
+    assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
+    stop_at(start(), "b")
+    refused = start()
+    assert refused.wait() == 1 and "is a copy" in refused.stderr
+    assert (job.folder / "log").read_text() == "one\n"
+
+
 def test_a_job_resumes_from_an_archive_of_all_its_files(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "@a", "0:echo new >> table", flags=ON_DISK)

@@ -86,8 +86,11 @@ struct HostOutputs {
   std::string writer;
   std::int64_t cut_ns = 0;
   std::vector<OutputState> states;
+  std::vector<TimeRange> unrecorded;
 
-  static auto fields(auto& self) { return std::tie(self.writer, self.cut_ns, self.states); }
+  static auto fields(auto& self) {
+    return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded);
+  }
 };
 
 HostOutputs decode_host(const Bytes& part) {
@@ -143,18 +146,19 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
 // A later run may also have written to files of which the checkpoint knows nothing.
 void OutputStates::check_not_written_later(const change::Open& open) const {
   const bool goes_on = (open.flags & (O_APPEND | O_TRUNC | O_EXCL)) == O_APPEND;
-  if (!unrecorded_ || !goes_on || knows(open.file) || doubts_.contains(open.file) ||
+  if (unrecorded_.empty() || !goes_on || knows(open.file) || doubts_.contains(open.file) ||
       journals_.is_ignored(open.file))
     return;
   const std::optional<Status> file = status_of(open.file);
-  if (!file || !file->is_regular() || file->stamp.size == 0 ||
-      !unrecorded_->contains(file->stamp.modified_ns))
-    return;
+  if (!file || !file->is_regular() || file->stamp.size == 0) return;
+  const auto gap = std::ranges::find_if(
+      unrecorded_, [&](const TimeRange& each) { return each.contains(file->stamp.modified_ns); });
+  if (gap == unrecorded_.end()) return;
   throw Error(fmt::format(
       "{} has been written since the checkpoint, whose folder is a copy and may be older than the "
       "job's last run\n  Take out whatever a later run has added, and then mark the file as right "
       "with `touch -d @{}`.",
-      open.file, unrecorded_->first_ns / 1'000'000'000 - 1));
+      open.file, gap->first_ns / 1'000'000'000 - 1));
 }
 
 void OutputStates::before_open(const change::Open& open) {
@@ -210,7 +214,7 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
     if (!doubt.is_own || known_.contains(path) || doubt_count++ >= closed_max_) continue;
     if (doubt.is_about(status_of(path))) states.push_back(doubt.state);
   }
-  return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states)});
+  return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_});
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
@@ -231,6 +235,10 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     });
   };
 
+  // The job may come to a file from such a time only in a later run, or on another host.
+  for (const Bytes& part : refresh.outputs) {
+    for (const TimeRange& gap : decode_host(part).unrecorded) add_unrecorded_time(gap);
+  }
   if (refresh.resumes) note_unrecorded_time(refresh);
   known_.clear();
   doubts_.clear();
@@ -259,6 +267,10 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   return warnings;
 }
 
+void OutputStates::add_unrecorded_time(const TimeRange& gap) {
+  if (std::ranges::count(unrecorded_, gap) == 0) unrecorded_.push_back(gap);
+}
+
 // A file server's clock may be ahead of the hosts', so the files' own times count too.
 void OutputStates::note_unrecorded_time(const Refresh& refresh) {
   bool is_copy = false;
@@ -273,7 +285,7 @@ void OutputStates::note_unrecorded_time(const Refresh& refresh) {
     }
   }
   const std::optional<Status> began = status_of(join(home_, "home." + writer_));
-  if (began && is_copy) unrecorded_ = {cut_ns + 1, began->stamp.modified_ns - 1};
+  if (began && is_copy) add_unrecorded_time({cut_ns + 1, began->stamp.modified_ns - 1});
 }
 
 // For a file that differs from `state`.

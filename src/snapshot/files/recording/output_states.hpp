@@ -75,6 +75,7 @@ class OutputStates {
 
  private:
   [[nodiscard]] static bool bring_up_to_date(Known& known);
+  void add_unrecorded_time(const TimeRange& gap);
   void note_unrecorded_time(const Refresh& refresh);
   void check_not_written_later(const change::Open& open) const;
   static void check(const OutputState& state, std::vector<std::string>& warnings);
@@ -88,8 +89,8 @@ class OutputStates {
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
-  // If the journal is a copy: from the checkpoint until this job began.
-  std::optional<TimeRange> unrecorded_;
+  // For each run that began with a copy of the journal: from its checkpoint until it began.
+  std::vector<TimeRange> unrecorded_;
 };
 
 }  // namespace tocsin::snapshot::files
