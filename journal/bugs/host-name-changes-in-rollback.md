@@ -9,8 +9,11 @@ status 0. A tester of client programs found it.
 
 **Test.** `test_the_host_keeps_its_name`, in `tests/jobs/test_protect_ids.py`.
 
-**Cost.** After a rollback, `uname` stops for the tracer. A script that connects to `$(hostname)` reaches the old host. The format of images has changed.
+**Cost.** `uname` stops for the tracer. A script that connects to `$(hostname)` reaches the old host. The format of images has changed.
 
-**Left.** `/proc/sys/kernel/hostname` has the real name.
+**Then.** A second tester found that a worker which was spawned later had the new name. It now takes that of the restored ranks on its logical node. Test:
+`test_a_later_worker_has_its_nodes_old_name`.
 
-Reproducers: host-name-changes-in-rollback
+**Left.** `/proc/sys/kernel/hostname` has the real name, and so has `MPI_Get_processor_name` in such a worker.
+
+Reproducers: host-name-changes-in-rollback, spawned-worker-gets-new-host-name

@@ -12,4 +12,6 @@ names.
 
 **Cost.** None.
 
-Reproducers: moved-checkpoint-dir-cannot-resume
+**Then.** That note was a symbolic link to the journal itself, which a tester's backup followed without end. It is now a plain file.
+
+Reproducers: moved-checkpoint-dir-cannot-resume, checkpoint-dir-has-link-loops

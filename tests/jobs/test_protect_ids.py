@@ -2,9 +2,10 @@
 
 import os
 import shutil
+import subprocess
 
 import pytest
-from harness import program
+from harness import program, tool
 from protecting import ORDINARY, finish, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
@@ -65,10 +66,41 @@ def test_a_script_finds_its_children_in_proc(new_job, hosts):
     finish(stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts), 1)
 
 
+NAMED_HOSTS = [["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname; exec "$@"', "host"] for name in ("first", "next")]
+
+
 @needs_root
 def test_the_host_keeps_its_name(new_job):
-    hosts = [["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname; exec "$@"', "host"] for name in ("first", "next")]
-    job = stop_and_resume(new_job, "sh", "-c", '"$@" && uname -n >name', "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts)
+    job = stop_and_resume(new_job, "sh", "-c", '"$@" && uname -n >name', "sh", ORDINARY, "counts_aloud", ranks=1, hosts=NAMED_HOSTS)
     assert kill_rank(job, 0)["version"] > 1
     finish(job, 1)
     assert (job.folder / "name").read_text() == "first\n"
+
+
+SPAWNS_AT_THE_END = """
+#include <mpi.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <unistd.h>
+int main(int argc, char** argv) {
+  MPI_Comm other;
+  MPI_Init(&argc, &argv);
+  MPI_Comm_get_parent(&other);
+  if (other == MPI_COMM_NULL) {
+    puts("ready");
+    fflush(stdout);
+    while (access("stop", F_OK) != 0) usleep(10000);
+    MPI_Comm_spawn(argv[0], MPI_ARGV_NULL, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE);
+  } else if (system("uname -n >name") != 0) {
+    return 1;
+  }
+  return MPI_Finalize();
+}"""
+
+
+@needs_root
+def test_a_later_worker_has_its_nodes_old_name(new_job, tmp_path):
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", tmp_path / "spawns"], input=SPAWNS_AT_THE_END, text=True, check=True)
+    job = stop_and_resume(new_job, tmp_path / "spawns", ranks=1, hosts=NAMED_HOSTS)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and (job.folder / "name").read_text() == "first\n"

@@ -9,6 +9,7 @@
 #include "agent/job/wording.hpp"
 #include "agent/limits.hpp"
 #include "base/error.hpp"
+#include "base/logical_node.hpp"
 #include "base/pipe.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
@@ -244,6 +245,10 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
+  if (context_.settings.protect && !rank) {
+    variables.push_back(
+        fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));
+  }
   if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
   // Or a library that libfabric links would take over the fatal signals, and exit with 1 for them.
   if (context_.settings.fabric_host) variables.emplace_back("IPATH_NO_BACKTRACE=1");

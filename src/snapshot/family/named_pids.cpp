@@ -86,10 +86,9 @@ pid_t take_id(std::string_view& text) {
 }  // namespace
 
 void trap_named_pids() {
-  std::array<image::CallPattern, looks.size() + looks_at.size() + 2> patterns;
+  std::array<image::CallPattern, looks.size() + looks_at.size() + 1> patterns;
   auto next = patterns.begin();
   *next++ = {pidfd_open_number};
-  *next++ = {SYS_uname};
   for (const long number : looks) *next++ = {number};
   for (const long number : looks_at) *next++ = {number};
   image::install_call_filter(patterns, 0);

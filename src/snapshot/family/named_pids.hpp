@@ -15,7 +15,7 @@
 namespace tocsin::snapshot::family {
 
 // Has the tracer see the calls, of this process and of all that it starts, that may name a process
-// or the host, and that it does not see already.
+// and that it does not see already.
 void trap_named_pids();
 
 // The ids as one process is to see them.

@@ -280,6 +280,7 @@ def test_a_later_job_undoes_a_journal_that_has_been_moved(new_node, folder, tmp_
     first = new_node(folder, 0, durable=True, journal=tmp_path / "saved/undo")
     first.shell("exec 3>> restart; echo new > draft; mv draft restart; echo late >&3")
     first.kill()
+    assert not [path for path in (tmp_path / "saved/undo").glob("place.*") if path.is_symlink()]  # A backup would follow it.
     (tmp_path / "saved").rename(tmp_path / "moved")
     Cluster([new_node(folder, 0, job=2, durable=True, journal=tmp_path / "moved/undo")]).roll_back(0)
     assert tree(folder, times=True) == before

@@ -6,8 +6,10 @@
 #include <sys/wait.h>
 
 #include <algorithm>
+#include <fstream>
 #include <vector>
 
+#include "base/logical_node.hpp"
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/family/tracing/survey.hpp"
@@ -21,6 +23,15 @@ namespace {
 pid_t status_field(pid_t thread, std::string_view key) {
   const image::ShortText path("/proc/{}/status", thread);
   return static_cast<pid_t>(image::read_field(path.c_str(), key).value_or(0));
+}
+
+std::optional<NodeId> logical_node_of(pid_t process) {
+  const std::string prefix = std::string(logical_node_variable) + '=';
+  std::ifstream variables(image::ShortText("/proc/{}/environ", process).c_str());
+  for (std::string each; std::getline(variables, each, '\0');) {
+    if (each.starts_with(prefix)) return node_at(std::strtoul(&each[prefix.size()], nullptr, 10));
+  }
+  return std::nullopt;
 }
 
 }  // namespace
@@ -49,7 +60,15 @@ void Families::add(pid_t process, pid_t parent) {
 }
 
 void Families::on_executed(pid_t process) {
-  if (Family* family = find(process)) family->on_executed(process);
+  Family* family = find(process);
+  if (family == nullptr) return;
+  family->on_executed(process);
+  if (restored_.empty() || process != family->first() || family->known_ids()) return;
+  // A process that is spawned beside restored ranks shares their host, and so its old name.
+  const std::optional<NodeId> node = logical_node_of(process);
+  for (const auto& neighbor : restored_) {
+    if (neighbor->known_ids()->node() == node) family->take_host_name_of(*neighbor);
+  }
 }
 
 void Families::on_stopped(pid_t process, bool stopped) {

@@ -38,6 +38,7 @@ class Family {
     return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
   }
 
+  void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
   // For a call of uname that has filled the struct at `address`.
   void show_old_host_name(pid_t thread, std::uint64_t address) const;
 

@@ -36,7 +36,10 @@ Journal::Journal(JournalFolder folder, std::string writer, bool durable)
   if (!durable_) return;
   // A file server could not remove a file that is open, and may keep a dead host's locks.
   if (!networked_ && ::flock(fence.get(), LOCK_SH | LOCK_NB) == 0) sign_of_life_ = std::move(fence);
-  std::ignore = ::symlink(folder_.name().c_str(), path("place." + writer_).c_str());
+  // A full disk must not stop an undo. This is missed only if the folder is then moved.
+  const Descriptor note(
+      ::open(path("place." + writer_).c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  if (::write(note.get(), folder_.name().data(), folder_.name().size()) > 0) ::fsync(note.get());
   sync_path(path());
   sync_path(path(".."));
 }
@@ -175,7 +178,11 @@ bool Journal::is_known_to_live(const std::string& writer) const {
 }
 
 std::string Journal::folder_as_named_by(const std::string& writer) const {
-  return read_link(path("place." + writer)).value_or(folder());
+  const std::string place = path("place." + writer);
+  const std::optional<Status> status = look_up(place);
+  if (!status || !status->is_regular() || status->stamp.size == 0) return folder();
+  const Bytes name = read_at(open_file(place, O_RDONLY).get(), 0, status->stamp.size, place);
+  return {reinterpret_cast<const char*>(name.data()), name.size()};
 }
 
 std::vector<std::string> Journal::writers() const {

@@ -18,7 +18,7 @@ namespace tocsin::snapshot::files {
 //   clock                    Its length is the time, by which all nodes' records are ordered.
 //   writer.WRITER            Empty until that node is fenced.
 //                            If durable and local, it is locked while that node's tracer lives.
-//   place.WRITER             If durable, a link to the name that this folder had for that node.
+//   place.WRITER             If durable, the name that this folder had for that node.
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.

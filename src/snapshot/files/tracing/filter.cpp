@@ -82,8 +82,8 @@ Code compile() {
     code.push_back(if_equal(call.number, 0, body.size()));
     code.insert(code.end(), body.begin(), body.end());
   }
-  for (const long number :
-       std::array<long, 3>{SYS_timer_create, SYS_rt_sigtimedwait, image::epoll_pwait2_number}) {
+  for (const long number : std::array<long, 4>{SYS_uname, SYS_timer_create, SYS_rt_sigtimedwait,
+                                               image::epoll_pwait2_number}) {
     code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   // Only with a timeout that is neither zero nor endless.
