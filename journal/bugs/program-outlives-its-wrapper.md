@@ -9,6 +9,8 @@ and kept the wrapper's status.
 **Fix.** If a wrapper exits with 0, the agent adopts the program, whose own status then counts (`agent/children/process.hpp`). Before `MPI_Init`, the rank stays open while anything holds its channel.
 What does so is treated as a leftover until it calls `MPI_Init`, so a monitor still ends. A wrapper that fails or is killed still takes its program with it.
 
+A tester of that fix found that, once an inner wrapper had been adopted, a protected job overlooked the deaths that its tracer reported. Those name the first process, not the heir.
+
 **Test.** `test_orphans.py`.
 
 **Cost.** A wrapper that exits with 0 without having run the program, and leaves a monitor, is reported 10 s later than it was.
@@ -16,4 +18,4 @@ What does so is treated as a leftover until it calls `MPI_Init`, so a monitor st
 **Left.** Such a program that has a session of its own, and is idle for 3 s before `MPI_Init`, is killed as a monitor, with that message. One whose descriptors were closed is refused
 its channel, and says so itself. Under `--protect` it gets no checkpoints, which is said too.
 
-Reproducers: orphaned-program-hides-late-kill
+Reproducers: orphaned-program-hides-late-kill, adopted-wrapper-hides-protected-kill

@@ -28,6 +28,14 @@ def test_its_failure_counts_while_an_outer_wrapper_runs(run):
     assert run("sh", "-c", outer, "outer", LEAVES, PROGRAM, "before_init", "kill").status == 137
 
 
+@needs_images
+def test_a_kill_behind_an_adopted_wrapper_is_rolled_back(run):
+    script = """[ $TOCSIN_ATTEMPT = 0 ] && end=kill || end=0
+        ("$0" after_finalize $$ $end; true) & until [ -e release.$$ ]; do sleep 0.02; done"""
+    job = run("sh", "-c", script, PROGRAM, flags=["--protect", "--checkpoint-every", "1h"])
+    assert job.status == 0 and len(job.events("rollback")) == 1
+
+
 def test_a_monitor_is_not_awaited_for_ever_in_place_of_a_program(run):
     script = '[ $TOCSIN_RANK = 1 ] || exec "$0" never 0 0; tail -f /dev/null &'
     job = run("sh", "-c", script, PROGRAM, ranks=2)

@@ -206,7 +206,7 @@ void Process::on_program_reaped(ExitStatus status) {
 }
 
 void Process::on_descendant_exit(const snapshot::files::Exit& exit) {
-  if (exit.first != child_) return;
+  if (exit.first != first_pid_ || child_ == 0) return;
   if (stage() == Stage::started) drain();
   note_exit(exit);
   // All that the script did from here on would be undone, but for such things as mail.
