@@ -11,6 +11,9 @@ What does so is treated as a leftover until it calls `MPI_Init`, so a monitor st
 
 A tester of that fix found that, once an inner wrapper had been adopted, a protected job overlooked the deaths that its tracer reported. Those name the first process, not the heir.
 
+If every such program crashed before `MPI_Init`, the job still exited with 0. The crash of an orphan now fails a job in which the ranks end without that call.
+An orphan's exit status before `MPI_Init` does not count, since it may be any background command.
+
 **Test.** `test_orphans.py`.
 
 **Cost.** A wrapper that exits with 0 without having run the program, and leaves a monitor, is reported 10 s later than it was.
@@ -18,4 +21,4 @@ A tester of that fix found that, once an inner wrapper had been adopted, a prote
 **Left.** Such a program that has a session of its own, and is idle for 3 s before `MPI_Init`, is killed as a monitor, with that message. One whose descriptors were closed is refused
 its channel, and says so itself. Under `--protect` it gets no checkpoints, which is said too.
 
-Reproducers: orphaned-program-hides-late-kill, adopted-wrapper-hides-protected-kill
+Reproducers: orphaned-program-hides-late-kill, adopted-wrapper-hides-protected-kill, orphan-crash-before-init-exits-0

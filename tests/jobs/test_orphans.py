@@ -36,6 +36,12 @@ def test_a_kill_behind_an_adopted_wrapper_is_rolled_back(run):
     assert job.status == 0 and len(job.events("rollback")) == 1
 
 
+def test_its_crash_before_mpi_init_fails_the_job(run):
+    crash = "while kill -0 $0 2>/dev/null; do sleep 0.02; done; ulimit -c 0; kill -SEGV $$"
+    job = run("sh", "-c", 'sh -c "$0" $$ &', crash, ranks=2)
+    assert job.status != 0 and "SIGSEGV" in job.stderr
+
+
 def test_a_monitor_is_not_awaited_for_ever_in_place_of_a_program(run):
     script = '[ $TOCSIN_RANK = 1 ] || exec "$0" never 0 0; tail -f /dev/null &'
     job = run("sh", "-c", script, PROGRAM, ranks=2)

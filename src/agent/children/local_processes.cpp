@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <array>
+#include <csignal>
 #include <ranges>
 
 #include "agent/job/wording.hpp"
@@ -11,6 +13,7 @@
 #include "base/error.hpp"
 #include "base/logical_node.hpp"
 #include "base/pipe.hpp"
+#include "base/signal_name.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
@@ -45,6 +48,10 @@ std::vector<board::RankBlock> rank_blocks(const protocol::Placement& placement) 
   std::vector<board::RankBlock> blocks;
   for (const auto& block : placement.blocks()) blocks.push_back({block.node, block.count});
   return blocks;
+}
+
+bool is_crash(int signal) {
+  return std::ranges::count(std::array{SIGSEGV, SIGBUS, SIGFPE, SIGILL, SIGABRT}, signal) > 0;
 }
 
 // The first line of an error says what happened, and the others give advice.
@@ -455,6 +462,7 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
 
 // Of a witness, or of an orphan that we adopted.
 void LocalProcesses::on_other_change(const ChildChange& change) {
+  if (change.exit && is_crash(change.exit->signal)) orphans_crash_ = change.exit->signal;
   for (Process& process : processes_ | std::views::values) {
     if (process.witness() == change.pid) {
       change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
@@ -480,6 +488,15 @@ void LocalProcesses::keep_interrupted_starts() {
   }
 }
 
+// Until MPI_Init, nothing says which of a wrapper's orphans is the program. If no rank has made
+// that call, the job would otherwise pass for a command that has no use for MPI, and succeed.
+void LocalProcesses::blame_crashed_orphan() {
+  if (orphans_crash_ == 0 || !processes_.empty() || terminated_ || program_.time_to_init()) return;
+  on_start_failure_(failure_from(
+      fmt::format("a program that its wrapper had left running was killed by {} before MPI_Init",
+                  signal_name(std::exchange(orphans_crash_, 0)))));
+}
+
 void LocalProcesses::remove_exited() {
   keep_interrupted_starts();
   for (Process& process : processes_ | std::views::values) {
@@ -494,6 +511,7 @@ void LocalProcesses::remove_exited() {
     }
   }
   std::erase_if(processes_, [](const auto& entry) { return entry.second.is_gone(); });
+  blame_crashed_orphan();
   // What a wrapper has left running before MPI_Init is a leftover, until it makes that call.
   if (!std::ranges::all_of(processes_ | std::views::values, &Process::is_orphaned)) {
     leftovers_.stop_sweeping();
