@@ -72,19 +72,21 @@ bool FileAges::was_written_since(const fs::path& file, Instant time) {
                   file.parent_path());
 }
 
+bool FileAges::has_changed_since(const fs::path& path, Instant time) {
+  struct stat status {};
+  return ::lstat(path.c_str(), &status) == 0 &&
+         is_later(stamp_of(status.st_ctim), time, status.st_dev,
+                  S_ISDIR(status.st_mode) ? path : path.parent_path());
+}
+
 std::vector<fs::path> FileAges::targets_of_links_since(const fs::path& folder, Instant time) {
-  const auto has_changed = [&](const fs::path& path) {
-    struct stat status {};
-    return ::lstat(path.c_str(), &status) == 0 &&
-           is_later(stamp_of(status.st_ctim), time, status.st_dev, folder);
-  };
   std::vector<fs::path> targets;
-  if (!has_changed(folder / ".")) return targets;
+  if (!has_changed_since(folder / ".", time)) return targets;
   std::error_code error;
   for (fs::directory_iterator entry(folder, error), end; !error && entry != end;
        entry.increment(error)) {
     std::error_code ignored;
-    if (!entry->is_symlink(ignored) || !has_changed(entry->path())) continue;
+    if (!entry->is_symlink(ignored) || !has_changed_since(entry->path(), time)) continue;
     if (fs::path target = fs::canonical(entry->path(), ignored); !target.empty())
       targets.push_back(std::move(target));
   }

@@ -224,6 +224,10 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
   }
   for (CodeFile& file : plugins) {
     std::error_code ignored;
+    fs::path changed = fs::path(file.path).lexically_normal();
+    while (changed.has_relative_path() && !ages_.has_changed_since(changed, job_start))
+      changed = changed.parent_path();
+    file.changed_length = static_cast<std::uint32_t>(changed.native().size());
     file.is_recent = ages_.was_written_since(file.path, job_start);
     for (fs::path path = fs::canonical(file.path, ignored); path.has_relative_path();
          path = path.parent_path())

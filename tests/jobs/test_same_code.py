@@ -129,6 +129,20 @@ def test_a_plugin_may_be_removed_from_before_another(model):
     assert_ends_naming(model, "plugin.so")
 
 
+@pytest.mark.parametrize("move", [
+    "mv staged/plugin.so first", "ln staged/plugin.so first", "rmdir first; mv staged first"])
+def test_an_old_build_may_be_moved_before_another(model, move):
+    first = model.job.folder / "first"
+    first.mkdir()
+    model.build_library(2, model.job.folder / "staged" / "plugin.so")
+    name_plugins(model, "plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART, env={"LD_LIBRARY_PATH": f"{first}:{first.parent}"})
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    subprocess.run(move, shell=True, cwd=model.job.folder, check=True)
+    kill(ranks[1])
+    assert_ends_naming(model, "first/plugin.so")
+
+
 @pytest.mark.parametrize("fault", ["rank", "node"])
 def test_later_ranks_may_open_other_plugins_of_the_same_name(model, fault):
     for rank in range(RANKS):

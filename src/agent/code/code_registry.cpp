@@ -24,6 +24,19 @@ std::string normal_path_of(const CodeFile& file) {
   return std::filesystem::path(file.path).lexically_normal();
 }
 
+// A rename leaves a file as old as it was, and stamps it only as chmod does. That is too common to
+// count against just any other file, and a change in a folder that both share shadows neither.
+bool may_have_moved_before(const CodeFile& old, const CodeFile& file) {
+  const std::filesystem::path theirs = normal_path_of(old);
+  const std::string ours = normal_path_of(file);
+  const auto name_of = [](const std::filesystem::path& path) {
+    const std::string name = path.filename();
+    return name.substr(0, name.find(".so"));
+  };
+  if (file.changed_length <= 1 || name_of(theirs) != name_of(ours)) return false;
+  return !theirs.native().starts_with(ours.substr(0, file.changed_length) + '/');
+}
+
 // The C library loads such modules as it needs them, to convert text or to look up a user.
 bool is_unrelated_system_library(const CodeFile& old, const CodeFile& file) {
   using std::filesystem::path;
@@ -41,6 +54,7 @@ void CodeRegistry::Record::insert(const CodeFile& file) {
 
 std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   file.is_recent = false;
+  file.changed_length = 0;
   if (const auto known = files_.find(file); known != files_.end()) return {&*known, false};
   // A path in /proc, such as that of a pinned file, means nothing to any other process.
   if (file.path.starts_with("/proc/")) return {};
@@ -139,7 +153,7 @@ bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& 
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
     const bool has_way_changed =
-        removed_.contains(old->path) ||
+        removed_.contains(old->path) || may_have_moved_before(*old, file) ||
         ((file.is_recent || has_other_search_paths) && !is_unrelated_system_library(*old, file));
     const bool could_be_found_for_it =
         (file.is_linked && old->is_linked) || (may_stand_in && has_way_changed);

@@ -24,7 +24,8 @@ namespace tocsin::agent {
 //   - both come from one path,
 //   - both are the executable, or are linked to it, or
 //   - something has changed by which the one could be found for the other: the old file is gone,
-//     the new one or a link to it is newer than the job, or the search paths are others.
+//     the new one or a link to it is newer than the job, the search paths are others, or the two
+//     have one name and the new one, or a folder that only it is in, may have been moved.
 // The last does not hold for a spawned process before any death, which stands in for nobody. Nor
 // does it for a library of the system that is still there, unless the two have one name.
 // Code that the job has generated may be generated again, with any contents.
