@@ -83,7 +83,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       output_flusher_(context_, std::move(resources_.output_flushes)),
       job_(context_,
            {resources_, program_, connections_, checkpoint_server_, host_health_, output_flusher_,
-            temporary_files_},
+            temporary_files_, input_record_},
            protection_.get()),
       leave_timeout_(loop_, [] {}),
       exit_deadline_(loop_, [this] { out_of_time_ = true; }),
@@ -160,7 +160,7 @@ void NodeAgent::close_watcher() {
   if (folder.empty()) {
     watcher_->request(has_job_ended() ? Request(Finish{}) : Leave{}, [](const Answer&) {});
   } else if (shutdown_ && shutdown_->is_final() && shutdown_->job_result().is_success() &&
-             leave_mark(folder, finished_mark)) {
+             input_record_.sync() && leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
   }

@@ -100,6 +100,7 @@ class NodeAgent {
   std::unique_ptr<Protection> protection_;  // Null unless the job is protected.
   OutputFlusher output_flusher_;
   std::set<std::string> temporary_files_;  // See board::TemporaryFile.
+  InputRecord input_record_{context_};
   Job job_;
 
   std::optional<ShutdownHandshake> shutdown_;

@@ -10,6 +10,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "agent/children/input_digest.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
@@ -19,8 +20,7 @@
 namespace tocsin::launch {
 namespace {
 
-constexpr std::size_t input_compared_max = 1 << 20;
-constexpr std::size_t pipe_compared_max = 32 << 10;  // A pipe holds twice that.
+constexpr std::size_t pipe_compared_max = agent::InputDigest::head_size;
 constexpr Duration pipe_patience = 500ms;
 
 std::uint64_t checksum_of(const std::string& text) {
@@ -122,11 +122,14 @@ std::optional<std::uint64_t> identify_input() {
   struct stat status {};
   if (::fstat(STDIN_FILENO, &status) < 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
     return std::nullopt;
-  std::string head(input_compared_max, '\0');
-  const ssize_t size = ::pread(STDIN_FILENO, head.data(), head.size(), 0);
-  if (size <= 0) return std::nullopt;
-  head.resize(static_cast<std::size_t>(size));
-  return checksum_of(head);
+  RunningChecksum hash;
+  Bytes block(1 << 20);
+  for (off_t offset = 0;;) {
+    const ssize_t size = ::pread(STDIN_FILENO, block.data(), block.size(), offset);
+    if (size <= 0) return offset > 0 ? std::optional(hash.finish()) : std::nullopt;
+    hash.add(ByteView(block).first(size));
+    offset += size;
+  }
 }
 
 }  // namespace tocsin::launch

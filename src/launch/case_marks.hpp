@@ -28,7 +28,7 @@ struct CaseMark {
 // may wait a moment for a pipe to fill, and takes nothing out of it.
 [[nodiscard]] std::vector<CaseMark> launcher_marks(const RunOptions& options);
 
-// A checksum of the beginning of standard input, if that is a file with a name.
+// A checksum of standard input, if that is a file with a name.
 [[nodiscard]] std::optional<std::uint64_t> identify_input();
 
 }  // namespace tocsin::launch

@@ -9,9 +9,11 @@
 #include <regex>
 
 #include "agent/protect/case_marking.hpp"
+#include "agent/children/input_record.hpp"
 #include "base/error.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
+#include "launch/recorded_input.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
@@ -43,6 +45,12 @@ std::size_t count_names(const std::string& folder, std::string_view prefix) {
 bool is_present(const fs::path& path) {
   struct stat status {};
   return ::lstat(path.c_str(), &status) == 0;
+}
+
+Error another_job(const std::string& folder, const std::string& difference) {
+  return Error(
+      fmt::format("the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.",
+                  folder, difference, how_to_start_afresh));
 }
 
 // Others may be able to rename the folder, or one above it. So it is opened first, and that is what
@@ -146,6 +154,25 @@ void write_record(const CheckedFolder& folder, const RunOptions& options, std::s
 
 }  // namespace
 
+void compare_with_recorded_input(const RunOptions& options) {
+  // Of hosts that are started one by one, only the first is sure to be given the input.
+  if (options.host_index.value_or(0) != 0) return;
+  const CheckedFolder folder(options);
+  if (!folder.has(job_record)) return;
+  // A job that goes on needs its input, so only the head of that can be looked at.
+  const bool may_take_input = folder.has(agent::finished_mark);
+  agent::InputDigest longest;
+  for (const std::string& name : store::names_in(folder.get())) {
+    const std::optional<agent::InputDigest> digest = agent::InputRecord::digest_in(name);
+    if (digest && digest->extends(longest) &&
+        (may_take_input || digest->length <= agent::InputDigest::head_size)) {
+      longest = *digest;
+    }
+  }
+  if (longest.length == 0 || !has_other_input(longest, options.job.outage_timeout)) return;
+  throw another_job(options.job.protect->folder, "had another standard input");
+}
+
 // A launcher may know the working folder by another name than the hosts, so they judge that.
 bool has_finished(const RunOptions& options) {
   if (!has_checkpoint_folder(options.job)) return false;
@@ -168,11 +195,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   if (!stale_locks)
     throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
   options.job.protect->markers_at_launch = agent::list_markers(folder.route());
-  if (const std::string difference = folder.difference(); !difference.empty()) {
-    throw Error(fmt::format(
-        "the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.", name,
-        difference, how_to_start_afresh));
-  }
+  if (const std::string difference = folder.difference(); !difference.empty())
+    throw another_job(name, difference);
   if (folder.has(agent::finished_mark)) throw Error("the job in " + name + " has already finished");
   // Only all nodes together can tell one frozen node from a suspended job, so they judge the rest.
   for (const std::string& lock : *stale_locks) {

@@ -3,6 +3,7 @@
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
 //   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
+//   .tocsin-stream...   What a stream has given to rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).
@@ -20,6 +21,9 @@ namespace tocsin::launch {
 // The folder may hold the user's files too, so the advice is not to remove it.
 inline constexpr std::string_view how_to_start_afresh =
     "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
+
+// Throws if an earlier run was given another stream as its input. It may wait for this one.
+void compare_with_recorded_input(const RunOptions& options);
 
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);

@@ -55,6 +55,7 @@ int run(std::string_view command, launch::Words words) {
   if (has_checkpoint_folder(options.job)) {
     options.input_checksum = launch::identify_input();
     options.launcher_marks = launch::launcher_marks(options);
+    launch::compare_with_recorded_input(options);
   }
   if (launch::has_finished(options)) {
     fmt::print(

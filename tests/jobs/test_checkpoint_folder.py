@@ -123,6 +123,32 @@ def test_a_case_may_differ_in_what_it_inherits(job, start, command):
 
 
 @needs_images
+@pytest.mark.parametrize("start", [
+    '{ sleep 1; echo $0; } | "$@"',
+    '{ sleep 1; echo $0; sleep 1; } | "$@"',
+    '{ seq 300000; echo $0; } | "$@"',
+    '{ seq 300000; echo $0; } >input; "$@" <input',
+], ids=["slow", "slow to end", "long", "long file"])
+def test_all_of_the_input_tells_cases_apart_however_late_it_comes(job, start):
+    def run_case(case):
+        return job.wait_for_exit(job.launch("sh", "-c", start, case, tool("mpiexec"), *on_disk("saved"), "wc", "-l"))
+
+    assert [run_case(case) for case in ("one", "two", "one")] == [0, 1, 0]
+    assert job.stderr.count("had another standard input") == job.stderr.count("already finished") == 1
+
+
+@needs_images
+def test_a_slow_input_is_compared_before_a_job_goes_on(job):
+    def run_case(case, status):
+        return job.wait_for_exit(job.launch("sh", "-c", f'{{ sleep 1; echo $0; }} | STATUS={status} "$@"', case,
+                                            tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat; . ./end"))
+
+    (job.folder / "end").write_text("sleep 1; exit $STATUS")
+    assert [run_case("one", 3), run_case("two", 0), run_case("one", 0)] == [3, 1, 0]
+    assert job.stdout.split() == ["one", "one"]
+
+
+@needs_images
 def test_saved_ranks_are_not_resumed_with_other_links(job, new_job):
     save(job, "saved", ["--checksums", "off"])
     (job.folder / "stop").touch()

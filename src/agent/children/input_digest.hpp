@@ -7,6 +7,9 @@ namespace tocsin::agent {
 
 // Describes the beginning of a job's standard input, so that hosts can compare what they have.
 struct InputDigest {
+  // This much can be looked at while it stays in a pipe, which holds twice that.
+  static constexpr std::uint64_t head_size = 32 << 10;
+
   std::uint64_t length = 0;
   bool is_whole = false;  // The input ends there.
   std::uint64_t checksum = 0;

@@ -87,7 +87,8 @@ void InputFeed::feed() {
     on_end();
   } else if (fed_ < spool_.size()) {
     fed_ += give(spool_.read(fed_));
-    while (spool_.is_compared() && hashed_ < fed_) hash_next_block(fed_);
+    while ((spool_.is_compared() || handlers_.record) && hashed_ < fed_) hash_next_block(fed_);
+    if (handlers_.record) record_head();
     if (!announce_timer_.running()) announce();
     spool_.forget_before(fed_);
     source_.reset();
@@ -143,6 +144,14 @@ void InputFeed::announce() {
   announce_timer_.start(poll_interval);
 }
 
+// Each record is a file, so the next is made when the length has doubled.
+void InputFeed::record_head() {
+  const std::uint64_t length = std::min(fed_, InputDigest::head_size);
+  if (length == recorded_ || length < std::min(2 * recorded_, InputDigest::head_size)) return;
+  recorded_ = length;
+  handlers_.record({length, false, checksum(as_bytes(spool_.read(0)).first(length))});
+}
+
 // A pipe does not tell its writer of every read, so this looks from time to time.
 void InputFeed::offer() {
   const bool is_ready = is_readable(spool_.source());
@@ -178,6 +187,8 @@ void InputFeed::on_end() {
     check_bait();
     if (std::exchange(has_bait_, false)) discard_unread(writing_.get());
     if (spool_.is_compared() && hashed_ == size) handlers_.on_given({size, true, hash_.value()});
+    if (handlers_.record && size > 0 && hashed_ == size)
+      handlers_.record({size, true, hash_.value()});
     return writing_.reset();
   }
   writing_.set_events(0);

@@ -24,6 +24,8 @@ class InputFeed {
     std::function<InputDigest()> job_input;
     std::function<void(InputDigest)> on_given;
     std::function<void()> on_missing;  // The job has to stop.
+    // If set, it is told of the stream's head as that grows, and of the whole at its end.
+    std::function<void(InputDigest)> record;
   };
 
   // The spool is a stream, or else is not known to be the job's input.
@@ -49,6 +51,7 @@ class InputFeed {
   std::size_t give(std::string_view text);
   void hash_next_block(std::uint64_t end);
   void announce();
+  void record_head();
   void await_source();
   void on_end();
 
@@ -64,6 +67,7 @@ class InputFeed {
   bool is_comparing_;
   std::uint64_t hashed_ = 0;
   RunningChecksum hash_;
+  std::uint64_t recorded_ = 0;
   bool has_bait_ = false;
   Duration offer_interval_ = 1ms;
   Timer offer_timer_;     // Runs until the rank has read some of the first bytes.

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "agent/checkpoint_server_host.hpp"
+#include "agent/children/input_record.hpp"
 #include "agent/children/local_processes.hpp"
 #include "agent/job/agreement_proxy.hpp"
 #include "agent/job/crash_loop_detector.hpp"
@@ -30,6 +31,7 @@ class Attempt final : Process::Observer {
     HostHealth& host_health;
     OutputFlusher& output;
     std::set<std::string>& temporary_files;
+    InputRecord& input_record;
   };
 
   // For the generation that `recovery` has planned. `earlier` is the attempt before, if any.

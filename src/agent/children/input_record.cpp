@@ -1,0 +1,48 @@
+#include "agent/children/input_record.hpp"
+
+#include <fmt/format.h>
+
+#include <sstream>
+#include <string_view>
+
+#include "base/mark_file.hpp"
+
+namespace tocsin::agent {
+namespace {
+
+constexpr std::string_view prefix = ".tocsin-stream.";
+
+std::string name_of(InputDigest digest) {
+  return fmt::format("{}{}.{:d}.{:016x}", prefix, digest.length, digest.is_whole, digest.checksum);
+}
+
+}  // namespace
+
+std::function<void(InputDigest)> InputRecord::recorder() {
+  if (!context_.settings.protect || context_.settings.protect->checked_folder.empty()) return {};
+  return std::bind_front(&InputRecord::add, this);
+}
+
+void InputRecord::add(InputDigest given) {
+  if (!given.extends(latest_)) return;
+  latest_ = given;
+  if (!thread_) thread_.emplace(context_.loop, "input");
+  thread_->submit("record the input",
+                  [folder = context_.settings.protect->checked_folder, name = name_of(given)](
+                      const store::DiskThread::Context&) { std::ignore = leave_mark(folder, name); });
+}
+
+bool InputRecord::sync() const {
+  return !thread_ || leave_mark(context_.settings.protect->checked_folder, name_of(latest_));
+}
+
+std::optional<InputDigest> InputRecord::digest_in(const std::string& name) {
+  if (!name.starts_with(prefix)) return std::nullopt;
+  std::istringstream text(name.substr(prefix.size()));
+  InputDigest digest;
+  char dot = 0;
+  text >> digest.length >> dot >> digest.is_whole >> dot >> std::hex >> digest.checksum;
+  return text ? std::optional(digest) : std::nullopt;
+}
+
+}  // namespace tocsin::agent
