@@ -33,6 +33,19 @@ and needs a hold only if it is [loaded](bugs/all-to-all-behind-default-queue-evi
 - **A port that loses 60% heard the order up to 3 s late**, and needed several holds: 8 of 120 simulated runs took over 30 s. A node now also joins a hold that it sees a peer begin.
 - **Asking whether the accused node may be only full was too coarse.** Beside a bad uplink, the last resort took the healthy ends of its paths (4 of 150 runs). The question is now asked of each path.
 
+## Results
+
+On real processes in network namespaces, at default timeouts, on one machine with three times as much work as cores. The first 150 jobs ran before
+[the rule for the outage timeout](bugs/loaded-bad-port-ends-job.md), and all 300 before [that for light loss of TCP](bugs/tolerated-loss-of-tcp-evicts.md). The script was not kept.
+
+| | Jobs | Nodes lost |
+|---|--:|--:|
+| No fault: gathers, all-to-alls, checkpoints of `--protect`, and reading from or writing to a file server. Each ran 20 times through short, deep and default queues, at 10 to 50 Mbit/s, on 3 to 8 nodes, for 40 or 70 s | 300 | 0 |
+| One port of 300 to 2,000 kbit/s, for 75 s | 20 | 0 |
+| Ten carrier drops of 2.7 s, 1.1 s apart | 12 | 0 |
+
+Beside those drops, bare UDP was cut for up to 3.7 s and came back for as little as 0.1 s. That is outside promise 6, and may explain the one eviction that was seen earlier.
+
 ## Limits
 
 - A port that is bad, and that other traffic keeps loaded through every hold, stays until that traffic pauses, or [until shortly before the outage timeout](bugs/loaded-bad-port-ends-job.md).

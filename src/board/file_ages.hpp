@@ -20,7 +20,8 @@ class FileAges {
  public:
   // A change of its mode or its owner does not count.
   [[nodiscard]] bool was_written_since(const std::filesystem::path& file, Instant time);
-  // Here any change counts, and so a rename or a new hard link does. A symbolic link is not followed.
+  // Here any change counts, and so a rename or a new hard link does. A symbolic link is not
+  // followed.
   [[nodiscard]] bool has_changed_since(const std::filesystem::path& path, Instant time);
   // Where the symbolic links lead that have been made in this folder.
   [[nodiscard]] std::vector<std::filesystem::path> targets_of_links_since(

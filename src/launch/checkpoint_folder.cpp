@@ -8,8 +8,8 @@
 #include <fstream>
 #include <regex>
 
-#include "agent/protect/case_marking.hpp"
 #include "agent/children/input_record.hpp"
+#include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
@@ -48,9 +48,9 @@ bool is_present(const fs::path& path) {
 }
 
 Error another_job(const std::string& folder, const std::string& difference) {
-  return Error(
-      fmt::format("the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.",
-                  folder, difference, how_to_start_afresh));
+  return Error(fmt::format(
+      "the --checkpoint-dir {} belongs to another job, which {}\n  To start afresh, {}.", folder,
+      difference, how_to_start_afresh));
 }
 
 // Others may be able to rename the folder, or one above it. So it is opened first, and that is what

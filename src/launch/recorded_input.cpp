@@ -31,11 +31,13 @@ void await_input(std::uint64_t size, Duration patience) {
     if (Clock::now() - since > patience) {
       throw Error(
           "standard input has not brought enough to tell whether this is the job in the "
-          "--checkpoint-dir\n  Give the same input as before, or `</dev/null` if it needs no more.");
+          "--checkpoint-dir\n  Give the same input as before, or `</dev/null` if it needs no "
+          "more.");
     }
     if (Clock::now() - since > WaitRegistry::long_wait && !std::exchange(has_told, true)) {
-      std::fputs(as_message("waiting for standard input, to compare it with an earlier run's").c_str(),
-                 stderr);
+      std::fputs(
+          as_message("waiting for standard input, to compare it with an earlier run's").c_str(),
+          stderr);
     }
   }
 }

@@ -27,9 +27,10 @@ void InputRecord::add(InputDigest given) {
   if (!given.extends(latest_)) return;
   latest_ = given;
   if (!thread_) thread_.emplace(context_.loop, "input");
-  thread_->submit("record the input",
-                  [folder = context_.settings.protect->checked_folder, name = name_of(given)](
-                      const store::DiskThread::Context&) { std::ignore = leave_mark(folder, name); });
+  thread_->submit("record the input", [folder = context_.settings.protect->checked_folder,
+                                       name = name_of(given)](const store::DiskThread::Context&) {
+    std::ignore = leave_mark(folder, name);
+  });
 }
 
 bool InputRecord::sync() const {

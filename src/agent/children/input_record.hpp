@@ -11,8 +11,8 @@
 namespace tocsin::agent {
 
 // Notes in the checkpoint folder what a stream has given to rank 0, in the names of empty files. A
-// stream may be slow to begin, so the launcher cannot know that when it makes its own marks. A later
-// run compares its input with these (launch/recorded_input.hpp).
+// stream may be slow to begin, so the launcher cannot know that when it makes its own marks. A
+// later run compares its input with these (launch/recorded_input.hpp).
 class InputRecord {
  public:
   explicit InputRecord(const AgentContext& context) : context_(context) {}
