@@ -392,3 +392,8 @@ written. They are now named `part-0` to `part-299`. The nodes, the rounds and th
 `test_a_signal_for_the_program_harms_none_of_tocsins_processes` sends three more signals. The known issues `idle-step-taken-for-monitor` and
 `resets-at-launcher-end-slurm-job` now hold, and have tests in `tests/jobs`. What is left of each is a known issue under a new name: a step that loops, and a job
 with no `--output-dir`.
+
+## A frozen node makes no call by path
+
+`test_an_evicted_node_keeps_no_later_job_out` failed in 4 of 11 runs on a busy machine. Its program opened files in each step, and the freeze caught it in such a call,
+after which promise 19 lets the job end, naming the file. It now writes the same files through descriptors that stay open. The fault and the assertion are the same, and 16 runs of 16 passed.

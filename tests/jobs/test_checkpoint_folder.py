@@ -350,14 +350,15 @@ def test_a_lease_holds_the_folder_where_flock_does_not_reach(job, run, tmp_path)
 
 @needs_images
 def test_an_evicted_node_keeps_no_later_job_out(job, new_job):
+    """Were it frozen in the midst of a call by path, promise 19 would let the job end instead."""
     flags = [*on_disk("saved"), "--stall-timeout", "5s"]
-    job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, flags=flags)
-    job.wait_for_output("^running", count=3)
+    job.start_nodes(ORDINARY, "open_files", ranks=3, nodes=3, flags=flags)
+    job.wait_for_output("^opened", count=3)
     assert "is on disk" in tocsin(job, "checkpoint").stdout
     job.freeze_nodes(0)
     job.wait_until(lambda: job.events("rollback"), "the rollback")
     job.kill_nodes(1, 2)
-    later = new_job().start(ORDINARY, "files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
+    later = new_job().start(ORDINARY, "open_files", ranks=3, nodes=3, flags=[*on_disk(job.folder / "saved"), "--wdir", job.folder])
     later.wait_for_output("resuming from checkpoint")
 
 
