@@ -22,3 +22,20 @@ The pause includes the new agreement that every host has parked. The ranks were 
 That looks like the distance between two cores, but it was not shown to be.
 
 The programs are `fault_free`, `faults crash`, `protect.py --mib 16 --kills 6`, `watching.py` and `stencil 1 1`, in [bench/](../bench).
+
+## Later fixes
+
+b32fbab against 9b518b82, in the same way. Each whole job is the mean of ten. Again no single fix was timed alone.
+
+| | Before | After |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.35 (0.16 to 0.36) | 0.38 (0.17 to 0.38) |
+| … between nodes | 7.4 (5.4 to 7.5) | 7.2 (5.4 to 7.9) |
+| Allreduce of 8 B, 16 ranks on 4 nodes, µs | 28 (27 to 30) | 27 (24 to 29) |
+| … of 8 KiB under `--protect`, 64 ranks on one node | 112 (103 to 120) | 103 (103 to 115) |
+| The flood model with a checkpoint in each of 200 steps, 16 ranks on 4 nodes, ms | 566 (549 to 568) | **579** (571 to 622) |
+| A whole short job, 16 ranks on 4 nodes, ms | 21 (20 to 21) | **25** (25 to 26) |
+| … under `--protect` | 38 (37 to 38) | **100** (98 to 103) |
+
+Latency within a node took both of its values on both commits this time, bound to cores, so the doubling above was not the fixes' doing. Which fix
+added 55 ms to a protected job's start or end was not found out.
