@@ -8,11 +8,13 @@ moment, the program's own writes failed meanwhile, and it exited with 0 and reco
 **Cause.** A flush wrote until the disk refused.
 
 **Fix.** Before each step of 4 MiB, a node checks that the rest of its part fits with a margin: the least of 2% of the disk, 16
-times the part, and 4 GiB. If not, the flush fails as on a full disk.
+times the part, and two steps for each node and two more. If not, the flush fails as on a full disk. The last of these was at
+first 4 GiB, and another tester found that a small job could then not be saved on a large disk that was nearly full.
 
-**Test.** `test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program` in `tests/jobs/test_protect_departures.py`.
+**Test.** `test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program` and
+`test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full` in `tests/jobs/test_protect_departures.py`.
 
 **Cost.** A flush is refused that would just have fitted, or only by compression. A quota that `statvfs` does not show is still
 filled.
 
-Reproducers: failing-flush-fills-programs-disk
+Reproducers: failing-flush-fills-programs-disk, flush-that-fits-is-refused

@@ -232,7 +232,8 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
       throw_system_error("make the folder " + path_of(flush).string());
     sync_folder(folder.handle.get(), path_);
     const Descriptor own = open_to_change(folder, flush);
-    write_pieces(own.get(), path_of(flush, seat.node), pieces, stop_requested);
+    write_pieces(own.get(), path_of(flush, seat.node), pieces, seat.layout.node_count,
+                 stop_requested);
     sync_folder(own.get(), path_of(flush));
   });
 }
@@ -241,12 +242,13 @@ namespace {
 
 // The program may write to this disk too, and must not find it full for a flush that will fail
 // anyway. The margin is for that, and for the steps that other nodes have under way.
-void check_room(int file, std::uint64_t bytes_left, std::uint64_t size, const fs::path& path) {
+void check_room(int file, std::uint64_t bytes_left, std::uint64_t size, std::uint64_t node_count,
+                const fs::path& path) {
   struct statvfs disk {};
   if (::fstatvfs(file, &disk) != 0 || disk.f_blocks == 0) return;
   const std::uint64_t room = disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
   const std::uint64_t margin =
-      std::min({disk.f_frsize * disk.f_blocks / 50, 16 * size, 1024 * step_size});
+      std::min({disk.f_frsize * disk.f_blocks / 50, 16 * size, 2 * (node_count + 1) * step_size});
   if (room >= bytes_left + margin) return;
   errno = ENOSPC;
   throw_system_error("write " + path.string());
@@ -255,6 +257,7 @@ void check_room(int file, std::uint64_t bytes_left, std::uint64_t size, const fs
 }  // namespace
 
 void Folder::write_pieces(int folder, const fs::path& path, const std::vector<ByteView>& pieces,
+                          std::size_t node_count,
                           const std::function<bool()>& stop_requested) const {
   const PendingFile file(folder, path);
   std::uint64_t size = 0;
@@ -273,7 +276,7 @@ void Folder::write_pieces(int folder, const fs::path& path, const std::vector<By
     while (!rest.empty()) {
       if (stop_requested()) throw Error("the job is over");
       if (written >= next_check) {
-        check_room(file.get(), size - written, size, path);
+        check_room(file.get(), size - written, size, node_count, path);
         next_check = written + step_size;
       }
       const ByteView step = take_front(rest, step_size);

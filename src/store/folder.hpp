@@ -77,7 +77,7 @@ class Folder {
   [[nodiscard]] OpenFolder open(FolderUse use) const;
   [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
   void write_pieces(int folder, const std::filesystem::path& path,
-                    const std::vector<ByteView>& pieces,
+                    const std::vector<ByteView>& pieces, std::size_t node_count,
                     const std::function<bool()>& stop_requested) const;
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush) const;
 

@@ -129,6 +129,20 @@ def test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program(job, full_disk):
     assert all("No space left on device" in command.stderr for command in commands.result())
 
 
+def test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full(job):
+    # The image is sparse, and fallocate writes nothing to it.
+    mounted = """mkdir disk && truncate -s 16G image && mkfs.ext4 -q -m0 -O ^has_journal -N 4096 image && mount -o loop image disk || exit 77
+        fallocate -l $(($(df -BM --output=avail disk | tr -dc 0-9) - 150))M disk/ballast && exec "$@"; exit 77"""
+    if os.geteuid() != 0:
+        pytest.skip("mounting a file system needs root")
+    job.start(ORDINARY, "holds_much", flags=[*ON_DEMAND, "--checkpoint-dir", "disk/saved"],
+              under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+    job.wait_until(lambda: job.records("step") or not job.running(), "the first step")
+    if job.launchers[0].poll() == 77:
+        pytest.skip("a loop device cannot be mounted here")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+
+
 def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):
     job.plan(ORDINARY, "counts_aloud", ranks=4, nodes=4, flags=ON_DEMAND)
     for node in range(4):
