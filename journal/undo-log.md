@@ -86,3 +86,9 @@ Hashing what the job wrote would be exact on any file system, but would read eve
 version, and 60 as an ordinary user with read-only files; 200,000 operations whose results must equal those of an unwatched process; and 200 seeds on the FUSE folder.
 Those ran before the last two fixes above for races, which `test_races.py` found and checks. The fuzzer `undo_logs` ran 68,701 inputs.
 For a loss of power, `tests/jobs/harness/power.py` shuts an ext4 file system down without a flush.
+
+Once, by hand, 500 whole jobs of four nodes ran those random operations, in folders of their own and in a shared one. Ranks, nodes and whole jobs were killed
+over 3,000 times, in checkpoints and undos too, and in a third of the jobs the tracers' calls failed now and then with `EIO` or `ENOSPC`. In 476 the files and
+each call's result equalled those of a plain run. Seven showed [a wrong `errno`](bugs/link-fails-with-another-error.md). In one, a `copy_file_range` within one
+file copied more than in the plain run, probably since a checkpoint went on with it. Thirteen were refused for a shared mapping whose name had been removed, though in
+the one that was examined the file had another. Two ended naming a removed file, probably as the making of its link had been failed. One was spoiled by an edit of the program.

@@ -12,6 +12,11 @@ record goes by the file's new name, or by its link in the journal (`recording/mo
 
 **Cost.** Speed, on FUSE only: three more requests for each burst, and one for each saving of old bytes.
 
+**Then.** A tester found rollbacks that still blamed somebody else: a host was writing both to such a file and to its successor, which the kernel takes for one.
+Each descriptor is now checked once in a burst, and no cached size is believed once a moved file has been met. And a removed file's link in the
+journal was not looked for past a cut. Test:
+`test_writes_to_a_removed_file_and_to_its_successor_are_told_apart`.
+
 **Left.** Borrowing a descriptor needs Linux 5.6. Without it, the job ends as before, naming the file.
 
-Reproducers: write-after-rename-on-fuse-ends-job
+Reproducers: write-after-rename-on-fuse-ends-job, fuse-rollback-blames-somebody-else

@@ -150,3 +150,20 @@ def test_a_write_to_a_file_that_another_host_has_moved(cluster, server, move, mo
     assert cluster[1].refusals == []
     cluster.roll_back(1)
     assert tree(server) == before
+
+
+@pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])
+@pytest.mark.parametrize("cuts", [0, 2])
+def test_writes_to_a_removed_file_and_to_its_successor_are_told_apart(cluster, server, cuts):
+    (server / "log").write_text("old")
+    before = tree(server)
+    writer = cluster[1].worker()
+    writer("first = os.open('log', os.O_WRONLY | os.O_APPEND)")
+    cluster[0].shell("rm log")
+    for version in range(cuts):
+        cluster.cut(version + 1)
+    writer("second = os.open('log', os.O_WRONLY | os.O_APPEND | os.O_CREAT)")
+    for file in "second", "first", "second":
+        writer(f"os.write({file}, b'more')")
+    cluster.roll_back(0)
+    assert tree(server) == before

@@ -66,10 +66,6 @@ class Journal {
   void on_folder_changed(std::string folder);
   // Gives the file behind `handle` a name in the journal, for a record, if the file system can.
   [[nodiscard]] std::optional<std::string> keep(int handle, std::uint64_t inode);
-  // Where `keep` has put that file in the current version, if any node has called it.
-  [[nodiscard]] std::string path_if_kept(std::uint64_t inode) const {
-    return kept_path(path(std::to_string(version_)), inode);
-  }
   // For a new file in the journal, which goes with the current version.
   [[nodiscard]] std::string path_for_copy();
 

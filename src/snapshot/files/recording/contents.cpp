@@ -27,11 +27,6 @@ bool Contents::File::is_exact() const {
   return !journal->is_networked() && !is_mapped && interruption_count < interruptions_max;
 }
 
-void Contents::File::follow(Target& target) {
-  handle = std::move(target.handle);
-  is_moved = target.is_moved;
-}
-
 BurstEnd Contents::File::so_far(FileId id) const {
   BurstEnd end{id.inode, left.stamp, is_exact(), left.stamp.size, times, growth};
   if (!is_mapped && !journal->is_networked()) end.left = left;
@@ -102,8 +97,9 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   }
   file.last_write = Clock::now();
   const int handle = file.handle.get();
-  if (const auto status = file.is_moved ? status_of(handle) : cached_status_of(handle))
-    file.left = inode_state_of(*status);
+  const std::optional<Status> status =
+      has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
+  if (status) file.left = inode_state_of(*status);
   file.times.add(file.left.stamp.modified_ns);
   update_mark(file, writing.id);
 }
@@ -187,6 +183,9 @@ Contents::File* Contents::continue_burst(const std::string& file, FileId& id) {
   id = status->id;
   if (bursting_.contains(id)) {
     File& state = files_.at(id);
+    if (state.journal->is_networked() && !state.descriptors.contains(file) &&
+        may_reach_another(file))
+      return start_burst(file, id);
     const bool is_as_left = inode_state_of(*status) == state.left;
     if (!state.is_exact() || state.writes_under_way > 0 || is_as_left) return &state;
     // Only the undo can tell whether the change was another node's, or somebody else's.
@@ -202,9 +201,11 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   if (!target || !target->status.is_regular()) return nullptr;
   const Status& status = target->status;
   id = status.id;
-  if (bursting_.contains(id)) {  // The cache had answered for another file.
-    files_.at(id).follow(*target);
-    return &files_.at(id);
+  if (bursting_.contains(id)) {  // The cache could not be believed.
+    File& state = files_.at(id);
+    if (target->is_moved) follow(state, *target);
+    state.descriptors.insert(file);
+    return &state;
   }
   target->journal->append(BurstStart{.path = target->path,
                                      .inode = id.inode,
@@ -226,7 +227,8 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   }
   state.journal = target->journal;
   state.path = target->path;
-  state.follow(*target);
+  follow(state, *target);
+  state.descriptors = {file};
   state.left = inode_state_of(status);
   state.has_written = state.has_seen_write = false;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
@@ -236,6 +238,11 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   bursting_.insert(id);
   update_mark(state, id);
   return &state;
+}
+
+void Contents::follow(File& file, Target& target) {
+  file.handle = std::move(target.handle);
+  has_met_moved_file_ = has_met_moved_file_ || target.is_moved;
 }
 
 void Contents::save(FileId id, Extent extent) {
@@ -249,7 +256,7 @@ void Contents::save(FileId id, Extent extent) {
 
   std::optional<Target> target = find_again(file.handle.get(), id, *file.journal, journals_);
   if (!target) return;
-  if (target->is_moved) file.follow(*target);
+  if (target->is_moved) follow(file, *target);
   // Opening it anew makes NFS drop what it has cached from before another node's writes.
   const Descriptor source(::open(path_through(file.handle.get()).c_str(), O_RDONLY | O_CLOEXEC));
   if (!source) throw_system_error("read the old contents of " + target->path);
@@ -315,6 +322,7 @@ std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
     end_burst(id);
   }
   files_.clear();
+  has_met_moved_file_ = false;
   return mapped;
 }
 

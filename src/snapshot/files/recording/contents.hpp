@@ -71,14 +71,14 @@ class Contents {
 
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;
-    std::string path;  // At its start.
-    InodeState left;   // By this node's last write.
+    std::string path;                   // At its start.
+    std::set<std::string> descriptors;  // On FUSE, those that are known to reach this file.
+    InodeState left;                    // By this node's last write.
     TimeRange times;
     std::uint64_t start_time = 0;
     Growth growth;            // By the writes that have returned.
     Growth growth_under_way;  // At most, by the others.
     Instant last_write;
-    bool is_moved = false;  // See Target.
     bool is_mapped = false;
     bool has_written = false;
     bool has_seen_write = false;
@@ -86,8 +86,6 @@ class Contents {
     unsigned writes_under_way = 0;
     std::uint64_t bytes_under_way = 0;
 
-    // Takes its handle.
-    void follow(Target& target);
     // Whether a stamp other than that of `left` ends the burst. NFS sets the time when it flushes.
     [[nodiscard]] bool is_exact() const;
     [[nodiscard]] BurstEnd so_far(FileId id) const;
@@ -97,6 +95,8 @@ class Contents {
   File* start_burst(const std::string& file, FileId& id);
   [[nodiscard]] Writing start_writing(File& file, Writing writing);
   static void update_mark(const File& file, FileId id);
+  // Takes the target's handle.
+  void follow(File& file, Target& target);
   void save(FileId id, Extent extent);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);
@@ -107,6 +107,8 @@ class Contents {
   std::map<FileId, File> files_;
   std::set<FileId> bursting_;
   std::map<FileId, Descriptor> mapped_read_only_;
+  // Such a file shares its cached size with whatever has its old name. See Target::is_moved.
+  bool has_met_moved_file_ = false;
   WriteWatch write_watch_;  // Of the files that are mapped for writing.
 };
 

@@ -43,19 +43,26 @@ bool leads_to(int handle, FileId id) {
   return status && status->id == id;
 }
 
+// A rollback may go back past the version in which the file was removed, so its link is carried on.
 std::optional<Target> find_kept(FileId id, Journal& journal) {
-  const std::string path = journal.path_if_kept(id.inode);
-  const std::optional<Status> status = look_up(path);
-  if (!status) return std::nullopt;
-  return Target{.handle = open_file(path, O_PATH),
-                .status = *status,
-                .journal = &journal,
-                .path = journal.name_of(path),
-                .is_removed = true,
-                .is_moved = true};
+  for (const std::string& version : journal.versions(0)) {
+    const Descriptor link(
+        ::open(Journal::kept_path(version, id.inode).c_str(), O_PATH | O_CLOEXEC));
+    const std::optional<std::string> kept =
+        link ? journal.keep(link.get(), id.inode) : std::nullopt;
+    const std::optional<Status> status = kept ? look_up(journal.reach(*kept)) : std::nullopt;
+    if (!status) continue;
+    return Target{.handle = open_file(journal.reach(*kept), O_PATH),
+                  .status = *status,
+                  .journal = &journal,
+                  .path = *kept,
+                  .is_removed = true,
+                  .is_moved = true};
+  }
+  return std::nullopt;
 }
 
-// Empty if the file has no name, or only one that is in an earlier version of the journal.
+// Empty if the file has no name, not even in the journal.
 std::optional<Target> find_moved(int handle, FileId id, bool may_have_name, Journals& journals) {
   const std::string old_path = read_link(path_through(handle)).value_or("");
   if (journals.is_ignored(old_path)) return std::nullopt;
@@ -74,9 +81,13 @@ std::optional<Target> find_moved(int handle, FileId id, bool may_have_name, Jour
 
 }  // namespace
 
+bool may_reach_another(const std::string& file) {
+  return file.starts_with("/proc/") && is_on_fuse(file);
+}
+
 std::optional<Target> find_written(const std::string& file, Journals& journals) {
   const std::optional<Status> opened =
-      file.starts_with("/proc/") && is_on_fuse(file) ? status_of_open_file(file) : std::nullopt;
+      may_reach_another(file) ? status_of_open_file(file) : std::nullopt;
   const Descriptor handle(opened ? ::open(file.c_str(), O_PATH | O_CLOEXEC) : -1);
   if (!handle || leads_to(handle.get(), opened->id)) return find_target(file, journals);
   const std::string old_path = read_link(file).value_or("");

@@ -6,6 +6,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether a write to `file` may reach another file than the one that its status is of.
+[[nodiscard]] bool may_reach_another(const std::string& file);
+
 // As `find_target`, for the file that a write to `file` reaches.
 [[nodiscard]] std::optional<Target> find_written(const std::string& file, Journals& journals);
 
