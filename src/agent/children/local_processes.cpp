@@ -198,6 +198,9 @@ ProcessId LocalProcesses::next_spawned_id(NodeId node) const {
   if (processes_.size() == board::Board::slot_count) {
     throw Error(fmt::format("a node holds {} processes at most", board::Board::slot_count));
   }
+  const ProcessId first = names_.for_agents({node});
+  if (first.node != context_.settings.self || names_.for_ranks(first).node != node)
+    throw Error(fmt::format("node {} does not run on this host", index_of(node)));
   ProcessId id{context_.settings.self, attempt_, next_serial_};
   if (const auto last = last_spawned_.find(node); last != last_spawned_.end())
     id.serial = std::max(id.serial, names_.for_agents(last->second).serial + 1);

@@ -69,6 +69,8 @@ void Spawner::reply(ProcessId parent, std::uint64_t request_id, std::optional<Pr
 void Spawner::on_done(const SpawnReply& done) {
   pending_.erase({done.parent, done.reply.request_id});
   board::Spawned reply = done.reply;
+  if (reply.process && index_of(reply.process->node) >= context_.settings.nodes.size())
+    reply.process.reset();
   if (reply.process) reply.process = local_processes_.names().for_ranks(*reply.process);
   if (Process* parent = local_processes_.find(done.parent)) parent->send(reply);
 }
