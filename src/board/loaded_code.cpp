@@ -75,6 +75,32 @@ std::map<std::uintptr_t, std::string> read_mappings() {
   watch_closed_libraries([] { LoadedCode::of_this_process().look(); });
 }
 
+// Whether a search path, such as LD_LIBRARY_PATH or PYTHONPATH, names this folder or one in it.
+bool leads_to_searched_folder(const fs::path& folder) {
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    const std::string name(variable.substr(0, variable.find('=')));
+    if (!name.ends_with("PATH")) continue;
+    for (const std::string& searched : split_variable(name.c_str(), ':')) {
+      std::error_code ignored;
+      for (fs::path path = fs::absolute(searched, ignored); path.has_relative_path();
+           path = path.parent_path()) {
+        if (fs::equivalent(path, folder, ignored)) return true;
+      }
+    }
+  }
+  return false;
+}
+
+// A new entry, such as a log, gives a folder's two times one value, and a rename sets only the
+// change time. An entry may hide an earlier rename, which matters where libraries are searched for.
+bool may_have_been_moved(const fs::path& changed) {
+  struct stat status {};
+  if (::lstat(changed.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return true;
+  return status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
+         status.st_ctim.tv_nsec != status.st_mtim.tv_nsec || leads_to_searched_folder(changed);
+}
+
 }  // namespace
 
 struct LoadedCode::Object {
@@ -225,7 +251,8 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
   for (CodeFile& file : plugins) {
     std::error_code ignored;
     fs::path changed = fs::path(file.path).lexically_normal();
-    while (changed.has_relative_path() && !ages_.has_changed_since(changed, job_start))
+    while (changed.has_relative_path() &&
+           !(ages_.has_changed_since(changed, job_start) && may_have_been_moved(changed)))
       changed = changed.parent_path();
     file.changed_length = static_cast<std::uint32_t>(changed.native().size());
     file.is_recent = ages_.was_written_since(file.path, job_start);

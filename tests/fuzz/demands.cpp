@@ -1,4 +1,5 @@
-// Other hosts' demands to stop, to leave or to take a checkpoint, and their votes on whose turn it is.
+// Other hosts' demands to stop, to leave or to take a checkpoint, and their votes on whose turn it
+// is.
 #include "agent/protect/demands.hpp"
 
 #include "agent/topics.hpp"

@@ -1,4 +1,5 @@
-// The lists in a checkpoint: the roster, a rank's relatives, and the files that each host has written.
+// The lists in a checkpoint: the roster, a rank's relatives, and the files that each host has
+// written.
 #include <fcntl.h>
 #include <sys/mman.h>
 

@@ -1,5 +1,5 @@
-// A peer's requests to spawn, and its replies, on a host that runs two logical nodes. The event loop
-// never runs, so processes are queued and never started.
+// A peer's requests to spawn, and its replies, on a host that runs two logical nodes. The event
+// loop never runs, so processes are queued and never started.
 #include <netinet/in.h>
 
 #include "agent/job/spawner.hpp"
@@ -19,7 +19,8 @@ struct NoObserver final : Process::Observer {
 Descriptor loopback_socket() {
   const sockaddr_in address{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   Descriptor socket(::socket(AF_INET, SOCK_STREAM, 0));
-  checked(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address), "bind");
+  checked(::bind(socket.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address),
+          "bind");
   return socket;
 }
 

@@ -130,7 +130,8 @@ def test_a_plugin_may_be_removed_from_before_another(model):
 
 
 @pytest.mark.parametrize("move", [
-    "mv staged/plugin.so first", "ln staged/plugin.so first", "rmdir first; mv staged first"])
+    "mv staged/plugin.so first", "ln staged/plugin.so first", "rmdir first; mv staged first",
+    "rmdir first; mv staged first; touch first/log"])
 def test_an_old_build_may_be_moved_before_another(model, move):
     first = model.job.folder / "first"
     first.mkdir()
@@ -152,6 +153,18 @@ def test_later_ranks_may_open_other_plugins_of_the_same_name(model, fault):
     for rank in range(RANKS):
         name_plugins(model, f"package{rank}/plugin.so", ranks=[rank])
     kill(ranks[1]) if fault == "rank" else model.job.kill_nodes(1)
+    assert_runs_again(model)
+
+
+def test_a_log_beside_a_plugin_does_not_make_it_pass_for_moved(model):
+    case = model.job.folder / "case"
+    model.build_library(10, case / "plugin.so")
+    name_plugins(model, "./plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    (case / "log").touch()
+    name_plugins(model, "case/plugin.so")
+    kill(ranks[1])
     assert_runs_again(model)
 
 

@@ -1,0 +1,16 @@
+# A log beside a plugin made it pass for another build
+
+**Showed.** A job ran two cases, each with a `kernel.so` and a log in a folder of its own. After one kill it ended with 127, though no code had changed.
+A tester of recent fixes found it. It came with [the check for moved plugins](plugin-moved-into-search-path.md).
+
+**Cause.** Any change of a folder counted as a rename, and a new file in it is one.
+
+**Fix.** A folder whose last change was to its entries counts only if a search path leads to it, since there a new entry could hide a rename that matters.
+
+**Test.** `test_a_log_beside_a_plugin_does_not_make_it_pass_for_moved`.
+
+**Cost.** None.
+
+**Left.** A folder that is moved and then written to goes unnoticed if it is searched other than by a `*PATH` variable.
+
+Reproducers: log-beside-plugin-ends-job
