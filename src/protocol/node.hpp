@@ -173,6 +173,7 @@ class Node final : private Flood::NoticeSender,
   void send_unreliably(NodeId to, const MembershipMessage& message) override;
   void expect_answer(Instant now, NodeId from) override;
   void send_probe(NodeId to, const LossProbe& probe) override { links_.send_probe(to, probe); }
+  [[nodiscard]] Duration round_trip(NodeId peer) const override { return links_.round_trip(peer); }
   [[nodiscard]] Duration least_delay(NodeId peer) const override {
     return links_.least_delay(peer);
   }

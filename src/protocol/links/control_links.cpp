@@ -183,6 +183,11 @@ Duration ControlLinks::congestion(NodeId peer) const {
   return found == peers_.end() ? 0s : found->second.link.round_trip().congestion();
 }
 
+Duration ControlLinks::round_trip(NodeId peer) const {
+  const auto found = peers_.find(peer);
+  return found == peers_.end() ? 0s : found->second.link.round_trip().median();
+}
+
 Duration ControlLinks::least_delay(NodeId peer) const {
   const auto found = peers_.find(peer);
   return found == peers_.end() ? 0s : found->second.link.round_trip().least_delay();

@@ -63,6 +63,7 @@ class ControlLinks {
   // See RoundTripEstimator::congestion.
   [[nodiscard]] Duration congestion(NodeId peer) const;
   [[nodiscard]] Duration least_delay(NodeId peer) const;
+  [[nodiscard]] Duration round_trip(NodeId peer) const;
   [[nodiscard]] bool is_settled() const;
   // The nodes that have yet to acknowledge something first sent before `cutoff`, and since when.
   [[nodiscard]] std::vector<std::pair<NodeId, Instant>> stuck_since(Instant cutoff) const;

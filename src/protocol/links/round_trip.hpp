@@ -39,6 +39,7 @@ class RoundTripEstimator {
     return std::min(recent - shortest_, believed_max);
   }
 
+  [[nodiscard]] Duration median() const { return median_; }
   // How long a datagram takes one way when it meets no queue, or zero if that is not known.
   [[nodiscard]] Duration least_delay() const {
     return shortest_ == Duration::max() ? 0s : shortest_ / 2;

@@ -20,20 +20,21 @@ Membership::Membership(Host& host, const Settings& settings, const Overlay& over
       }) {}
 
 void Membership::on_message(Instant now, NodeId from, const MembershipMessage& message) {
-  std::visit(Overloaded{
-                 [&](const Heartbeat& heartbeat) {
-                   detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from));
-                   detector_.set_delay(from, host_.least_delay(from));
-                 },
-                 [&](const ProbeRequest& request) {
-                   // The sender has asked the other witnesses too, so we need not.
-                   probe_request_allowed_[request.node] = now + timing::probe_interval;
-                   detector_.request_probe(request.node);
-                 },
-                 [&](const paxos::PaxosMessage& inner) { consensus_.on_message(now, from, inner); },
-                 [&](const PathPing& ping) { paths_.on_ping(now, from, ping); },
-             },
-             message);
+  std::visit(
+      Overloaded{
+          [&](const Heartbeat& heartbeat) {
+            detector_.on_heartbeat(now, from, heartbeat, host_.congestion(from));
+            detector_.set_delay(from, host_.least_delay(from));
+          },
+          [&](const ProbeRequest& request) {
+            // The sender has asked the other witnesses too, so we need not.
+            probe_request_allowed_[request.node] = now + timing::probe_interval;
+            detector_.request_probe(request.node);
+          },
+          [&](const paxos::PaxosMessage& inner) { consensus_.on_message(now, from, inner); },
+          [&](const PathPing& ping) { paths_.on_ping(now, from, ping, host_.round_trip(from)); },
+      },
+      message);
 }
 
 void Membership::on_probe_result(Instant now, NodeId node, ProbeResult result) {

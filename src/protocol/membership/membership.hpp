@@ -41,6 +41,7 @@ class Membership {
     virtual void send_probe(NodeId to, const LossProbe& probe) = 0;
     [[nodiscard]] virtual Duration congestion(NodeId peer) const = 0;
     [[nodiscard]] virtual Duration least_delay(NodeId peer) const = 0;
+    [[nodiscard]] virtual Duration round_trip(NodeId peer) const = 0;
     // Must remove the evicted nodes from the overlay.
     virtual void enter_view(const ViewChanged& change) = 0;
     virtual void report(Event event) = 0;

@@ -64,7 +64,8 @@ void Path::on_answering_again(Instant now) {
   } else if (is_testing_tcp(last_answer_)) {
     // A sound port that is up for only a second at a time may fail many tests in a row.
     const Instant start = std::max({testing_tcp_since_, last_tcp_pass_, answering_since_});
-    const Duration failed = std::max<Duration>(last_answer_ - start, 0s);
+    const Duration failed =
+        std::max<Duration>(last_answer_ - start - thresholds::test_round_trips * round_trip_, 0s);
     failed_earlier_ += failed - 3 * std::min(failed, thresholds::test_restart_time) / 4;
   }
   answering_since_ = now;
@@ -189,11 +190,17 @@ bool Path::is_doubtful(Instant now) const {
 // A data link can be stuck for a reason that the tests do not show. That counts only for the time
 // in which they showed nothing, since otherwise it may be what is left of a fault that has ended.
 bool Path::is_stuck(Instant now) const {
-  if (last_tcp_pass_ < now - window_ / 2) return false;
+  if (last_tcp_pass_ < now - window_ / 2 || may_be_backing_off(now)) return false;
   const Instant clean_since =
       std::max({tcp_working_since_, last_recovery_, last_loss_, last_traced_});
   return loss(now).mean == 0 && link_stalled_for(now, answering_since_) >= stuck_min_ &&
          now - clean_since >= stuck_min_;
+}
+
+bool Path::may_be_backing_off(Instant now) const {
+  if (last_tcp_pass_ < now - window_ / 2) return false;
+  const Instant healed = std::max({tcp_working_since_, last_recovery_, answering_since_});
+  return now - healed < healed - stalled_since_ + thresholds::backoff_slack;
 }
 
 bool Path::stalls_amid_corruption(Instant now) const {

@@ -29,6 +29,7 @@ class Path {
   void on_corrupt_record(Instant now) { corruption_.on_corruption(now); }
   // `is_node_tracing` says whether `wants_tracing` holds for any path of this node.
   void on_round(Instant now, HoldPhase own_hold, bool has_long_queue, bool is_node_tracing);
+  void set_round_trip(Duration round_trip) { round_trip_ = round_trip; }
   void on_used(Instant now) { last_used_ = std::max(last_used_, now); }
   // A data link on this path has delivered nothing since then. See `thresholds::fatal_stall_min`.
   void on_link_stalled(Instant now, Instant since, bool is_fatal);
@@ -56,6 +57,8 @@ class Path {
   }
   // No TCP test has passed for a whole window.
   [[nodiscard]] bool is_blocked(Instant now) const;
+  // Tests pass again after a fault, but a link that it stalled may not have tried since.
+  [[nodiscard]] bool may_be_backing_off(Instant now) const;
   // A link on it is stalled, at either end, and data has arrived corrupt.
   [[nodiscard]] bool wants_tracing(Instant now) const;
 
@@ -87,6 +90,7 @@ class Path {
   Instant began_;
   std::uint64_t first_round_;
 
+  Duration round_trip_{};
   RoundStamp peer_stamp_;
   std::uint64_t echoed_round_ = 0;
   Instant last_heard_ = Instant::min();

@@ -72,10 +72,11 @@ void PathMonitor::on_segments_counted(Instant now, NodeId peer, SegmentCount seg
   }
 }
 
-void PathMonitor::on_ping(Instant now, NodeId from, const PathPing& ping) {
+void PathMonitor::on_ping(Instant now, NodeId from, const PathPing& ping, Duration round_trip) {
   const bool may_join = ping.is_request && tests_.size() < thresholds::tests_max;
   if (!tests_.contains(from) && !may_join) return;
   Test& test = test_of(now, from);
+  test.path.set_round_trip(round_trip);
   test.path.on_stamp(now, round_at(now), ping.stamp);
   if (ping.is_request) test.last_request = now;
   test.survey_hops = std::min(ping.survey_hops, thresholds::survey_hops_max);
@@ -223,8 +224,9 @@ void PathMonitor::follow_stalled_links(Instant now, Effects& out) {
     suspect(now, peer);
     if (!tests_.contains(peer)) continue;
     Path& path = tests_.at(peer).path;
-    path.on_link_stalled(stall.last_report, stall.since,
-                         stall.while_answering >= thresholds::fatal_stall_min(settings_));
+    const Duration fatal = path.may_be_backing_off(now) ? thresholds::fatal_backoff_min(settings_)
+                                                        : thresholds::fatal_stall_min(settings_);
+    path.on_link_stalled(stall.last_report, stall.since, stall.while_answering >= fatal);
     // A peer that does not answer is subject to the stall timeout instead, which may be infinite.
     if (path.is_answering(now)) stall.while_answering += thresholds::round;
     if (stall.while_answering >= settings_.outage_timeout) {

@@ -55,7 +55,7 @@ class PathMonitor {
   void set_port_rate(Instant now, PortRate rate);
   void on_tcp_test_ended(Instant now, NodeId peer, bool is_intact);
   void on_segments_counted(Instant now, NodeId peer, SegmentCount segments);
-  void on_ping(Instant now, NodeId from, const PathPing& ping);
+  void on_ping(Instant now, NodeId from, const PathPing& ping, Duration round_trip);
   void on_probe(Instant now, NodeId from, const LossProbe& probe);
   void on_evicted(NodeId node);
 

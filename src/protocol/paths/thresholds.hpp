@@ -102,12 +102,21 @@ inline constexpr int segment_loss_min = 3;
 [[nodiscard]] inline Duration fatal_stall_min(const Settings& settings) {
   return std::max(2 * stuck_link_min, settings.outage_timeout - 3 * window(settings));
 }
+// A link that is only sitting out its backoff gets all but the time that an eviction takes.
+[[nodiscard]] inline Duration fatal_backoff_min(const Settings& settings) {
+  return std::max(fatal_stall_min(settings), settings.outage_timeout - window(settings) / 2);
+}
+// A link doubles its wait with each try. So after a fault it may wait for as long as that had
+// stalled it, and this much more: for its first interval, and to connect.
+inline constexpr Duration backoff_slack = 6s;
 // After a longer silence of the peer, what was known of the path is out of date.
 [[nodiscard]] inline Duration silence_max(const Settings& settings) {
   return settings.pause_tolerance + 1s;
 }
 // When a silence ends, a TCP test may need this long to start and to pass.
 inline constexpr Duration test_restart_time = 1s;
+// And this many round trips: to hear of the end, to connect, and to pass its block both ways.
+inline constexpr int test_round_trips = 6;
 // Paths are compared again after this many ports, which any checkpoint survives.
 inline constexpr std::size_t ports_per_view_max = 2;
 

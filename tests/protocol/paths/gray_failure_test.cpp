@@ -85,6 +85,37 @@ TEST(ALinkThatToleratedLossOfTcpAloneStalls, CostsNobody) {
   EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
 }
 
+// TCP and the link have each backed off for as long as the fault lasted.
+TEST(ALinkThatSitsOutItsBackoff, CostsNobodyAfterTheNetworkHasHealed) {
+  for (const Duration outage_timeout : {90s, 300s}) {
+    sim::Cluster cluster(
+        {.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = outage_timeout}});
+    cluster.network().cut_one_way(cluster.all_nodes(), cluster.all_nodes(), 1, {Kind::large});
+    for (Duration stall = 1s; stall < 80s; stall += 1s) {
+      if (stall == 45s) cluster.network().heal_all();
+      cluster.run_for(1s);
+      cluster.machine(node_at(1)).submit([stall](Node& node, Instant now) {
+        node.report_stalled_link(now, node_at(2), now - stall);
+      });
+    }
+    cluster.run_for(20s);
+    EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+  }
+}
+
+// No test fits between two cuts. The network here would let one go on after a cut, so it drops TCP.
+TEST(RepeatedCutsOfASlowNetwork, AddUpToNoBadPath) {
+  sim::Cluster cluster({.nodes = 4, .seed = sim::test_seed(), .network = {.delay = 200ms}});
+  const sim::RingWorkload workload(cluster);
+  cluster.run_for(5s);
+  cluster.network().cut_off({node_at(2)}, 1, {Kind::tcp});
+  for (int cut = 0; cut < 30; ++cut) {
+    sim::cut_off_for(cluster, {node_at(2)}, 1500ms);
+    cluster.run_for(2s);
+  }
+  EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+}
+
 // No hold can tell it from a port that is only full, but by then the job would end either way.
 TEST(ABadPortThatOtherTrafficKeepsLoaded, GoesBeforeTheOutageTimeout) {
   sim::Cluster cluster({.nodes = 5, .seed = sim::test_seed(), .protocol = {.outage_timeout = 90s}});
