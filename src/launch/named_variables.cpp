@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <cstring>
 #include <filesystem>
 #include <fstream>
@@ -20,6 +21,7 @@ using Names = std::set<std::string, std::less<>>;
 constexpr std::size_t scanned_max = 256 << 20;
 
 constexpr std::size_t paths_tried_max = 4096;
+constexpr std::size_t folders_max = 16;  // For one script.
 
 bool is_in_name(char letter) {
   return std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == '_';
@@ -128,12 +130,39 @@ class Search {
 
   void add_script(std::string_view text, const fs::path& own_folder) {
     for_each_word(text, is_in_name, [&](std::string_view word) { add_name(word); });
+    Names words;
+    std::set<fs::path> folders{folder_};  // And those that the script may change to.
     for_each_word(text, is_in_path, [&](std::string_view word) {
-      if (paths_.size() >= paths_tried_max || !paths_.emplace(word).second) return;
-      add_program(folder_ / word);
-      add_program(own_folder / fs::path(word).relative_path());  // As in "$(dirname $0)/model".
-      if (const auto found = agent::search_path(std::string(word))) add_program(*found, true);
+      if (paths_tried_ >= paths_tried_max || !words.emplace(word).second) return;
+      ++paths_tried_;
+      for (const fs::path& path : readings_of(word, own_folder)) {
+        std::error_code ignored;
+        if (folders.size() < folders_max && fs::is_directory(path, ignored))
+          folders.insert(fs::canonical(path, ignored));
+      }
     });
+    for (const std::string& word : words) {
+      for (const fs::path& path : readings_of(word, own_folder)) add_program(path);
+      if (const auto found = agent::search_path(word)) add_program(*found, true);
+      // As in "./model" after cd, or in "$BIN/model" where the script has set BIN.
+      const std::size_t slash = word.find('/');
+      if (slash == std::string::npos) continue;
+      for (const fs::path& folder : folders) {
+        add_program(folder / word, !word.starts_with("./"));
+        add_program(folder / word.substr(slash + 1), true);
+      }
+    }
+  }
+
+  // The paths that a word may stand for. The words of "$HOME/model" and "$(dirname $0)/model" are
+  // "HOME/model" and "/model".
+  [[nodiscard]] std::vector<fs::path> readings_of(std::string_view word,
+                                                  const fs::path& own_folder) const {
+    std::vector<fs::path> paths{folder_ / word, own_folder / fs::path(word).relative_path()};
+    const std::string name(word.substr(0, word.find('/')));
+    if (const char* value = std::getenv(name.c_str()); value != nullptr && *value != '\0')
+      paths.push_back(folder_ / (value + std::string(word.substr(name.size()))));
+    return paths;
   }
 
   // Short names would turn up by chance.
@@ -154,7 +183,7 @@ class Search {
 
   Names wanted_;
   fs::path folder_;
-  Names paths_;
+  std::size_t paths_tried_ = 0;
   std::set<fs::path> programs_;
   std::set<std::string> found_;
 };

@@ -179,6 +179,18 @@ def test_any_variable_that_the_program_reads_tells_cases_apart(job, name, words)
 
 
 @needs_images
+@pytest.mark.parametrize("script", ["cd bin && exec ./model", "exec $HOME/bin/model"])
+def test_a_wrapper_may_find_its_program_in_another_folder(job, script):
+    (job.folder / "bin").mkdir()
+    for name, text in {"bin/model": "echo $STORM", "wrapper": script}.items():
+        (job.folder / name).write_text(f"#!/bin/sh\n{text}\n")
+        (job.folder / name).chmod(0o700)
+    command = [f"HOME={job.folder}", tool("mpiexec"), *on_disk("saved"), "./wrapper"]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")
     (job.folder / "stop").touch()

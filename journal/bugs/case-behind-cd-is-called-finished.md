@@ -1,0 +1,15 @@
+# A second case was called finished if its wrapper changed folder
+
+**Showed.** Behind `cd bin && exec ./model`, or `$HOME/bin/model`, a case that differed in a variable exited with 0 and never ran. A tester of recent fixes found it.
+
+**Cause.** A script's words were tried as programs only from the working folder, the script's folder and `PATH`.
+
+**Fix.** A leading variable is expanded, and a word with a slash is also tried from up to 16 folders that the script names.
+
+**Test.** `test_a_wrapper_may_find_its_program_in_another_folder`.
+
+**Cost.** More lookups at a start with `--checkpoint-dir`.
+
+**Left.** Scripts are not run to find out, so a path that one computes, as by `$(find ...)`, is missed. `-x NAME` always makes a variable count.
+
+Reproducers: case-behind-cd-is-called-finished
