@@ -27,13 +27,14 @@ struct CodeFile {
   bool is_linked = false;  // It is the executable, or that needs it, directly or not.
   // It, or a link that leads to it, is newer than the job. Only later processes find that out.
   bool is_recent = false;
+  bool has_new_link = false;  // It is so by a link.
   // Likewise, the length of `path` up to its last part that has changed in any way since the job
   // began, as by a rename. The path is taken in its normal form.
   std::uint32_t changed_length = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.kind, self.path, self.checksum, self.build_id, self.is_linked,
-                    self.is_recent, self.changed_length);
+                    self.is_recent, self.has_new_link, self.changed_length);
   }
   auto operator<=>(const CodeFile&) const = default;
 };

@@ -255,10 +255,10 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
            !(ages_.has_changed_since(changed, job_start) && may_have_been_moved(changed)))
       changed = changed.parent_path();
     file.changed_length = static_cast<std::uint32_t>(changed.native().size());
-    file.is_recent = ages_.was_written_since(file.path, job_start);
     for (fs::path path = fs::canonical(file.path, ignored); path.has_relative_path();
          path = path.parent_path())
-      file.is_recent |= targets.contains(path);
+      file.has_new_link |= targets.contains(path);
+    file.is_recent = file.has_new_link || ages_.was_written_since(file.path, job_start);
   }
 }
 

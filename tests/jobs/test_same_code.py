@@ -290,3 +290,49 @@ def test_a_worker_may_open_a_plugin_that_its_parent_has_just_compiled(model):
         }""")
     subprocess.run([tool("mpicc"), "farm.c", "-ldl", "-o", "farm"], cwd=model.job.folder, check=True)
     assert model.job.start("./farm").wait() == 0
+
+
+def test_a_worker_that_repeats_its_task_must_find_the_same_build(model):
+    job = model.job
+    compile_program(model, "farm")
+    model.build_library(1, job.folder / "solver-3f9a.so")
+    (job.folder / "task.0").symlink_to("solver-3f9a.so")
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    job.start("./farm", flags=RESTART).wait_for_output("^done")
+    model.build_library(2, job.folder / "solver-c07e.so")
+    (job.folder / "task.0").unlink()
+    (job.folder / "task.0").symlink_to("solver-c07e.so")
+    kill(job.records("running")[0])
+    job.wait_until(lambda: not job.running() or len(job.records("done")) == 2, "the job to end, or the task to be repeated")
+    assert model.finish() == 127 and "solver-c07e.so" in job.stderr
+
+
+def test_workers_may_open_new_plugins_after_a_restart(model):
+    def add_task(number):
+        model.build_library(10 + number, job.folder / "draft")
+        (job.folder / "draft").rename(job.folder / f"task.{number}")
+
+    compile_program(model, "farm")
+    job = model.job.start("./farm", flags=RESTART)
+    job.wait_for_output("^running .*\n")
+    add_task(0)
+    job.wait_for_output("^done")
+    kill(job.records("running")[0])
+    add_task(1)
+    job.wait_for_output("^done task=1")
+    assert model.finish() == 0
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
+def test_a_plugin_among_the_systems_libraries_is_judged_as_any_other(model):
+    folder, place = model.job.folder / "system", "/usr/lib/locale"
+    compile_program(model, "plugin_user")
+    for build in 1, 2:
+        model.build_library(build, folder / f"solver.so.{build}")
+    (folder / "solver.so").symlink_to("solver.so.1")
+    ranks = model.start("./plugin_user", f"{place}/solver.so", "early_close", flags=RESTART,
+                        under=["unshare", "--mount", "sh", "-c", f'mount --bind system {place} && exec "$@"', "sh"])
+    (folder / "solver.so").unlink()
+    (folder / "solver.so").symlink_to("solver.so.2")
+    kill(ranks[1])
+    assert_ends_naming(model, "solver.so.2")

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <utility>
 
 #include "agent/topics.hpp"
 #include "base/checksum.hpp"
@@ -38,10 +39,16 @@ bool may_have_moved_before(const CodeFile& old, const CodeFile& file) {
 }
 
 // The C library loads such modules as it needs them, to convert text or to look up a user.
-bool is_unrelated_system_library(const CodeFile& old, const CodeFile& file) {
+bool is_module_of_c_library(const CodeFile& file) {
+  const std::filesystem::path path = file.path;
+  const std::string name = path.filename();
+  return path.parent_path().filename() == "gconv" || name.starts_with("libnss_") ||
+         name.starts_with("libgcc_s.") || name.starts_with("libidn2.");
+}
+
+bool have_one_name(const CodeFile& one, const CodeFile& other) {
   using std::filesystem::path;
-  return (old.path.starts_with("/usr/lib") || old.path.starts_with("/lib")) &&
-         path(old.path).filename() != path(file.path).filename();
+  return path(one.path).filename() == path(other.path).filename();
 }
 
 }  // namespace
@@ -53,7 +60,8 @@ void CodeRegistry::Record::insert(const CodeFile& file) {
 }
 
 std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
-  file.is_recent = false;
+  const bool is_recent = std::exchange(file.is_recent, false);
+  file.has_new_link = false;
   file.changed_length = 0;
   if (const auto known = files_.find(file); known != files_.end()) return {&*known, false};
   // A path in /proc, such as that of a pinned file, means nothing to any other process.
@@ -66,6 +74,7 @@ std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   const CodeFile& kept = *files_.insert(std::move(file)).first;
   if (!of_job_.generated_paths.contains(kept.path)) on_added_(kept);
   of_job_.insert(kept);
+  if (is_recent) recent_.insert(&kept);
   by_path_.emplace(normal_path_of(kept), &kept);
   if (kept.kind == Kind::executable) programs_.on_executable(kept);
   return {&kept, true};
@@ -86,7 +95,7 @@ void CodeRegistry::add(std::optional<std::uint32_t> rank, const board::CodeLoade
     const auto [kept, is_new] = insert(file);
     if (rank && kept != nullptr) of_ranks_[*rank].insert(*kept);
     if (rank && file.kind == Kind::executable) programs_.on_started(*rank, file);
-    if (is_new) batch.files.push_back(*kept);
+    if (is_new) batch.files.emplace_back(*kept).is_recent = file.is_recent;
     if (batch.files.size() < files_per_announcement) continue;
     node_.announce(announcement_of(batch));
     batch.files.clear();
@@ -100,7 +109,7 @@ void CodeRegistry::add_original(std::optional<std::uint32_t> rank,
   add(rank, loaded, loaded.search_paths);
 }
 
-const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank, bool may_stand_in,
+const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank, Role role,
                                         const board::CodeLoaded& loaded, BuildSet& of_process) {
   if (rank && !of_ranks_.contains(*rank)) of_ranks_[*rank] = assumed_record(*rank);
   const Record& record = rank ? of_ranks_[*rank] : of_job_;
@@ -113,7 +122,7 @@ const CodeFile* CodeRegistry::add_later(std::optional<std::uint32_t> rank, bool 
     // A build that no rank has had must not displace that of any.
     const Record& at_path = of_job_.builds.contains(file) ? record : of_job_;
     if (displaces_at_its_path(file, at_path, of_process) ||
-        displaces_from_elsewhere(file, record, of_process, may_stand_in, has_other_search_paths)) {
+        displaces_from_elsewhere(file, record, of_process, role, has_other_search_paths)) {
       return &file;
     }
   }
@@ -148,13 +157,18 @@ bool CodeRegistry::displaces_at_its_path(const CodeFile& file, const Record& rec
 }
 
 bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& record,
-                                            const BuildSet& of_process, bool may_stand_in,
+                                            const BuildSet& of_process, Role role,
                                             bool has_other_search_paths) const {
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
-    const bool has_way_changed =
-        removed_.contains(old->path) || may_have_moved_before(*old, file) ||
-        ((file.is_recent || has_other_search_paths) && !is_unrelated_system_library(*old, file));
+    const bool is_new_way = file.is_recent || has_other_search_paths;
+    const bool may_have_any_name = role == Role::replacement ? is_new_way : file.has_new_link;
+    const bool has_way_changed = removed_.contains(old->path) ||
+                                 may_have_moved_before(*old, file) ||
+                                 (is_new_way && have_one_name(*old, file)) ||
+                                 (may_have_any_name && !is_module_of_c_library(*old));
+    const bool may_stand_in =
+        role == Role::replacement || (role == Role::repeated_worker && !recent_.contains(old));
     const bool could_be_found_for_it =
         (file.is_linked && old->is_linked) || (may_stand_in && has_way_changed);
     return could_be_found_for_it && !of_process.contains(*old) &&

@@ -26,11 +26,19 @@ namespace tocsin::agent {
 //   - something has changed by which the one could be found for the other: the old file is gone,
 //     the new one or a link to it is newer than the job, the search paths are others, or the two
 //     have one name and the new one, or a folder that only it is in, may have been moved.
-// The last does not hold for a spawned process before any death, which stands in for nobody. Nor
-// does it for a library of the system that is still there, unless the two have one name.
-// Code that the job has generated may be generated again, with any contents.
+// The last depends on the process's Role, and spares the modules that the C library loads by
+// itself. Code that the job has generated may be generated again, with any contents.
 class CodeRegistry {
  public:
+  enum class Role : std::uint8_t {
+    new_worker,  // It is spawned before any fault, and stands in for nobody.
+    // It is spawned after a rollback or a restart. It may repeat a task, or open what the job has
+    // made for a new one. So it displaces only what is older than the job, and a file of another
+    // name only if that is gone, or a link is new.
+    repeated_worker,
+    replacement,  // Of a rank, or perhaps of a process that has died.
+  };
+
   // A program that compiles and loads code as it runs must not fill the agents' memory.
   static constexpr std::size_t generated_max = 4096;
 
@@ -48,8 +56,8 @@ class CodeRegistry {
   void add_original(std::optional<std::uint32_t> rank, const board::CodeLoaded& loaded);
   // The same for a later process. Returns the first file that displaces another, and then adds
   // nothing. `of_process` collects what that process has reported.
-  [[nodiscard]] const board::CodeFile* add_later(std::optional<std::uint32_t> rank,
-                                                 bool may_stand_in, const board::CodeLoaded& loaded,
+  [[nodiscard]] const board::CodeFile* add_later(std::optional<std::uint32_t> rank, Role role,
+                                                 const board::CodeLoaded& loaded,
                                                  BuildSet& of_process);
 
  private:
@@ -68,7 +76,7 @@ class CodeRegistry {
            std::uint64_t search_paths);
   [[nodiscard]] Record assumed_record(std::uint32_t rank) const;
   [[nodiscard]] bool displaces_from_elsewhere(const board::CodeFile& file, const Record& record,
-                                              const BuildSet& of_process, bool may_stand_in,
+                                              const BuildSet& of_process, Role role,
                                               bool has_other_search_paths) const;
   [[nodiscard]] bool displaces_at_its_path(const board::CodeFile& file, const Record& record,
                                            const BuildSet& of_process) const;
@@ -81,6 +89,7 @@ class CodeRegistry {
   std::multimap<std::string, const board::CodeFile*> by_path_;  // The paths are in normal form.
   Record of_job_;
   std::map<std::uint32_t, Record> of_ranks_;  // Those that have reported on this host.
+  std::set<const board::CodeFile*> recent_;   // Newer than the job when they were first loaded.
   BuildSet generated_;
   std::size_t generated_count_ = 0;
   std::set<std::uint64_t> search_paths_;  // Of the first ranks.

@@ -316,11 +316,14 @@ void Attempt::on_code_loaded(Process& process, const board::CodeLoaded& loaded) 
   }
   if (number_ == 0 && placement_.rank_of(process.id()))
     return code.add_original(process.rank(), loaded);
-  const bool may_stand_in =
+  using Role = CodeRegistry::Role;
+  const bool may_replace =
       process.rank() || !std::ranges::all_of(local_processes_.board().failures(),
                                              &board::FailureRecord::has_departed);
-  const board::CodeFile* other =
-      code.add_later(process.rank(), may_stand_in, loaded, process.builds);
+  const Role role = may_replace   ? Role::replacement
+                    : number_ > 0 ? Role::repeated_worker
+                                  : Role::new_worker;
+  const board::CodeFile* other = code.add_later(process.rank(), role, loaded, process.builds);
   if (other == nullptr) return;
 
   const std::string cause = other->path + " is another build than the job loaded";
