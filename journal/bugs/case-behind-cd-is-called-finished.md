@@ -6,10 +6,12 @@
 
 **Fix.** A leading variable is expanded, and a word with a slash is also tried from up to 16 folders that the script names.
 
+**Then.** A tester found that such a guess, once passed over, hid the same file where the script named it outright, as after `cp prepare.sh $OUT/prepare.sh`. It is now read all the same.
+
 **Test.** `test_a_wrapper_may_find_its_program_in_another_folder`.
 
 **Cost.** More lookups at a start with `--checkpoint-dir`.
 
 **Left.** Scripts are not run to find out, so a path that one computes, as by `$(find ...)`, is missed. `-x NAME` always makes a variable count.
 
-Reproducers: case-behind-cd-is-called-finished
+Reproducers: case-behind-cd-is-called-finished, copied-script-is-not-read

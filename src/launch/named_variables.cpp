@@ -122,7 +122,9 @@ class Search {
   // Many of a site's tools are in PATH, so from there a script's word leads only to an MPI program.
   void add_program(const fs::path& path, bool must_use_mpi = false) {
     std::error_code ignored;
-    if (!is_users_program(path) || !programs_.insert(fs::canonical(path, ignored)).second) return;
+    if (!is_users_program(path)) return;
+    // A file that is passed over as a mere guess may yet be named outright.
+    if (!programs_.emplace(fs::canonical(path, ignored), must_use_mpi).second) return;
     const std::string text = read_start_of(path);
     if (must_use_mpi && !has(text, "libmpi")) return;
     text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
@@ -184,7 +186,7 @@ class Search {
   Names wanted_;
   fs::path folder_;
   std::size_t paths_tried_ = 0;
-  std::set<fs::path> programs_;
+  std::set<std::pair<fs::path, bool>> programs_;
   std::set<std::string> found_;
 };
 

@@ -179,7 +179,7 @@ def test_any_variable_that_the_program_reads_tells_cases_apart(job, name, words)
 
 
 @needs_images
-@pytest.mark.parametrize("script", ["cd bin && exec ./model", "exec $HOME/bin/model"])
+@pytest.mark.parametrize("script", ["cd bin && exec ./model", "exec $HOME/bin/model", ": OUT/bin/model; bin/model"])
 def test_a_wrapper_may_find_its_program_in_another_folder(job, script):
     (job.folder / "bin").mkdir()
     for name, text in {"bin/model": "echo $STORM", "wrapper": script}.items():
