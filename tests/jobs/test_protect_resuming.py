@@ -265,6 +265,23 @@ def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(nex
     assert (job.folder / "log").read_text() == "one\n"
 
 
+def test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended(next_run):
+    def start():
+        return next_run().start(STEPS, "@a", "0:echo one >> log", "@b", flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("cp", "-a", "saved", "backup").wait() == 0
+    stop_at(start(), "b")
+    assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv backup saved; chmod g+r saved/undo").wait() == 0
+    refused = start()
+    assert refused.wait() != 0 and "chmod" in refused.stderr
+    assert job.launch("rm", "-r", "saved/undo").wait() == 0
+    refused = start()
+    assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr
+    assert (job.folder / "log").read_text() == "one\n"
+
+
 def test_a_job_resumes_from_an_archive_of_all_its_files(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "@a", "0:echo new >> table", flags=ON_DISK)

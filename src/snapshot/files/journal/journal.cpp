@@ -260,7 +260,7 @@ bool Journal::is_copy(const std::string& folder, const std::string& writer,
                       std::int64_t changed_ns) {
   constexpr std::int64_t slack_ns = 20'000'000;
   const std::optional<Status> home = status_of(join(folder, "home." + writer));
-  if (!home) return false;
+  if (!home) return true;
   const auto was_set_back = [](const std::string& path) {
     const std::optional<Status> mark = status_of(path);
     return mark && mark->changed_ns > mark->stamp.modified_ns + slack_ns;

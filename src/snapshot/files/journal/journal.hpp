@@ -99,7 +99,8 @@ class Journal {
   // The writer of the log at `path`.
   [[nodiscard]] static std::string writer_of(std::string_view path);
   // Whether the home journal at `folder` has been copied since `writer` changed a file at that
-  // time. A copy may be a backup, which lacks the records of later runs.
+  // time. A copy may be a backup, which lacks the records of later runs. So does a journal
+  // that has been made anew.
   [[nodiscard]] static bool is_copy(const std::string& folder, const std::string& writer,
                                     std::int64_t changed_ns);
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);

@@ -82,6 +82,14 @@ Journal& Journals::open_home(const Settings& settings) {
   }
   if (Journal* journal = make(settings.journal)) return *journal;
   if (!durable_) return make_in(parent);
+  const std::optional<Status> found = status_of(settings.journal);
+  if (found && found->is_folder() && found->attributes.owner == ::geteuid() &&
+      !Journal::files_in(settings.journal, home_prefix).empty()) {
+    throw Error(
+        fmt::format("{0} has the job's undo records, and other users can reach it\n"
+                    "  If none of them can have changed it, run `chmod -R go= {0}`.",
+                    settings.journal));
+  }
   throw Error(
       fmt::format("{} is in the way of the job's undo records\n"
                   "  Move it, or name another --checkpoint-dir.",

@@ -66,7 +66,8 @@ Difference compare(const OutputState& state) {
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
   if (difference == Difference::perhaps_ahead) {
     throw Error(fmt::format(
-        "{} has grown since the checkpoint, whose folder is a copy and may be older than the job's "
+        "{} has grown since the checkpoint, whose folder is a copy or new and may be older than "
+        "the job's "
         "last run\n  Cut it back with `truncate -s {}`, or name it with --protect-ignore.",
         state.path, state.stamp.size));
   }
@@ -155,7 +156,8 @@ void OutputStates::check_not_written_later(const change::Open& open) const {
       unrecorded_, [&](const TimeRange& each) { return each.contains(file->stamp.modified_ns); });
   if (gap == unrecorded_.end()) return;
   throw Error(fmt::format(
-      "{} has been written since the checkpoint, whose folder is a copy and may be older than the "
+      "{} has been written since the checkpoint, whose folder is a copy or new and may be older "
+      "than the "
       "job's last run\n  Take out whatever a later run has added, and then mark the file as right "
       "with `touch -d @{}`.",
       open.file, gap->first_ns / 1'000'000'000 - 1));
