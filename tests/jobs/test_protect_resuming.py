@@ -326,6 +326,34 @@ def test_a_host_that_has_the_only_copy_of_a_file_is_not_drained(job, flags):
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
 
 
+def start_on_own_inputs(job, script):
+    job.plan("sh", "-c", f'{script}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=OWN_DISK + ["sh", "-c", f'echo {node} | tee own/part >own/part.{node}; exec "$@"', "sh"])
+    job.wait_for_output("^at a")
+
+
+@needs_root
+@pytest.mark.parametrize("script, reason", [("exec 7<own/part", "is another file"), ("exec <own/part.$TOCSIN_RANK", "lacks")],
+                         ids=["namesake", "stdin"])
+def test_a_host_that_has_an_input_of_its_own_is_not_drained(job, script, reason):
+    start_on_own_inputs(job, script)
+    refused = tocsin(job, "drain", 2)
+    assert refused.returncode != 0 and reason in refused.stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+
+
+@needs_root
+def test_a_rank_that_has_moved_does_not_read_on_in_a_namesake(job):
+    start_on_own_inputs(job, "exec 7<own/part")
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and "own/part here is another file" in job.stderr
+
+
 @needs_root
 def test_a_host_whose_ranks_hold_a_file_that_the_others_lack_is_not_drained(job):
     start_hosts(job, "2+own/log", "@a", flags=[*ON_DEMAND, "--protect-ignore", "own"], prefix=OWN_DISK)

@@ -254,8 +254,8 @@ bool Checkpointer::is_leaving() const {
 void Checkpointer::check_departure(const HostFiles& leaver) {
   question_ = Question::movable;
   services_.files.check_departure(
-      {is_leaving(), leaver.held_paths.value_or(std::vector<std::string>())}, lifetime_,
-      [this](const std::string& error) {
+      {is_leaving(), leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>())},
+      lifetime_, [this](const std::string& error) {
         vote({.notes = std::vector<Bytes>(error.empty() ? 0 : 1, wire::encode(error))});
       });
 }

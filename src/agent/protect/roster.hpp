@@ -18,7 +18,8 @@ struct HostFiles {
   std::vector<NodeId> logical_nodes;  // Those that it ran.
   Bytes states;                       // See snapshot/files/recording/output_states.hpp.
   std::vector<snapshot::files::NamelessFile> nameless;
-  std::optional<std::vector<std::string>> held_paths;  // Only of a host that is about to leave.
+  // Only of a host that is about to leave.
+  std::optional<std::vector<snapshot::files::HeldPath>> held_paths;
 
   static auto fields(auto& self) {
     return std::tie(self.job, self.logical_nodes, self.states, self.nameless, self.held_paths);

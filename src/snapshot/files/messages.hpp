@@ -11,6 +11,7 @@
 
 #include "base/ids.hpp"
 #include "base/wire.hpp"
+#include "snapshot/image/local_file_sample.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -61,11 +62,19 @@ struct Cut {
   }
 };
 
+// A working folder or an open file of a host that is about to leave.
+struct HeldPath {
+  std::string path;
+  image::LocalFileSample sample;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.sample); }
+};
+
 // Follows such a cut on every node. It fails, naming a file, if the one that is leaving has written
 // where no other can reach, or holds a path that this one lacks.
 struct CheckDeparture {
   bool is_leaving = false;
-  std::vector<std::string> held_paths;
+  std::vector<HeldPath> held_paths;
 
   static auto fields(auto& self) { return std::tie(self.is_leaving, self.held_paths); }
 };
@@ -162,7 +171,7 @@ struct Answer {
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
   std::vector<ListEntry> entries;
   std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
-  std::vector<std::string> held_paths;
+  std::vector<HeldPath> held_paths;
   bool is_to_forget = false;
 
   static auto fields(auto& self) {

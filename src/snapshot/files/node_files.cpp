@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <fstream>
@@ -28,25 +29,38 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
   return inodes;
 }
 
+Descriptor open_to_sample(const std::string& path) {
+  return Descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+}
+
+bool is_agents(const std::string& path) {
+  return std::ranges::any_of(descriptors_of(::getppid()),
+                             [&](const std::string& link) { return read_link(link) == path; });
+}
+
 // The working folders and open files that a restore would have to find. They pass through an
-// agreement, so there is a limit. Standard input is the new agent's to give.
-std::vector<std::string> paths_held_by(const auto& processes) {
+// agreement, so there is a limit. Standard input is the new agent's to give, unless the job has
+// redirected it.
+std::vector<HeldPath> paths_held_by(const auto& processes) {
   constexpr std::size_t count_max = 256;
   std::set<std::string> paths;
   for (const pid_t process : processes) {
     std::vector<std::string> links = descriptors_of(process);
     links.push_back(fmt::format("/proc/{}/cwd", process));
     for (const std::string& link : links) {
-      const std::optional<std::string> path =
-          link.ends_with("/fd/0") ? std::nullopt : read_link(link);
+      const std::optional<std::string> path = read_link(link);
       if (!path || !path->starts_with('/') || is_kernel_interface(*path) ||
-          paths.size() == count_max)
+          paths.size() == count_max || (link.ends_with("/fd/0") && is_agents(*path)))
         continue;
       const std::optional<Status> status = reachable_status_of(*path);
       if (status && (status->is_regular() || status->is_folder())) paths.insert(*path);
     }
   }
-  return {paths.begin(), paths.end()};
+  std::vector<HeldPath> held;
+  held.reserve(paths.size());
+  for (const std::string& path : paths)
+    held.push_back({path, image::LocalFileSample::of(open_to_sample(path).get())});
+  return held;
 }
 
 }  // namespace
@@ -103,15 +117,17 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>(),
                      .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes())
-                                                  : std::vector<std::string>()}};
+                                                  : std::vector<HeldPath>()}};
 }
 
 NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
   if (check.is_leaving)
     check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
-  for (const std::string& path : check.held_paths) {
+  for (const auto& [path, sample] : check.held_paths) {
     if (!reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
+    if (sample.is_namesake(open_to_sample(path).get()))
+      throw Error(fmt::format("its ranks use {}, which is another file on another node", path));
   }
   return {};
 }

@@ -15,6 +15,7 @@
 
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/local_file_sample.hpp"
 #include "snapshot/image/range.hpp"
 
 namespace tocsin::image {
@@ -29,7 +30,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '3'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '4'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -135,6 +136,7 @@ struct OpenFile {
   std::uint64_t owner = 0;          // Of a named file.
   // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
   std::uint64_t mode = 0;
+  LocalFileSample sample;  // Of a named file that is only read.
   Slice path;
   Slice details;
 };

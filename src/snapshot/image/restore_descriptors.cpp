@@ -1,5 +1,4 @@
 #include "snapshot/image/restore_descriptors.hpp"
-#include "base/unwatched.hpp"
 
 #include <fcntl.h>
 #include <fmt/format.h>
@@ -19,6 +18,8 @@
 #include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/pipe.hpp"
+#include "base/unwatched.hpp"
+#include "snapshot/image/host.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
@@ -198,6 +199,9 @@ void DescriptorTable::open_named(const OpenFile& file) {
                              ? ::dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
+  if (!is_shared && file.sample.is_namesake(held_[file.number]))
+    throw HostMismatch(
+        fmt::format("{} here is another file than the one that it was reading", path));
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);
 }

@@ -1,0 +1,67 @@
+#include "snapshot/image/local_file_sample.hpp"
+
+#include <linux/magic.h>
+#include <sys/stat.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <array>
+#include <optional>
+
+#include "base/checksum.hpp"
+#include "snapshot/image/proc.hpp"
+#include "snapshot/image/raw.hpp"
+
+namespace tocsin::image {
+namespace {
+
+constexpr long zfs = 0x2fc12fc1;
+constexpr auto local_types =
+    std::to_array<long>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
+                         TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC, zfs});
+
+constexpr std::size_t piece_size = 1024;
+constexpr std::size_t piece_count = 8;
+
+// A restored process is shown its old host's name by uname, but not here.
+std::uint64_t disk_of(const struct stat& status) {
+  LineReader lines("/proc/sys/kernel/hostname");
+  const std::string_view host = lines.next().value_or("");
+  return (checksum(std::as_bytes(std::span(host))) + status.st_dev) << 1 | 1;
+}
+
+// Empty if the file is shorter, or cannot be read.
+std::optional<std::uint64_t> checksum_of(int file, std::uint64_t size) {
+  std::array<std::byte, piece_size> piece;
+  const std::uint64_t length = std::min<std::uint64_t>(size, piece_size);
+  std::uint64_t sum = 0;
+  for (std::size_t index = 0; index < piece_count; ++index) {
+    const std::uint64_t offset = (size - length) * index / (piece_count - 1);
+    if (raw::pread(file, piece.data(), length, offset) != static_cast<ssize_t>(length))
+      return std::nullopt;
+    sum = 31 * sum + checksum(std::span(piece).first(length));
+  }
+  return sum;
+}
+
+}  // namespace
+
+LocalFileSample LocalFileSample::of(int file) {
+  struct stat status {};
+  struct statfs system {};
+  if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) ||
+      raw::fstatfs(file, &system) < 0 || std::ranges::count(local_types, system.f_type) == 0) {
+    return {};
+  }
+  const auto length = static_cast<std::uint64_t>(status.st_size);
+  const std::optional<std::uint64_t> sum = checksum_of(file, length);
+  return sum ? LocalFileSample{disk_of(status), length, *sum} : LocalFileSample{};
+}
+
+bool LocalFileSample::is_namesake(int file) const {
+  struct stat status {};
+  return disk != 0 && raw::fstat(file, &status) == 0 && disk_of(status) != disk &&
+         checksum_of(file, size) != checksum;
+}
+
+}  // namespace tocsin::image
