@@ -60,6 +60,18 @@ def test_a_first_rank_may_wait_for_its_input_before_mpi_init(job):
     assert job.wait() == 0
 
 
+def test_a_later_rank_may_compute_after_a_command_of_its_wrappers_has(job):
+    (job.folder / "work.py").write_text(
+        "import os, sys, time\nwhile time.process_time() < 9: pass\nif sys.argv[1:]: os.execv(sys.argv[1], sys.argv[1:])\n")
+    script = f'[ $TOCSIN_ATTEMPT = 0 ] && exec "$@"; {sys.executable} work.py; exec {sys.executable} work.py "$@"'
+    job.start("sh", "-c", script, "sh", program("restartable"), 0, flags=["--max-restarts", 1, "--outage-timeout", "5s"])
+    job.wait_for_output("^running")
+    job.kill_rank(0)
+    job.wait_for_output("^running attempt=1", limit=400)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
+
+
 def test_a_first_rank_may_wait_in_a_debugger(job):
     (job.folder / "stop").touch()
     start_with_prelude(job, "sleep 7", *SHORT_OUTAGE, "--stall-timeout", "never")

@@ -84,12 +84,16 @@ void Process::on_tick(Duration interval) {
   }
   if (child_ == 0) return;
   if (is_starting() && !is_restoring()) {
-    const Duration before = processor_time_;
-    processor_time_ = std::max(processor_time_below(child_), is_first_start_ ? Duration() : before);
+    // The total leaves out ended commands at times, which would hide what the live ones do next.
+    const Duration total = std::max(processor_time_, processor_time_below(child_));
+    const Duration live = activity_from(child_).processor_time;
+    const Duration total_gain = total - std::exchange(processor_time_, total);
+    const Duration live_gain = live - std::exchange(live_processor_time_, live);
     // Nothing tells how long a first start should take: it may copy slowly, poll for what another
     // rank prepares, or share a core with many. A later one has to do more than poll.
-    is_preparing_ = is_first_start_ ? processor_time_ != before || !context_.settings.stall_timeout
-                                    : processor_time_ - before >= interval / 10;
+    is_preparing_ =
+        std::max(total_gain, live_gain) >= interval / 10 ||
+        (is_first_start_ && (live_gain != Duration::zero() || !context_.settings.stall_timeout));
   }
   if (!exit_wait_) return check_core_dump(interval);
   stuck_for_ += interval;

@@ -185,6 +185,7 @@ class Process {
   Duration stuck_for_{};
   Duration orphaned_for_{};  // While other ranks have called MPI_Init.
   Duration processor_time_{};
+  Duration live_processor_time_{};  // Without that of commands that have ended.
   bool is_preparing_ = false;
   bool is_first_start_ = false;
   bool has_dump_stalled_ = false;
