@@ -7,6 +7,8 @@ The review of version 0.1 found it.
 
 **Fix.** A refusal counts only after the node has closed its sentinel connection. All neighbors have one, whatever their addresses.
 
+Local nodes' sentinels at first left hundreds of ports in `TIME_WAIT` after each job, so the end that closes second now sends a reset.
+
 **Test.** `test_rejected_datagrams.py`.
 
 **Cost.** A node that dies before its witnesses have connected to it, as the job starts or just as they become its neighbors, is evicted as a silent one: in 5 s, not 1.

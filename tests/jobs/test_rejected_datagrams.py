@@ -67,3 +67,14 @@ def test_forged_resets_do_not_evict_a_node_before_its_first_connection(job, new_
     network.filter_input(2)
     network.heal()
     finish_with_all_nodes(job)
+
+
+def test_sentinel_connections_do_not_use_up_a_machines_ports(job, new_network):
+    network = new_network(1)
+    job.plan(program("ticker"), ranks=1, nodes=1, network=network, flags=["--local-nodes", 32])
+    job.start_node(0)
+    job.wait_for_output("^running")
+    job.wait_until(lambda: network.sockets(0, "state", "established").count(":7") >= 200, "the connections")
+    finish_with_all_nodes(job)
+    # Of about 140. A few may stay, whose ends closed at the very same time.
+    assert network.sockets(0, "state", "time-wait").count(":") // 2 < 90

@@ -5,6 +5,7 @@
 
 #include <cerrno>
 
+#include "agent/network/connector.hpp"
 #include "base/socket_option.hpp"
 
 namespace tocsin::agent {
@@ -13,7 +14,22 @@ namespace {
 // A NAT forgets an idle connection after a few minutes, and would then drop its FIN.
 constexpr int keepalive_seconds = 60;
 
+ssize_t read_end(int socket) {
+  std::byte nothing{};
+  return ::recv(socket, &nothing, 1, MSG_DONTWAIT);
+}
+
 }  // namespace
+
+// The end that closes second sends a reset, or the first would stay in TIME_WAIT. Jobs of many local
+// nodes would then use up the machine's ports.
+SentinelConnections::~SentinelConnections() {
+  for (auto& [node, sentinel] : sentinels_) {
+    if (!sentinel.socket) continue;
+    Descriptor socket = sentinel.socket.release();
+    if (read_end(socket.get()) == 0) abandon(std::move(socket));
+  }
+}
 
 void SentinelConnections::follow_overlay() {
   // Neighbors stay neighbors for as long as both are in the job.
@@ -42,10 +58,9 @@ bool SentinelConnections::was_closed_by(NodeId node) const {
 
 void SentinelConnections::on_ready(NodeId node) {
   Sentinel& sentinel = sentinels_.at(node);
-  std::byte nothing{};
-  const ssize_t result = ::recv(sentinel.socket.get(), &nothing, 1, MSG_DONTWAIT);
+  const ssize_t result = read_end(sentinel.socket.get());
   if (result > 0 || (result < 0 && errno == EAGAIN)) return;
-  sentinel.socket.reset();
+  abandon(sentinel.socket.release());  // As in the destructor.
   // A reset proves nothing, because it may be a firewall's answer to a keepalive.
   if (result < 0) return dial_if_lower(node);
   sentinel.state = State::closed;

@@ -14,6 +14,8 @@ class SentinelConnections {
  public:
   SentinelConnections(const AgentContext& context, ConnectionManager& connections, Prober& prober)
       : context_(context), connections_(connections), prober_(prober) {}
+  SentinelConnections(const SentinelConnections&) = delete;
+  ~SentinelConnections();
 
   // Call it at the start, and after each view.
   void follow_overlay();
