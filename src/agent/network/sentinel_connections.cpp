@@ -21,8 +21,8 @@ ssize_t read_end(int socket) {
 
 }  // namespace
 
-// The end that closes second sends a reset, or the first would stay in TIME_WAIT. Jobs of many local
-// nodes would then use up the machine's ports.
+// The end that closes second sends a reset, or the first would stay in TIME_WAIT. Jobs of many
+// local nodes would then use up the machine's ports.
 SentinelConnections::~SentinelConnections() {
   for (auto& [node, sentinel] : sentinels_) {
     if (!sentinel.socket) continue;
