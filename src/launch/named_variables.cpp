@@ -146,12 +146,11 @@ class Search {
     for (const std::string& word : words) {
       for (const fs::path& path : readings_of(word, own_folder)) add_program(path);
       if (const auto found = agent::search_path(word)) add_program(*found, true);
-      // As in "./model" after cd, or in "$BIN/model" where the script has set BIN.
+      // As in "./model" after cd, or where the script has set PATH, or BIN for "$BIN/model".
       const std::size_t slash = word.find('/');
-      if (slash == std::string::npos) continue;
       for (const fs::path& folder : folders) {
         add_program(folder / word, !word.starts_with("./"));
-        add_program(folder / word.substr(slash + 1), true);
+        if (slash != std::string::npos) add_program(folder / word.substr(slash + 1), true);
       }
     }
   }

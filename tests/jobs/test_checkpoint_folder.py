@@ -191,6 +191,16 @@ def test_a_wrapper_may_find_its_program_in_another_folder(job, script):
 
 
 @needs_images
+def test_a_wrapper_may_find_its_program_by_a_path_of_its_own(job):
+    (job.folder / "bin").mkdir()
+    source = '#include <mpi.h>\n#include <stdlib.h>\nint main() { return MPI_Init(0, 0) || MPI_Finalize() || !getenv("STORM"); }'
+    subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", "bin/model"], input=source, text=True, cwd=job.folder, check=True)
+    command = [f"HOME={job.folder}", tool("mpiexec"), *on_disk("saved"), "sh", "-c", "PATH=$HOME/bin:$PATH; exec model"]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")
     (job.folder / "stop").touch()

@@ -1,0 +1,17 @@
+# A case was called finished if its wrapper found the program by a `PATH` of its own
+
+**Showed.** A second case that differed in a variable exited with 0 and never ran.
+
+**Found by** a tester of [the earlier fix](case-behind-cd-is-called-finished.md).
+
+**Cause.** Only a script's words with a slash were looked for in the folders that it names.
+
+**Fix.** All are, if they lead to an MPI program.
+
+**Test.** `test_a_wrapper_may_find_its_program_by_a_path_of_its_own` in `tests/jobs/test_checkpoint_folder.py`.
+
+**Cost.** More look-ups at a start with `--checkpoint-dir`.
+
+**Left.** case-behind-module-load-is-called-finished. There no word of the script names the folder. The cure is to take the names from the program that the ranks really ran.
+
+Reproducers: case-behind-wrappers-path-is-called-finished
