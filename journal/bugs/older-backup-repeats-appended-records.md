@@ -23,4 +23,7 @@ in `tests/jobs/test_protect_resuming.py`.
 file that has not kept its time. A checkpoint holds each host's time. Not noticed: a snapshot of the folder's file system that is
 rolled back, which keeps all times.
 
-Reproducers: older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused, backup-forgotten-after-one-stop
+A third tester showed that a program which appends as Fortran does, by a seek to the end, was missed. Such a file is now checked at each write.
+One that is open across a later stop and resume before its first write is still missed.
+
+Reproducers: backup-repeats-fortran-append, older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused, backup-forgotten-after-one-stop

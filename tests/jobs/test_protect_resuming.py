@@ -228,7 +228,9 @@ def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
 
 @pytest.mark.parametrize("copy", ["cp -a", "cp -r"])
 @pytest.mark.parametrize("first, later, before", [(["0+log", "0=one"], "0=two", ""), ([], "0:echo two >> log", ""),
-                                                  ([], "0:echo two >> log", "one\n")], ids=["open", "new", "older"])
+                                                  ([], "0:echo two >> log", "one\n"),
+                                                  ([], "0:{ cat >/dev/null; echo two >&0; } <>log", "one\n")],
+                         ids=["open", "new", "older", "at its end"])
 def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, first, later, before):
     def start():
         job = next_run()

@@ -145,12 +145,8 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
 }
 
 // A later run may also have written to files of which the checkpoint knows nothing.
-void OutputStates::check_not_written_later(const change::Open& open) const {
-  const bool goes_on = (open.flags & (O_APPEND | O_TRUNC | O_EXCL)) == O_APPEND;
-  if (unrecorded_.empty() || !goes_on || knows(open.file) || doubts_.contains(open.file) ||
-      journals_.is_ignored(open.file))
-    return;
-  const std::optional<Status> file = status_of(open.file);
+void OutputStates::check_not_written_later(const std::string& path) const {
+  const std::optional<Status> file = status_of(path);
   if (!file || !file->is_regular() || file->stamp.size == 0) return;
   const auto gap = std::ranges::find_if(
       unrecorded_, [&](const TimeRange& each) { return each.contains(file->stamp.modified_ns); });
@@ -160,11 +156,21 @@ void OutputStates::check_not_written_later(const change::Open& open) const {
       "than the "
       "job's last run\n  Take out whatever a later run has added, and then mark the file as right "
       "with `touch -d @{}`.",
-      open.file, gap->first_ns / 1'000'000'000 - 1));
+      path, gap->first_ns / 1'000'000'000 - 1));
+}
+
+void OutputStates::before_write(const std::string& descriptor) const {
+  const std::optional<std::string> path = unlisted_.empty() ? std::nullopt : read_link(descriptor);
+  if (path && unlisted_.contains(*path)) check_not_written_later(*path);
 }
 
 void OutputStates::before_open(const change::Open& open) {
-  check_not_written_later(open);
+  if (!unrecorded_.empty() && (open.flags & (O_TRUNC | O_EXCL)) == 0 && !knows(open.file) &&
+      !doubts_.contains(open.file) && !journals_.is_ignored(open.file)) {
+    // Any other file may be only read, since Fortran opens its inputs for writing too.
+    if ((open.flags & O_APPEND) != 0) check_not_written_later(open.file);
+    if (status_of(open.file)) unlisted_.insert(open.file);
+  }
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
   const std::optional<Status> file = status_of(open.file);

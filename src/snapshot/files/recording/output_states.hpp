@@ -2,6 +2,7 @@
 
 #include <map>
 #include <ranges>
+#include <set>
 
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/recording/changes.hpp"
@@ -63,6 +64,8 @@ class OutputStates {
   void on_rename(const std::string& from, const std::string& to);
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
+  // The same for a call that writes through that descriptor in /proc.
+  void before_write(const std::string& descriptor) const;
 
   [[nodiscard]] auto all() const {
     return known_ | std::views::values | std::views::transform(&Known::state);
@@ -77,7 +80,7 @@ class OutputStates {
   [[nodiscard]] static bool bring_up_to_date(Known& known);
   void add_unrecorded_time(const TimeRange& gap);
   void note_unrecorded_time(const Refresh& refresh);
-  void check_not_written_later(const change::Open& open) const;
+  void check_not_written_later(const std::string& path) const;
   static void check(const OutputState& state, std::vector<std::string>& warnings);
 
   const Journals& journals_;
@@ -91,6 +94,7 @@ class OutputStates {
   bool has_doubted_inode_ = false;
   // For each run that began with a copy of the journal: from its checkpoint until it began.
   std::vector<TimeRange> unrecorded_;
+  std::set<std::string> unlisted_;  // Files that were opened then, of which no state is known.
 };
 
 }  // namespace tocsin::snapshot::files

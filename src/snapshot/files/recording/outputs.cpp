@@ -32,6 +32,9 @@ std::optional<FileId> id_if_last_name(const std::string& path) {
 
 void Outputs::before_recording(const change::Change& change) {
   if (const auto* open = std::get_if<change::Open>(&change)) states_.before_open(*open);
+  if (const auto* write = std::get_if<change::Write>(&change)) states_.before_write(write->file);
+  const auto* map = std::get_if<change::Map>(&change);
+  if (map != nullptr && map->is_writable) states_.before_write(map->file);
 }
 
 void Outputs::after_recording(const change::Change& change) {
