@@ -55,8 +55,8 @@ BUGS = {
         ("messaging/groups/agreement.cpp", "return decision.all_acknowledged ?",
          "return comm.acknowledged() >= decision.dead.size() ?")]),
     "impatience": ("A node is evicted after half of the pause tolerance", [
-        ("protocol/detector/peer_monitor.cpp", "silence = now - std::max(due_, kernel_alive_until_);",
-         "silence = 2 * (now - std::max(due_, kernel_alive_until_));")]),
+        ("protocol/detector/peer_monitor.hpp", "return now - std::max(due_, kernel_alive_until_);",
+         "return 2 * (now - std::max(due_, kernel_alive_until_));")]),
     "no-majority": ("A minority may evict", [
         ("protocol/membership/quorum.hpp", "return 2 * count > total ||", "return count > 0 ||")]),
     "two-copies": ("A checkpoint has two replicas, not three", [
@@ -119,7 +119,8 @@ BUGS = {
         ("messaging/engine/home_nodes.cpp", "if (home != process.node) relocated_", "if (false) relocated_")]),
     "other-build": ("A replacement loads whatever is at the paths, and nobody compares it", [
         ("agent/code/pinned_files.cpp", "if (is_unchanged(path,", "if (true || is_unchanged(path,"),
-        ("agent/job/attempt.cpp", "is_original ? nullptr", "is_original || true ? nullptr")]),
+        ("agent/code/code_registry.cpp", "  if (rank && !of_ranks_.contains(*rank))",
+         "  if (rank || !rank) return nullptr;\n  if (rank && !of_ranks_.contains(*rank))")]),
     # Promise 18.
     "unshared": ("The restored ranks of a node no longer share their memory", [
         ("mpi/protect/checkpoint_thread.cpp", "if (!region.share_again(", "if (false && !region.share_again(")]),
