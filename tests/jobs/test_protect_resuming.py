@@ -364,3 +364,16 @@ def test_a_host_whose_ranks_hold_a_file_that_the_others_lack_is_not_drained(job)
     assert refused.returncode != 0 and f"{job.folder}/own/log, which another node lacks" in refused.stderr
     (job.folder / "a").touch()
     assert job.wait() == 0
+
+
+@needs_root
+def test_a_host_whose_ranks_hold_a_named_pipe_on_its_own_disk_is_not_drained(job):
+    wrapper = ["sh", "-c", '[ $TOCSIN_RANK != 2 ] || { mkfifo own/pipe && exec 9<>own/pipe; }; exec "$@"', "sh"]
+    job.plan(*wrapper, STEPS, "@a", ranks=3, nodes=3, flags=[*ON_DEMAND, "--protect-ignore", "own"])
+    for node in range(3):
+        job.start_node(node, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    refused = tocsin(job, "drain", 2)
+    assert refused.returncode != 0 and f"{job.folder}/own/pipe, which another node lacks" in refused.stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0

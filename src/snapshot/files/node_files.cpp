@@ -29,7 +29,10 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
   return inodes;
 }
 
+// To open a named pipe would let a waiting writer go on.
 Descriptor open_to_sample(const std::string& path) {
+  const std::optional<Status> status = reachable_status_of(path);
+  if (status && S_ISFIFO(status->attributes.mode)) return {};
   return Descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
@@ -53,7 +56,9 @@ std::vector<HeldPath> paths_held_by(const auto& processes) {
           paths.size() == count_max || (link.ends_with("/fd/0") && is_agents(*path)))
         continue;
       const std::optional<Status> status = reachable_status_of(*path);
-      if (status && (status->is_regular() || status->is_folder())) paths.insert(*path);
+      if (status &&
+          (status->is_regular() || status->is_folder() || S_ISFIFO(status->attributes.mode)))
+        paths.insert(*path);
     }
   }
   std::vector<HeldPath> held;
