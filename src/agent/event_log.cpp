@@ -10,6 +10,7 @@
 
 #include "base/descriptor.hpp"
 #include "base/time.hpp"
+#include "base/trusted_links.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -103,7 +104,8 @@ bool EventLog::close(Duration limit) {
 void EventLog::write_until_closed(const std::shared_ptr<Queue>& queue, const std::string& path,
                                   NodeId node) {
   // Errors are ignored: mpiexec has already opened the file, and reported any problem.
-  Descriptor file(::open(path.c_str(), O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644));
+  Descriptor file =
+      open_file_by_trusted_links(path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC, 0644);
   std::unique_lock lock(queue->mutex);
   for (bool last = false; !last;) {
     queue->busy_since.reset();

@@ -55,15 +55,19 @@ Descriptor open_folder_by_trusted_links(std::string_view path) {
   return folder;
 }
 
-Descriptor open_file_by_trusted_links(std::string_view path, int flags) {
+Descriptor open_file_by_trusted_links(std::string_view path, int flags, mode_t mode) {
+  // The kernel's links to descriptors cannot be followed by their text, and no other user has any.
+  if (path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/"))
+    return Descriptor(::open(std::string(path).c_str(), flags, mode));
   const std::size_t slash = path.rfind('/');
   const std::string name(path.substr(slash + 1));
-  const Descriptor folder = open_folder_by_trusted_links(path.substr(0, slash));
+  const Descriptor folder =
+      open_folder_by_trusted_links(path.substr(0, std::max<std::size_t>(slash, 1)));
   if (!folder) return {};
-  Descriptor file(::openat(folder.get(), name.c_str(), (flags & ~O_TRUNC) | O_NOFOLLOW, 0666));
+  Descriptor file(::openat(folder.get(), name.c_str(), (flags & ~O_TRUNC) | O_NOFOLLOW, mode));
   if (!file) {
     const auto target = errno == ELOOP ? read_trusted_link(folder.get(), name) : std::nullopt;
-    return target ? Descriptor(::openat(folder.get(), target->c_str(), flags, 0666)) : Descriptor();
+    return target ? Descriptor(::openat(folder.get(), target->c_str(), flags, mode)) : Descriptor();
   }
   struct stat own {};
   struct stat above {};

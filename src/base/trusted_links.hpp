@@ -1,5 +1,7 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <string_view>
 
 #include "base/descriptor.hpp"
@@ -13,6 +15,7 @@ namespace tocsin {
 
 // The same for a file, which is opened with `flags`. In another user's folder, it also refuses a
 // file that has a second name.
-[[nodiscard]] Descriptor open_file_by_trusted_links(std::string_view path, int flags);
+[[nodiscard]] Descriptor open_file_by_trusted_links(std::string_view path, int flags,
+                                                    mode_t mode = 0666);
 
 }  // namespace tocsin

@@ -80,7 +80,12 @@ Bytes read_key_file(const std::string& path) {
 
 void prepare_event_log(const std::string& path, bool shared) {
   const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (shared ? 0 : O_TRUNC);
-  const Descriptor file(checked(::open(path.c_str(), flags, 0644), "write events to " + path));
+  if (open_file_by_trusted_links(path, flags, 0644)) return;
+  if (errno != ELOOP && errno != EMLINK) throw_system_error("write events to " + path);
+  throw Error(
+      fmt::format("the way to the --events file {} may have another user's link in it\n"
+                  "  If you trust that link, name the file by its real path.",
+                  path));
 }
 
 std::string prepare_output_folder(const std::string& path) {

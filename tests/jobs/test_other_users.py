@@ -132,3 +132,13 @@ def test_a_link_that_another_user_has_planted_gets_no_output(job, link):
     os.lchown(logs / "node-0.out" if link == "to the file" else logs, NOBODY, NOBODY)
     job.start("echo", "output", flags=["--output-dir", "logs"])
     assert job.wait() == 1 and precious.read_text() == "precious"
+
+
+@needs_root
+def test_a_link_that_another_user_has_planted_gets_no_events(job):
+    precious = job.folder / "precious"
+    precious.write_text("precious")
+    (job.folder / "planted").symlink_to(precious)
+    os.lchown(job.folder / "planted", NOBODY, NOBODY)
+    job.start("true", flags=["--events", "planted"])
+    assert job.wait() == 1 and precious.read_text() == "precious" and "another user's link" in job.stderr
