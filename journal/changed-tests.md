@@ -397,3 +397,8 @@ with no `--output-dir`.
 
 `test_an_evicted_node_keeps_no_later_job_out` failed in 4 of 11 runs on a busy machine. Its program opened files in each step, and the freeze caught it in such a call,
 after which promise 19 lets the job end, naming the file. It now writes the same files through descriptors that stay open. The fault and the assertion are the same, and 16 runs of 16 passed.
+
+## ThreadSanitizer cannot join a main thread
+
+The stage `threads` picks tests by the word "thread", and so came to take the new `test_main_thread_exit.py`. It **failed** there in TSan's own `pthread_join`, which
+knows no main thread. That stage now leaves the file out. It still runs optimised, and under ASan.
