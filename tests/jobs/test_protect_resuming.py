@@ -328,8 +328,8 @@ def test_a_host_that_has_the_only_copy_of_a_file_is_not_drained(job, flags):
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
 
 
-def start_on_own_inputs(job, script):
-    job.plan("sh", "-c", f'{script}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+def start_on_own_inputs(job, script, *flags):
+    job.plan("sh", "-c", f'{script}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=[*ON_DEMAND, *flags])
     for node in range(3):
         job.start_node(node, prefix=OWN_DISK + ["sh", "-c", f'echo {node} | tee own/part >own/part.{node}; exec "$@"', "sh"])
     job.wait_for_output("^at a")
@@ -346,14 +346,31 @@ def test_a_host_that_has_an_input_of_its_own_is_not_drained(job, script, reason)
     assert job.wait() == 0
 
 
+AS_FORTRAN = """set -- /usr/bin/python3 -c 'import os, sys
+os.set_inheritable(os.open("own/part", os.O_RDWR), True)
+os.execv(sys.argv[1], sys.argv[1:])' "$@" """
+
+
 @needs_root
-def test_a_rank_that_has_moved_does_not_read_on_in_a_namesake(job):
-    start_on_own_inputs(job, "exec 7<own/part")
+@pytest.mark.parametrize("opens", ["exec 7<own/part", AS_FORTRAN], ids=["to read", "to write too"])
+def test_a_rank_that_has_moved_does_not_read_on_in_a_namesake(job, opens):
+    start_on_own_inputs(job, opens)
     assert tocsin(job, "checkpoint").returncode == 0
     job.kill_nodes(2)
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "a").touch()
     assert job.wait() != 0 and "own/part here is another file" in job.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("move", [lambda job: job.kill_nodes(2), lambda job: tocsin(job, "drain", 2)], ids=["lost", "drained"])
+def test_a_namesake_that_is_ignored_will_do(job, move):
+    start_on_own_inputs(job, "exec 7<own/part", "--protect-ignore", "own")
+    assert tocsin(job, "checkpoint").returncode == 0
+    move(job)
+    job.wait_until(lambda: job.events("eviction"), "the node to go")
+    (job.folder / "a").touch()
+    assert job.wait() == 0
 
 
 @needs_root

@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <csignal>
+#include <filesystem>
 #include <ranges>
 
 #include "agent/job/wording.hpp"
@@ -18,6 +19,7 @@
 #include "board/wakeups.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
 #include "snapshot/files/watcher.hpp"
+#include "snapshot/image/local_file_sample.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -259,7 +261,15 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
     variables.push_back(
         fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));
   }
-  if (context_.settings.protect) variables.push_back(fmt::format("{}=1", board::protect_variable));
+  if (context_.settings.protect) {
+    variables.push_back(fmt::format("{}=1", board::protect_variable));
+    std::string ignored;
+    std::error_code unusable;
+    for (const std::string& path : context_.settings.protect->ignored_paths)
+      ignored += std::filesystem::absolute(path, unusable).string() + "\n";
+    if (!ignored.empty())
+      variables.push_back(fmt::format("{}={}", image::ignored_variable, ignored));
+  }
   // Or a library that libfabric links would take over the fatal signals, and exit with 1 for them.
   if (context_.settings.fabric_host) variables.emplace_back("IPATH_NO_BACKTRACE=1");
   return variables;

@@ -131,7 +131,8 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
   for (const auto& [path, sample] : check.held_paths) {
     if (!reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
-    if (sample.is_namesake(open_to_sample(path).get()))
+    if (!image::is_system_file(path) && !journals_.is_ignored(path) &&
+        sample.is_namesake(open_to_sample(path).get()))
       throw Error(fmt::format("its ranks use {}, which is another file on another node", path));
   }
   return {};

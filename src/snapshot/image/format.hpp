@@ -136,7 +136,7 @@ struct OpenFile {
   std::uint64_t owner = 0;          // Of a named file.
   // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
   std::uint64_t mode = 0;
-  LocalFileSample sample;  // Of a named file that is only read.
+  LocalFileSample sample;  // Of a named file that can be read.
   Slice path;
   Slice details;
 };

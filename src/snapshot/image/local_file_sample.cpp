@@ -6,7 +6,10 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
+#include <filesystem>
 #include <optional>
+#include <sstream>
 
 #include "base/checksum.hpp"
 #include "snapshot/image/proc.hpp"
@@ -62,6 +65,23 @@ bool LocalFileSample::is_namesake(int file) const {
   struct stat status {};
   return disk != 0 && raw::fstat(file, &status) == 0 && disk_of(status) != disk &&
          checksum_of(file, size) != checksum;
+}
+
+bool is_system_file(std::string_view path) {
+  constexpr std::array folders{"/etc/", "/usr/",     "/lib/",      "/lib64/",
+                               "/run/", "/var/lib/", "/var/cache/"};
+  return std::ranges::any_of(folders, [&](const char* folder) { return path.starts_with(folder); });
+}
+
+bool is_ignored(const std::string& path) {
+  const char* const listed = std::getenv(ignored_variable);
+  std::istringstream lines(listed != nullptr ? listed : "");
+  for (std::string line; std::getline(lines, line);) {
+    std::error_code error;
+    const std::string place = std::filesystem::weakly_canonical(line, error) / "";
+    if (!error && (path + "/").starts_with(place)) return true;
+  }
+  return false;
 }
 
 }  // namespace tocsin::image

@@ -3,6 +3,8 @@
 #pragma once
 
 #include <cstdint>
+#include <string>
+#include <string_view>
 #include <tuple>
 
 namespace tocsin::image {
@@ -20,5 +22,13 @@ struct LocalFileSample {
 
   static auto fields(auto& self) { return std::tie(self.disk, self.size, self.checksum); }
 };
+
+// The agent lists the absolute paths of --protect-ignore in this variable, one on each line.
+inline constexpr const char* ignored_variable = "TOCSIN_PROTECT_IGNORE";
+
+// Each host has its own of these, such as a cache of user names, and they are not the job's input.
+[[nodiscard]] bool is_system_file(std::string_view path);
+// By that variable.
+[[nodiscard]] bool is_ignored(const std::string& path);
 
 }  // namespace tocsin::image
