@@ -17,4 +17,7 @@ first 4 GiB, and another tester found that a small job could then not be saved o
 **Cost.** A flush is refused that would just have fitted, or only by compression. A quota that `statvfs` does not show is still
 filled.
 
+**Left.** Each node counts only its own part, so several can still fill a small disk together. A tester of this fix showed that
+(`tests/known_bugs/store/flushes-of-several-nodes-fill-disk`).
+
 Reproducers: failing-flush-fills-programs-disk, flush-that-fits-is-refused
