@@ -402,3 +402,43 @@ after which promise 19 lets the job end, naming the file. It now writes the same
 
 The stage `threads` picks tests by the word "thread", and so came to take the new `test_main_thread_exit.py`. It **failed** there in TSan's own `pthread_join`, which
 knows no main thread. That stage now leaves the file out. It still runs optimised, and under ASan.
+
+## The review of 002aaea7 to ffec6d27
+
+A reader who had written none of the fixes read what `git diff 002aaea7 ffec6d27 -- tests scripts sim` removes or changes. This covers the five sections above.
+No limit, timing or seed was loosened, and no old test gained a skip. Three tests and one stage were changed after they failed. One known issue did not run in CI, and some have narrower successors.
+
+| File | What it loses or changes | As strict? |
+|---|---|---|
+| `jobs/test_checkpoint_folder.py`, **after it failed** | The evicted node's program keeps its files open, and passes no messages | Yes. The test was wrong: promise 19 allows the end that it met. Its subject is the folder's lock, which the frozen node holds as before. The fault, the timeout and the assertion stay |
+| `jobs/test_leases.py` | Two tests hold `mpiexec` with a debugger | Stricter. The old fault now has one more writer that must stand still, and the old assertions still meet the path on which a rank stops itself. The limits of 1 s and 20 s stay |
+| `jobs/test_stalled_disks.py` | The mark that kept a test from running | Stricter |
+| `jobs/test_launcher_links.py`, `test_same_code.py` | Three more signals; one more way to move a plugin | Stricter |
+| `jobs/test_coded_checkpoints.py`, `test_leftovers.py`, `test_libfabric.py`, `test_lost_output.py`, `test_protect_files.py`, `test_protect_wrappers.py`, `test_spawns.py`, `test_untold_deaths.py`, `snapshot/files/test_others_changes.py` | A line of imports | Yes |
+| `jobs/harness/power.py`, `shared_folder.py`, `snapshot/files/test_cached_folders.py` | A step becomes a method; a second kind of mount | Yes: old callers get the same steps, in the same order |
+| `conftest.py` | Sets `TOCSIN_EMULATED_FABRIC` | Yes under pytest. **A campaign or a reproducer that is run by hand must set it too**, or `--transport libfabric` tests Tocsin's own TCP |
+| `store/folder_test.cpp`, **after it failed** | The files' names | Yes: as many files, nodes and rounds. That other names are spared has its own test |
+| `programs/unread_creation.cpp`, **after it hung** | It replaces `syscall` | Yes: the sleep still has no timeout, and the test cannot pass without it |
+| `programs/aborts.c`, `broken_links.cpp`, `checkpoint_usage.c`, `file_io.cpp`, `one_sided.cpp`, `ordinary.cpp`, `parking.cpp`, `restoring.cpp` | Lists of scenarios and arguments grow | Yes: every old one stays, and does the same |
+| `agent/job/crashing_nodes_test.cpp` | The limit counts recoveries, so the loop reports each one | Yes: 1,000 kills, a limit of 200 and the same minute |
+| `snapshot/image/interrupted_call_test.cpp` | Two checkpoints that were allowed to fail | Stricter: both must succeed at once |
+| `snapshot/image/harness.cpp`, `harness.hpp` | The two clocks move by different amounts | Stricter |
+| `store/buffer_pool_test.cpp`, `protocol/membership/leave_notice_test.cpp`, `fuzz/fabric_hellos.cpp` | Changed signatures | Yes |
+| `history/cluster.py`, `protected/checks.py` | A node's loss excuses only the deaths after it | Stricter |
+| `history/protected/trial.py`, `operated/trial.py` | A job may end naming a file only after a loss without proof | Stricter |
+| `history/gray/cluster.py` | Keeps the old excuse, by `since_ns=0` | Yes, as before |
+| `history/plant.py`, `planted_bugs.py` | Three bugs follow their code; `short-stall` loses the search that avoided the old excuse | Yes, by reading. The bugs were not planted again for this review |
+| `sim/network.cpp`, `network.hpp`, `options.hpp`, `scenarios/gray_failures.cpp` | New faults and parameters; a comment | Yes: the defaults give the old faults, and every old row keeps its verdict |
+| `sim/scenarios/ring_workload.cpp` | A delivery needs a whole record to pass, and a corrupt one is reported, as by a real rank | Yes: a link now stalls at a lower rate of corruption |
+| `scripts/test` | Three more stages. The stage of ThreadSanitizer, **after it failed**, leaves out `test_main_thread_exit.py` | Stricter than at 002aaea7. That file is new, and was chosen only for its name. Its author saw the sanitizer abort in its own `pthread_join`. It runs in the other stages |
+| `jobs/test_protect_resuming.py` | Two more cases, and a helper takes flags | Stricter: the old cases stay |
+| `known_bugs/parking/signalfd-takes-shielded-sigterm` | It runs as on Linux 4.18 | Yes: it still shows the bug. The new test sends the same signal, also before a rollback, and CI runs it on this kernel |
+| `known_bugs`: `idle-step-taken-for-monitor`, `resets-at-launcher-end-slurm-job` | Each is renamed, and narrowed | Yes: the old scripts held, the new ones show their bugs, and the old faults have tests in `tests/jobs` |
+| `known_bugs/launching/resets-end-slurm-job-without-output-folder` | It looked for the harness beside itself, but CI runs a copy | **No**, under its old name too: the failed import passed for the expected failure. The reader mended that line, and CI's way of running it now shows the bug |
+| `known_bugs/fencing/delay-slows-eviction` | A comment | Yes |
+
+85 more cases left `tests/known_bugs`. Each has a successor, added by the commit that removed it or soon after, and still there.
+Each script, or the reproducer that it was copied from, was also run once on d53e7257, and held. Two kinds are narrower than what they replace:
+
+- **`libfabric-corrupt-header-crashes-rank`** holds because the provider is no longer used. Its successor checks just that. No test corrupts the headers of a provider that is in use.
+- Six of the seven cases that 6779bc75 removed, `two-losses-overfill-spares` and `ranks-always-killed-roll-back-endlessly` ran real processes. Their successors run in the simulator, or are unit tests.
