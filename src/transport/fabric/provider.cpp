@@ -83,6 +83,9 @@ FabricPointer<fi_info> choose_provider(const std::string& host, std::size_t rank
 bool is_fit_for_use(const fi_info& provider) {
   constexpr std::array<std::string_view, 4> emulations{"net", "sockets", "tcp", "udp"};
   const std::string_view layers = provider.fabric_attr->prov_name;  // Such as "tcp;ofi_rxm".
+  // TOCSIN_EMULATED_FABRIC lets the fabric's code be tested without hardware, and gains a user
+  // nothing: 8 B took 16 us against 7.6 over our own TCP. It is off since a corrupt header can
+  // crash such a provider. Set it only in tests. See journal/libfabric.md.
   return std::ranges::count(emulations, layers.substr(0, layers.find(';'))) == 0 ||
          std::getenv("TOCSIN_EMULATED_FABRIC") != nullptr;
 }
