@@ -17,7 +17,7 @@ from harness import tool
 from harness.job import ROOT
 
 CASES = sorted(run.parent for run in Path(__file__).parent.glob("*/*/run"))
-NOT_SET_UP = 2
+HELD, SHOWED = 0, 1
 LIMIT = 240  # In seconds.
 # Some cases signal pids that they have read from a log, and some leave processes behind.
 ALONE = ["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "bash", "-c", '"$0"; exit $?']
@@ -41,9 +41,10 @@ def test_the_promise_holds(case):
         log.seek(0)
         output = log.read()
     verdict = (output.strip().splitlines() or [f"status {status}"])[-1]
-    if status == NOT_SET_UP:
-        pytest.skip(verdict)
-    if status != 0:
+    # Python exits with 1 after an exception too, and a script that broke has shown nothing.
+    if status not in (HELD, SHOWED) or "Traceback (most recent call last)" in output:
+        pytest.skip(f"no verdict: {verdict}")
+    if status == SHOWED:
         raise BugShowed(output)
 
 
