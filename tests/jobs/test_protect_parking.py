@@ -47,6 +47,22 @@ def test_links_that_wait_for_computing_ranks_do_not_prevent_a_checkpoint(job):
     finish(job, 64)
 
 
+def test_a_thread_that_is_slow_to_stop_only_puts_checkpoints_off(job):
+    job.start(PARKING, "held_thread", ranks=2, flags=PROTECT)
+    job.wait_for_output("^ready", count=2)
+    job.wait_for_output("waited .* a chance to take a checkpoint")
+    time.sleep(10)  # Long enough for an obstacle to count as lasting.
+    (job.folder / "released").touch()
+    await_fresh_checkpoint(job)
+    finish(job, 2)
+
+
+def test_a_thread_that_blocks_every_signal_ends_the_job_and_is_named(job):
+    job.start(PARKING, "deaf_thread", ranks=2, flags=PROTECT)
+    assert job.wait() == 1
+    assert "does not stop for a signal" in job.stderr
+
+
 def is_parked(pid):
     """The handler blocks every signal that can be blocked."""
     return "SigBlk:\tfffffffffffbfeff" in processes.read(pid, "status")

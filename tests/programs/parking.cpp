@@ -2,6 +2,7 @@
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/signalfd.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
 #include <ucontext.h>
@@ -102,6 +103,39 @@ void slow_to_park() {
   int values[2] = {};
   if (world_rank == 1) MPI_Reduce_local(&values[0], &values[1], 1, MPI_INT, op);
   idle();
+}
+
+void call_mpi_until_stopped() {
+  for (int stops = 0; stops == 0; usleep(1000)) {
+    stops = exists("stop") ? 1 : 0;
+    CHECK_OK(MPI_Bcast(&stops, 1, MPI_INT, 0, MPI_COMM_WORLD));
+  }
+}
+
+// The main thread goes on calling MPI, while another is held in the kernel until "released" exists.
+// A thread that waits for a child of vfork is held as it would be by a file server that stalls.
+void held_thread() {
+  std::thread held([] {
+    static std::array<char, 64 << 10> stack;
+    const auto wait = [](void*) {
+      while (!exists("released")) usleep(10'000);
+      return 0;
+    };
+    // A child of its own would be an obstacle too.
+    CHECK(clone(wait, stack.end(), CLONE_VFORK | CLONE_PARENT | SIGCHLD, nullptr) > 0);
+  });
+  say("ready");
+  call_mpi_until_stopped();
+  held.join();
+}
+
+void deaf_thread() {
+  std::thread([] {
+    const std::uint64_t all = ~0ULL;
+    syscall(SYS_rt_sigprocmask, SIG_BLOCK, &all, nullptr, sizeof all);
+    while (true) pause();
+  }).detach();
+  call_mpi_until_stopped();
 }
 
 // A handler that returns is no crash, though its frame stays behind in the program's stack.
@@ -359,11 +393,14 @@ void spawning() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv,
-                      {SCENARIO(late_writer), SCENARIO(spawning), SCENARIO(polling), SCENARIO(idle),
-                       SCENARIO(late_half), SCENARIO(crash_handler), SCENARIO(slow_to_park),
-                       SCENARIO(handled_signal), SCENARIO(deferred_death), SCENARIO(awaited_death),
-                       SCENARIO(timed_waits), SCENARIO(ignored_signals), SCENARIO(stolen_signals),
-                       SCENARIO(polls_for_sigterm), SCENARIO(reads_sigterm), SCENARIO(small_stack),
-                       SCENARIO(forking), SCENARIO(window_with_new_child)});
+  return run_scenario(argc, argv, {SCENARIO(late_writer),    SCENARIO(spawning),
+                                   SCENARIO(polling),        SCENARIO(idle),
+                                   SCENARIO(late_half),      SCENARIO(crash_handler),
+                                   SCENARIO(slow_to_park),   SCENARIO(handled_signal),
+                                   SCENARIO(deferred_death), SCENARIO(awaited_death),
+                                   SCENARIO(timed_waits),    SCENARIO(ignored_signals),
+                                   SCENARIO(stolen_signals), SCENARIO(polls_for_sigterm),
+                                   SCENARIO(reads_sigterm),  SCENARIO(small_stack),
+                                   SCENARIO(forking),        SCENARIO(held_thread),
+                                   SCENARIO(deaf_thread),    SCENARIO(window_with_new_child)});
 }

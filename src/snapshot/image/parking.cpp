@@ -12,6 +12,7 @@
 #include "snapshot/image/park_stack.hpp"
 #include "snapshot/image/pending_signals.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -148,16 +149,6 @@ MaybeObstacle signal_once(pid_t id) {
   return passing("cannot signal its threads (errno {}); raise `ulimit -i`", -result);
 }
 
-Obstacle stuck_thread_obstacle(pid_t id) {
-  LineReader lines(ShortText("/proc/self/task/{}/stat", id).c_str());
-  const std::string_view status = lines.next().value_or("");
-  if (status.find("(iou-") != std::string_view::npos) return device_obstacle("[io_uring]");
-  if (status.find(") Z ") != std::string_view::npos) {
-    return lasting("has ended its main thread; have that thread wait for the others");
-  }
-  return passing("has a thread ({}) that does not stop for a signal; see what it waits for", id);
-}
-
 // The C library blocks even the park signal in a new thread, until its creator has set it up.
 bool sleeps_with_signal_blocked(pid_t id) {
   LineReader lines(ShortText("/proc/self/task/{}/status", id).c_str());
@@ -167,6 +158,36 @@ bool sleeps_with_signal_blocked(pid_t id) {
     if (key == "SigBlk:") return (take_number(*line, 16) & set_of(park_signal)) != 0;
   }
   return false;
+}
+
+std::chrono::nanoseconds processor_time_of(pid_t id) {
+  timespec time{};
+  system_call(SYS_clock_gettime, with_owner(own_thread_clock, id), &time);
+  return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+// Whether a thread has had its chance to stop. On a busy node it may wait for a core or for the
+// tracer, and on any node for a disk.
+bool ignores_signal(pid_t id) {
+  if (sleeps_with_signal_blocked(id)) return true;
+  const auto before = processor_time_of(id);
+  std::this_thread::sleep_for(100ms);
+  return processor_time_of(id) - before > 10ms && !is_parked(id);
+}
+
+Obstacle stuck_thread_obstacle(pid_t id) {
+  LineReader lines(ShortText("/proc/self/task/{}/stat", id).c_str());
+  const std::string_view status = lines.next().value_or("");
+  if (status.find("(iou-") != std::string_view::npos) return device_obstacle("[io_uring]");
+  if (status.find(") Z ") != std::string_view::npos) {
+    return lasting("has ended its main thread; have that thread wait for the others");
+  }
+  if (id != 0 && ignores_signal(id)) {
+    return passing("has a thread ({}) that does not stop for a signal; see what it waits for", id);
+  }
+  Obstacle obstacle = passing("has a thread ({}) that waits for a core, or in the kernel", id);
+  obstacle.never_lasts = true;
+  return obstacle;
 }
 
 void open_list() {
