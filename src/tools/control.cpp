@@ -30,8 +30,9 @@ Examples:
 
 constexpr std::string_view drain_help = R"(Usage: tocsin drain NODE [FLAGS]
 
-Moves the ranks of a job that runs with --protect off one node, with no work lost, and waits until
-that node has left. NODE is its index or its name, as `tocsin status` shows them.
+Moves the ranks of a job that runs with --protect off one node, and waits until that node has left.
+No work is lost, unless the job can take no checkpoint for 30 s. NODE is its index or its name, as
+`tocsin status` shows them.
 
 {}
 Examples:
