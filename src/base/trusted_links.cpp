@@ -1,7 +1,9 @@
 #include "base/trusted_links.hpp"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <sys/stat.h>
+#include <sys/statfs.h>
 #include <unistd.h>
 
 #include <array>
@@ -31,6 +33,31 @@ std::optional<std::string> read_trusted_link(int folder, const std::string& name
   return std::string(target.data(), size);
 }
 
+// In a user namespace, root's links on the way to these belong to nobody.
+bool names_own_descriptor(std::string_view path) {
+  if (path == "/dev/stdout" || path == "/dev/stderr") return true;
+  const std::string_view folder = path.substr(0, path.rfind('/'));
+  return folder == "/dev/fd" || folder == "/proc/self/fd";
+}
+
+bool is_in_proc(int folder) {
+  struct statfs status {};
+  return ::fstatfs(folder, &status) == 0 && status.f_type == PROC_SUPER_MAGIC;
+}
+
+// A hard link can be planted too, so the file is truncated only once it has been looked at.
+Descriptor accept_file(Descriptor file, int folder, int flags) {
+  struct stat own {};
+  struct stat above {};
+  if (::fstat(file.get(), &own) != 0 || ::fstat(folder, &above) != 0) return {};
+  if (own.st_nlink > 1 && above.st_uid != own.st_uid) {
+    errno = EMLINK;
+    return {};
+  }
+  const bool must_truncate = (flags & O_TRUNC) != 0 && S_ISREG(own.st_mode);
+  return must_truncate && ::ftruncate(file.get(), 0) != 0 ? Descriptor() : std::move(file);
+}
+
 }  // namespace
 
 Descriptor open_folder_by_trusted_links(std::string_view path) {
@@ -56,28 +83,26 @@ Descriptor open_folder_by_trusted_links(std::string_view path) {
 }
 
 Descriptor open_file_by_trusted_links(std::string_view path, int flags, mode_t mode) {
-  // The kernel's links to descriptors cannot be followed by their text, and no other user has any.
-  if (path.starts_with("/dev/fd/") || path.starts_with("/proc/self/fd/"))
-    return Descriptor(::open(std::string(path).c_str(), flags, mode));
-  const std::size_t slash = path.rfind('/');
-  const std::string name(path.substr(slash + 1));
-  const Descriptor folder =
-      open_folder_by_trusted_links(path.substr(0, std::max<std::size_t>(slash, 1)));
-  if (!folder) return {};
-  Descriptor file(::openat(folder.get(), name.c_str(), (flags & ~O_TRUNC) | O_NOFOLLOW, mode));
-  if (!file) {
+  std::string way(path);
+  for (int link_count = 0; link_count <= links_max; ++link_count) {
+    if (names_own_descriptor(way)) return Descriptor(::open(way.c_str(), flags, mode));
+    const std::size_t slash = way.rfind('/');
+    const std::string name = way.substr(slash + 1);
+    way.resize(slash + 1);
+    const Descriptor folder = open_folder_by_trusted_links(way);
+    if (!folder) return {};
+    Descriptor file(::openat(folder.get(), name.c_str(), (flags & ~O_TRUNC) | O_NOFOLLOW, mode));
+    if (file) return accept_file(std::move(file), folder.get(), flags);
+
     const auto target = errno == ELOOP ? read_trusted_link(folder.get(), name) : std::nullopt;
-    return target ? Descriptor(::openat(folder.get(), target->c_str(), flags, mode)) : Descriptor();
+    if (!target) return {};
+    // The kernel's links to descriptors lead straight to their files, and not by their text.
+    if (is_in_proc(folder.get())) return Descriptor(::openat(folder.get(), name.c_str(), flags));
+    if (target->starts_with('/')) way.clear();
+    way += *target;
   }
-  struct stat own {};
-  struct stat above {};
-  if (::fstat(file.get(), &own) != 0 || ::fstat(folder.get(), &above) != 0) return {};
-  if (own.st_nlink > 1 && above.st_uid != own.st_uid) {
-    errno = EMLINK;
-    return {};
-  }
-  const bool must_truncate = (flags & O_TRUNC) != 0 && S_ISREG(own.st_mode);
-  return must_truncate && ::ftruncate(file.get(), 0) != 0 ? Descriptor() : std::move(file);
+  errno = ELOOP;
+  return {};
 }
 
 }  // namespace tocsin

@@ -142,3 +142,25 @@ def test_a_link_that_another_user_has_planted_gets_no_events(job):
     os.lchown(job.folder / "planted", NOBODY, NOBODY)
     job.start("true", flags=["--events", "planted"])
     assert job.wait() == 1 and precious.read_text() == "precious" and "another user's link" in job.stderr
+
+
+@needs_root
+def test_the_users_own_link_does_not_lead_through_a_planted_one(job):
+    precious = job.folder / "precious"
+    precious.write_text("precious")
+    (job.folder / "planted").symlink_to(precious)
+    os.lchown(job.folder / "planted", NOBODY, NOBODY)
+    (job.folder / "own").symlink_to("planted")
+    job.start("true", flags=["--events", "own"])
+    assert job.wait() == 1 and precious.read_text() == "precious"
+
+
+def test_events_go_through_the_users_own_links_to_another_processs_pipe(job):
+    reading, writing = os.pipe()
+    with open(reading) as events:
+        (job.folder / "second").symlink_to(f"/proc/{os.getpid()}/fd/{writing}")
+        (job.folder / "first").symlink_to("second")
+        status = job.start("true", flags=["--events", "first"]).wait()
+        direct_status = job.start("true", flags=["--events", f"/proc/{os.getpid()}/fd/{writing}"]).launchers[1].wait()
+        os.close(writing)
+        assert (status, direct_status) == (0, 0) and events.read().count('"agent_start"') == 2
