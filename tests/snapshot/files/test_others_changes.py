@@ -510,3 +510,17 @@ def test_an_append_to_a_locked_input_while_it_is_being_replaced(gated_cluster, f
     error = roll_back_around(cluster, folder, lambda: append(folder / "input"))
     kept = folder / "input" if call != "rename" else Path(error.rpartition(" is now ")[2].removesuffix("."))
     assert kept.read_text() == "old\ntheirs\n"
+
+
+@pytest.mark.parametrize("then", [":", "mv out moved", "ln out twin", "echo RE 1<> out", "rm out"])
+@pytest.mark.parametrize("cuts", [False, True])
+def test_a_new_result_that_the_user_has_kept_by_a_link_is_not_emptied(new_cluster, folder, tmp_path, then, cuts):
+    cluster = new_cluster()
+    cluster[0].shell("echo result > out")
+    if cuts:
+        cluster.cut(1)
+    (tmp_path / "kept").hardlink_to(folder / "out")
+    cluster[0].shell(then)
+    kept = (tmp_path / "kept").read_text()
+    cluster.roll_back(0)
+    assert tree(folder) == {} and (tmp_path / "kept").read_text() == kept

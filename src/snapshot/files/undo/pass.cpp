@@ -41,12 +41,14 @@ std::string vacancy_near(const std::string& path) {
 }  // namespace
 
 Pass::Pass(const Journal& journal, const History& history, std::uint64_t version,
-           std::uint64_t round, std::set<std::string> may_wake, std::map<FileId, Stamp> audited)
+           std::uint64_t round, std::set<std::string> may_wake, std::map<FileId, Stamp> audited,
+           std::set<FileId> kept_by_others)
     : journal_(journal),
       history_(history),
       version_(version),
       may_wake_(std::move(may_wake)),
       audited_(std::move(audited)),
+      kept_by_others_(std::move(kept_by_others)),
       progress_path_(journal.path(fmt::format("progress.{}.{}", journal.writer(), round))) {
   for (const History::Interruption& interruption : history.interruptions) {
     predecessors_.push_back(Journal::writer_of(interruption.log));
@@ -159,7 +161,12 @@ void Pass::undo_contents(const Step& step, const std::string& path, std::uint64_
   const bool has_ended = step.outcome == History::Outcome::succeeded && predecessors_.empty();
   if (burst != nullptr && has_ended && burst->before == status->stamp) return;
 
-  if (!has_ended) replace_if_exposed(step, path, size_needed);
+  if (kept_by_others_.contains(status->id)) {
+    // The job will make a new file, so nothing would ever fill this one again.
+    replace(step, path, size_needed);
+  } else if (!has_ended) {
+    replace_if_exposed(step, path, size_needed);
+  }
   Descriptor file = open_to_undo(hold(step, path).get(), path);
   if (!file) {  // It is a program that somebody is running.
     replace(step, path, size_needed);

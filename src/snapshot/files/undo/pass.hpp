@@ -20,7 +20,8 @@ class Pass {
  public:
   // `may_wake` has the writers that are lost, but not known to be dead.
   Pass(const Journal& journal, const History& history, std::uint64_t version, std::uint64_t round,
-       std::set<std::string> may_wake, std::map<FileId, Stamp> audited);
+       std::set<std::string> may_wake, std::map<FileId, Stamp> audited,
+       std::set<FileId> kept_by_others);
 
   // Undoes the history, and removes it from the journal. Throws Error.
   void run();
@@ -60,6 +61,7 @@ class Pass {
   std::uint64_t version_;
   std::set<std::string> may_wake_;
   std::map<FileId, Stamp> audited_;  // The files that this pass has yet to touch.
+  std::set<FileId> kept_by_others_;
   std::string progress_path_;
   std::optional<LogWriter> progress_;
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.

@@ -54,6 +54,17 @@ std::optional<std::string> find_call_under_way(const History& history,
   return std::nullopt;
 }
 
+// The files that the job has made, and that somebody else has since kept by a hard link.
+std::set<FileId> find_kept_by_others(const Journal& journal, const Lineage& lineage) {
+  std::set<FileId> kept;
+  for (const Lineage::File& file : lineage.files()) {
+    if (file.is_old || file.bursts.empty() || file.names.empty()) continue;
+    const std::optional<Status> status = reachable_status_of(journal.reach(*file.names.begin()));
+    if (status && status->links > file.names.size()) kept.insert(status->id);
+  }
+  return kept;
+}
+
 }  // namespace
 
 void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored) {
@@ -78,7 +89,8 @@ void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_
   }
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
-  Pass(journal, history, request.version, request.round, std::move(may_wake), std::move(stamps))
+  Pass(journal, history, request.version, request.round, std::move(may_wake), std::move(stamps),
+       find_kept_by_others(journal, lineage))
       .run();
 }
 
