@@ -265,6 +265,19 @@ def test_the_removal_of_many_links_copies_their_file_at_most_once(new_cluster, f
     assert len({(folder / name).stat().st_ino for name in expected}) <= 1
 
 
+@pytest.mark.parametrize("between", [":", "echo more >> b"])
+def test_names_that_two_nodes_have_removed_come_back_as_one_file(new_cluster, folder, between):
+    (folder / "a").write_text("depths")
+    for name in "bc":
+        (folder / name).hardlink_to(folder / "a")
+    cluster = new_cluster(2)
+    cluster[0].shell(f"rm a; {between}")
+    cluster[1].shell("rm b")
+    (folder / "c").unlink()
+    cluster.roll_back(0)
+    assert (folder / "a").samefile(folder / "b") and (folder / "a").read_text() == "depths"
+
+
 def test_a_link_from_nowhere_fails_as_it_would_unwatched(new_cluster, folder):
     (folder / "loop").symlink_to("loop")
     (folder / "taken").touch()

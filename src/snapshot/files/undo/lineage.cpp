@@ -97,7 +97,13 @@ Lineage::Lineage(History& history, IsIgnored is_ignored)
     is_sure_ = unsure == unsure_calls.end();
     is_sure_ || unsure->second ? replay(step) : doubt(step);
   }
-  for (const auto& [step, file] : removals_) step->removes_written = file->is_written();
+  // Each node makes a spare copy of its own, but all of a file's names must come back as one file.
+  std::map<const File*, std::string> first_spares;
+  for (const auto& [step, file] : removals_) {
+    step->removes_written = file->is_written();
+    std::optional<std::string>& spare = std::get<Removed>(step->entry).spare;
+    if (spare) spare = first_spares.try_emplace(file, *spare).first->second;
+  }
 }
 
 bool Lineage::File::is_written() const {
