@@ -181,6 +181,7 @@ void NodeFiles::carry_over(pid_t process,
 NodeFiles::Work NodeFiles::on(const Sync& sync) {
   if (sync.is_last) {
     contents().end_idle_bursts(Instant::max());
+    contents().flush_open_bursts();
     unsynced_.merge(outputs_.take_unsynced());
   }
   return {.rest = [unsynced = std::exchange(unsynced_, {})] { unsynced.sync(); }};

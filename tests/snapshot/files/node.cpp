@@ -34,7 +34,7 @@ Undo parse_undo(const json& line) {
 Request parse_request(const json& line) {
   const std::string verb = line["verb"];
   if (verb == "cut") return Cut{line["version"]};
-  if (verb == "sync") return Sync{};
+  if (verb == "sync") return Sync{line.value("is_last", false)};
   if (verb == "quiesce") return Quiesce{line["version"]};
   if (verb == "undo") return parse_undo(line);
   if (verb == "refresh") return Refresh{};

@@ -34,6 +34,13 @@ def test_a_cut_flushes_what_a_node_has_cached(cluster, server):
     assert (server / "out").read_text() == "saved"
 
 
+def test_the_last_sync_flushes_a_mapped_file(cluster, server):
+    (server / "out").write_text("stale")
+    cluster[0].worker()("mapping = mmap.mmap(os.open('out', os.O_RDWR), 0); mapping[:] = b'saved'")
+    cluster.all("sync", is_last=True)
+    assert (server / "out").read_text() == "saved"
+
+
 def test_one_nodes_old_bytes_are_anothers_new_ones(cluster, server):
     (server / "data").write_text("0000")
     workers = [node.worker() for node in cluster.nodes]

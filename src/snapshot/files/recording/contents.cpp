@@ -310,6 +310,13 @@ void Contents::end_idle_bursts(Instant now) {
   }
 }
 
+void Contents::flush_open_bursts() {
+  for (const FileId id : bursting_) {
+    const File& file = files_.at(id);
+    if (file.journal->is_networked()) sync_path(path_through(file.handle.get()));
+  }
+}
+
 std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {
   std::multimap<std::uint64_t, Mapped> mapped;
   for (auto& [id, handle] : std::exchange(mapped_read_only_, {})) {

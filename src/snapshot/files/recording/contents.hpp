@@ -54,6 +54,8 @@ class Contents {
   [[nodiscard]] bool is_new(const Target& target) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
+  // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
+  void flush_open_bursts();
   // Call `note_others_writes` when this descriptor is readable. It is negative until it is needed.
   [[nodiscard]] int write_events() const { return write_watch_.descriptor(); }
   void note_others_writes();
