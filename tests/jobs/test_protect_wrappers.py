@@ -140,6 +140,15 @@ def test_a_kill_of_any_process_around_a_program_is_rolled_back(job, victim, numb
     check_log(text(job, "log"))
 
 
+def test_a_checkpoint_leaves_a_waiting_filters_errno_alone(job):
+    reader = ("import ctypes, os; libc = ctypes.CDLL(None, use_errno=True); byte = ctypes.c_char(); os.mkdir('ready');"
+              "ctypes.set_errno(1234); libc.read(0, ctypes.byref(byte), 1); print(ctypes.get_errno())")
+    start(job, f'{{ "$@" >log; echo; }} | {sys.executable} -c "{reader}" >errno', flags=ON_DEMAND)
+    job.wait_until((job.folder / "ready").exists, "the filter")
+    save(job)
+    assert end(job) == 0 and text(job, "errno") == "1234\n"
+
+
 def test_a_script_may_kill_what_it_has_started(job):
     start(job, 'sleep 1000 & helper=$!; "$@" >log; kill -9 $helper; wait $helper; timeout -s KILL 0.01 sleep 1000\n'
                'for i in $(seq 20); do sleep 1000 & env kill $!; wait; done')

@@ -78,12 +78,16 @@ std::uint64_t find_code(pid_t process, std::uint64_t own) {
   return 0;
 }
 
-// Before glibc 2.34, dlopen is in a library that most programs lack. A preloaded one will not do.
-std::uint64_t own_loader() {
+// A preloaded function of that name will not do.
+std::uint64_t in_own_c_library(const char* name) {
   static void* const c_library = ::dlopen(LIBC_SO, RTLD_NOW | RTLD_NOLOAD);
-  void* internal = ::dlsym(c_library, "__libc_dlopen_mode");
-  return reinterpret_cast<std::uint64_t>(internal != nullptr ? internal
-                                                             : ::dlsym(c_library, "dlopen"));
+  return reinterpret_cast<std::uint64_t>(::dlsym(c_library, name));
+}
+
+// Before glibc 2.34, dlopen is in a library that most programs lack.
+std::uint64_t own_loader() {
+  const std::uint64_t internal = in_own_c_library("__libc_dlopen_mode");
+  return internal != 0 ? internal : in_own_c_library("dlopen");
 }
 
 std::uint64_t find_arm(pid_t process) {
@@ -115,9 +119,9 @@ Injection::Step Injection::begin() {
   stack_ = registers_.rsp - stack_in_use;
   ::ptrace(PTRACE_SETSIGMASK, thread_, sizeof blocked_in_calls, &blocked_in_calls);
 
-  const std::uint64_t arm = find_arm(thread_);
-  is_arming_ = arm != 0;
-  return is_arming_ ? call(arm) : load_library();
+  if (find_arm(thread_) != 0) return arm();
+  const std::uint64_t locator = find_code(thread_, in_own_c_library("__errno_location"));
+  return locator != 0 ? call(locator) : finish(Step::failed);
 }
 
 Injection::Step Injection::load_library() {
@@ -127,7 +131,14 @@ Injection::Step Injection::load_library() {
   if (loader == 0 || !write_remote(thread_, stack_, path.c_str(), path.size() + 1)) {
     return finish(Step::failed);
   }
+  call_ = Call::dlopen;
   return call(loader, stack_, RTLD_NOW);
+}
+
+Injection::Step Injection::arm() {
+  const std::uint64_t function = find_arm(thread_);
+  call_ = Call::arm;
+  return function != 0 ? call(function) : finish(Step::failed);
 }
 
 Injection::Step Injection::advance() {
@@ -135,10 +146,11 @@ Injection::Step Injection::advance() {
   const bool has_returned =
       ::ptrace(PTRACE_GETREGS, thread_, nullptr, &registers) == 0 && registers.rip == 0;
   if (!has_returned) return finish(Step::failed);
-  if (is_arming_) return finish(Step::armed);
-  const std::uint64_t arm = find_arm(thread_);
-  is_arming_ = true;
-  return arm != 0 ? call(arm) : finish(Step::failed);
+  if (call_ == Call::arm) return finish(Step::armed);
+  if (call_ == Call::dlopen) return arm();
+  errno_address_ = registers.rax;
+  errno_ = read_remote<int>(thread_, errno_address_);
+  return load_library();
 }
 
 Injection::Step Injection::call(std::uint64_t function, std::uint64_t first, std::uint64_t second) {
@@ -159,6 +171,7 @@ Injection::Step Injection::call(std::uint64_t function, std::uint64_t first, std
 }
 
 Injection::Step Injection::finish(Step outcome) {
+  if (errno_) write_remote(thread_, errno_address_, &*errno_, sizeof *errno_);
   iovec area{vector_registers_.data(), vector_registers_.size()};
   ::ptrace(PTRACE_SETREGS, thread_, nullptr, &registers_);
   ::ptrace(PTRACE_SETREGSET, thread_, NT_X86_XSTATE, &area);

@@ -4,13 +4,15 @@
 
 #include <csignal>
 #include <cstdint>
+#include <optional>
 #include <vector>
 
 namespace tocsin::snapshot::family {
 
 // Readies a process for the park signal that its main thread is stopped for. As a debugger would,
-// it has that thread call dlopen, unless the library is loaded, and then the library's `arm`. Each
-// call returns to address zero, which stops the thread with SIGSEGV.
+// it has that thread call dlopen, unless the library is loaded, and then the library's `arm`. It
+// puts back the thread's registers, and the errno that dlopen changes. Each call returns to address
+// zero, which stops the thread with SIGSEGV.
 //
 // LD_PRELOAD would load the library into every command of a script, and a script may clear it.
 class Injection {
@@ -34,7 +36,10 @@ class Injection {
   [[nodiscard]] bool blocks_park_signal() const;
 
  private:
+  enum class Call : std::uint8_t { errno_location, dlopen, arm };
+
   [[nodiscard]] Step load_library();
+  [[nodiscard]] Step arm();
   [[nodiscard]] Step call(std::uint64_t function, std::uint64_t first = 0,
                           std::uint64_t second = 0);
   [[nodiscard]] Step finish(Step outcome);
@@ -45,7 +50,9 @@ class Injection {
   siginfo_t signal_{};
   std::uint64_t blocked_ = 0;
   std::uint64_t stack_ = 0;  // The lowest address in use.
-  bool is_arming_ = false;
+  Call call_ = Call::errno_location;
+  std::uint64_t errno_address_ = 0;
+  std::optional<int> errno_;
 };
 
 }  // namespace tocsin::snapshot::family
