@@ -149,6 +149,14 @@ def test_a_checkpoint_leaves_a_waiting_filters_errno_alone(job):
     assert end(job) == 0 and text(job, "errno") == "1234\n"
 
 
+def test_a_group_whose_leader_has_gone_comes_back(job):
+    start(job, """set -e; setsid sh -c 'sleep 1000 & echo $! >pids; sleep 1000 & echo $! >>pids' & group=$!; wait
+                  "$@" >log; kill -- -$group
+                  for pid in $(cat pids); do while kill -0 $pid 2>/dev/null; do sleep 0.02; done; done""", "bash")
+    kill_twice(job)
+    assert end(job) == 0
+
+
 def test_a_script_may_kill_what_it_has_started(job):
     start(job, 'sleep 1000 & helper=$!; "$@" >log; kill -9 $helper; wait $helper; timeout -s KILL 0.01 sleep 1000\n'
                'for i in $(seq 20); do sleep 1000 & env kill $!; wait; done')

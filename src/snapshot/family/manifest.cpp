@@ -28,9 +28,9 @@ bool is_well_formed(const Manifest& manifest) {
   };
   for (std::uint32_t index = 0; index < members.size(); ++index) {
     const std::optional<std::uint32_t> parent = members[index].parent;
-    if (parent ? *parent >= index || !is_alive(*parent) : !is_alive(index)) return false;
+    if (parent && (*parent >= index || !is_alive(*parent))) return false;
   }
-  return members.size() <= image::relatives_max && is_alive(manifest.rank) &&
+  return members.size() <= image::relatives_max && is_alive(0) && is_alive(manifest.rank) &&
          std::ranges::all_of(manifest.shared, is_alive, &SharedDescriptor::member);
 }
 

@@ -26,6 +26,9 @@ struct Member {
   std::uint64_t stack_limit = 0;
   std::uint64_t offset = 0;  // Of its image, unless it is the rank.
 
+  // It has ended and been reaped, but is listed because its pid still names a group.
+  [[nodiscard]] bool is_former_leader() const { return !parent && wait_status; }
+
   static auto fields(auto& self) {
     return std::tie(self.parent, self.pid, self.group, self.session, self.wait_status, self.name,
                     self.executable, self.stack_limit, self.offset);

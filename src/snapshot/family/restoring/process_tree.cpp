@@ -42,6 +42,30 @@ bool fork_as(const Member& member) {
   return false;
 }
 
+// Moves the caller into a new group whose leader has gone, and returns the group's id.
+pid_t found_leaderless_group() {
+  const pid_t leader = checked(::fork(), action);
+  if (leader == 0) ::_exit(::setpgid(0, 0));
+  await_end(leader, WNOWAIT);
+  ::setpgid(0, leader);
+  await_end(leader, 0);
+  return leader;
+}
+
+std::size_t leader_of(const std::vector<Member>& members, const Member& member) {
+  return std::ranges::find(members, member.group, &Member::pid) - members.begin();
+}
+
+// The first living member of a group makes it, if its leader has gone.
+bool founds_group(const std::vector<Member>& members, const Member& member) {
+  const std::size_t leader = leader_of(members, member);
+  const auto is_in_group = [&](const Member& other) {
+    return other.group == member.group && !other.wait_status;
+  };
+  return leader < members.size() && members[leader].is_former_leader() &&
+         &*std::ranges::find_if(members, is_in_group) == &member;
+}
+
 }  // namespace
 
 Place grow_process_tree(const std::vector<Member>& members) {
@@ -56,20 +80,21 @@ Place grow_process_tree(const std::vector<Member>& members) {
   pids[own] = ::getpid();
   for (std::uint32_t index = 1; index < members.size(); ++index) {
     const Member& member = members[index];
-    if (member.parent.value_or(0) != own || !fork_as(member)) continue;
+    if (member.is_former_leader() || member.parent.value_or(0) != own || !fork_as(member)) continue;
     own = index;
     pids[own] = ::getpid();
     if (member.wait_status) end_with(*member.wait_status);
     if (member.session == member.pid) ::setsid();
     if (member.group == member.pid) ::setpgid(0, 0);
+    if (founds_group(members, member)) pids[leader_of(members, member)] = found_leaderless_group();
   }
   barrier.writing.reset();
   char byte = 0;
   TEMP_FAILURE_RETRY(::read(barrier.reading.get(), &byte, 1));
   if (std::ranges::count(pids, 0) > 0) ::raise(SIGKILL);  // Its parent was killed, or has failed.
 
-  const auto leader = std::ranges::find(members, members[own].group, &Member::pid);
-  if (leader != members.end()) ::setpgid(0, pids[leader - members.begin()]);
+  const std::size_t leader = leader_of(members, members[own]);
+  if (leader < members.size()) ::setpgid(0, pids[leader]);
   return {own, {pids.begin(), pids.end()}};
 }
 

@@ -97,6 +97,16 @@ Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_end
           .stack_limit = stack.rlim_cur};
 }
 
+// The first member's group is the agent's to make.
+void add_former_leaders(std::vector<Member>& members) {
+  for (std::size_t index = 1; index < members.size(); ++index) {
+    const int group = members[index].group;
+    if (members[index].wait_status || group == members[0].group) continue;
+    if (std::ranges::count(members, group, &Member::pid) > 0) continue;
+    members.push_back({.pid = group, .group = group, .wait_status = 0});
+  }
+}
+
 // Each image holds a copy of such memory.
 void check_for_shared_memory(const Manifest& manifest) {
   std::map<std::uint64_t, const Member*> owners;
@@ -167,6 +177,7 @@ Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
       members.push_back(describe(child, index, !is_alive(child)));
     }
   }
+  add_former_leaders(members);
   if (members.size() > image::relatives_max) {
     throw Error(fmt::format("has more than {} processes; let some end", image::relatives_max));
   }
