@@ -105,6 +105,9 @@ def test_a_file_on_another_file_system_has_its_own_journal(new_cluster, folder):
 @pytest.mark.parametrize("statements, named", [
     ("libc.syscall(425, 8, ctypes.create_string_buffer(120))", "io_uring"),
     ("libc.semop(-1, None, 0)", "System V semaphore"),
+    ("libc.semctl(-1, 0, 16, 1)", "System V semaphore"),
+    ("libc.shmat(-1, None, 0)", "System V shared memory"),
+    ("libc.syscall(240, b'missing', 0, 0, None)", "POSIX message queue"),
     ("libc.msgsnd(-1, None, 0, 0)", "System V message queue"),
     ("block = ctypes.create_string_buffer(bytes(16) + b'\\1', 64);"
      "libc.syscall(209, 0, 1, ctypes.byref(ctypes.c_void_p(ctypes.addressof(block))))", "io_submit"),

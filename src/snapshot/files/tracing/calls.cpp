@@ -4,6 +4,8 @@
 #include <linux/aio_abi.h>
 #include <sys/file.h>
 #include <sys/mman.h>
+#include <sys/sem.h>
+#include <sys/shm.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
@@ -210,6 +212,19 @@ Decoded refuse_queue(const Tracee&) {
   throw Error("it uses a System V message queue, which no checkpoint holds; use MPI instead");
 }
 
+Decoded refuse_setting_semaphore(const Tracee& t) {
+  return t.integer(2) == SETVAL || t.integer(2) == SETALL ? refuse_semaphore(t) : Decoded();
+}
+
+Decoded refuse_writable_segment(const Tracee& t) {
+  if ((t.integer(2) & SHM_RDONLY) != 0) return {};
+  throw Error("it uses System V shared memory, which no checkpoint holds; use MPI instead");
+}
+
+Decoded refuse_posix_queue(const Tracee&) {
+  throw Error("it uses a POSIX message queue, which no checkpoint holds; use MPI instead");
+}
+
 #define DECODE(expression) [](const Tracee& t) -> Decoded { return expression; }
 
 // The most frequent come first, since older kernels run the filter from the top for every call.
@@ -278,7 +293,10 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {fsopen, DECODE(refuse_fuse(t, 0))},
     {SYS_io_submit, submit},
     {io_uring_setup, refuse_io_uring},
-    // These have no descriptor or mapping by which a checkpoint would notice them.
+    // These have no descriptor or mapping by which a checkpoint would notice them, or not for long.
+    {SYS_shmat, refuse_writable_segment},
+    {SYS_mq_open, refuse_posix_queue},
+    {SYS_semctl, refuse_setting_semaphore},
     {SYS_semop, refuse_semaphore},
     {SYS_semtimedop, refuse_semaphore},
     {SYS_msgsnd, refuse_queue},
