@@ -232,8 +232,8 @@ void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view p
 }
 
 void sync_file(int file, std::string_view path) {
-  // EINVAL: this file system has nothing to sync for such a file. ESTALE: another node removed it.
-  if (::fsync(file) != 0 && errno != EINVAL && errno != ESTALE) {
+  // EINVAL: this file system has nothing to sync for such a file. The others: it has been removed.
+  if (::fsync(file) != 0 && errno != EINVAL && errno != ESTALE && errno != ENOENT) {
     throw_system_error("sync " + shown(path));
   }
 }

@@ -7,6 +7,7 @@ import signal
 import operations
 import pytest
 from harness import processes
+from harness.power import PoweredDisk
 from harness.shared_folder import Mount
 from nodes import Cluster, Node, Refused, tree, wait_until
 
@@ -174,3 +175,30 @@ def test_writes_to_a_removed_file_and_to_its_successor_are_told_apart(cluster, s
         writer(f"os.write({file}, b'more')")
     cluster.roll_back(0)
     assert tree(server) == before
+
+
+@pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])
+def test_a_file_that_is_held_for_its_sync_does_not_keep_its_folder(cluster, server):
+    worker = cluster[0].worker()
+    worker("os.mkdir('scratch'); file = os.open('scratch/part', os.O_RDWR | os.O_CREAT); os.write(file, b'old')")
+    worker("mapping = mmap.mmap(file, 0); mapping[:] = b'new'; mapping.close(); os.close(file); os.unlink('scratch/part')")
+    wait_until(lambda: not list((server / "scratch").iterdir()))
+
+
+@pytest.mark.parametrize("write, move", [
+    ("seq 9999 > new/part", "mv new frame"),
+    ("seq 9999 > new/part", "mv new frame; mkdir new; : > new/part"),
+    ("mkdir frame; : > frame/part; ln frame/part new/part; exec >> new/part; rm new/part; seq 9999", ":"),
+], ids=["renamed", "replaced", "unlinked"])
+def test_a_cut_syncs_a_file_that_has_lost_its_name(tmp_path, folder, new_node, write, move):
+    with contextlib.ExitStack() as stack:
+        disk = stack.enter_context(PoweredDisk(tmp_path / "disk"))
+        mounts = [stack.enter_context(Mount(disk.folder, folder, by_paths=True, enter=disk.enter("/"))) for _ in range(2)]
+        cluster = Cluster(new_node(folder, host, durable=True, enter=mount.enter(folder)) for host, mount in enumerate(mounts))
+        cluster[0].shell(f"mkdir new; {write}")
+        cluster[1].shell(move)
+        cluster.cut(1)
+        for node in cluster.nodes:
+            node.kill()
+        disk.cut_power([mount.pid for mount in mounts])
+        assert (disk.view / "frame/part").read_text().split() == [str(number + 1) for number in range(9999)]

@@ -16,7 +16,7 @@ constexpr std::uint64_t block_size = 512;
 constexpr std::uint64_t read_ahead_max = 4 << 20;
 // A file that is changed between this node's writes so often is shared with other nodes.
 constexpr unsigned interruptions_max = 16;
-// Each burst holds a descriptor.
+// Each burst holds a descriptor or two.
 constexpr std::size_t bursts_max = 512;
 // The mark of a mapped file is renewed this often, so that it tells when the stores have ended.
 constexpr Duration mapping_renewal_interval = 10s;
@@ -163,6 +163,15 @@ void Contents::identify(const std::string& file) {
   end_burst_if_idle(id);
 }
 
+void Contents::let_go_of(FileId id, const std::string& path) {
+  for (const FileId each : bursting_) {
+    File& file = files_.at(each);
+    if (!file.opened || (each != id && file.path != path)) continue;
+    flush(file);
+    file.opened.reset();
+  }
+}
+
 void Contents::on_created(const std::string& file) {
   FileId id;
   if (File* state = continue_burst(file, id)) {
@@ -199,10 +208,17 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   if (bursting_.size() >= bursts_max) end_idle_bursts(Instant::max());
   std::optional<Target> target = find_written(file, journals_);
   if (!target || !target->status.is_regular()) return nullptr;
+  std::optional<Descriptor> opened = open_to_sync(*target);
+  if (!opened) {  // Another host has renamed it just now.
+    target = find_written(file, journals_);
+    if (!target || !target->status.is_regular()) return nullptr;
+    opened = open_to_sync(*target).value_or(Descriptor());
+  }
   const Status& status = target->status;
   id = status.id;
   if (bursting_.contains(id)) {  // The cache could not be believed.
     File& state = files_.at(id);
+    if (!state.opened) state.opened = std::move(*opened);
     if (target->is_moved) follow(state, *target);
     state.descriptors.insert(file);
     return &state;
@@ -228,6 +244,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   state.journal = target->journal;
   state.path = target->path;
   follow(state, *target);
+  state.opened = std::move(*opened);
   state.descriptors = {file};
   state.left = inode_state_of(status);
   state.has_written = state.has_seen_write = false;
@@ -277,6 +294,14 @@ void Contents::end_burst_if_idle(FileId id) {
   if (file.writes_under_way == 0 && !file.is_mapped) end_burst(id);
 }
 
+// Each name of a file may have a cache of its own.
+void Contents::flush(const File& file) {
+  if (!file.journal->is_networked()) return;
+  const std::string way = path_through(file.handle.get());
+  if (!file.opened || shown(path_through(file.opened.get())) != shown(way)) sync_path(way);
+  if (file.opened) sync_file(file.opened.get(), file.path);
+}
+
 // Once a burst has ended, none of it is in this node's cache, and no more of it can follow.
 void Contents::end_burst(FileId id) {
   File& file = files_.at(id);
@@ -284,9 +309,10 @@ void Contents::end_burst(FileId id) {
     note_others_writes();
     write_watch_.remove(id);
   }
-  const Descriptor handle = std::move(file.handle);
   bursting_.erase(id);
-  if (file.journal->is_networked()) sync_path(path_through(handle.get()));
+  flush(file);
+  const Descriptor handle = std::move(file.handle);
+  file.opened.reset();
   file.journal->marks().release(id.inode);
   BurstEnd end = file.so_far(id);
   if (std::exchange(file.is_mapped, false) || file.journal->is_networked()) {
@@ -311,10 +337,7 @@ void Contents::end_idle_bursts(Instant now) {
 }
 
 void Contents::flush_open_bursts() {
-  for (const FileId id : bursting_) {
-    const File& file = files_.at(id);
-    if (file.journal->is_networked()) sync_path(path_through(file.handle.get()));
-  }
+  for (const FileId id : bursting_) flush(files_.at(id));
 }
 
 std::multimap<std::uint64_t, Contents::Mapped> Contents::end_all() {

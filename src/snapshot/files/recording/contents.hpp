@@ -47,6 +47,8 @@ class Contents {
   void before_removal(const std::string& file);
   // Records what the file is like now, so that it can be told from somebody else's by any name.
   void identify(const std::string& file);
+  // For a name that is about to be removed. FUSE would only hide it while the file is open here.
+  void let_go_of(FileId id, const std::string& path);
   void on_created(const std::string& file);
 
   // A name of a file that `before_write` has given, for a message.
@@ -73,6 +75,7 @@ class Contents {
 
     // These are about the burst, which lasts for as long as `handle` is open.
     Descriptor handle;
+    Descriptor opened;                  // See `open_to_sync`.
     std::string path;                   // At its start.
     std::set<std::string> descriptors;  // On FUSE, those that are known to reach this file.
     InodeState left;                    // By this node's last write.
@@ -100,6 +103,7 @@ class Contents {
   // Takes the target's handle.
   void follow(File& file, Target& target);
   void save(FileId id, Extent extent);
+  static void flush(const File& file);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);
 

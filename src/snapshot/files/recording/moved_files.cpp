@@ -102,4 +102,18 @@ std::optional<Target> find_again(int handle, FileId id, Journal& journal, Journa
   return leads_to(handle, id) ? find_target(way, journals) : find_moved(handle, id, true, journals);
 }
 
+std::optional<Descriptor> open_to_sync(const Target& target) {
+  if (target.is_removed || !is_on_fuse(path_through(target.handle.get()))) return Descriptor();
+  const ShortPath path(target.path);
+  const auto open = [&](int access) {
+    return with_retries(
+        [&] { return ::open(path.c_str(), access | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC); });
+  };
+  Descriptor file(open(O_RDONLY));
+  if (!file && errno == EACCES) file.reset(open(O_WRONLY));
+  const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
+  if (!status || status->id != target.status.id) return std::nullopt;
+  return file;
+}
+
 }  // namespace tocsin::snapshot::files

@@ -16,4 +16,9 @@ namespace tocsin::snapshot::files {
 [[nodiscard]] std::optional<Target> find_again(int handle, FileId id, Journal& journal,
                                                Journals& journals);
 
+// A descriptor through which the file can be synced, whatever name it has by then. It is closed
+// where the handle will do for that, and for a file that has been removed. Empty if the name has
+// failed.
+[[nodiscard]] std::optional<Descriptor> open_to_sync(const Target& target);
+
 }  // namespace tocsin::snapshot::files
