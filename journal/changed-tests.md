@@ -442,3 +442,8 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 
 - **`libfabric-corrupt-header-crashes-rank`** holds because the provider is no longer used. Its successor checks just that. No test corrupts the headers of a provider that is in use.
 - Six of the seven cases that 6779bc75 removed, `two-losses-overfill-spares` and `ranks-always-killed-roll-back-endlessly` ran real processes. Their successors run in the simulator, or are unit tests.
+
+## A monitor that has to be killed fails the job
+
+`test_a_monitor_shows_itself_by_sleeping_as_long_again` and `test_a_monitor_is_killed_and_named` in `jobs/test_lost_output.py` demanded status 0 after a kill, which is
+[the bug](bugs/looping-step-taken-for-monitor.md). One test with three monitors replaces them. It demands that the job ends, names the process once, and fails.

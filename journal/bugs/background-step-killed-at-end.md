@@ -15,6 +15,6 @@ to finish. `agent/children/leftovers.hpp` has the table.
 **Cost.** A monitor that the script leaves running delays the job's end by 3 s. One that began after `MPI_Init`, or that never idles, holds the end for
 `--outage-timeout` and then fails the job.
 
-A step that is idle when the model ends has [its own page](idle-step-taken-for-monitor.md).
+A step that is idle when the model ends has [its own page](idle-step-taken-for-monitor.md), and the 3 s [have since gone](looping-step-taken-for-monitor.md).
 
 Reproducers: background-step-killed-at-end

@@ -19,7 +19,6 @@ Writing 256 KiB a second counts as work.
 
 **Cost.** A monitor delays the job's end by one of its periods, or by two if it sleeps until set times, besides the 3 s.
 
-**Left.** looping-step-taken-for-monitor. A loop that ends after some more rounds does all that a monitor does until then, so no rule can both end
-every monitor and spare every step. The message names it, and `wait` in the script cures it.
+**Then.** A loop still passed for a monitor, so [a later fix](looping-step-taken-for-monitor.md) has replaced this one.
 
 Reproducers: idle-step-taken-for-monitor

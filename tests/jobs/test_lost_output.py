@@ -145,6 +145,8 @@ def test_a_background_step_is_waited_for(run, script, flags):
 
 EARLY_STEPS = {
     "sleeps": "sleep 8; sleep 6",
+    "loops": "for round in 1 2 3 4; do sleep 2; done",
+    "waits_in_silence": f"{sys.executable} -c 'import os, select; select.select([os.pipe()[0]], [], [], 8)'",
     "polls": "until [ -e ended ]; do sleep 8; done",
     "waits_for_a_time": f"{sys.executable} -c 'import time; time.sleep(9)'",
     "sends": f"{sys.executable} -c 'import os, select\nidle = os.pipe()[0]\n"
@@ -178,16 +180,16 @@ def test_a_step_is_judged_by_its_own_ranks_mpi_init(job):
     assert job.start("./model").wait() == 0 and (job.folder / "copied").exists()
 
 
-def test_a_monitor_shows_itself_by_sleeping_as_long_again(run):
-    job = run("sh", "-c", 'while sleep 5; do :; done & "$@"', "wrapper", *QUICK)
-    assert job.status == 0 and "killed as a monitor" in job.stderr
-
-
 def test_a_step_that_never_ends_is_killed_and_fails_the_job(run):
     job = run("sh", "-c", "(sleep 1000; touch copied) &", flags=["--outage-timeout", "5s"])
     assert job.status == 1 and "left running" in job.stderr
 
 
-def test_a_monitor_is_killed_and_named(run):
-    job = run("sh", "-c", 'while sleep 1000; do :; done & "$@"', "wrapper", *QUICK)
-    assert job.status == 0 and job.stderr.count("killed as a monitor") == 1
+@pytest.mark.parametrize("monitor", ["while sleep 1000; do :; done", "while sleep 1; do :; done", "setsid tail -f /dev/null"])
+def test_a_monitor_that_has_to_be_killed_is_named_and_fails_the_job(run, monitor):
+    job = run("sh", "-c", f'{monitor} & "$@"', "wrapper", *QUICK, flags=["--outage-timeout", "5s"])
+    assert job.status == 1 and job.stderr.count("left running, was killed") == 1
+
+
+def test_a_monitor_that_its_script_ends_is_no_failure(run):
+    assert run("sh", "-c", 'while sleep 1000; do :; done & "$@"; kill $!', "wrapper", *QUICK).status == 0

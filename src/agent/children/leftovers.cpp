@@ -11,7 +11,6 @@ namespace {
 constexpr Duration grace = 500ms;
 constexpr Duration sweep_interval = 20ms;
 constexpr Duration waiting_interval = 250ms;
-constexpr Duration companion_idle_max = 3s;
 // In one interval. A copy to another machine is seldom caught running.
 constexpr std::uint64_t busy_written_min = 64 << 10;
 
@@ -81,18 +80,6 @@ bool Leftovers::has_written_much(const Offspring& offspring, Activity& activity)
   return written >= std::exchange(activity.written, written) + busy_written_min;
 }
 
-// A step may be about to wake and do its work. A monitor shows itself by sleeping as long again.
-bool Leftovers::is_in_new_sleep(const Offspring& offspring, Activity& activity) const {
-  for (const pid_t pid : offspring.pids) {
-    const std::optional<std::chrono::seconds> length = timed_sleep_of(pid);
-    if (!length || !activity.sleeps.insert(*length).second) continue;
-    const Duration end = waited_for_ + *length;
-    if (end + 2 * companion_idle_max < context_.settings.outage_timeout)
-      activity.wakes_by = std::max(activity.wakes_by, end);
-  }
-  return waited_for_ < activity.wakes_by;
-}
-
 bool Leftovers::spares(pid_t pid, const Offspring& offspring) {
   const Kind kind = kind_of(pid);
   if (kind == Kind::sleeper) return false;
@@ -101,20 +88,10 @@ bool Leftovers::spares(pid_t pid, const Offspring& offspring) {
   const bool is_busy = offspring.is_busy || has_written_much(offspring, activity);
   // A monitor runs now and then too, but is seldom caught at it twice in a row.
   const bool was_busy = std::exchange(activity.was_busy, is_busy);
-  const bool is_working = is_busy ? was_busy || kind == Kind::filter
-                                  : kind == Kind::companion && is_in_new_sleep(offspring, activity);
+  const bool is_working = is_busy && (was_busy || kind == Kind::filter);
   activity.idle_for = is_working ? Duration::zero() : activity.idle_for + waiting_interval;
 
   const std::string name = name_of_process(pid);
-  if (kind == Kind::companion && activity.idle_for >= companion_idle_max) {
-    if (!std::exchange(has_named_companion_, true)) {
-      context_.print(fmt::format(
-          "{}, which a rank on {} left running, is idle, and is killed as a monitor would be\n"
-          "If it has work to finish, have the script `wait` for it.",
-          name, context_.describe(context_.settings.self)));
-    }
-    return false;
-  }
   if ((kind == Kind::companion ? waited_for_ : activity.idle_for) >=
       context_.settings.outage_timeout) {
     abandon();
@@ -148,7 +125,6 @@ void Leftovers::sweep() {
       is_waiting = true;
       continue;
     }
-    // All at once, since the children of a monitor would pass for steps.
     for (const pid_t doomed : offspring.pids) ::kill(doomed, SIGKILL);
   }
   if (!is_waiting) return await_killed();

@@ -3,7 +3,6 @@
 #include <cstdint>
 #include <functional>
 #include <map>
-#include <set>
 #include <string>
 #include <vector>
 
@@ -13,17 +12,15 @@
 
 namespace tocsin::agent {
 
-// Waits for what a node's processes have left running, once they are gone, or ends it. Some of it
-// has work to finish, and some would run for ever, as a monitor does.
+// Waits for what a node's processes have left running, once they are gone. Some of it has work to
+// finish, and some would run for ever, as a monitor does. But a loop with ten rounds to go does all
+// that an endless one does, so whatever has to be killed fails the job.
 //
-//   A leftover that                             is a       and is killed when it has been idle for
-//   reads a pipe that the job has made          filter     the outage timeout, and fails the job
-//   is sleep(1), with nobody waiting for it     sleeper    a moment
-//   began before MPI_Init, or is a daemon       companion  a few seconds, with a message
-//   is anything else, such as `cp a b &`        step       the outage timeout, and fails the job
-//
-// A companion that stays busy for the outage timeout fails the job too. It is not idle in its first
-// timed sleep of each length, unless that would outlast the timeout.
+//   A leftover that                             is a       and is killed
+//   reads a pipe that the job has made          filter     once idle for the outage timeout
+//   is sleep(1), with nobody waiting for it     sleeper    at once, which alone is no failure
+//   began before MPI_Init, or is a daemon       companion  after the outage timeout, busy or not
+//   is anything else, such as `cp a b &`        step       once idle for the outage timeout
 class Leftovers {
  public:
   // Gets the name of a process whose work may have been cut short.
@@ -53,8 +50,6 @@ class Leftovers {
     Duration idle_for{};
     bool was_busy = false;  // At the last sweep.
     std::uint64_t written = 0;
-    std::set<std::chrono::seconds> sleeps;  // The lengths that have been seen.
-    Duration wakes_by{};                    // As a value of `waited_for_`.
   };
 
   void sweep();
@@ -62,7 +57,6 @@ class Leftovers {
   // Whether to wait for it any longer.
   [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
   [[nodiscard]] static bool has_written_much(const Offspring& offspring, Activity& activity);
-  [[nodiscard]] bool is_in_new_sleep(const Offspring& offspring, Activity& activity) const;
   [[nodiscard]] Kind kind_of(pid_t pid) const;
 
   const AgentContext& context_;
@@ -72,7 +66,6 @@ class Leftovers {
   std::vector<ino_t> given_pipes_;
   std::map<pid_t, Activity> activities_;
   bool is_abandoned_ = false;
-  bool has_named_companion_ = false;
   std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
   Instant last_init_;               // For a leftover that has left its group.
   // Sums of intervals, so that a pause of the agent adds nothing.

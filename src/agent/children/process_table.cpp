@@ -6,8 +6,6 @@
 #include <sys/prctl.h>
 #include <sys/ptrace.h>
 #include <sys/stat.h>
-#include <sys/syscall.h>
-#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -205,30 +203,6 @@ std::map<pid_t, Offspring> offspring_of_children() {
     }
   }
   return all;
-}
-
-std::optional<std::chrono::seconds> timed_sleep_of(pid_t thread) {
-  std::ifstream file(fmt::format("/proc/{}/syscall", thread));
-  long number = -1;
-  std::array<std::uintptr_t, 5> arguments{};
-  file >> number >> std::hex;
-  for (std::uintptr_t& argument : arguments) file >> argument;
-  // A call that is restarted keeps its arguments, and no other such call begins with a clock.
-  const bool has_clock = number == SYS_clock_nanosleep ||
-                         (number == SYS_restart_syscall && arguments[0] <= CLOCK_BOOTTIME);
-  const bool selects_nothing =
-      (number == SYS_select || number == SYS_pselect6) && arguments[0] == 0;
-  if (!file || !(has_clock || selects_nothing || number == SYS_nanosleep)) return std::nullopt;
-
-  std::time_t seconds = 0;  // The first field of a timespec and of a timeval.
-  const std::uintptr_t address = arguments[has_clock ? 2 : selects_nothing ? 4 : 0];
-  const iovec ours{&seconds, sizeof seconds};
-  const iovec theirs{reinterpret_cast<void*>(address), sizeof seconds};
-  if (::process_vm_readv(thread, &ours, 1, &theirs, 1, 0) < 0) return std::nullopt;
-  timespec now{};
-  if (has_clock && (arguments[1] & TIMER_ABSTIME) != 0)
-    ::clock_gettime(static_cast<clockid_t>(arguments[0]), &now);
-  return std::chrono::seconds(std::clamp<std::time_t>(seconds - now.tv_sec, 0, INT32_MAX) + 1);
 }
 
 Instant start_time_of(pid_t pid) {

@@ -67,8 +67,6 @@ struct Offspring {
   bool is_busy = false;  // Some thread of theirs is running, or waiting for a disk.
 };
 [[nodiscard]] std::map<pid_t, Offspring> offspring_of_children();
-// If the thread waits for nothing but time to pass, it wakes within this.
-[[nodiscard]] std::optional<std::chrono::seconds> timed_sleep_of(pid_t thread);
 // Up to a tick of the kernel's clock too early.
 [[nodiscard]] Instant start_time_of(pid_t pid);
 [[nodiscard]] std::string command_of(pid_t pid);
