@@ -12,6 +12,6 @@
 
 **Cost.** More lookups at a start with `--checkpoint-dir`.
 
-**Left.** Scripts are not run to find out, so a path that one computes, as by `$(find ...)`, is missed. `-x NAME` always makes a variable count.
+**Later.** [A record of what the job has run](case-behind-module-load-is-called-finished.md) has replaced the search in folders.
 
 Reproducers: case-behind-cd-is-called-finished, copied-script-is-not-read

@@ -12,6 +12,6 @@
 
 **Cost.** More look-ups at a start with `--checkpoint-dir`.
 
-**Left.** case-behind-module-load-is-called-finished. There no word of the script names the folder. The cure is to take the names from the program that the ranks really ran.
+**Then.** [A record of what the job has run](case-behind-module-load-is-called-finished.md) has replaced this guess.
 
 Reproducers: case-behind-wrappers-path-is-called-finished

@@ -13,6 +13,6 @@
 **Test.** `test_any_variable_that_the_program_reads_tells_cases_apart` in `tests/jobs/test_checkpoint_folder.py`.
 
 **Cost.** With `--checkpoint-dir`, a start looks up as many as 4,096 words of its scripts as files. More resumes are refused for a variable that does not matter, each with the way to go on.
-A program whose path a script computes is [still not read](case-behind-cd-is-called-finished.md).
+A program whose path a script computes has [its own page](case-behind-module-load-is-called-finished.md).
 
 Reproducers: other-case-by-variable-is-taken-for-this

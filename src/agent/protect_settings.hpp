@@ -23,6 +23,8 @@ struct ProtectSettings {
   // A path to that folder through the launcher's descriptor, which no rename can lead elsewhere.
   std::string checked_folder;
   std::vector<std::string> case_marks;  // To leave there; see protect/case_marking.hpp.
+  std::string variables_prefix;         // Likewise, a note of what the launcher has inherited.
+  std::string variables;
   std::set<std::string> markers_at_launch;
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };

@@ -1,18 +1,20 @@
+// Small files that say something by being in a folder. Several hosts may leave the same at once.
 #pragma once
 
-#include <fcntl.h>
-
 #include <string>
-
-#include "base/descriptor.hpp"
+#include <string_view>
+#include <vector>
 
 namespace tocsin {
 
 // Makes an empty file in `folder`, unless it exists. Returns whether it will outlast a power loss.
-[[nodiscard]] inline bool leave_mark(const std::string& folder, const std::string& name) {
-  const Descriptor parent(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  const Descriptor mark(::openat(parent.get(), name.c_str(), O_WRONLY | O_CREAT | O_CLOEXEC, 0600));
-  return mark && ::fsync(mark.get()) == 0 && ::fsync(parent.get()) == 0;
-}
+[[nodiscard]] bool leave_mark(const std::string& folder, const std::string& name);
+
+// The same for a file that holds `text`. Its name is `prefix` and the text's checksum.
+[[nodiscard]] bool leave_note(const std::string& folder, std::string_view prefix,
+                              const std::string& text);
+// The texts of those whose names begin with `prefix`, but for any that a crash has left unfinished.
+[[nodiscard]] std::vector<std::string> read_notes(const std::string& folder,
+                                                  std::string_view prefix);
 
 }  // namespace tocsin

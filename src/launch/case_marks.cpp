@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
-#include <fmt/ranges.h>
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
@@ -48,7 +47,6 @@ std::string peek_at_pipe(std::size_t size) {
   return is_read ? text : "";
 }
 
-// The same for a file and for a pipe that brings it.
 std::string start_of_input() {
   struct stat status {};
   if (::fstat(STDIN_FILENO, &status) < 0) return "";
@@ -57,6 +55,20 @@ std::string start_of_input() {
   std::string text(pipe_compared_max, '\0');
   text.resize(std::max<ssize_t>(::pread(STDIN_FILENO, text.data(), text.size(), 0), 0));
   return text;
+}
+
+std::optional<std::uint64_t> identify_input() {
+  struct stat status {};
+  if (::fstat(STDIN_FILENO, &status) < 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
+    return std::nullopt;
+  RunningChecksum hash;
+  Bytes block(1 << 20);
+  for (off_t offset = 0;;) {
+    const ssize_t size = ::pread(STDIN_FILENO, block.data(), block.size(), offset);
+    if (size <= 0) return offset > 0 ? std::optional(hash.finish()) : std::nullopt;
+    hash.add(ByteView(block).first(size));
+    offset += size;
+  }
 }
 
 }  // namespace
@@ -88,48 +100,23 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
   marks.push_back(make_mark("transport", options.libfabric ? 1 : 0,
                             fmt::format("ran with --transport {}, and can go on only so",
                                         options.libfabric ? "tcp" : "libfabric")));
-  if (options.input_checksum)
-    marks.push_back(make_mark("input", *options.input_checksum, "had another standard input"));
-  marks.insert(marks.end(), options.launcher_marks.begin(), options.launcher_marks.end());
+  const Inherited& inherited = options.inherited;
+  if (inherited.input)
+    marks.push_back(make_mark("input", *inherited.input, "had another standard input"));
+  if (inherited.input_start)
+    marks.push_back(make_mark("input-start", *inherited.input_start, "had another standard input"));
   return marks;
 }
 
-std::vector<CaseMark> launcher_marks(const RunOptions& options) {
-  std::set<std::string> names = named_variables(options.job.command, options.working_folder);
-  for (const std::string& name : options.passed_variables) names.erase(name);
-  for (const std::string& given : options.job.environment)
-    names.erase(given.substr(0, given.find('=')));
-  const std::string cure = fmt::format("\n  If that does not matter, remove {}/.tocsin-inherited*",
-                                       options.job.protect->folder);
-  std::vector<CaseMark> marks;
-  for (const std::string& name : names) {
-    const char* value = std::getenv(name.c_str());
-    marks.push_back(make_mark(fmt::format("inherited-{:016x}", checksum_of(name)),
-                              checksum_of(value != nullptr ? value : ""),
-                              fmt::format("had another value of {}{}", name, cure)));
-  }
-  const std::string list = fmt::format("{}", fmt::join(names, ", "));
-  marks.push_back(
-      make_mark("inherited", checksum_of(list),
-                fmt::format("had other variables set, of those that the program names (now: {}){}",
-                            names.empty() ? "none" : list, cure)));
-  if (const std::string input = start_of_input(); !input.empty())
-    marks.push_back(make_mark("input-start", checksum_of(input), "had another standard input"));
-  return marks;
-}
-
-std::optional<std::uint64_t> identify_input() {
-  struct stat status {};
-  if (::fstat(STDIN_FILENO, &status) < 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
-    return std::nullopt;
-  RunningChecksum hash;
-  Bytes block(1 << 20);
-  for (off_t offset = 0;;) {
-    const ssize_t size = ::pread(STDIN_FILENO, block.data(), block.size(), offset);
-    if (size <= 0) return offset > 0 ? std::optional(hash.finish()) : std::nullopt;
-    hash.add(ByteView(block).first(size));
-    offset += size;
-  }
+Inherited identify_inherited(const RunOptions& options) {
+  // These count whether anything names them or not.
+  VariableNames given(options.passed_variables.begin(), options.passed_variables.end());
+  for (const std::string& setting : options.job.environment)
+    given.insert(setting.substr(0, setting.find('=')));
+  Inherited inherited{.input = identify_input(), .variables = list_variables(given)};
+  if (const std::string start = start_of_input(); !start.empty())
+    inherited.input_start = checksum_of(start);
+  return inherited;
 }
 
 }  // namespace tocsin::launch

@@ -17,18 +17,21 @@ struct CaseMark {
   std::string kind;  // What the names of all marks of its kind begin with.
   std::string name;
   std::string difference;  // For the user: how a run that left another mark differed.
+};
 
-  static auto fields(auto& self) { return std::tie(self.kind, self.name, self.difference); }
+// What the launcher has inherited. Its hosts cannot see that for themselves.
+struct Inherited {
+  std::optional<std::uint64_t> input;        // A checksum, if that is a file with a name.
+  std::optional<std::uint64_t> input_start;  // The same for a file and for a pipe that brings it.
+  std::string variables;                     // See `list_variables`.
+
+  static auto fields(auto& self) { return std::tie(self.input, self.input_start, self.variables); }
 };
 
 // Call it before entering the working folder.
 [[nodiscard]] std::vector<CaseMark> case_marks(const RunOptions& options);
 
-// Those of what the launcher has inherited: the start of its standard input, and its variables. It
-// may wait a moment for a pipe to fill, and takes nothing out of it.
-[[nodiscard]] std::vector<CaseMark> launcher_marks(const RunOptions& options);
-
-// A checksum of standard input, if that is a file with a name.
-[[nodiscard]] std::optional<std::uint64_t> identify_input();
+// It may wait a moment for a pipe to fill, and takes nothing out of it.
+[[nodiscard]] Inherited identify_inherited(const RunOptions& options);
 
 }  // namespace tocsin::launch

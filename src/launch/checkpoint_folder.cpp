@@ -9,10 +9,13 @@
 #include <regex>
 
 #include "agent/children/input_record.hpp"
+#include "agent/code/code_record.hpp"
 #include "agent/protect/case_marking.hpp"
 #include "base/error.hpp"
+#include "base/mark_file.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
+#include "launch/named_variables.hpp"
 #include "launch/recorded_input.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "store/files.hpp"
@@ -25,6 +28,12 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* job_record = ".tocsin-job";
+constexpr std::string_view variables_prefix = ".tocsin-inherited.";
+
+// Hosts that are started one by one may each have values of their own.
+std::string variables_prefix_of(const RunOptions& options) {
+  return fmt::format("{}{}.", variables_prefix, options.host_index.value_or(0));
+}
 
 // The program is named as it was given, since that is what "the same command" means to the user.
 std::string describe(const RunOptions& options) {
@@ -77,10 +86,31 @@ class CheckedFolder {
     for (const CaseMark& mark : case_marks(options_)) {
       if (!has(mark.name) && count_names(route(), mark.kind) > 0) return mark.difference;
     }
-    return "";
+    return difference_in_variables();
   }
 
  private:
+  [[nodiscard]] std::string difference_in_variables() const {
+    std::vector<std::string> lists = read_notes(route(), variables_prefix_of(options_));
+    if (lists.empty()) lists = read_notes(route(), variables_prefix);
+    VariableNames changed;
+    for (const std::string& list : lists)
+      changed.merge(changed_variables(list, options_.inherited.variables));
+    if (changed.empty()) return "";
+    const std::vector<std::string> code = read_notes(route(), agent::CodeRecord::prefix);
+    std::optional<std::string> name =
+        find_named(changed, code, options_.job.command, options_.working_folder);
+    // What is gone may have named any. A job that goes on has its programs, or cannot be restored.
+    const auto is_readable = [](const std::string& path) {
+      return ::access(path.c_str(), R_OK) == 0;
+    };
+    if (!name && has(agent::finished_mark) && !std::ranges::all_of(code, is_readable))
+      name = *changed.begin();
+    if (!name) return "";
+    return fmt::format("had another value of {}\n  If that does not matter, remove {}/{}*", *name,
+                       name_, variables_prefix);
+  }
+
   // A process image is code that will run as this user.
   void check_owner() const {
     struct stat status {};
@@ -205,6 +235,8 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   for (const CaseMark& mark : case_marks(options))
     options.job.protect->case_marks.push_back(mark.name);
+  options.job.protect->variables_prefix = variables_prefix_of(options);
+  options.job.protect->variables = options.inherited.variables;
   options.job.protect->checked_folder = folder.route();
   options.checkpoint_folder = std::make_shared<Descriptor>(folder.release());
 }

@@ -2,6 +2,8 @@
 //
 //   .tocsin-job         The shape, the variables of -x and the command. Another job is refused.
 //   .tocsin-wdir.HASH   The working folder, and likewise other marks of the case (case_marks.hpp).
+//   .tocsin-inherited.  The launcher's variables (named_variables.hpp).
+//   .tocsin-code.HASH   The path of a program or script that was run (agent/code/code_record.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
 //   .tocsin-stream...   What a stream has given to rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).

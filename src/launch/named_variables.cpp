@@ -1,5 +1,7 @@
 #include "launch/named_variables.hpp"
 
+#include <fmt/format.h>
+#include <fmt/ranges.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,20 +10,18 @@
 #include <cstring>
 #include <filesystem>
 #include <fstream>
+#include <sstream>
 
 #include "agent/code/pinned_files.hpp"
+#include "base/checksum.hpp"
 
 namespace tocsin::launch {
 namespace {
 
 namespace fs = std::filesystem;
 
-using Names = std::set<std::string, std::less<>>;
-
 constexpr std::size_t scanned_max = 256 << 20;
-
 constexpr std::size_t paths_tried_max = 4096;
-constexpr std::size_t folders_max = 16;  // For one script.
 
 bool is_in_name(char letter) {
   return std::isalnum(static_cast<unsigned char>(letter)) != 0 || letter == '_';
@@ -53,13 +53,13 @@ bool is_search_path(std::string_view name) {
 // Schedulers, shells and libraries set these. They count only if -x names them.
 bool describes_the_run(std::string_view name) {
   constexpr auto prefixes = std::to_array<std::string_view>(
-      {"_",    "BASH", "COBALT_", "CUDA_",   "FI_",   "FLUX_", "JOB_", "LC_",
-       "LD_",  "LSB_", "LSF_",    "OMP_",    "OMPI_", "PBS_",  "PMI",  "ROCR_",
-       "SGE_", "SSH_", "TERM",    "TOCSIN_", "UCX_",  "XDG_"});
+      {"_",    "BASH",  "COBALT_", "CUDA_", "FI_",  "FLUX_",   "JOB_",  "LC_",     "LD_",
+       "LSB_", "LSF_",  "OMP_",    "OMPI_", "PBS_", "PMI",     "ROCR_", "SALLOC_", "SBATCH_",
+       "SGE_", "SLURM", "SRUN_",   "SSH_",  "TERM", "TOCSIN_", "UCX_",  "XDG_"});
   if (is_array_index(name)) return false;
   constexpr auto names = std::to_array<std::string_view>(
-      {"COLUMNS", "ENVIRONMENT", "HOME", "LANG", "LINES", "LOGNAME", "NSLOTS", "OLDPWD", "PWD",
-       "SHELL", "SHLVL", "TEMP", "TMP", "USER"});
+      {"COLUMNS", "ENVIRONMENT", "GPU_DEVICE_ORDINAL", "HOME", "KRB5CCNAME", "LANG", "LINES",
+       "LOGNAME", "NSLOTS", "OLDPWD", "PWD", "SHELL", "SHLVL", "TEMP", "TMP", "USER"});
   return std::ranges::count(names, name) > 0 ||
          std::ranges::any_of(prefixes,
                              [&](std::string_view each) { return name.starts_with(each); });
@@ -104,7 +104,8 @@ bool reads_variables_in_fortran(std::string_view binary) {
 
 class Search {
  public:
-  Search(Names wanted, fs::path folder) : wanted_(std::move(wanted)), folder_(std::move(folder)) {}
+  Search(VariableNames wanted, fs::path folder)
+      : wanted_(std::move(wanted)), folder_(std::move(folder)) {}
 
   // A word of the command line may itself be a script.
   void add_word(const std::string& word) {
@@ -116,43 +117,28 @@ class Search {
     add_script(word, folder_);
   }
 
+  void add_code(const fs::path& path) {
+    std::error_code ignored;
+    if (!programs_.insert(fs::canonical(path, ignored)).second) return;
+    const std::string text = read_start_of(path);
+    text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
+  }
+
   [[nodiscard]] const std::set<std::string>& found() const { return found_; }
 
  private:
-  // Many of a site's tools are in PATH, so from there a script's word leads only to an MPI program.
-  void add_program(const fs::path& path, bool must_use_mpi = false) {
-    std::error_code ignored;
-    if (!is_users_program(path)) return;
-    // A file that is passed over as a mere guess may yet be named outright.
-    if (!programs_.emplace(fs::canonical(path, ignored), must_use_mpi).second) return;
-    const std::string text = read_start_of(path);
-    if (must_use_mpi && !has(text, "libmpi")) return;
-    text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
+  void add_program(const fs::path& path) {
+    if (is_users_program(path)) add_code(path);
   }
 
   void add_script(std::string_view text, const fs::path& own_folder) {
     for_each_word(text, is_in_name, [&](std::string_view word) { add_name(word); });
-    Names words;
-    std::set<fs::path> folders{folder_};  // And those that the script may change to.
+    std::set<std::string_view> words;
     for_each_word(text, is_in_path, [&](std::string_view word) {
-      if (paths_tried_ >= paths_tried_max || !words.emplace(word).second) return;
+      if (paths_tried_ >= paths_tried_max || !words.insert(word).second) return;
       ++paths_tried_;
-      for (const fs::path& path : readings_of(word, own_folder)) {
-        std::error_code ignored;
-        if (folders.size() < folders_max && fs::is_directory(path, ignored))
-          folders.insert(fs::canonical(path, ignored));
-      }
-    });
-    for (const std::string& word : words) {
       for (const fs::path& path : readings_of(word, own_folder)) add_program(path);
-      if (const auto found = agent::search_path(word)) add_program(*found, true);
-      // As in "./model" after cd, or where the script has set PATH, or BIN for "$BIN/model".
-      const std::size_t slash = word.find('/');
-      for (const fs::path& folder : folders) {
-        add_program(folder / word, !word.starts_with("./"));
-        if (slash != std::string::npos) add_program(folder / word.substr(slash + 1), true);
-      }
-    }
+    });
   }
 
   // The paths that a word may stand for. The words of "$HOME/model" and "$(dirname $0)/model" are
@@ -182,12 +168,19 @@ class Search {
     if (wanted_.contains(word)) found_.emplace(word);
   }
 
-  Names wanted_;
+  VariableNames wanted_;
   fs::path folder_;
   std::size_t paths_tried_ = 0;
-  std::set<std::pair<fs::path, bool>> programs_;
+  std::set<fs::path> programs_;
   std::set<std::string> found_;
 };
+
+std::set<std::string> lines_of(const std::string& text) {
+  std::set<std::string> lines;
+  std::istringstream stream(text);
+  for (std::string line; std::getline(stream, line);) lines.insert(line);
+  return lines;
+}
 
 }  // namespace
 
@@ -198,17 +191,33 @@ bool describes_the_site(std::string_view name) {
          std::ranges::count(names, name) > 0;
 }
 
-std::set<std::string> named_variables(const std::vector<std::string>& command,
-                                      const std::string& folder) {
-  Names wanted;
+std::string list_variables(const VariableNames& left_out) {
+  std::set<std::string> lines;
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
     const std::string_view name = text.substr(0, text.find('='));
-    if (!describes_the_site(name) && !describes_the_run(name)) wanted.emplace(name);
+    if (describes_the_site(name) || describes_the_run(name) || left_out.contains(name)) continue;
+    lines.insert(fmt::format("{}={:016x}\n", name, checksum(std::as_bytes(std::span(text)))));
   }
-  Search search(std::move(wanted), folder);
+  return fmt::format("{}", fmt::join(lines, ""));
+}
+
+VariableNames changed_variables(const std::string& one, const std::string& other) {
+  std::vector<std::string> lines;
+  std::ranges::set_symmetric_difference(lines_of(one), lines_of(other), std::back_inserter(lines));
+  VariableNames names;
+  for (const std::string& line : lines) names.insert(line.substr(0, line.find('=')));
+  return names;
+}
+
+std::optional<std::string> find_named(const VariableNames& names,
+                                      const std::vector<std::string>& code,
+                                      const std::vector<std::string>& command,
+                                      const std::string& folder) {
+  Search search(names, folder);
   for (const std::string& word : command) search.add_word(word);
-  return search.found();
+  for (const std::string& path : code) search.add_code(path);
+  return search.found().empty() ? std::nullopt : std::optional(*search.found().begin());
 }
 
 }  // namespace tocsin::launch

@@ -34,9 +34,8 @@ struct RunOptions {
   std::optional<std::uint16_t> first_port;
   Duration start_timeout = 10min;
   std::string working_folder;
-  std::vector<std::string> passed_variables;    // Those that -x names without a value.
-  std::optional<std::uint64_t> input_checksum;  // Of the launcher's; see case_marks.hpp.
-  std::vector<CaseMark> launcher_marks;
+  std::vector<std::string> passed_variables;  // Those that -x names without a value.
+  Inherited inherited;                        // Only with a checkpoint folder.
   std::string output_folder;
   Binding binding = default_binding();
   bool libfabric = false;

@@ -53,8 +53,7 @@ int run(std::string_view command, launch::Words words) {
       launch::parse_run_options(command, words, {.allocation = launch::slurm_allocation()});
   if (!options.answer.empty()) return show(options.answer);
   if (has_checkpoint_folder(options.job)) {
-    options.input_checksum = launch::identify_input();
-    options.launcher_marks = launch::launcher_marks(options);
+    options.inherited = launch::identify_inherited(options);
     launch::compare_with_recorded_input(options);
   }
   if (launch::has_finished(options)) {

@@ -200,6 +200,47 @@ def test_a_wrapper_may_find_its_program_by_a_path_of_its_own(job):
     assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
 
 
+READS_STORM = '#include <stdlib.h>\nint reads(void) { return !getenv("STORM"); }\nint main(void) { return reads(); }'
+
+
+@needs_images
+@pytest.mark.parametrize("script", [
+    'eval "$(cat modulefile)"; exec model',
+    'exec "$(find . -name "mod?l")"',
+    'for settings in b*/*.sh; do . "$settings"; done',
+    'cp b*/mod?l copy.$$ && ./copy.$$ && rm copy.$$',
+    'exec b*/thin',
+], ids=["module", "computed", "sourced", "removed", "library"])
+def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
+    (job.folder / "bin").mkdir()
+    (job.folder / "modulefile").write_text(f"PATH={job.folder}/bin:$PATH")
+    (job.folder / "bin/case.sh").write_text(": $STORM")
+    for source, flags in ((READS_STORM, ["-o", "model"]), (READS_STORM, ["-shared", "-fPIC", "-o", "libmodel.so"]),
+                          ("int reads(void);\nint main(void) { return reads(); }", ["-L.", "-lmodel", "-Wl,-rpath,$ORIGIN", "-o", "thin"])):
+        subprocess.run(["cc", "-x", "c", "-", *flags], input=source, text=True, cwd=job.folder / "bin", check=True)
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", script]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
+def test_a_saved_job_goes_on_only_if_its_program_names_no_changed_variable(job, new_job):
+    (job.folder / "stage").mkdir()
+    (job.folder / "stage/model").write_text('#!/bin/sh\n: $STORM; exec "$@"\n')
+    (job.folder / "stage/model").chmod(0o700)
+
+    def start(run, **variables):
+        return run.start("sh", "-c", 'exec st*/mod?l "$@"', "sh", ORDINARY, "files", ranks=2, flags=on_disk("saved"), env=variables)
+
+    start(job, UNNAMED="1").wait_for_output("^running", count=2)
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+    (job.folder / "stop").touch()
+    other = start(next_run(new_job, job), STORM="2")
+    assert other.wait() == 1 and "another value of STORM" in other.stderr
+    (job.folder / "events.jsonl").touch()
+    assert start(next_run(new_job, job), UNNAMED="2").wait() == 0
+
+
 @needs_images
 def test_a_copy_of_a_run_does_not_write_to_the_original(job, new_job):
     save(job, "saved")

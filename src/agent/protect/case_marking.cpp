@@ -1,9 +1,11 @@
 #include "agent/protect/case_marking.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
 
+#include "base/descriptor.hpp"
 #include "base/error.hpp"
 #include "base/mark_file.hpp"
 #include "store/files.hpp"
@@ -38,9 +40,14 @@ std::string mark_case(const ProtectSettings& settings, JobId job) {
   const std::set<std::string> present = names_in(folder);
   const auto is_present = [&](const std::string& mark) { return present.contains(mark); };
   const auto leave = [&](const std::string& mark) { return leave_mark(folder, mark); };
-  if (std::ranges::all_of(settings.case_marks, is_present)) return "";
-  if (!leave(own) || !std::ranges::all_of(settings.case_marks, leave))
+  const bool has_all =
+      std::ranges::all_of(settings.case_marks, is_present) &&
+      std::ranges::count(read_notes(folder, settings.variables_prefix), settings.variables) > 0;
+  if (has_all) return "";
+  if (!leave(own) || !std::ranges::all_of(settings.case_marks, leave) ||
+      !leave_note(folder, settings.variables_prefix, settings.variables)) {
     throw_system_error("write there");
+  }
   return "";
 }
 

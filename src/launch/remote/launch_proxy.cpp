@@ -45,8 +45,7 @@ class LaunchProxy {
     enter_folder(job_spec.folder, options_.working_folder);
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
-    options_.input_checksum = job_spec.input_checksum;
-    options_.launcher_marks = job_spec.launcher_marks;
+    options_.inherited = job_spec.inherited;
   }
 
   // False if the launcher cancels the job.

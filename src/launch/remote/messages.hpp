@@ -39,15 +39,14 @@ struct JobSpec {
   std::string folder;
   std::vector<std::string> environment;
   std::string checkpoint_folder;  // Absolute, as the launcher resolved it.
-  std::optional<std::uint64_t> input_checksum;
-  std::vector<CaseMark> launcher_marks;
+  Inherited inherited;
   bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
-                    self.environment, self.checkpoint_folder, self.input_checksum,
-                    self.launcher_marks, self.through_slurm, self.is_check_only);
+                    self.environment, self.checkpoint_folder, self.inherited, self.through_slurm,
+                    self.is_check_only);
   }
 };
 

@@ -36,8 +36,7 @@ JobSpec make_job_spec(const RunOptions& options) {
           .folder = working_folder(),
           .environment = variables_to_send(options),
           .checkpoint_folder = options.job.protect ? options.job.protect->folder : "",
-          .input_checksum = options.input_checksum,
-          .launcher_marks = options.launcher_marks,
+          .inherited = options.inherited,
           .through_slurm = options.through_slurm};
 }
 

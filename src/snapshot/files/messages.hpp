@@ -224,6 +224,13 @@ struct HomeFailed {
   static auto fields(auto& self) { return std::tie(self.reason); }
 };
 
-using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed>;
+// A process has run this program or script. Only if the journal is durable.
+struct CodeUsed {
+  std::string path;
+
+  static auto fields(auto& self) { return std::tie(self.path); }
+};
+
+using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, CodeUsed>;
 
 }  // namespace tocsin::snapshot::files

@@ -75,6 +75,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
       has_other_hosts_(settings.host_count > 1),
       journals_(settings, report),
       inputs_(journals_),
+      code_(settings, report),
       outputs_(journals_, settings),
       recorder_(journals_,
                 [this](const Journal& journal, const std::string& path) {
@@ -86,7 +87,12 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
-               .on_opened = [this](const std::string& path) { inputs_.on_opened(path); },
+               .on_executed = [this](pid_t process) { code_.on_executed(process); },
+               .on_opened =
+                   [this](const std::string& path) {
+                     inputs_.on_opened(path);
+                     code_.on_opened(path);
+                   },
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
                .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); }}) {}

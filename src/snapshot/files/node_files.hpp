@@ -1,5 +1,6 @@
 #pragma once
 
+#include "snapshot/files/recording/code_in_use.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
 #include "snapshot/files/tracing/nameless_files.hpp"
@@ -51,6 +52,7 @@ class NodeFiles {
   NamelessFiles nameless_;
   Journals journals_;
   Inputs inputs_;
+  CodeInUse code_;
   Outputs outputs_;
   Recorder recorder_;
   NameLocks name_locks_;

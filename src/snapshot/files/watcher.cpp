@@ -139,6 +139,7 @@ void Watcher::receive() {
                           [this](const Refusal& refusal) { handlers_.on_refusal(refusal); },
                           [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const HomeFailed& failed) { handlers_.on_home_failed(failed); },
+                          [this](const CodeUsed& used) { handlers_.on_code_used(used); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

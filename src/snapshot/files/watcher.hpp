@@ -26,6 +26,7 @@ class Watcher {
     // Only if there are other hosts.
     std::function<void(const NewJournal&)> on_new_journal;
     std::function<void(const HomeFailed&)> on_home_failed = [](const HomeFailed&) {};
+    std::function<void(const CodeUsed&)> on_code_used = [](const CodeUsed&) {};
   };
 
   // Starts the tracer. Throws Error.

@@ -1,0 +1,33 @@
+#pragma once
+
+#include <functional>
+#include <set>
+#include <string>
+
+#include "snapshot/files/messages.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Reports, once each, the programs and scripts that this node's processes run, however a wrapper
+// has found them. The system's own are left out, and so are libraries that are not the user's: they
+// name many variables, none of which makes a case (launch/named_variables.hpp).
+class CodeInUse {
+ public:
+  using Handler = std::function<void(const CodeUsed&)>;
+
+  CodeInUse(const Settings& settings, Handler on_used)
+      : is_wanted_(settings.durable), on_used_(std::move(on_used)) {}
+
+  void on_executed(pid_t process);
+  void on_opened(const std::string& path);
+
+ private:
+  [[nodiscard]] bool is_news(const std::string& path) const;
+  void report(const std::string& path);
+
+  bool is_wanted_;  // Only if a later job may take over.
+  Handler on_used_;
+  std::set<std::string> reported_;
+};
+
+}  // namespace tocsin::snapshot::files
