@@ -15,6 +15,7 @@
 #include "snapshot/files/tracer_process.hpp"
 #include "tools/control.hpp"
 #include "tools/doctor.hpp"
+#include "tools/own_stack.hpp"
 #include "tools/report/command.hpp"
 #include "tools/status/command.hpp"
 
@@ -89,7 +90,6 @@ int dispatch(launch::Words words) {
   }
   // Internal: run by an agent, under --protect.
   if (command == snapshot::files::tracer_command) return snapshot::files::run_tracer();
-  if (command == snapshot::family::restorer_command) return snapshot::family::run_restorer();
   constexpr auto commands = std::to_array<std::string_view>(
       {"run", "status", "checkpoint", "drain", "report", "doctor", "--help", "--version"});
   throw Error(
@@ -102,6 +102,13 @@ int dispatch(launch::Words words) {
 }  // namespace tocsin::tools
 
 int main(int count, char** arguments) {
+  using namespace tocsin;
   const std::vector<std::string> words(arguments + 1, arguments + count);
-  return tocsin::launch::report_errors([&] { return tocsin::tools::dispatch(words); });
+  return launch::report_errors([&] {
+    // Internal: run by an agent. It is to become a rank, and so keeps a rank's stack.
+    if (words.size() == 1 && words.front() == snapshot::family::restorer_command)
+      return snapshot::family::run_restorer();
+    return tools::run_with_enough_stack(
+        [&] { return launch::report_errors([&] { return tools::dispatch(words); }); });
+  });
 }

@@ -4,7 +4,7 @@ import os
 
 import pytest
 from harness import program
-from protecting import finish, kill_rank, needs_images, tocsin
+from protecting import ORDINARY, check_files, finish, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
 
@@ -21,6 +21,15 @@ def roll_back_once(job, *command, ranks=1, **options):
 
 def test_an_image_need_not_fit_beside_the_new_process(job):
     roll_back_once(job, "prlimit", f"--as={200 << 20}:{1 << 30}", f"--stack={8 << 20}", RESTORING, "raised_limit")
+
+
+def test_a_low_stack_limit_binds_only_the_ranks(job):
+    job.start(ORDINARY, "files", ranks=2, nodes=2, flags=["--protect", "--checkpoint-dir", "saved"],
+              under=["prlimit", f"--stack={64 << 10}"])
+    job.wait_for_output("^running", count=2)
+    assert tocsin(job, "checkpoint").returncode == 0
+    assert kill_rank(job, 0)["version"] > 0
+    check_files(job, 2, finish(job, 2))
 
 
 def test_allocations_that_together_exceed_the_hosts_memory_come_back(job):
