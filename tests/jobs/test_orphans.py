@@ -42,6 +42,17 @@ def test_its_crash_before_mpi_init_fails_the_job(run):
     assert job.status != 0 and "SIGSEGV" in job.stderr
 
 
+def test_so_does_a_kill_once_its_wrapper_has_gone(run):
+    killed = "while kill -0 $0 2>/dev/null; do sleep 0.02; done; sleep 3; kill -9 $$"
+    job = run("sh", "-c", 'setsid sh -c "$0" $$ &', killed)
+    assert job.status != 0 and "SIGKILL" in job.stderr
+
+
+@pytest.mark.parametrize("script", ["tail -f /dev/null & kill -9 $!", "timeout -s KILL 0.1 tail -f /dev/null; true"])
+def test_a_script_may_kill_its_own_helper(run, script):
+    assert run("sh", "-c", script, ranks=4).status == 0
+
+
 def test_a_monitor_is_not_awaited_for_ever_in_place_of_a_program(run):
     script = '[ $TOCSIN_RANK = 1 ] || exec "$0" never 0 0; tail -f /dev/null &'
     job = run("sh", "-c", script, PROGRAM, ranks=2)

@@ -42,6 +42,18 @@ def test_a_wrapper_cannot_hide_a_kill_after_finalize(run, how, status):
     assert run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), how, ranks=4, nodes=2).status == status
 
 
+AWAITS_TRACER = "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$$/status && break; sleep 0.1; done"
+
+
+@pytest.mark.parametrize("end, status", [
+    ("kill -9 $$", 137), ("kill $$", 143), ("exit 3", 0),
+    ("trap 'echo caught' USR1; kill -USR1 $$; (until [ -e on ]; do sleep 0.2; kill -CONT $$; done) & kill -STOP $$; touch on; wait; echo went on", 0),
+], ids=["kill", "term", "error", "signals"])
+def test_nor_a_kill_of_what_the_program_has_then_executed(run, end, status):
+    job = run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), "exec_script", f"{AWAITS_TRACER}; {end}")
+    assert job.status == status and job.stdout == ("caught\nwent on\n" if "trap" in end else "")
+
+
 SLOW_CLOCK = """
 #include <sys/syscall.h>
 #include <time.h>

@@ -45,6 +45,9 @@ void Leftovers::begin_sweeping(int input) {
   waited_for_ = {};
   activities_.clear();
   if (is_abandoned_) return;
+  killed_.clear();
+  for (const auto& [child, offspring] : offspring_of_children())
+    std::ranges::copy_if(offspring.pids, std::inserter(killed_, killed_.end()), is_killed_or_gone);
   given_pipes_ = pipes_read_by(::getpid());
   struct stat status {};
   if (::fstat(input, &status) == 0) given_pipes_.push_back(status.st_ino);
@@ -126,6 +129,7 @@ void Leftovers::sweep() {
       continue;
     }
     for (const pid_t doomed : offspring.pids) ::kill(doomed, SIGKILL);
+    killed_.insert(offspring.pids.begin(), offspring.pids.end());
   }
   if (!is_waiting) return await_killed();
   exit_wait_.reset();

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -39,6 +40,10 @@ class Leftovers {
   // `input` is the pipe that feeds rank 0, or -1. It is not the job's own.
   void begin_sweeping(int input);
   void stop_sweeping();
+  // Whether it has outlived the wrappers, and neither they nor the sweep have killed it.
+  [[nodiscard]] bool was_to_go_on(pid_t pid) const {
+    return timer_.running() && !is_abandoned_ && !killed_.contains(pid);
+  }
   // The attempt has failed, so nothing is worth waiting for.
   void abandon();
   // Something that has been killed has not exited within the outage timeout.
@@ -65,6 +70,7 @@ class Leftovers {
   std::vector<ino_t> ended_pipes_;
   std::vector<ino_t> given_pipes_;
   std::map<pid_t, Activity> activities_;
+  std::set<pid_t> killed_;
   bool is_abandoned_ = false;
   std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
   Instant last_init_;               // For a leftover that has left its group.

@@ -475,11 +475,16 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
 
 // Of a witness, or of an orphan that we adopted.
 void LocalProcesses::on_other_change(const ChildChange& change) {
-  if (change.exit && is_crash(change.exit->signal)) orphans_crash_ = change.exit->signal;
+  const int signal = change.exit ? change.exit->signal : 0;
+  if (is_crash(signal) || (signal == SIGKILL && leftovers_.was_to_go_on(change.pid)))
+    orphans_crash_ = signal;
   for (Process& process : processes_ | std::views::values) {
     if (process.witness() == change.pid) {
       change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
-    } else if (process.child() == change.pid) {
+      // A witness that is the program itself may have been adopted since.
+      if (!change.exit || process.child() != change.pid) continue;
+    }
+    if (process.child() == change.pid) {
       change.exit ? process.on_child_reaped(*change.exit) : process.on_child_stopped();
     } else if (process.pid() == change.pid && change.exit) {
       process.on_program_reaped(*change.exit);

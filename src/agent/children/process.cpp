@@ -200,8 +200,12 @@ bool Process::watch_exit(pid_t witness) {
 
 // The wrapper cannot reap the program before this, so its own status is yet to come.
 void Process::on_witness_reaped(ExitStatus status) {
-  witness_ = 0;
+  const pid_t witness = std::exchange(witness_, 0);
   if (status.signal != 0) failure_behind_wrapper_ = status;
+  // An exec ends the thread as a success would, and what follows it is still this process.
+  const bool may_go_on = status.as_number() == 0 && witness != pid();
+  const pid_t ancestor = may_go_on ? child_above(pid()) : 0;
+  if (ancestor != 0 && ancestor != pid() && trace_thread(pid())) witness_ = pid();
 }
 
 // No wrapper has seen this status, so none can forgive it.

@@ -104,9 +104,13 @@ std::optional<ChildChange> next_child_change() {
 bool trace_thread(pid_t thread) { return ::ptrace(PTRACE_SEIZE, thread, nullptr, nullptr) == 0; }
 
 void pass_on_stop(pid_t thread) {
-  // That fails if this thread is the one that has taken the signal, which is yet to be delivered.
-  if (::ptrace(PTRACE_LISTEN, thread, nullptr, nullptr) < 0)
-    ::ptrace(PTRACE_CONT, thread, nullptr, long{SIGSTOP});
+  siginfo_t cause{};
+  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &cause) < 0) return;
+  if (cause.si_code >> 8 != PTRACE_EVENT_STOP) {
+    ::ptrace(PTRACE_CONT, thread, nullptr, long{cause.si_signo});
+  } else {
+    ::ptrace(cause.si_signo == SIGTRAP ? PTRACE_CONT : PTRACE_LISTEN, thread, nullptr, nullptr);
+  }
 }
 
 bool has_children() { return could_wait_for(P_ALL, 0); }

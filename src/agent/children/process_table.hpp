@@ -38,7 +38,7 @@ void adopt_orphans();
 [[nodiscard]] std::optional<ChildChange> next_child_change();
 // From now on, the thread's stops and its end are changes too. False if it cannot be traced.
 [[nodiscard]] bool trace_thread(pid_t thread);
-// For a traced thread that blocks all signals: lets a stop take its course as if it were untraced.
+// For a traced thread: lets a signal or a stop take its course as if it were untraced.
 void pass_on_stop(pid_t thread);
 [[nodiscard]] bool has_children();
 // Sends SIGKILL to each child that is not spared, and returns how many there were, zombies
