@@ -207,7 +207,8 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .is_lazy = !options.job.protect,
       .is_compared = !relay && nodes.size() < options.job.nodes.size(),
       .may_be_other = !relay && first != 0,
-      .cut_signal = relay ? std::move(relay->input_cut) : Descriptor()});
+      .cut_signal = relay ? std::move(relay->input_cut) : Descriptor(),
+      .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
   for (agent::Resources& node : nodes) node.input_spool = spool;
   const bool is_whole_job = nodes.size() == options.job.nodes.size();
   agent::NodeExit outcome =

@@ -9,7 +9,8 @@ namespace tocsin::launch {
 // What leads, besides the standard streams, to a launch proxy that relays them.
 struct RelayEnds {
   agent::FlushSocket flushes;
-  Descriptor input_cut;  // See InputSpool::Settings.
+  Descriptor input_cut;  // See InputSpool::Settings, for the next too.
+  Descriptor input_silence;
 };
 
 [[nodiscard]] inline bool keeps_all_input(const agent::AgentSettings& job) {

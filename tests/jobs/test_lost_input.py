@@ -111,6 +111,20 @@ def test_the_loss_of_the_launcher_is_not_the_end_of_the_input(new_site, job):
     assert [end["status"] for end in ends] == [1, 1] and MISSING in ends[0]["cause"]
 
 
+def test_the_wait_for_a_silent_launchers_input_is_named_and_ends(new_site, job):
+    site = new_site(2).start_sshd()
+    launcher = site.launch(job, "mpiexec", "--hosts", "h0,h1", "--events", "events.jsonl", "--outage-timeout", "15s", SUMS,
+                           stdin=subprocess.PIPE)
+    launcher.stdin.write(numbers(200).read())
+    launcher.stdin.flush()
+    job.wait_for_output("^waiting")
+    site.network.isolate(site.login)
+    go_on(job)
+    job.wait_until(lambda: len(job.events("agent_end")) == 2, "the end")
+    assert all(end["status"] == 1 and MISSING in end["cause"] for end in job.events("agent_end"))
+    assert any("the launcher" in str(event) for event in job.events("wait"))
+
+
 @pytest.mark.parametrize("flags", [["--max-restarts", 1], pytest.param(PROTECT, marks=protected)], ids=["restart", "rollback"])
 @pytest.mark.parametrize("kind", ["file", "pipe"])
 @pytest.mark.parametrize("number", [100_000, 100_001], ids=["same", "other"])

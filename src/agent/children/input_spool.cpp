@@ -37,6 +37,11 @@ InputDigest digest_of_file(int file, off_t offset) {
   }
 }
 
+bool is_raised(const Descriptor& signal) {
+  pollfd entry{.fd = signal.get(), .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
 // Others share the terminal, and need it to stay blocking. So it is opened anew.
 Descriptor open_terminal_again() {
   const bool is_controlling = ::tcgetsid(STDIN_FILENO) >= 0;
@@ -138,10 +143,9 @@ void InputSpool::empty_relay() const {
 
 std::uint64_t InputSpool::size() const { return status_of(kept_.get()).st_size; }
 
-bool InputSpool::is_cut() const {
-  pollfd signal{.fd = settings_.cut_signal.get(), .events = POLLIN};
-  return ::poll(&signal, 1, 0) > 0;
-}
+bool InputSpool::is_cut() const { return is_raised(settings_.cut_signal); }
+
+bool InputSpool::is_launcher_silent() const { return is_raised(settings_.silence_signal); }
 
 void InputSpool::forget_before(std::uint64_t offset) const {
   if (is_whole()) return;

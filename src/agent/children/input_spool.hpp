@@ -36,6 +36,8 @@ class InputSpool {
     bool may_be_other = false;
     // Becomes readable before the stream is closed, if that is not the end of the job's input.
     Descriptor cut_signal;
+    // Readable while the launcher, from which the stream comes, is silent.
+    Descriptor silence_signal;
   };
 
   // For the calling process's standard input, of which it takes nothing yet. Throws Error.
@@ -69,6 +71,7 @@ class InputSpool {
   [[nodiscard]] std::uint64_t size() const;
   // Whether the stream, once it has ended, has done so early.
   [[nodiscard]] bool is_cut() const;
+  [[nodiscard]] bool is_launcher_silent() const;
   // Whether it can still be read from its start.
   [[nodiscard]] bool is_whole() const { return settings_.keeps_all || size() <= short_size_max; }
   // Frees the memory of what has been read, unless it is to be kept.

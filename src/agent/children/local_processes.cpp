@@ -360,8 +360,17 @@ bool LocalProcesses::may_await_input(const Process& process) const {
                      : spool->kind() == InputSpool::Kind::device && !spool->is_empty();
 }
 
+void LocalProcesses::update_input_wait() {
+  if (!input_feed_ || !input_feed_->is_starved() || !resources_.input_spool->is_launcher_silent())
+    return input_wait_.reset();
+  if (input_wait_) return;
+  input_wait_ = context_.waits.add(WaitKind::link, "the launcher, to send the rest of the input",
+                                   Clock::now() - WaitRegistry::long_wait);
+}
+
 void LocalProcesses::tick() {
   ticker_.start(tick_interval);
+  update_input_wait();
   for (Process& process : processes_ | std::views::values) {
     process.on_tick(tick_interval);
     if (program_.time_to_init() && process.await_init()) renew_start_timeout();

@@ -123,6 +123,7 @@ class LocalProcesses {
   [[nodiscard]] bool is_starting() const;
   void renew_start_timeout();
   [[nodiscard]] bool may_await_input(const Process& process) const;
+  void update_input_wait();
   void tick();
   void fail(Start& start, const std::string& error);
   [[nodiscard]] std::vector<std::string> variables_of(const Start& start,
@@ -151,6 +152,7 @@ class LocalProcesses {
   board::ChannelBroker channel_broker_;
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
+  WaitRegistry::Registration input_wait_;
   ProcessId input_reader_;
   std::uint32_t next_serial_ = 0;
   std::map<NodeId, ProcessId> last_spawned_;

@@ -17,6 +17,7 @@ namespace {
 
 // While the launcher is silent, ranks do not wait for it. This much of their output does.
 constexpr std::size_t backlog_max = 16 << 20;
+constexpr Duration tick_interval = 1s;
 
 struct StdioPipes {
   Pipe input = make_pipe();
@@ -25,6 +26,7 @@ struct StdioPipes {
   Pipe completion = make_pipe();  // Carries the child's NodeExit.
   std::pair<agent::FlushSocket, agent::FlushSocket> flushes = agent::FlushSocket::make_pair();
   Descriptor input_cut{checked(::eventfd(0, EFD_CLOEXEC), "make an eventfd")};
+  Descriptor input_silence{checked(::eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK), "make an eventfd")};
 };
 
 pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
@@ -43,7 +45,8 @@ pid_t start_child(StdioPipes& pipes, const RelayedBody& body) {
   pipes.flushes.second = {};
   std::exit(report_errors([&] {
     const agent::NodeExit outcome =
-        body({std::move(pipes.flushes.first), std::move(pipes.input_cut)});
+        body({std::move(pipes.flushes.first), std::move(pipes.input_cut),
+              std::move(pipes.input_silence)});
     const Bytes report = wire::encode(outcome);
     checked(::write(pipes.completion.writing.get(), report.data(), report.size()), "report");
     return outcome.status;
@@ -59,6 +62,7 @@ class StdioRelay {
         child_(child),
         input_(loop, std::move(pipes.input.writing)),
         input_cut_(std::move(pipes.input_cut)),
+        input_silence_(std::move(pipes.input_silence)),
         output_(loop, std::move(pipes.output.reading),
                 std::bind_front(&StdioRelay::pass_on, this, false)),
         errors_(loop, std::move(pipes.errors.reading),
@@ -67,9 +71,11 @@ class StdioRelay {
                     [this](std::string_view text) { report_ += text; }),
         flushes_(std::move(pipes.flushes.second)),
         flush_watch_(loop, flushes_.descriptor(), EPOLLIN, [this](std::uint32_t) { on_flush(); }),
-        signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })) {}
+        signals_(agent::watch_signals(loop, [this](int signal) { on_signal(signal); })),
+        ticker_(loop, [this] { tick(); }) {}
 
   int run() {
+    ticker_.start(tick_interval);
     while (!exit_) {
       while (const std::optional<LauncherMessage> message = control_.next_message())
         handle(*message);
@@ -113,10 +119,21 @@ class StdioRelay {
     (input->text.empty() ? input_has_ended_ : must_ack_input_) = true;
   }
 
+  // The silence is a sum of intervals, so that a suspension of the whole job adds nothing to it.
+  void tick() {
+    const bool is_silent = control_.is_launcher_gone() && !input_has_ended_ && !input_.is_closed();
+    silent_for_ = is_silent ? silent_for_ + tick_interval : Duration::zero();
+    eventfd_t unused = 0;
+    is_silent ? ::eventfd_write(input_silence_.get(), 1)
+              : ::eventfd_read(input_silence_.get(), &unused);
+    if (!input_.is_closed()) ticker_.start(tick_interval);
+  }
+
   void forward_input() {
     if (!input_.is_drained() || input_.is_closed()) return;
     if (std::exchange(must_ack_input_, false)) control_.send(StdinAck{});
-    if (!input_has_ended_ && !control_.has_ended()) return;
+    if (!input_has_ended_ && !control_.has_ended() && silent_for_ < settings_.input_patience)
+      return;
     if (is_input_cut_ || !input_has_ended_) ::eventfd_write(input_cut_.get(), 1);
     input_.close();
   }
@@ -168,12 +185,15 @@ class StdioRelay {
   pid_t child_;
   PipeWriter input_;
   Descriptor input_cut_;
+  Descriptor input_silence_;
   PipeReader output_;
   PipeReader errors_;
   PipeReader completion_;
   agent::FlushSocket flushes_;
   IoWatcher flush_watch_;
   IoWatcher signals_;
+  Timer ticker_;
+  Duration silent_for_{};
 
   // These count pieces of output.
   std::uint64_t sent_count_ = 0;
