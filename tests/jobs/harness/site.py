@@ -117,9 +117,12 @@ class Site:
         self._start(self.login, "/usr/sbin/slurmctld-wlm", "-D")
         self.wait_until(lambda: "Running as primary" in self.logs(), "slurmctld")
         for host in self.hosts:
-            self._start(host, "/usr/sbin/slurmd-wlm", "-D", "-d", "/usr/sbin/slurmstepd-wlm")
+            self.start_slurmd(host)
         self.wait_until(lambda: self.on_login("sinfo", "-ho", "%t").split() == ["idle"], "slurmd")
         return self
+
+    def start_slurmd(self, host, *flags):
+        self._start(host, "/usr/sbin/slurmd-wlm", "-D", "-d", "/usr/sbin/slurmstepd-wlm", *flags)
 
     def launch(self, job, *command, node=None, **options):
         """Runs a command of `job`, on the login machine unless another is named."""
