@@ -17,4 +17,4 @@ file is opened to be read. More resumes are refused for a variable that does not
 
 **Left.** A variable that only an input file or a library of the site's names counts only with `-x`.
 
-Reproducers: case-behind-module-load-is-called-finished
+Reproducers: case-behind-module-load-is-called-finished, case-behind-tilde-is-called-finished

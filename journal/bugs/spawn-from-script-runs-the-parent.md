@@ -13,6 +13,9 @@ A tester of that fix found that it took any argument with the same last name as 
 
 **Test.** `test_a_script_is_not_started_in_place_of_another` and `test_an_argument_that_a_wrapper_is_named_after_is_no_script` in `tests/jobs/test_spawns.py`.
 
+**Cost.** Availability: a spawn of another script, which seemed to succeed, now fails until the job is started as the message says. The root of each spawn looks at its own
+arguments once more. No format or protocol has changed.
+
 **Left.** What a wrapper adds for another interpreter cannot be told from an argument of its own.
 
 Reproducers: spawn-from-script-runs-the-parent, wrappers-argument-taken-for-script
