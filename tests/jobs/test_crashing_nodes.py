@@ -11,6 +11,7 @@ import time
 
 import pytest
 from harness import HANG_LIMIT, processes, program, tool
+from protecting import needs_images
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, wait_for_checkpoint, wait_until_running_without)
 
@@ -56,6 +57,18 @@ def test_two_sick_nodes_are_both_excluded_even_if_one_is_the_spare(run):
     job = run(*checkpoints(steps=100, sick="step:5:1,4"), ranks=8, nodes=6, flags=["--spare-nodes", 2])
     assert job.status == 0
     assert excluded(job) == [1, 4] and final_nodes(job)[2:4] == [5, 5]
+
+
+def test_half_of_the_nodes_may_be_sick(run):
+    job = run(*checkpoints(steps=100, sick="step:5:1,3"), ranks=4, nodes=4)
+    assert job.status == 0 and excluded(job) == [1, 3]
+
+
+@needs_images
+def test_kills_after_mpi_finalize_count_against_their_nodes(run):
+    job = run("sh", "-c", 'case $TOCSIN_NODE in 1|3) exec "$@" kill;; esac; exec "$@" return', "sh", program("ends_late"),
+              ranks=4, nodes=4, flags=["--protect"])
+    assert job.status == 0 and excluded(job) == [1, 3]
 
 
 def test_an_excluded_node_shows_in_the_status_and_is_passed_over_though_it_is_empty(job):

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <csignal>
 
 #include "agent/job/wording.hpp"
 #include "base/error.hpp"
@@ -405,6 +406,10 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   }
   if (!died) return;
   if (record.rank) deaths_here_[*record.rank] = record;
+  // After MPI_Finalize, only the exit record tells a death from an end. A crash there meets its own
+  // limit soon enough, but kills on two nodes keep each other from being in a row.
+  if (record.stage == ExitRecord::Stage::finalized && record.job_status() == 128 + SIGKILL)
+    services_.host_health.on_death_here(record.rank, local_processes_.rank_count());
   services_.host_health.on_exit_record(record);
   if (context_.settings.protect && record.is_own_exit()) {
     attribution_.abort(
