@@ -8,10 +8,12 @@
 
 **Fix.** When the node's last wrapper has exited, the agent notes which orphans have been killed already. No script is left to kill the others, so a `SIGKILL` of one counts as a crash does.
 
-**Test.** `test_so_does_a_kill_once_its_wrapper_has_gone` and the test after it, in `tests/jobs/test_orphans.py`.
+A tester of recent fixes found the same of a program that exits with an error. That now counts too.
 
-**Cost.** A job that never calls `MPI_Init` fails if one leftover kills another with `SIGKILL`.
+**Test.** `test_so_does_its_error`, `test_so_does_a_kill_once_its_wrapper_has_gone` and the test after it, in `tests/jobs/test_orphans.py`.
+
+**Cost.** A job that never calls `MPI_Init` fails if a background command that nobody waits for fails, or if one leftover kills another with `SIGKILL`.
 
 **Left.** A kill that comes while a wrapper still runs is that wrapper's to report.
 
-Reproducers: orphan-killed-before-init-exits-0
+Reproducers: orphan-killed-before-init-exits-0, orphan-error-before-init-exits-0

@@ -12,7 +12,7 @@ What does so is treated as a leftover until it calls `MPI_Init`, so a monitor st
 A tester of that fix found that, once an inner wrapper had been adopted, a protected job overlooked the deaths that its tracer reported. Those name the first process, not the heir.
 
 If every such program crashed before `MPI_Init`, the job still exited with 0. The crash of an orphan now fails a job in which the ranks end without that call.
-An orphan's exit status before `MPI_Init` does not count, since it may be any background command.
+So, since [a later fix](orphan-killed-before-init-exits-0.md), do a kill and an error.
 
 **Test.** `test_orphans.py`.
 

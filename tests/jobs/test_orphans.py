@@ -42,6 +42,11 @@ def test_its_crash_before_mpi_init_fails_the_job(run):
     assert job.status != 0 and "SIGSEGV" in job.stderr
 
 
+def test_so_does_its_error(run):
+    job = run("setsid", "--fork", "sh", "-c", "sleep 1; exit 3", ranks=2)
+    assert job.status != 0 and "exited with status 3" in job.stderr
+
+
 def test_so_does_a_kill_once_its_wrapper_has_gone(run):
     killed = "while kill -0 $0 2>/dev/null; do sleep 0.02; done; sleep 3; kill -9 $$"
     job = run("sh", "-c", 'setsid sh -c "$0" $$ &', killed)

@@ -484,9 +484,11 @@ void LocalProcesses::on_child_change(const ChildChange& change) {
 
 // Of a witness, or of an orphan that we adopted.
 void LocalProcesses::on_other_change(const ChildChange& change) {
-  const int signal = change.exit ? change.exit->signal : 0;
-  if (is_crash(signal) || (signal == SIGKILL && leftovers_.was_to_go_on(change.pid)))
-    orphans_crash_ = signal;
+  const ExitStatus exit = change.exit.value_or(ExitStatus{});
+  if (exit.code != 0 || is_crash(exit.signal) ||
+      (exit.signal == SIGKILL && leftovers_.was_to_go_on(change.pid))) {
+    orphans_failure_ = exit;
+  }
   for (Process& process : processes_ | std::views::values) {
     if (process.witness() == change.pid) {
       change.exit ? process.on_witness_reaped(*change.exit) : pass_on_stop(change.pid);
@@ -517,11 +519,13 @@ void LocalProcesses::keep_interrupted_starts() {
 
 // Until MPI_Init, nothing says which of a wrapper's orphans is the program. If no rank has made
 // that call, the job would otherwise pass for a command that has no use for MPI, and succeed.
-void LocalProcesses::blame_crashed_orphan() {
-  if (orphans_crash_ == 0 || !processes_.empty() || terminated_ || program_.time_to_init()) return;
+void LocalProcesses::blame_failed_orphan() {
+  if (!orphans_failure_ || !processes_.empty() || terminated_ || program_.time_to_init()) return;
+  const ExitStatus failure = *std::exchange(orphans_failure_, std::nullopt);
   on_start_failure_(failure_from(
-      fmt::format("a program that its wrapper had left running was killed by {} before MPI_Init",
-                  signal_name(std::exchange(orphans_crash_, 0)))));
+      fmt::format("a program that its wrapper had left running {} before MPI_Init",
+                  failure.signal != 0 ? "was killed by " + signal_name(failure.signal)
+                                      : fmt::format("exited with status {}", failure.code))));
 }
 
 void LocalProcesses::remove_exited() {
@@ -538,7 +542,7 @@ void LocalProcesses::remove_exited() {
     }
   }
   std::erase_if(processes_, [](const auto& entry) { return entry.second.is_gone(); });
-  blame_crashed_orphan();
+  blame_failed_orphan();
   // What a wrapper has left running before MPI_Init is a leftover, until it makes that call.
   if (!std::ranges::all_of(processes_ | std::views::values, &Process::is_orphaned)) {
     leftovers_.stop_sweeping();

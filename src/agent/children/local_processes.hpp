@@ -132,7 +132,7 @@ class LocalProcesses {
   [[nodiscard]] const cpu_set_t* take_share(ProcessId process);
   void update_oversubscribed();
   void keep_interrupted_starts();
-  void blame_crashed_orphan();
+  void blame_failed_orphan();
 
   const AgentContext& context_;
   Resources& resources_;
@@ -168,7 +168,7 @@ class LocalProcesses {
   HungMountDetector hung_mount_;
   std::map<std::uint32_t, WaitRegistry::Registration> interrupted_starts_;  // By rank.
   Timer interrupted_starts_expiry_;
-  int orphans_crash_ = 0;  // The signal of which some orphan has died.
+  std::optional<ExitStatus> orphans_failure_;  // The latest.
   bool released_ = false;
   bool terminated_ = false;
 
