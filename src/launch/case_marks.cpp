@@ -9,7 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 
-#include "agent/children/input_digest.hpp"
+#include "agent/children/input_spool.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
 #include "base/pipe.hpp"
@@ -57,18 +57,31 @@ std::string start_of_input() {
   return text;
 }
 
-std::optional<std::uint64_t> identify_input() {
-  struct stat status {};
-  if (::fstat(STDIN_FILENO, &status) < 0 || !S_ISREG(status.st_mode) || status.st_nlink == 0)
-    return std::nullopt;
+agent::InputDigest digest_of_input_file(std::uint64_t length_max) {
+  const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
   RunningChecksum hash;
   Bytes block(1 << 20);
-  for (off_t offset = 0;;) {
-    const ssize_t size = ::pread(STDIN_FILENO, block.data(), block.size(), offset);
-    if (size <= 0) return offset > 0 ? std::optional(hash.finish()) : std::nullopt;
+  std::uint64_t length = 0;
+  while (length < length_max) {
+    const ssize_t size =
+        ::pread(STDIN_FILENO, block.data(), std::min(block.size(), length_max - length),
+                start + static_cast<off_t>(length));
+    if (size <= 0) break;
     hash.add(ByteView(block).first(size));
-    offset += size;
+    length += size;
   }
+  return {length, length < length_max, hash.value()};
+}
+
+void identify_input(Inherited& inherited) {
+  struct stat status {};
+  if (::fstat(STDIN_FILENO, &status) < 0) return;
+  if (S_ISCHR(status.st_mode) && agent::InputSpool().is_empty())
+    inherited.input_digests = {{.is_whole = true}};
+  if (!S_ISREG(status.st_mode)) return;
+  const agent::InputDigest whole = digest_of_input_file(UINT64_MAX);
+  inherited.input_digests = {digest_of_input_file(agent::InputDigest::head_size), whole};
+  if (status.st_nlink > 0 && whole.length > 0) inherited.input = whole.checksum;
 }
 
 }  // namespace
@@ -113,7 +126,8 @@ Inherited identify_inherited(const RunOptions& options) {
   VariableNames given(options.passed_variables.begin(), options.passed_variables.end());
   for (const std::string& setting : options.job.environment)
     given.insert(setting.substr(0, setting.find('=')));
-  Inherited inherited{.input = identify_input(), .variables = list_variables(given)};
+  Inherited inherited{.variables = list_variables(given)};
+  identify_input(inherited);
   if (const std::string start = start_of_input(); !start.empty())
     inherited.input_start = checksum_of(start);
   return inherited;

@@ -9,6 +9,8 @@
 #include <tuple>
 #include <vector>
 
+#include "agent/children/input_digest.hpp"
+
 namespace tocsin::launch {
 
 struct RunOptions;
@@ -23,9 +25,13 @@ struct CaseMark {
 struct Inherited {
   std::optional<std::uint64_t> input;        // A checksum, if that is a file with a name.
   std::optional<std::uint64_t> input_start;  // The same for a file and for a pipe that brings it.
-  std::string variables;                     // See `list_variables`.
+  // Of an input that is no stream, what agent::InputRecord would have noted of one.
+  std::vector<agent::InputDigest> input_digests;
+  std::string variables;  // See `list_variables`.
 
-  static auto fields(auto& self) { return std::tie(self.input, self.input_start, self.variables); }
+  static auto fields(auto& self) {
+    return std::tie(self.input, self.input_start, self.input_digests, self.variables);
+  }
 };
 
 // Call it before entering the working folder.

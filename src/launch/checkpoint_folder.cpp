@@ -199,7 +199,11 @@ void compare_with_recorded_input(const RunOptions& options) {
       longest = *digest;
     }
   }
-  if (longest.length == 0 || !has_other_input(longest, options.job.outage_timeout)) return;
+  // A run that has failed for want of input, and saved nothing, may be given some.
+  const bool had_none =
+      longest.is_of_empty_input() && (may_take_input || !store::flushes_in(folder.get()).empty());
+  if ((longest.length == 0 && !had_none) || !has_other_input(longest, options.job.outage_timeout))
+    return;
   throw another_job(options.job.protect->folder, "had another standard input");
 }
 
@@ -235,6 +239,10 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
 
   for (const CaseMark& mark : case_marks(options))
     options.job.protect->case_marks.push_back(mark.name);
+  if (options.host_index.value_or(0) == 0) {
+    for (const agent::InputDigest& digest : options.inherited.input_digests)
+      options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));
+  }
   options.job.protect->variables_prefix = variables_prefix_of(options);
   options.job.protect->variables = options.inherited.variables;
   options.job.protect->checked_folder = folder.route();

@@ -5,7 +5,7 @@
 //   .tocsin-inherited.  The launcher's variables (named_variables.hpp).
 //   .tocsin-code.HASH   The path of a program or script that was run (agent/code/code_record.hpp).
 //   .tocsin-marked-by.  Which runs have left those (agent/protect/case_marking.hpp).
-//   .tocsin-stream...   What a stream has given to rank 0 (agent/children/input_record.hpp).
+//   .tocsin-stream...   The standard input of rank 0 (agent/children/input_record.hpp).
 //   .tocsin-branch...   Which checkpoint each run went on from (store/folder.hpp).
 //   .tocsin-finished    The job has succeeded.
 //   .tocsin-lock...     Held by each node that runs (store/lock_files.hpp).

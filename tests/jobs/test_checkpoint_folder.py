@@ -138,6 +138,27 @@ def test_all_of_the_input_tells_cases_apart_however_late_it_comes(job, start):
 
 
 @needs_images
+@pytest.mark.parametrize("first, second", [
+    ('"$@" <input', '{ sleep 1; echo two; } | "$@"'),
+    ('"$@" </dev/null', '{ sleep 1; echo two; } | "$@"'),
+    ('"$@" </dev/null', '"$@" <input'),
+], ids=["file then pipe", "none then pipe", "none then file"])
+def test_the_input_of_another_case_may_come_in_another_way(job, first, second):
+    (job.folder / "input").write_text("one\n")
+    same = '{ sleep 1; cat input; } | "$@"' if "input" in first else ': | "$@"'
+    statuses = [job.wait_for_exit(job.launch("sh", "-c", start, "sh", tool("mpiexec"), *on_disk("saved"), "cat"))
+                for start in (first, second, same, first)]
+    assert statuses == [0, 1, 0, 0] and job.stderr.count("had another standard input") == 1
+
+
+@needs_images
+def test_a_run_that_failed_for_want_of_input_may_be_given_some(job):
+    statuses = [job.wait_for_exit(job.launch("sh", "-c", start, "sh", tool("mpiexec"), *on_disk("saved"), "grep", "one"))
+                for start in ('"$@" </dev/null', 'echo one | "$@"')]
+    assert statuses == [1, 0] and job.stdout == "one\n"
+
+
+@needs_images
 def test_a_slow_input_is_compared_before_a_job_goes_on(job):
     def run_case(case, status):
         return job.wait_for_exit(job.launch("sh", "-c", f'{{ sleep 1; echo $0; }} | STATUS={status} "$@"', case,

@@ -12,10 +12,6 @@ namespace {
 
 constexpr std::string_view prefix = ".tocsin-stream.";
 
-std::string name_of(InputDigest digest) {
-  return fmt::format("{}{}.{:d}.{:016x}", prefix, digest.length, digest.is_whole, digest.checksum);
-}
-
 }  // namespace
 
 std::function<void(InputDigest)> InputRecord::recorder() {
@@ -35,6 +31,10 @@ void InputRecord::add(InputDigest given) {
 
 bool InputRecord::sync() const {
   return !thread_ || leave_mark(context_.settings.protect->checked_folder, name_of(latest_));
+}
+
+std::string InputRecord::name_of(InputDigest digest) {
+  return fmt::format("{}{}.{:d}.{:016x}", prefix, digest.length, digest.is_whole, digest.checksum);
 }
 
 std::optional<InputDigest> InputRecord::digest_in(const std::string& name) {

@@ -22,6 +22,7 @@ class InputRecord {
   // Returns whether the latest digest is on disk. It blocks.
   [[nodiscard]] bool sync() const;
 
+  [[nodiscard]] static std::string name_of(InputDigest digest);
   // Empty for any other file.
   [[nodiscard]] static std::optional<InputDigest> digest_in(const std::string& name);
 
