@@ -42,12 +42,16 @@ std::uint64_t count_loads_and_unloads() {
   return count;
 }
 
-std::vector<std::string> split_variable(const char* name, char separator) {
-  const char* value = std::getenv(name);
-  std::istringstream text(value != nullptr ? value : "");
+std::vector<std::string> split(const std::string& list, char separator) {
+  std::istringstream text(list);
   std::vector<std::string> parts;
   for (std::string part; std::getline(text, part, separator);) parts.push_back(part);
   return parts;
+}
+
+std::vector<std::string> split_variable(const char* name, char separator) {
+  const char* value = std::getenv(name);
+  return split(value != nullptr ? value : "", separator);
 }
 
 // Prefers the path given to execve, which a wrapper will use again, unless that was a script.
@@ -75,18 +79,40 @@ std::map<std::uintptr_t, std::string> read_mappings() {
   watch_closed_libraries([] { LoadedCode::of_this_process().look(); });
 }
 
-// Whether a search path, such as LD_LIBRARY_PATH or PYTHONPATH, names this folder or one in it.
-bool leads_to_searched_folder(const fs::path& folder) {
+// Those of variables such as LD_LIBRARY_PATH and PYTHONPATH, and of the loaded objects' own paths.
+std::vector<std::string> searched_folders() {
+  std::vector<std::string> folders;
   for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
     const std::string name(variable.substr(0, variable.find('=')));
-    if (!name.ends_with("PATH")) continue;
-    for (const std::string& searched : split_variable(name.c_str(), ':')) {
-      std::error_code ignored;
-      for (fs::path path = fs::absolute(searched, ignored); path.has_relative_path();
-           path = path.parent_path()) {
-        if (fs::equivalent(path, folder, ignored)) return true;
+    if (name.ends_with("PATH"))
+      std::ranges::move(split_variable(name.c_str(), ':'), std::back_inserter(folders));
+  }
+  LoadedObject::for_each([&](const LoadedObject& object) {
+    std::error_code ignored;
+    const fs::path file = *object.path() != '\0' ? fs::path(object.path())
+                                                 : fs::read_symlink(own_executable, ignored);
+    for (const Elf64_Sxword tag : {DT_RPATH, DT_RUNPATH}) {
+      for (const std::string& list : object.names(tag)) {
+        for (std::string& folder : split(list, ':')) {
+          for (const std::string_view origin : {"$ORIGIN", "${ORIGIN}"}) {
+            if (folder.starts_with(origin)) folder.replace(0, origin.size(), file.parent_path());
+          }
+          folders.push_back(fs::weakly_canonical(folder, ignored));
+        }
       }
+    }
+  });
+  return folders;
+}
+
+// Whether a search path names this folder or one in it.
+bool leads_to_searched_folder(const fs::path& folder) {
+  for (const std::string& searched : searched_folders()) {
+    std::error_code ignored;
+    for (fs::path path = fs::absolute(searched, ignored); path.has_relative_path();
+         path = path.parent_path()) {
+      if (fs::equivalent(path, folder, ignored)) return true;
     }
   }
   return false;

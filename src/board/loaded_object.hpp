@@ -24,7 +24,7 @@ class LoadedObject {
   // Empty if it has none.
   [[nodiscard]] std::string gnu_build_id() const;
   [[nodiscard]] std::string hash_of_constant_parts() const;
-  // The values of its DT_NEEDED or DT_SONAME entries.
+  // The values of its entries that are strings, such as DT_NEEDED.
   [[nodiscard]] std::vector<std::string> names(Elf64_Sxword tag) const;
   // Whether it calls a function of that name which it does not define.
   [[nodiscard]] bool imports(std::string_view name) const;

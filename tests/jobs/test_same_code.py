@@ -144,6 +144,19 @@ def test_an_old_build_may_be_moved_before_another(model, move):
     assert_ends_naming(model, "first/plugin.so")
 
 
+@pytest.mark.parametrize("tags", ["--enable-new-dtags", "--disable-new-dtags"], ids=["RUNPATH", "RPATH"])
+@pytest.mark.skipif(SANITIZED, reason="the sanitizer's dlopen does not search the program's own path")
+def test_the_programs_own_search_path_counts_too(model, tags):
+    compile_program(model, "plugin_list", f"-Wl,{tags},-rpath,$ORIGIN/first:$ORIGIN")
+    model.build_library(2, model.job.folder / "staged" / "plugin.so")
+    name_plugins(model, "plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    subprocess.run("mv staged first; touch first/log", shell=True, cwd=model.job.folder, check=True)
+    kill(ranks[1])
+    assert_ends_naming(model, "first/plugin.so")
+
+
 @pytest.mark.parametrize("fault", ["rank", "node"])
 def test_later_ranks_may_open_other_plugins_of_the_same_name(model, fault):
     for rank in range(RANKS):
