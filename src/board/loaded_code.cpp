@@ -19,6 +19,7 @@
 #include "base/redirection.hpp"
 #include "board/closed_libraries.hpp"
 #include "board/loaded_object.hpp"
+#include "board/process_life.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -28,8 +29,6 @@ using Kind = CodeFile::Kind;
 
 constexpr const char* own_executable = "/proc/self/exe";
 constexpr std::size_t checksums_max = 4096;
-
-const Instant process_start = Clock::now();
 
 std::uint64_t count_loads_and_unloads() {
   std::uint64_t count = 0;
@@ -227,9 +226,8 @@ CodeFile LoadedCode::describe(const Object& object, const MappedFile& mapped) {
   // was a rebuild.
   const bool is_generated =
       !object.is_linked &&
-      (mapped.is_removed
-           ? !fs::exists(mapped.path, ignored)
-           : file.checksum != 0 && ages_.was_written_since(mapped.path, process_start));
+      (mapped.is_removed ? !fs::exists(mapped.path, ignored)
+                         : file.checksum != 0 && was_written_in_this_life(mapped.path, ages_));
   if (is_generated) file.kind = Kind::generated;
   return file;
 }

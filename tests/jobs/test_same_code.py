@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 from harness import SANITIZED, processes, tool
+from protecting import tocsin
 from rebuilding import RANKS, SOURCES, Model
 
 RESTART = ["--max-restarts", 1]
@@ -349,3 +350,35 @@ def test_a_plugin_among_the_systems_libraries_is_judged_as_any_other(model):
     (folder / "solver.so").symlink_to("solver.so.2")
     kill(ranks[1])
     assert_ends_naming(model, "solver.so.2")
+
+
+@protected
+def test_what_is_installed_after_a_checkpoint_is_not_a_restored_ranks_own_output(model):
+    job = model.job
+    name_plugins(model, "./plugin.so", go=False)
+    flags = ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "go", "--protect-ignore", "stop"]
+    job.start("./plugin_list", ranks=RANKS, flags=flags).wait_for_output("^waiting", count=RANKS)
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "go").touch()
+    ranks = model.wait_until_running()
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    model.build_library(2, job.folder / "solver-c07e.so")
+    name_plugins(model, "./solver-c07e.so", go=False)
+    time.sleep(0.1)
+    kill(ranks[1])
+    assert_ends_naming(model, "solver-c07e.so")
+
+
+@protected
+def test_what_was_made_before_the_checkpoint_still_is(model):
+    job = model.job
+    name_plugins(model, "./plugin.so", go=False)
+    flags = ["--protect", "--checkpoint-every", "1h", "--protect-ignore", "go", "--protect-ignore", "stop"]
+    job.start("./plugin_list", ranks=RANKS, flags=flags).wait_for_output("^waiting", count=RANKS)
+    time.sleep(0.05)
+    model.build_library(2, job.folder / "made.so")
+    name_plugins(model, "./made.so", "./plugin.so", go=False)
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "go").touch()
+    kill(model.wait_until_running()[1])
+    assert_runs_again(model)

@@ -11,6 +11,7 @@
 
 #include "base/error.hpp"
 #include "board/checkpoint_channel.hpp"
+#include "board/process_life.hpp"
 #include "board/real_pid.hpp"
 #include "messaging/engine/library_thread.hpp"
 #include "messaging/engine/resender.hpp"
@@ -103,6 +104,7 @@ class Checkpoint {
       ask(report_of(*relatives.obstacle));
       return {};
     }
+    const std::int64_t saved_ns = wall_clock_ns();
     const image::Saved saved = image::save(
         file->get(), {descriptors_, omitted_, as_private_, relatives.shared}, relatives.offset);
     switch (saved.kind) {
@@ -120,6 +122,7 @@ class Checkpoint {
     ask(share_regions(saved.passed));
     safe_point_.renew_identity();
     ask({.kind = Kind::restored, .number = order.number, .characters = order.characters});
+    board::note_restored(saved_ns);
     family::release_restored_relatives(saved.passed[family::passed_relatives]);
     return Descriptor(saved.passed[family::passed_channel]);
   }
