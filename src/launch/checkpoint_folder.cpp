@@ -214,6 +214,28 @@ bool has_finished(const RunOptions& options) {
   return folder.has(agent::finished_mark) && folder.difference().empty();
 }
 
+std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options) {
+  const CheckedFolder folder(options);
+  if (!folder.has(job_record)) return {};
+  const std::set<std::string> markers = agent::list_markers(folder.route());
+  return {markers.begin(), markers.end()};
+}
+
+// A host that the finished job had lost has no mark either, but knows of no other run.
+void check_no_other_run(const RunOptions& options, const std::vector<std::string>& finished_runs) {
+  const auto has_finished = [&](const std::string& run) {
+    return std::ranges::count(finished_runs, run) > 0;
+  };
+  if (CheckedFolder(options).has(agent::finished_mark) ||
+      std::ranges::all_of(runs_in_checkpoint_folder(options), has_finished)) {
+    return;
+  }
+  throw Error(fmt::format(
+      "the --checkpoint-dir {} holds an unfinished run, while the launcher's says that the job has "
+      "finished\n  To go on with that run, empty the folder on the launcher's machine.",
+      options.job.protect->folder));
+}
+
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   const std::string name = options.job.protect->folder;
   std::error_code ignored;

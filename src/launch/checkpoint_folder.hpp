@@ -30,6 +30,11 @@ void compare_with_recorded_input(const RunOptions& options);
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);
 
+// Names the runs that have made the folder theirs.
+[[nodiscard]] std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options);
+// Throws if the folder holds an unfinished run, other than these. Changes nothing.
+void check_no_other_run(const RunOptions& options, const std::vector<std::string>& finished_runs);
+
 // Makes the folder if need be, checks it, and keeps it open in `options`. Call it before entering
 // the working folder. The nodes lock it once their job has an id.
 void claim_checkpoint_folder(RunOptions& options, std::size_t first_node);

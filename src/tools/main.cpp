@@ -58,6 +58,7 @@ int run(std::string_view command, launch::Words words) {
     launch::compare_with_recorded_input(options);
   }
   if (launch::has_finished(options)) {
+    if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);
     fmt::print(
         stderr, "{}",
         launch::as_message(fmt::format("the job in {} has already finished\n  To run it again, {}.",

@@ -157,6 +157,29 @@ def test_the_launchers_output_outlasts_the_power_once_the_job_has_finished(new_s
         assert processes.text_of(disk.view / "results") == "42"
 
 
+@needs_images
+def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job):
+    site = new_site(3).start_sshd()
+    for name in "own", "disk-h0", "disk-h1", "disk-h2":
+        (job.folder / name).mkdir()
+    own_disk = f"unshare --mount sh -c 'mount --bind {job.folder}/disk-$(hostname) {job.folder}/own && exec \"$@\"' sh"
+    (job.folder / "login").write_text('#!/bin/sh\nwhile [ "$1" != -- ]; do shift; done; host=$2; shift 3\n'
+                                      f'exec ssh "$host" exec "$(cat {job.folder}/own_disk)" "$@"\n')
+    (job.folder / "own_disk").write_text(own_disk)
+
+    def run_on(first, hosts):
+        return job.wait_for_exit(site.launch(
+            job, "sh", "-c", f'exec {own_disk} "$@"', "sh", "mpiexec", "--hosts", hosts, "--ssh", "sh ./login", "-n", 1,
+            "--protect", "--checkpoint-dir", "own/saved", "test", "-e", "input", node=first))
+
+    (job.folder / "input").touch()
+    assert run_on(0, "h0") == 0
+    assert run_on(0, "h0,h1") == 0 and "already finished" in job.stderr
+    (job.folder / "input").unlink()
+    assert run_on(1, "h1,h2") == 1
+    assert run_on(0, "h0,h1,h2") == 1 and "holds an unfinished run" in job.stderr
+
+
 def test_no_login_shell_sees_anything_that_it_could_act_on(new_site, job):
     site = new_site(1).start_sshd()
     (job.folder / "login").write_text('#!/bin/sh\nprintf %s "$*" >words\nexec ssh "$@"\n')

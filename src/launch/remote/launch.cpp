@@ -11,6 +11,7 @@
 #include "base/pipe.hpp"
 #include "base/wait_registry.hpp"
 #include "launch/addresses.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "launch/messages.hpp"
 #include "launch/remote/preflight.hpp"
 #include "launch/run.hpp"
@@ -245,6 +246,29 @@ int launch_job(RunOptions options, Words given) {
     if (proxies.signal() || was_refused || !leave_out(unreachable, options, words))
       return EXIT_FAILURE;
   }
+}
+
+void confirm_finish_with_hosts(const RunOptions& options, Words words) {
+  prepare_process();
+  JobSpec job_spec = make_job_spec(options);
+  job_spec.finished_runs = runs_in_checkpoint_folder(options);
+  ProxySet proxies(plan_launch_commands(options, words), job_spec);
+  const std::vector<ProxySet::Host>& hosts = proxies.hosts();
+  const auto is_awaited = [](const ProxySet::Host& host) { return !host.ready && !host.problem; };
+  const Instant begin = Clock::now();
+  while (!proxies.signal() && std::ranges::any_of(hosts, is_awaited) &&
+         Clock::now() - std::max(begin, proxies.last_heard()) <
+             options.job.stall_timeout.value_or(options.start_timeout)) {
+    proxies.run_once();
+  }
+  const auto dissenter = std::ranges::find_if(hosts, &ProxySet::Host::has_refused);
+  const std::string problem =
+      dissenter != hosts.end()
+          ? fmt::format("on {}, {}", dissenter->name, dissenter->problem.value_or(""))
+      : proxies.signal() ? "a signal came before every host had said whether the job has finished"
+                         : "";
+  proxies.terminate();
+  if (!problem.empty()) throw Error(problem);
 }
 
 }  // namespace tocsin::launch

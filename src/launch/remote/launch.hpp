@@ -8,4 +8,8 @@ namespace tocsin::launch {
 // command line from which `options` came. Throws Error.
 [[nodiscard]] int launch_job(RunOptions options, Words given);
 
+// For a job that has finished, by the launcher's folder. That may be an old one on a disk of its
+// own, so this throws Error if a host that can be reached has another run that is unfinished.
+void confirm_finish_with_hosts(const RunOptions& options, Words words);
+
 }  // namespace tocsin::launch

@@ -7,6 +7,7 @@
 
 #include "base/error.hpp"
 #include "launch/addresses.hpp"
+#include "launch/checkpoint_folder.hpp"
 #include "launch/checks/host_checks.hpp"
 #include "launch/files.hpp"
 #include "launch/ports.hpp"
@@ -46,6 +47,11 @@ class LaunchProxy {
     if (!options_.job.protect) return;
     options_.job.protect->folder = job_spec.checkpoint_folder;
     options_.inherited = job_spec.inherited;
+  }
+
+  void confirm_finish(const std::vector<std::string>& finished_runs) {
+    check_no_other_run(options_, finished_runs);
+    control_.send(Ready{});
   }
 
   // False if the launcher cancels the job.
@@ -170,7 +176,11 @@ int run_launch_proxy(std::string_view index, Words words) {
   int status = EXIT_SUCCESS;
   try {
     LaunchProxy proxy(loop, control, *job_spec, unescape_words(words));
-    if (proxy.make_ready(job_spec->is_check_only)) status = proxy.run();
+    if (job_spec->finished_runs) {
+      proxy.confirm_finish(*job_spec->finished_runs);
+    } else if (proxy.make_ready(job_spec->is_check_only)) {
+      status = proxy.run();
+    }
   } catch (const std::exception& error) {
     // Exit with success: after a failure srun would bury this message under its own errors.
     control.send(Refusal{error.what()});

@@ -42,11 +42,14 @@ struct JobSpec {
   Inherited inherited;
   bool through_slurm = false;
   bool is_check_only = false;  // Set by `tocsin doctor`: no Go will follow.
+  // If set, the launcher's folder says that these runs have finished the job. A host only answers
+  // whether its own agrees.
+  std::optional<std::vector<std::string>> finished_runs;
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.job, self.key, self.hosts, self.rank_count, self.folder,
                     self.environment, self.checkpoint_folder, self.inherited, self.through_slurm,
-                    self.is_check_only);
+                    self.is_check_only, self.finished_runs);
   }
 };
 
