@@ -157,6 +157,13 @@ def test_a_group_whose_leader_has_gone_comes_back(job):
     assert end(job) == 0
 
 
+def test_a_checkpoint_takes_nothing_of_a_wrappers_stack(job):
+    job.start(program("fiber_wrapper"), *PROGRAM, flags=ON_DEMAND)
+    for _ in range(3):
+        save(job)
+    assert end(job) == 0
+
+
 def test_a_script_may_kill_what_it_has_started(job):
     start(job, 'sleep 1000 & helper=$!; "$@" >log; kill -9 $helper; wait $helper; timeout -s KILL 0.01 sleep 1000\n'
                'for i in $(seq 20); do sleep 1000 & env kill $!; wait; done')

@@ -111,7 +111,8 @@ struct Doorplate {
   static constexpr std::uint64_t valid = 0x796c'696d'6166'2121;
 
   std::uint64_t magic = 0;
-  std::uint64_t arm = 0;  // A function that makes the next park signal park the process.
+  std::uint64_t arm = 0;    // See relative.hpp.
+  std::uint64_t stack = 0;  // The top of one to call that on.
 };
 
 }  // namespace tocsin::snapshot::family

@@ -19,6 +19,7 @@ using Kind = Exchange::Kind;
 
 Exchange exchange;
 image::SignalAction previous_action;
+image::ParkStack* armed_stack = nullptr;
 
 bool is_nonblocking(const Holding& holding) {
   const image::ShortText path("/proc/{}/fdinfo/{}", holding.pid, holding.number);
@@ -92,21 +93,30 @@ void on_park_signal(int, siginfo_t* info, void* context) {
   image::set_action(image::park_signal, previous_action);
   const int saved_errno = errno;
   auto& interrupted = *static_cast<ucontext_t*>(context);
-  image::InterruptedCall call(*info, interrupted, 0);
+  image::ParkStack& stack = *armed_stack;
+  stack.enter(interrupted);
+  image::InterruptedCall call(*info, interrupted, stack.notes().stack_pointer);
   image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
   const image::MaybeObstacle obstacle = image::park_threads();
   if ((obstacle ? report(*obstacle) : exchange.ask(Kind::parked)) == Kind::save) save();
   image::resume();
   errno = saved_errno;
-  if (call.is_abandoned()) image::abandon_unblocked_call(interrupted);
+  if (call.is_abandoned()) {
+    stack.leave();
+    image::abandon_unblocked_call(interrupted);
+  }
   call.finish();
+  stack.leave();
 }
 
 }  // namespace
 
-void arm() {
+image::ParkStack* arm() {
+  armed_stack = image::ParkStack::take(image::real_pid());
+  if (armed_stack == nullptr) return nullptr;
   previous_action = image::action_of(image::park_signal);
   image::handle_park_signal(on_park_signal);
+  return armed_stack;
 }
 
 }  // namespace tocsin::snapshot::family

@@ -3,6 +3,8 @@
 
 #include <cstddef>
 
+#include "snapshot/image/park_stack.hpp"
+
 namespace tocsin::snapshot::family {
 
 // What a restored relative is given, as indices into `image::Saved::passed`.
@@ -12,6 +14,7 @@ enum RelativesDescriptor : std::size_t {
 };
 
 // Installs that handler, for one signal. The C library may want the signal for itself afterwards.
-void arm();
+// Returns the stack for the signal, or null if there is no memory.
+image::ParkStack* arm();
 
 }  // namespace tocsin::snapshot::family

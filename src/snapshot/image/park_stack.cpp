@@ -9,8 +9,9 @@
 namespace tocsin::image {
 namespace {
 
-// A frame takes up to 11 KiB, and reading /proc about as much. The program's code never runs here.
-constexpr std::size_t stack_size = 64 << 10;
+// A frame takes up to 11 KiB, and reading /proc about as much. A rank's relative also writes its
+// image from here. The program's code never runs here.
+constexpr std::size_t stack_size = 256 << 10;
 
 static_assert(std::is_standard_layout_v<ParkStack>);
 
@@ -40,6 +41,7 @@ ParkStack* ParkStack::take(pid_t thread) {
 
 void ParkStack::reclaim(const Thread* parked) {
   for (ParkStack* stack = all_stacks; stack != nullptr; stack = stack->next_) {
+    if (stack->state_ == State::entered && stack->thread_pointer_ == own_thread_pointer()) continue;
     const Thread* thread = parked;
     while (thread != nullptr && !stack->is_needed_by(*thread)) thread = thread->next;
     if (thread == nullptr) stack->put_back();

@@ -12,6 +12,8 @@
 namespace tocsin::snapshot::family {
 namespace {
 
+std::array<std::byte, 32 << 10> stack_for_arming;
+
 [[gnu::constructor]] void on_loaded() {
   take_assignment_if_any();
   image::note_start();
@@ -19,7 +21,8 @@ namespace {
   void* page =
       ::mmap(wanted, image::page_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   if (page != wanted) return;
-  *static_cast<Doorplate*>(page) = {Doorplate::valid, reinterpret_cast<std::uint64_t>(arm)};
+  *static_cast<Doorplate*>(page) = {Doorplate::valid, reinterpret_cast<std::uint64_t>(arm),
+                                    reinterpret_cast<std::uint64_t>(stack_for_arming.end())};
 }
 
 }  // namespace

@@ -22,12 +22,13 @@ constexpr std::string_view container_text =
     "runs in a container that a rollback could not make again; start mpiexec inside the container";
 
 // Unlike a process's signals to its own threads, it names a sender.
-void send_park_signal(pid_t process) {
+void send_park_signal(pid_t process, void* stack = nullptr) {
   siginfo_t info{};
   info.si_signo = image::park_signal;
   info.si_code = SI_QUEUE;
   info.si_pid = ::getpid();
   info.si_uid = image::park_signal_sender;
+  info.si_value.sival_ptr = stack;
   image::system_call(SYS_rt_tgsigqueueinfo, process, process, image::park_signal, &info);
 }
 
@@ -161,12 +162,13 @@ std::optional<int> Family::on_signal(pid_t pid, int signal) {
   }
   if (step == Injection::Step::calling) return std::nullopt;
   const bool blocks_signal = process.injection->blocks_park_signal();
+  void* const stack = process.injection->park_stack();
   process.injection.reset();
   if (step == Injection::Step::armed) {
     if (!blocks_signal) return image::park_signal;
     // Only its call, such as sigsuspend, had let the signal in. That call is now made again.
     process.is_armed = true;
-    send_park_signal(pid);
+    send_park_signal(pid, stack);
     return 0;
   }
 

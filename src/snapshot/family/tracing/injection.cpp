@@ -3,9 +3,11 @@
 #include <dlfcn.h>
 #include <elf.h>
 #include <gnu/lib-names.h>
+#include <sys/mman.h>
 #include <sys/ptrace.h>
 
 #include <algorithm>
+#include <tuple>
 
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/family/library_path.hpp"
@@ -49,7 +51,8 @@ constexpr auto waiting_calls = std::to_array<long>({SYS_wait4,
 bool is_interrupted(long result) { return result == -EINTR || (result >= -516 && result <= -512); }
 
 constexpr std::size_t vector_registers_size_max = 64 << 10;
-constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
+constexpr std::uint64_t stack_in_use = 136;  // The red zone, and the note of tracer_hooks.cpp.
+constexpr std::uint64_t loader_stack_size = 256 << 10;
 constexpr unsigned long long direction_flag = 1 << 10;
 
 // The kernel resets the handler of a fault that is blocked.
@@ -90,9 +93,9 @@ std::uint64_t own_loader() {
   return internal != 0 ? internal : in_own_c_library("dlopen");
 }
 
-std::uint64_t find_arm(pid_t process) {
+std::optional<Doorplate> read_doorplate(pid_t process) {
   const auto plate = read_remote<Doorplate>(process, Doorplate::address);
-  return plate && plate->magic == Doorplate::valid ? plate->arm : 0;
+  return plate && plate->magic == Doorplate::valid ? plate : std::nullopt;
 }
 
 }  // namespace
@@ -119,26 +122,34 @@ Injection::Step Injection::begin() {
   stack_ = registers_.rsp - stack_in_use;
   ::ptrace(PTRACE_SETSIGMASK, thread_, sizeof blocked_in_calls, &blocked_in_calls);
 
-  if (find_arm(thread_) != 0) return arm();
-  const std::uint64_t locator = find_code(thread_, in_own_c_library("__errno_location"));
-  return locator != 0 ? call(locator) : finish(Step::failed);
+  return read_doorplate(thread_) ? arm() : map_stack();
+}
+
+// This call alone is made on the thread's own stack, and needs room only for its return address.
+Injection::Step Injection::map_stack() {
+  return call(
+      Call::mmap, find_code(thread_, in_own_c_library("mmap")),
+      {0, loader_stack_size, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, UINT64_MAX});
+}
+
+Injection::Step Injection::find_errno(std::uint64_t mapped) {
+  if (mapped == reinterpret_cast<std::uint64_t>(MAP_FAILED)) return finish(Step::failed);
+  stack_ = mapped + loader_stack_size;
+  return call(Call::errno_location, find_code(thread_, in_own_c_library("__errno_location")));
 }
 
 Injection::Step Injection::load_library() {
   static const std::string path = library_path();
-  const std::uint64_t loader = find_code(thread_, own_loader());
   stack_ -= path.size() + 1;
-  if (loader == 0 || !write_remote(thread_, stack_, path.c_str(), path.size() + 1)) {
-    return finish(Step::failed);
-  }
-  call_ = Call::dlopen;
-  return call(loader, stack_, RTLD_NOW);
+  if (!write_remote(thread_, stack_, path.c_str(), path.size() + 1)) return finish(Step::failed);
+  return call(Call::dlopen, find_code(thread_, own_loader()), {stack_, RTLD_NOW});
 }
 
 Injection::Step Injection::arm() {
-  const std::uint64_t function = find_arm(thread_);
-  call_ = Call::arm;
-  return function != 0 ? call(function) : finish(Step::failed);
+  const std::optional<Doorplate> plate = read_doorplate(thread_);
+  if (!plate) return finish(Step::failed);
+  stack_ = plate->stack;
+  return call(Call::arm, plate->arm);
 }
 
 Injection::Step Injection::advance() {
@@ -146,20 +157,33 @@ Injection::Step Injection::advance() {
   const bool has_returned =
       ::ptrace(PTRACE_GETREGS, thread_, nullptr, &registers) == 0 && registers.rip == 0;
   if (!has_returned) return finish(Step::failed);
-  if (call_ == Call::arm) return finish(Step::armed);
-  if (call_ == Call::dlopen) return arm();
-  errno_address_ = registers.rax;
-  errno_ = read_remote<int>(thread_, errno_address_);
-  return load_library();
+  switch (call_) {
+    case Call::mmap:
+      return find_errno(registers.rax);
+    case Call::errno_location:
+      errno_address_ = registers.rax;
+      errno_ = read_remote<int>(thread_, errno_address_);
+      return load_library();
+    case Call::dlopen:
+      return arm();
+    case Call::arm:
+      break;
+  }
+  signal_.si_value.sival_ptr = reinterpret_cast<void*>(registers.rax);
+  return finish(registers.rax != 0 ? Step::armed : Step::failed);
 }
 
-Injection::Step Injection::call(std::uint64_t function, std::uint64_t first, std::uint64_t second) {
+Injection::Step Injection::call(Call which, std::uint64_t function,
+                                const std::array<std::uint64_t, 5>& arguments) {
+  if (function == 0) return finish(Step::failed);
   constexpr std::uint64_t return_address = 0;
+  call_ = which;
   user_regs_struct registers = registers_;
   registers.rsp = (stack_ & ~std::uint64_t{15}) - sizeof return_address;
   registers.rip = function;
-  registers.rdi = first;
-  registers.rsi = second;
+  std::tie(registers.rdi, registers.rsi, registers.rdx, registers.rcx, registers.r8) =
+      std::tuple_cat(arguments);
+  registers.r9 = 0;
   registers.orig_rax = -1;  // Or the kernel would restart the interrupted call.
   registers.eflags &= ~direction_flag;
   if (!write_remote(thread_, registers.rsp, &return_address, sizeof return_address) ||

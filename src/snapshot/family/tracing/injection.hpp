@@ -2,6 +2,7 @@
 
 #include <sys/user.h>
 
+#include <array>
 #include <csignal>
 #include <cstdint>
 #include <optional>
@@ -13,6 +14,7 @@ namespace tocsin::snapshot::family {
 // it has that thread call dlopen, unless the library is loaded, and then the library's `arm`. It
 // puts back the thread's registers, and the errno that dlopen changes. Each call returns to address
 // zero, which stops the thread with SIGSEGV.
+// The thread's own stack may be a coroutine's, so these calls run on others.
 //
 // LD_PRELOAD would load the library into every command of a script, and a script may clear it.
 class Injection {
@@ -34,14 +36,18 @@ class Injection {
   [[nodiscard]] Step advance();
   // Once it has finished.
   [[nodiscard]] bool blocks_park_signal() const;
+  // Once it is armed: the ParkStack for its signal.
+  [[nodiscard]] void* park_stack() const { return signal_.si_value.sival_ptr; }
 
  private:
-  enum class Call : std::uint8_t { errno_location, dlopen, arm };
+  enum class Call : std::uint8_t { mmap, errno_location, dlopen, arm };
 
+  [[nodiscard]] Step map_stack();
+  [[nodiscard]] Step find_errno(std::uint64_t mapped);
   [[nodiscard]] Step load_library();
   [[nodiscard]] Step arm();
-  [[nodiscard]] Step call(std::uint64_t function, std::uint64_t first = 0,
-                          std::uint64_t second = 0);
+  [[nodiscard]] Step call(Call which, std::uint64_t function,
+                          const std::array<std::uint64_t, 5>& arguments = {});
   [[nodiscard]] Step finish(Step outcome);
 
   pid_t thread_;
@@ -50,7 +56,7 @@ class Injection {
   siginfo_t signal_{};
   std::uint64_t blocked_ = 0;
   std::uint64_t stack_ = 0;  // The lowest address in use.
-  Call call_ = Call::errno_location;
+  Call call_ = Call::mmap;
   std::uint64_t errno_address_ = 0;
   std::optional<int> errno_;
 };
