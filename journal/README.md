@@ -92,6 +92,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 |---|---|
 | [history-checker](history-checker.md) | A black-box checker of recorded histories against the promises |
 | [gray-failure-checker](gray-failure-checker.md) | Injecting partial faults of ports, paths and disks, and how version 0.1 fared |
+| [power-cuts](power-cuts.md) | 288 jobs through power cuts, lost nodes, and old and empty disks |
 | [security](security.md) | Fuzzing, attacks and ThreadSanitizer |
 | [applications](applications.md) | Running third-party applications |
 | [real-machines](real-machines.md) | The first runs on separate machines |
