@@ -362,6 +362,44 @@ def test_a_rank_that_has_moved_does_not_read_on_in_a_namesake(job, opens):
     assert job.wait() != 0 and "own/part here is another file" in job.stderr
 
 
+# Of 3 MB and of one time, with a byte that is the node's own, or with a length that is.
+NEARLY_ALIKE = {"byte": "truncate -s 3M own/part; printf $0 | dd of=own/part bs=1 seek=2000000 conv=notrunc status=none",
+                "length": "truncate -s $((3000000 - $0)) own/part"}
+MAPS_IT = """/usr/bin/python3 -c 'import ctypes, os, sys
+ctypes.CDLL(None).mmap(None, 3 << 20, 1, 2, file := os.open("own/part", os.O_RDONLY), 0)
+os.close(file)
+sys.exit(os.spawnv(os.P_WAIT, sys.argv[1], sys.argv[1:]))' "$@"; exit"""
+
+
+def start_on_large_inputs(job, script, making):
+    job.plan("sh", "-c", f'{script}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=OWN_DISK + ["sh", "-c", f'{making}; exec "$@"', str(node)])
+    job.wait_for_output("^at a")
+
+
+@needs_root
+@pytest.mark.parametrize("opens, difference", [("exec 7<own/part", "byte"), (AS_FORTRAN, "byte"), (MAPS_IT, "byte"),
+                                               ("exec 7<own/part", "length")], ids=["read", "writable", "mapped", "length"])
+def test_a_namesake_that_is_nearly_alike_is_no_copy(job, opens, difference):
+    start_on_large_inputs(job, opens, NEARLY_ALIKE[difference] + "; touch -d 2020-01-01 own/part")
+    assert tocsin(job, "checkpoint").returncode == 0
+    if opens != MAPS_IT:
+        assert "is another file" in tocsin(job, "drain", 2).stderr
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and re.search("own/part( here is another file|.* is not the same file)", job.stderr)
+
+
+@needs_root
+def test_a_copy_of_an_input_will_do_whatever_its_time(job):
+    start_on_large_inputs(job, "exec 7<own/part", "seq 100000 >own/part; touch -d 202$0-01-01 own/part")
+    assert tocsin(job, "drain", 2).returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+
+
 @needs_root
 @pytest.mark.parametrize("move", [lambda job: job.kill_nodes(2), lambda job: tocsin(job, "drain", 2)], ids=["lost", "drained"])
 def test_a_namesake_that_is_ignored_will_do(job, move):

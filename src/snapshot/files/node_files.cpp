@@ -44,7 +44,7 @@ bool is_agents(const std::string& path) {
 // The working folders and open files that a restore would have to find. They pass through an
 // agreement, so there is a limit. Standard input is the new agent's to give, unless the job has
 // redirected it.
-std::vector<HeldPath> paths_held_by(const auto& processes) {
+std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
   constexpr std::size_t count_max = 256;
   std::set<std::string> paths;
   for (const pid_t process : processes) {
@@ -63,8 +63,12 @@ std::vector<HeldPath> paths_held_by(const auto& processes) {
   }
   std::vector<HeldPath> held;
   held.reserve(paths.size());
-  for (const std::string& path : paths)
-    held.push_back({path, image::LocalFileSample::of(open_to_sample(path).get())});
+  for (const std::string& path : paths) {
+    const Descriptor file = open_to_sample(path);
+    image::LocalFileSample sample = image::LocalFileSample::of(file.get());
+    if (sample.disk != 0) sample.digest = digests.of(path_through(file.get()));
+    held.push_back({path, sample});
+  }
   return held;
 }
 
@@ -76,10 +80,12 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
       journals_(settings, report),
       inputs_(journals_),
       code_(settings, report),
+      digests_(journals_),
       outputs_(journals_, settings),
       recorder_(journals_,
                 [this](const Journal& journal, const std::string& path) {
                   inputs_.on_changed_by_job(path);
+digests_.on_changed_by_job(path);
                   outputs_.on_change(journal, path);
                 }),
       name_locks_(settings.job),
@@ -95,7 +101,8 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                    },
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
                .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
-               .on_call_succeeded = [this] { outputs_.on_call_succeeded(); }}) {}
+               .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
+.digest_of = std::bind_front(&InputDigests::of, &digests_)}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||
@@ -122,12 +129,13 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   journals_.start_logs(cut.version);
   if (cut.precedes_departure) journals_.open_listed();
   inputs_.start_version(cut.version);
+  digests_.start_version();
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
                      .outputs = save_outputs(),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>(),
-                     .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes())
+                     .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes(), digests_)
                                                   : std::vector<HeldPath>()}};
 }
 

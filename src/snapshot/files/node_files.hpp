@@ -1,6 +1,7 @@
 #pragma once
 
 #include "snapshot/files/recording/code_in_use.hpp"
+#include "snapshot/files/recording/input_digests.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
 #include "snapshot/files/tracing/nameless_files.hpp"
@@ -53,6 +54,7 @@ class NodeFiles {
   Journals journals_;
   Inputs inputs_;
   CodeInUse code_;
+  InputDigests digests_;
   Outputs outputs_;
   Recorder recorder_;
   NameLocks name_locks_;

@@ -100,8 +100,9 @@ std::uint64_t large_fingerprint(int file, std::string_view path, const struct st
 
 FileIdentity identify(int file, std::string_view path, const struct stat& status) {
   FileIdentity identity = identify_cheaply(file, status);
-  if (identity.fingerprint == 0)
-    identity.fingerprint = large_fingerprint(file, path, status, identity);
+  if (identity.fingerprint != 0) return identity;
+  identity.fingerprint = large_fingerprint(file, path, status, identity);
+  identity.disk = LocalFileSample::of(file).disk;
   return identity;
 }
 
@@ -113,7 +114,8 @@ bool is_same_file(const FileIdentity& saved, int file) {
   const bool has_same_time = saved.modified_ns == found.modified_ns;
   if (saved.fingerprint == 0) return has_same_time;
   if (found.fingerprint != 0) return saved.fingerprint == found.fingerprint;
-  return has_same_time ||
+  // The parts of an input that were unpacked on several hosts may well have one time.
+ return (has_same_time && (saved.disk == 0 || saved.disk == LocalFileSample::of(file).disk)) ||
          saved.fingerprint == Fingerprint().extend(file, status.st_size, status.st_size);
 }
 

@@ -10,6 +10,7 @@
 #include <filesystem>
 #include <optional>
 #include <sstream>
+#include <utility>
 
 #include "base/checksum.hpp"
 #include "snapshot/image/proc.hpp"
@@ -47,24 +48,52 @@ std::optional<std::uint64_t> checksum_of(int file, std::uint64_t size) {
   return sum;
 }
 
+bool is_on_local_disk(int file) {
+  struct statfs system {};
+  return raw::fstatfs(file, &system) == 0 && std::ranges::count(local_types, system.f_type) > 0;
+}
+
+bool starts_with(int file, const InputDigest& digest) {
+  Bytes piece(256 << 10);
+  RunningChecksum sum;
+  for (std::uint64_t offset = 0; offset < digest.covered;) {
+    const ssize_t size =
+        raw::pread(file, piece.data(), std::min(piece.size(), digest.covered - offset), offset);
+    if (size <= 0) return false;
+    sum.add(ByteView(piece).first(size));
+    offset += size;
+  }
+  return sum.finish() == digest.checksum;
+}
+
 }  // namespace
 
 LocalFileSample LocalFileSample::of(int file) {
   struct stat status {};
-  struct statfs system {};
-  if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) ||
-      raw::fstatfs(file, &system) < 0 || std::ranges::count(local_types, system.f_type) == 0) {
+  if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) || !is_on_local_disk(file))
     return {};
-  }
   const auto length = static_cast<std::uint64_t>(status.st_size);
   const std::optional<std::uint64_t> sum = checksum_of(file, length);
   return sum ? LocalFileSample{disk_of(status), length, *sum} : LocalFileSample{};
 }
 
+LocalFileSample LocalFileSample::with_digest(int file) {
+  LocalFileSample sample = of(file);
+  DigestQuery query{.descriptor = file};
+  if (sample.disk != 0) std::ignore = raw::write(DigestQuery::address, &query, sizeof query);
+  sample.digest = query.digest;
+  return sample;
+}
+
 bool LocalFileSample::is_namesake(int file) const {
   struct stat status {};
-  return disk != 0 && raw::fstat(file, &status) == 0 && disk_of(status) != disk &&
-         checksum_of(file, size) != checksum;
+  if (disk == 0 || raw::fstat(file, &status) < 0 || disk_of(status) == disk) return false;
+  if (checksum_of(file, size) != checksum) return true;
+  if (digest.covered == 0) return false;
+  // Through a file server it may be the very same file, and have grown.
+  if (std::cmp_not_equal(status.st_size, size) && is_on_local_disk(file)) return true;
+  const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  return (digest.covered < size && modified_ns != digest.modified_ns) || !starts_with(file, digest);
 }
 
 bool is_system_file(std::string_view path) {

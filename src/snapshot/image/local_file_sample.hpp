@@ -1,5 +1,5 @@
-// Hosts may have different files under one path, as their parts of an input on a scratch disk. A
-// sample of the contents tells such a namesake from a copy, whose times may well differ.
+// Hosts may have different files under one path, as their parts of an input on a scratch disk. Only
+// the contents tell such a namesake from a copy, whose times may well differ.
 #pragma once
 
 #include <cstdint>
@@ -9,18 +9,38 @@
 
 namespace tocsin::image {
 
+// The checksum of an input, which the tracer keeps (files/recording/input_digests.hpp).
+struct InputDigest {
+  std::uint64_t covered = 0;  // Bytes from the start. Zero if there is no digest.
+  std::uint64_t checksum = 0;
+  std::int64_t modified_ns = 0;  // It has to vouch for the rest of a huge file.
+
+  static auto fields(auto& self) { return std::tie(self.covered, self.checksum, self.modified_ns); }
+};
+
+// A process asks for one as it does with a NameQuery.
+struct DigestQuery {
+  static constexpr int address = -0x7c52;
+
+  int descriptor = 0;
+  InputDigest digest;
+};
+
 struct LocalFileSample {
   std::uint64_t disk = 0;  // A hash of the host's name and the device. Zero if there is no sample.
   std::uint64_t size = 0;
-  std::uint64_t checksum = 0;
+  std::uint64_t checksum = 0;  // Of a few pieces. An output has no more than this.
+  InputDigest digest;
 
-  // Empty unless it is a regular file on a host's own disk, and open for reading. Allocates
+  // Without the digest. Empty unless it is a regular file on a host's own disk, and open for reading. Allocates
   // nothing.
   [[nodiscard]] static LocalFileSample of(int file);
-  // Whether `file` is on another disk, and has other contents. It may have grown.
+  // With it, in a process that is traced.
+  [[nodiscard]] static LocalFileSample with_digest(int file);
+  // Whether `file` is on another disk, and is not known to have the same contents.
   [[nodiscard]] bool is_namesake(int file) const;
 
-  static auto fields(auto& self) { return std::tie(self.disk, self.size, self.checksum); }
+  static auto fields(auto& self) { return std::tie(self.disk, self.size, self.checksum, self.digest); }
 };
 
 // The agent lists the absolute paths of --protect-ignore in this variable, one on each line.

@@ -153,6 +153,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_name_query(thread, r.rsi, recorder_.journals());
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::DigestQuery::address) {
+      answer_digest_query(thread, r.rsi);
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
@@ -167,6 +171,13 @@ void Tracer::on_trap(pid_t thread) {
       std::ranges::count(waiting_, thread) == 0) {
     release_names(thread);
   }
+}
+
+void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::DigestQuery>(thread, address);
+  if (!query) return;
+  query->digest = handlers_.digest_of(Tracee(thread, {}).descriptor(query->descriptor));
+  family::write_remote(thread, address, &*query, sizeof *query);
 }
 
 void Tracer::on_watched_call(pid_t thread,

@@ -8,6 +8,7 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
+#include "snapshot/image/local_file_sample.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -30,6 +31,7 @@ class Tracer {
     std::function<void(const change::Change&)> after_recording;
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
+    std::function<image::InputDigest(const std::string& link)> digest_of;
   };
 
   Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, Handlers handlers)
@@ -59,6 +61,7 @@ class Tracer {
   void begin_round();
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
+  void answer_digest_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
   void start_change(pid_t thread, const change::Change& change, bool has_locks);
   void release_names(pid_t thread);
