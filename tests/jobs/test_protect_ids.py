@@ -1,6 +1,7 @@
 """After a rollback, every process of the job still knows the others by their old ids."""
 
 import os
+import re
 import shutil
 import subprocess
 
@@ -94,6 +95,9 @@ int main(int argc, char** argv) {
   } else if (system("uname -n >name") != 0) {
     return 1;
   }
+  char name[MPI_MAX_PROCESSOR_NAME];
+  MPI_Get_processor_name(name, &argc);
+  printf("processor %s\\n", name);
   return MPI_Finalize();
 }"""
 
@@ -104,3 +108,4 @@ def test_a_later_worker_has_its_nodes_old_name(new_job, tmp_path):
     job = stop_and_resume(new_job, tmp_path / "spawns", ranks=1, hosts=NAMED_HOSTS)
     (job.folder / "stop").touch()
     assert job.wait() == 0 and (job.folder / "name").read_text() == "first\n"
+    assert re.findall("^processor (.*)", job.stdout, re.MULTILINE) == ["first"] * 2

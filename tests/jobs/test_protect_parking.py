@@ -9,7 +9,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from harness import processes, program
+from harness import BUILD, processes, program
 from protecting import (PROTECT, await_fresh_checkpoint, await_rollback, finish, generation, kill_rank, needs_images,
                         pid_of, tocsin)
 
@@ -17,6 +17,9 @@ pytestmark = needs_images
 
 PARKING = program("parking")
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+BLOCKING_SIGTERM = [sys.executable, "-c",
+                    "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"]
+OLD_KERNEL = {"LD_PRELOAD": BUILD / "tests/libold_kernel.so"}
 
 
 def checkpoint(job):
@@ -120,8 +123,7 @@ def test_a_rank_that_has_been_asked_to_end_is_not_saved(job, wrapper):
 
 
 def test_a_rank_that_has_taken_a_request_to_end_by_sigwait_is_not_saved(job):
-    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
-    job.start(sys.executable, "-c", blocker, PARKING, "awaited_death", flags=PROTECT)
+    job.start(*BLOCKING_SIGTERM, PARKING, "awaited_death", flags=PROTECT)
     job.wait_for_output("^ready")
     await_fresh_checkpoint(job)
     os.kill(pid_of(job, 0), signal.SIGTERM)
@@ -130,6 +132,22 @@ def test_a_rank_that_has_taken_a_request_to_end_by_sigwait_is_not_saved(job):
     await_rollback(job, (job.folder / "stepped").touch)
     finish(job, 1)
     assert generation(job) == 1
+
+
+@pytest.mark.parametrize("is_duplicate, rollbacks", [(0, 0), (1, 0), (1, 1)], ids=["plain", "duplicate", "restored"])
+def test_a_rank_that_has_read_a_request_to_end_from_a_signalfd_is_not_saved(job, is_duplicate, rollbacks):
+    job.start(*BLOCKING_SIGTERM, PARKING, "reads_request_to_end", is_duplicate, flags=PROTECT)
+    job.wait_for_output("^ready")
+    await_fresh_checkpoint(job)
+    if rollbacks:
+        kill_rank(job, 0)
+        await_fresh_checkpoint(job)
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    job.wait_for_output("^flagged")
+    time.sleep(1)  # Several checkpoints fall due.
+    await_rollback(job, (job.folder / "stepped").touch)
+    finish(job, 1)
+    assert generation(job) == rollbacks + 1
 
 
 def test_a_checkpoint_does_not_stretch_a_timeout(job):
@@ -155,9 +173,14 @@ def test_an_ignored_signal_that_another_thread_takes_ends_no_call_early(job, fla
     finish(job, 1)
 
 
+@pytest.mark.parametrize("flags", [ON_DEMAND, PROTECT], ids=["alone", "with-checkpoints"])
+def test_ignored_signals_cut_no_other_transfer_short(job, flags):
+    job.start(PARKING, "ignored_signals_in_transfers", flags=flags)
+    finish(job, 1)
+
+
 def test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too(job):
-    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
-    job.start(sys.executable, "-c", blocker, PARKING, "polls_for_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    job.start(*BLOCKING_SIGTERM, PARKING, "polls_for_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
     job.wait_for_output("^ready")
     os.kill(pid_of(job, 0), signal.SIGTERM)
     finish(job, 1)
@@ -172,14 +195,22 @@ def lends_descriptors():
 @pytest.mark.skipif(not lends_descriptors(), reason="needs Linux 5.6")
 @pytest.mark.parametrize("rollbacks", [0, 1])
 def test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm(job, rollbacks):
-    blocker = "import os, signal, sys; signal.pthread_sigmask(0, [signal.SIGTERM]); os.execv(sys.argv[1], sys.argv[1:])"
-    job.start(sys.executable, "-c", blocker, PARKING, "reads_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    job.start(*BLOCKING_SIGTERM, PARKING, "reads_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
     job.wait_for_output("^ready")
     os.kill(pid_of(job, 0), signal.SIGTERM)
     checkpoint(job)
     if rollbacks:
         kill_rank(job, 0)
     finish(job, 1)
+
+
+def test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd(job):
+    job.start(*BLOCKING_SIGTERM, PARKING, "reads_request_to_end", 0, flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], env=OLD_KERNEL)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    finish(job, 1)
+    assert "flagged" not in job.stdout
 
 
 def test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it(job):

@@ -1,6 +1,8 @@
 """Promises 18 and 19 for a wrapper script: it is saved with its rank, and so runs once."""
 
+import ctypes
 import os
+import re
 import signal
 import subprocess
 import sys
@@ -219,6 +221,26 @@ sys.exit(struct.unpack_from("12xi", os.read(signals, 128))[0] != child.pid or ch
     assert end(job) == 0
 
 
+def test_a_helper_still_hears_of_its_parents_end_and_a_subreaper_still_adopts_it(job):
+    supervisor = """import ctypes, os, signal, sys
+prctl, set_death_signal, set_subreaper = ctypes.CDLL(None).prctl, 1, 36
+prctl(set_subreaper, 1)
+if os.fork() == 0:
+    ready, is_ready = os.pipe()
+    if os.fork() == 0:
+        prctl(set_death_signal, signal.SIGUSR1)
+        os.close(is_ready)
+        signal.pause()
+    os.close(is_ready)
+    os.read(ready, 1)
+    os._exit(os.spawnv(os.P_WAIT, sys.argv[1], sys.argv[1:]))
+print("statuses", sorted(os.wait()[1] for _ in range(2)))"""
+    job.start(sys.executable, "-c", supervisor, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    finish(job, 1)
+    assert f"statuses [0, {signal.SIGUSR1:d}]" in job.stdout
+
+
 def test_only_the_run_of_a_program_that_was_saved_is_restored(job):
     """The first loads the MPI library and exits, as `model --version` does."""
     start(job, f'''{sys.executable} -c 'import ctypes; ctypes.CDLL("{LIBRARY}"); print("tried")' >>steps; "$@" >log''')
@@ -431,6 +453,25 @@ def test_a_fault_behind_a_wrapper_begins_the_rollback_again(job, tmp_path, numbe
             job.wait_until(lambda: generation(job) == 2, "another rollback")
     finish(job, 2)
     assert generation(job) == 2
+
+
+def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper(job, tmp_path):
+    """The gate holds the program's own restore up. The signal is queued, since one from `kill` is a fault in any process."""
+    gate = Gate(tmp_path / "gate")
+    script = f'ulimit -c 0; sh -c \'{gate.wrapper[2]}\' sh "$@"; status=$?; echo "ended with $status"; exit $status'
+    start(job, script, flags=ON_DEMAND)
+    job.wait_for_output("^running")
+    save(job)
+    with gate.closed():
+        kill_program(job)
+        wrapper = job.wait_until(lambda: [event["pid"] for event in job.events("start") if event["cause"] == "restored"], "a restorer")[0]
+        restoring = job.wait_until(lambda: [child for child in processes.children(wrapper)
+                                            if processes.read(child, "comm").strip() == "ordinary"], "the program")[0]
+        assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
+        job.wait_until(lambda: generation(job) == 2, "another rollback")
+    finish(job, 1)
+    assert job.events("death")[-1]["cause"] == "SIGBUS"
+    assert re.findall("ended with (.*)", job.stdout) == ["0"]
 
 
 @pytest.mark.parametrize("victim", ["sh", "timeout"])

@@ -1,7 +1,9 @@
 // Ordinary programs that are hard to park, or to save at one moment.
 #include <sys/epoll.h>
 #include <sys/mman.h>
+#include <sys/random.h>
 #include <sys/signalfd.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/uio.h>
 #include <sys/wait.h>
@@ -263,6 +265,55 @@ void stolen_signals() {
   close(ends[1]);
 }
 
+// The same for the other transfers that only a signal can cut short.
+void ignored_signals_in_transfers() {
+  std::array<int, 2> ends{};
+  CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
+  std::string sent(1 << 20, '\0');
+  std::ranges::generate(sent, [count = 0]() mutable { return ++count % 251; });
+  std::string received;
+  std::atomic<bool> is_done = false;
+  std::thread reader([&, writer = pthread_self()] {
+    std::array<char, 16 << 10> piece{};
+    for (ssize_t size = 0; (size = read(ends[0], piece.data(), piece.size())) > 0; usleep(200)) {
+      received.append(piece.data(), size);
+      kill(getpid(), SIGWINCH);
+    }
+    for (; !is_done; usleep(200)) pthread_kill(writer, SIGWINCH);
+  });
+  CHECK_EQ(send(ends[1], sent.data(), sent.size(), 0), std::ssize(sent));
+  std::array<iovec, 2> pieces{{{sent.data(), 300'000}, {&sent[300'000], sent.size() - 300'000}}};
+  const msghdr message{.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+  CHECK_EQ(sendmsg(ends[1], &message, 0), std::ssize(sent));
+  close(ends[1]);
+  std::string noise(16 << 20, '\0');
+  const int source = open("/dev/urandom", O_RDONLY);
+  for (int round = 0; round < 3; ++round) {
+    CHECK_EQ(read(source, noise.data(), noise.size()), std::ssize(noise));
+    CHECK_EQ(getrandom(noise.data(), noise.size(), 0), std::ssize(noise));
+  }
+  is_done = true;
+  reader.join();
+  CHECK(received == sent + sent);
+}
+
+// As awaited_death, by a signalfd. It reads a duplicate of that if the scenario's number is 1.
+void reads_request_to_end() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  const int made = signalfd(-1, &signals, SFD_NONBLOCK);
+  const int requests = numbers.at(0) == 1 ? fcntl(made, F_DUPFD, 100) : made;
+  say("ready");
+  for (std::array<signalfd_siginfo, 3> found{}; read(requests, &found, sizeof found) < 0;) {
+    if (exists("stop")) return;
+    usleep(1000);
+  }
+  say("flagged");
+  while (!exists("stepped")) usleep(1000);
+  std::raise(SIGKILL);
+}
+
 // Looks for SIGTERM, which the job's command has blocked, without asking who has sent it.
 void polls_for_sigterm() {
   sigset_t signals;
@@ -401,6 +452,6 @@ int main(int argc, char** argv) {
                                    SCENARIO(timed_waits),    SCENARIO(ignored_signals),
                                    SCENARIO(stolen_signals), SCENARIO(polls_for_sigterm),
                                    SCENARIO(reads_sigterm),  SCENARIO(small_stack),
-                                   SCENARIO(forking),        SCENARIO(held_thread),
+                                   SCENARIO(forking), SCENARIO(ignored_signals_in_transfers), SCENARIO(reads_request_to_end),        SCENARIO(held_thread),
                                    SCENARIO(deaf_thread),    SCENARIO(window_with_new_child)});
 }

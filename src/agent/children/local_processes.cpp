@@ -99,6 +99,10 @@ void LocalProcesses::start_restorers(std::span<const ProcessId> spawned) {
   start_first_processes(true, spawned);
 }
 
+void LocalProcesses::keep_node_name(ProcessId restored, std::string_view name) {
+  old_node_names_.try_emplace(names_.for_ranks(restored).node, name);
+}
+
 void LocalProcesses::start_first_processes(bool restores, std::span<const ProcessId> spawned) {
   if (terminated_) return;
   const std::vector<std::string>& command = context_.settings.command;
@@ -219,13 +223,14 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
   next_serial_ = std::max(next_serial_, id.serial + 1);
   const ProcessId name = names_.for_ranks(id);
   const protocol::Placement::Serials serials = placement_.serials_of(name.node);
+  const auto old_name = old_node_names_.find(name.node);
   const board::StartupInfo startup_info{
       .self = name,
       .node_count = static_cast<std::uint32_t>(settings.nodes.size()),
       .world = world_,
       .initial_world = initial_world_,
       .parent = parent ? std::optional(names_.for_ranks(*parent)) : std::nullopt,
-      .node_name = context_.name_of(settings.self),
+      .node_name = old_name != old_node_names_.end() ? old_name->second : context_.name_of(settings.self),
       .fabric_host = settings.fabric_host,
       .checksums = settings.checksums,
       .command = command,

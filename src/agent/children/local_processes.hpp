@@ -42,6 +42,8 @@ class LocalProcesses {
   // Starts restorers in place of the job's command. `spawned` has the logical ids of further
   // processes, of which this host starts its own.
   void start_restorers(std::span<const ProcessId> spawned);
+  // A process that is spawned beside a restored one is given the same processor name.
+  void keep_node_name(ProcessId restored, std::string_view name);
   // For each node as the ranks know it, the last id that a process spawned there has had.
   [[nodiscard]] std::vector<ProcessId> last_spawned() const;
   // Goes on from what an earlier attempt's `last_spawned` said, so that no id is given out twice.
@@ -156,6 +158,7 @@ class LocalProcesses {
   ProcessId input_reader_;
   std::uint32_t next_serial_ = 0;
   std::map<NodeId, ProcessId> last_spawned_;
+  std::map<NodeId, std::string> old_node_names_;  // By logical node.
   std::size_t forwarded_count_ = 0;
   std::deque<Start> unstarted_;
   std::map<pid_t, Start> executing_;

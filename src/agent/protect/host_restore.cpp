@@ -102,6 +102,7 @@ void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) 
   if (report.kind == Kind::started) {
     on_started(process, static_cast<pid_t>(report.number));
   } else if (report.kind == Kind::shared) {
+    services_.attempt.local_processes().keep_node_name(process, report.text());
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);
   } else if (report.kind == Kind::restored) {
     if (placement().rank_of(process) == 0) rewind_input(report.number);

@@ -69,6 +69,7 @@ class Checkpoint {
   Checkpoint(messaging::Engine& engine, const board::CheckpointChannel& orders)
       : orders_(orders),
         node_(engine.agent_client().startup_info().self.node),
+        node_name_(engine.agent_client().startup_info().node_name),
         safe_point_(engine),
         places_(safe_point_.place_regions()),
         descriptors_(safe_point_.descriptors()),
@@ -153,7 +154,7 @@ class Checkpoint {
       if (!region.share_again(regions.get(), *place++))
         return CheckpointMessage::with_text(Kind::unfit, "there is no room for its shared memory");
     }
-    return {Kind::shared};
+    return CheckpointMessage::with_text(Kind::shared, node_name_);
   }
 
   // A process whose agent has gone must not run on: the job may have rolled back without it.
@@ -166,6 +167,7 @@ class Checkpoint {
 
   const board::CheckpointChannel& orders_;
   NodeId node_;
+  std::string_view node_name_;
   SafePoint safe_point_;
   std::vector<board::RegionPlace> places_;
   std::vector<int> descriptors_;

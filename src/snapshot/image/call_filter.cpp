@@ -98,7 +98,10 @@ void trap_unless_ours(Program& program, const CallPattern& pattern, std::uint32_
   if (pattern.number == SYS_getrusage) allow_marked_usage(program);
   program.load(offsetof(seccomp_data, instruction_pointer));
   program.allow_if_equal(as_argument(tocsin_system_call_return));
-  program.allow_if_equal(as_argument(tocsin_unblocked_call_return));
+  // The tracer has to see what the translator reads from a signalfd.
+  program.if_equal(as_argument(tocsin_unblocked_call_return), [&] {
+    program.decide(pattern.number == SYS_read ? SECCOMP_RET_TRACE : SECCOMP_RET_ALLOW);
+  });
   program.decide(SECCOMP_RET_TRACE | data);
 }
 

@@ -25,16 +25,15 @@ constexpr std::uint64_t handler_stack_max = 8 << 20;
 }  // namespace
 
 bool disarm(siginfo_t& info) {
+  if (info.si_code == SI_USER && (termination_signals & set_of(info.si_signo)) != 0) return false;
   if (action_of(info.si_signo).has_handler()) return (fatal_signals & set_of(info.si_signo)) == 0;
   info.si_errno = disarmed_mark;
   return true;
 }
 
-bool is_disarmed(const siginfo_t& info) { return info.si_errno == disarmed_mark; }
-
 bool is_disarmed(pid_t thread) {
   siginfo_t info{};
-  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 || !is_disarmed(info)) {
+  if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 || info.si_errno != disarmed_mark) {
     return false;
   }
   const auto caught = read_field(ShortText("/proc/{}/status", thread).c_str(), "SigCgt:", 16);

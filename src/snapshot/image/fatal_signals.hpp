@@ -30,11 +30,10 @@ inline constexpr SignalSet termination_signals =
     set_of(SIGHUP) | set_of(SIGINT) | set_of(SIGQUIT) | set_of(SIGTERM);
 
 // For a signal from outside that an image has held. False if a restored process must not get it.
-// A signal without a handler may be meant for sigwait(), so that one is only marked.
+// One without a handler may be meant for sigwait(), so it is only marked, unless it asks for the end.
 [[nodiscard]] bool disarm(siginfo_t& info);
 // For the tracer, when `thread` is about to be given a signal: whether it must drop that one.
 [[nodiscard]] bool is_disarmed(pid_t thread);
-[[nodiscard]] bool is_disarmed(const siginfo_t& info);
 
 // The frame of a fatal signal, which the tracer has found on the stack of a thread that parks.
 struct FatalHandler {

@@ -59,6 +59,7 @@ MaybeObstacle ProcessState::save(Thread& saver) {
   save_processor_time();
   future_locking_ = future_locking();
   barrier_registrations_ = barrier_registrations();
+  system_call(SYS_prctl, PR_GET_CHILD_SUBREAPER, &is_subreaper_);
   creation_mask_ = ::umask(0);
   ::umask(creation_mask_);
 
@@ -120,6 +121,7 @@ void ProcessState::restore_settings() {
     system_call(SYS_prlimit64, 0, resource, &limit, 0);
   }
   ::umask(creation_mask_);
+  system_call(SYS_prctl, PR_SET_CHILD_SUBREAPER, is_subreaper_);
   if (future_locking_ != 0) system_call(SYS_mlockall, future_locking_);
   for (long rest = barrier_registrations_; rest != 0; rest &= rest - 1) {
     system_call(SYS_membarrier, rest & -rest, 0);

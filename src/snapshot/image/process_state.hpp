@@ -33,6 +33,7 @@ class ProcessState {
   std::uint64_t permitted_register_sets_ = 0;
   long barrier_registrations_ = 0;
   int future_locking_ = 0;
+  int is_subreaper_ = 0;
   Timers timers_;
 };
 

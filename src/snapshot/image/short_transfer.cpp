@@ -19,18 +19,15 @@ struct stat status_of(std::uint64_t file) {
   return status;
 }
 
-// /dev/urandom, /dev/zero and their like.
-bool is_endless(std::uint64_t file) {
-  const struct stat status = status_of(file);
-  return S_ISCHR(status.st_mode) && major(status.st_rdev) == 1 && minor(status.st_rdev) <= 9;
-}
-
-bool waits_for_all(std::uint64_t socket, std::uint64_t flags) {
+bool is_stream_socket(std::uint64_t socket) {
   int type = 0;
   socklen_t size = sizeof type;
-  return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL &&
-         system_call(SYS_getsockopt, socket, SOL_SOCKET, SO_TYPE, &type, &size) == 0 &&
+  return system_call(SYS_getsockopt, socket, SOL_SOCKET, SO_TYPE, &type, &size) == 0 &&
          type == SOCK_STREAM;
+}
+
+WholeOn whole_with_flags(std::uint64_t flags) {
+  return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL ? WholeOn::stream_socket : WholeOn::none;
 }
 
 // For a call whose argument `index` is a count. The kernel has advanced any offsets.
@@ -62,7 +59,36 @@ std::optional<SystemCall> rest_of_pieces(SystemCall single, std::span<const iove
 
 }  // namespace
 
-std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t done) {
+WholeOn whole_on(const SystemCall& call) {
+  switch (call.number) {
+    case SYS_write:
+    case SYS_writev:
+    case SYS_sendto:
+    case SYS_sendmsg:
+    case SYS_getrandom:
+    case SYS_copy_file_range:
+      return WholeOn::any;
+    case SYS_read:
+    case SYS_pread64:
+    case SYS_readv:
+    case SYS_preadv:
+      return WholeOn::endless_device;
+    case SYS_recvfrom:
+      return whole_with_flags(call.arguments[3]);
+    case SYS_recvmsg:
+      return whole_with_flags(call.arguments[2]);
+    case SYS_sendfile:
+      return WholeOn::all_but_pipes;
+    default:
+      return WholeOn::none;
+  }
+}
+
+bool is_endless(const struct stat& status) {
+  return S_ISCHR(status.st_mode) && major(status.st_rdev) == 1 && minor(status.st_rdev) <= 9;
+}
+
+std::optional<SystemCall> rest_of_call(const SystemCall& call, std::uint64_t done) {
   const auto& arguments = call.arguments;
   const std::uint64_t file = arguments[0];
   const auto pieces = [&] {
@@ -72,33 +98,40 @@ std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t
   switch (call.number) {
     case SYS_write:
     case SYS_sendto:
+    case SYS_read:
+    case SYS_pread64:
+    case SYS_recvfrom:
       return rest_of_buffer(call, 1, done);
     case SYS_writev:
       return rest_of_pieces({SYS_write, {file}}, pieces(), done);
+    case SYS_readv:
+    case SYS_preadv:
+      return rest_of_pieces({SYS_read, {file}}, pieces(), done);
     case SYS_sendmsg:
       return rest_of_pieces({SYS_sendto, {file, 0, 0, arguments[2]}},
                             {message->msg_iov, message->msg_iovlen}, done);
-    case SYS_getrandom:
-      return rest_of_buffer(call, 0, done);
-    case SYS_read:
-    case SYS_pread64:
-      return is_endless(file) ? rest_of_buffer(call, 1, done) : std::nullopt;
-    case SYS_readv:
-    case SYS_preadv:
-      return is_endless(file) ? rest_of_pieces({SYS_read, {file}}, pieces(), done) : std::nullopt;
-    case SYS_recvfrom:
-      return waits_for_all(file, arguments[3]) ? rest_of_buffer(call, 1, done) : std::nullopt;
     case SYS_recvmsg:
-      if (!waits_for_all(file, arguments[2])) return std::nullopt;
       return rest_of_pieces({SYS_recvfrom, {file, 0, 0, arguments[2]}},
                             {message->msg_iov, message->msg_iovlen}, done);
+    case SYS_getrandom:
+      return rest_of_buffer(call, 0, done);
     case SYS_sendfile:
-      return S_ISFIFO(status_of(file).st_mode) ? std::nullopt : rest_of_count(call, 3, done);
+      return rest_of_count(call, 3, done);
     case SYS_copy_file_range:
       return rest_of_count(call, 4, done);
     default:
       return std::nullopt;
   }
+}
+
+std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t done) {
+  const std::uint64_t file = call.arguments[0];
+  const WholeOn files = whole_on(call);
+  const bool is_whole = files == WholeOn::any ||
+                        (files == WholeOn::endless_device && is_endless(status_of(file))) ||
+                        (files == WholeOn::stream_socket && is_stream_socket(file)) ||
+                        (files == WholeOn::all_but_pipes && !S_ISFIFO(status_of(file).st_mode));
+  return is_whole ? rest_of_call(call, done) : std::nullopt;
 }
 
 }  // namespace tocsin::image

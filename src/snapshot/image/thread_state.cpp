@@ -61,6 +61,7 @@ void Thread::save() {
   system_call(SYS_get_robust_list, 0, &robust_list, &size);
   system_call(SYS_sigaltstack, 0, &signal_stack);
   system_call(SYS_prctl, PR_GET_NAME, name.data());
+  system_call(SYS_prctl, PR_GET_PDEATHSIG, &death_signal);
   system_call(SYS_sched_getaffinity, 0, sizeof cores, &cores);
   system_call(SYS_get_mempolicy, &memory_policy, memory_nodes.data(), 8 * sizeof memory_nodes, 0,
               0);
@@ -75,6 +76,7 @@ void Thread::restore(bool keeps_cores) {
   signal_stack.ss_flags &= ~SS_ONSTACK;
   system_call(SYS_sigaltstack, &signal_stack, 0);
   system_call(SYS_prctl, PR_SET_NAME, name.data());
+  if (death_signal != 0) system_call(SYS_prctl, PR_SET_PDEATHSIG, death_signal);
   if (keeps_cores) system_call(SYS_sched_setaffinity, 0, sizeof cores, &cores);
   if (keeps_cores && memory_policy != 0) {
     system_call(SYS_set_mempolicy, memory_policy, memory_nodes.data(), 8 * sizeof memory_nodes);

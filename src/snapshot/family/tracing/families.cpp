@@ -54,7 +54,8 @@ void Families::on_started(pid_t process) {
 void Families::add(pid_t process, pid_t parent) {
   const auto found = processes_.find(parent);
   if (found == processes_.end()) return;
-  processes_[process] = {found->second.family};
+  processes_[process] = {.family = found->second.family,
+ .watched_descriptors = found->second.watched_descriptors};
   found->second.family->add(process);
   for (const auto& family : restored_) family->known_ids()->on_reused(process);
 }
@@ -96,6 +97,24 @@ bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
          !found->second.has_asked_for(info.si_signo) &&
          !found->second.family->is_being_saved(found->first) &&
          !is_of_job(*found->second.family, info.si_pid);
+}
+
+void Families::vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end() || !found->second.family->is_being_saved(found->first) ||
+      info.si_code != SI_USER || processes_.contains(info.si_pid)) {
+    return;
+  }
+  const Process& process = found->second;
+  const image::SignalSet signal = image::set_of(info.si_signo) & image::termination_signals;
+  if ((process.sent_by_job & signal) == 0) return;
+  info.si_pid = found->first;
+  write_remote(thread, address, &info, sizeof info);
+}
+
+bool Families::begins_to_watch(pid_t thread, int descriptor) {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && found->second.watched_descriptors.insert(descriptor).second;
 }
 
 // A signal that has waited through a rollback may name its sender by the old pid.

@@ -29,8 +29,13 @@ class Families {
   // Call it once for each signal that `thread` stops for, and the second if that is passed on.
   [[nodiscard]] bool is_from_outside(pid_t thread, int signal);
   void on_signal_from_outside(pid_t thread, int signal);
-  // Whether a signal that the program has taken by sigwait is a request to end from outside.
+  // Whether a signal that the program has taken by sigwait or a signalfd is a request to end from outside.
   [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
+  // For any other that sigwait has put at `address`. A save takes the waiting signals in that way,
+  // and could not tell one of the job's from an outsider's if its sender has ended.
+  void vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const;
+  // True once for each number, in a process and its later children. See SignalReads.
+  [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);
   // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.
   void shield_signal_descriptor(pid_t thread, int descriptor) const;
   // For one that has died of SIGKILL, before it is reaped.
@@ -75,6 +80,7 @@ class Families {
     int death_signal = 0;          // See PR_SET_PDEATHSIG.
     bool expects_sigterm = false;  // From the job. See signal_descriptors.hpp.
     bool has_revealed_sigterm = false;
+    std::set<int> watched_descriptors;
 
     void expect_sigterm(pid_t pid);
     [[nodiscard]] bool has_asked_for(int signal) const;

@@ -6,6 +6,7 @@
 #include <linux/seccomp.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 
 #include <array>
@@ -94,6 +95,14 @@ Code compile() {
                  BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, 1U << 31, 1, 0), if_equal(0, 0, 1), allow});
     code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   }
+  // Only a send that may wait for room in a connection. The library's own never do.
+  constexpr auto if_not_waiting = [](std::uint8_t then) -> sock_filter {
+    return BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, MSG_DONTWAIT, then, 0);
+  };
+  code.insert(code.end(), {if_equal(SYS_sendto, 0, 6), load_argument(3), if_not_waiting(3),
+                           load_argument(5), if_equal(0, 0, 1), trap, allow});
+  code.insert(code.end(),
+              {if_equal(SYS_sendmsg, 0, 4), load_argument(2), if_not_waiting(1), trap, allow});
   // Nothing else tells who has sent a signal, if it is SIGKILL or its sender has ended.
   for (const long number : std::array<long, 2>{SYS_kill, family::pidfd_send_signal_number}) {
     code.insert(code.end(),
@@ -114,6 +123,15 @@ Code compile() {
 }
 
 }  // namespace
+
+Code descriptor_filter(int descriptor) {
+  constexpr auto numbers = std::to_array<long>({SYS_read, SYS_dup, SYS_dup2, SYS_dup3, SYS_fcntl});
+  Code code{load(offsetof(seccomp_data, nr))};
+  std::uint8_t left = numbers.size();
+  for (const long number : numbers) code.push_back(if_equal(number, left--, 0));
+  code.insert(code.end(), {allow, load_argument(0), if_equal(descriptor, 0, 1), trap, allow});
+  return code;
+}
 
 const sock_fprog& seccomp_filter() {
   static Code code = compile();

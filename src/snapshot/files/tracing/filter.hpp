@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 
 #include <cstdint>
+#include <vector>
 
 namespace tocsin::snapshot::files {
 
@@ -10,7 +11,9 @@ namespace tocsin::snapshot::files {
 inline constexpr std::uint16_t foreign_call = 1;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it
-// sends or takes a signal, as it makes a timer, and at the start of the waits of woken_calls.hpp.
+// sends or takes a signal, as it makes a timer, and at the start of the calls of woken_calls.hpp.
 [[nodiscard]] const sock_fprog& seccomp_filter();
+// Traps the calls that read or duplicate one descriptor.
+[[nodiscard]] std::vector<sock_filter> descriptor_filter(int descriptor);
 
 }  // namespace tocsin::snapshot::files

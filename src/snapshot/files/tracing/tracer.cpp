@@ -126,16 +126,16 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 }
 
 void Tracer::on_trap(pid_t thread) {
-  if (cut_writes_.is_rest(thread)) return resume_until_return(thread);
+  if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread)) return resume_until_return(thread);
   const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
-  if (r.orig_rax == SYS_uname || r.orig_rax == SYS_signalfd4) return resume_until_return(thread);
+  if (r.orig_rax == SYS_uname || SignalReads::is_watched(r)) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
-  if (timed_waits_.on_call(thread, r) || CutWrites::is_exposed(thread, r))
+  if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
     return resume_until_return(thread);
   attempt(thread, [&] {
     if (*data == foreign_call) throw Error("it is a 32-bit program");
@@ -216,15 +216,16 @@ void Tracer::release_names(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
+  if (signal_reads_.on_returned(thread)) return resume(thread);
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && !calls_.contains(thread)) {
-    cut_writes_.on_returned(thread, *registers);
+    cut_transfers_.on_returned(thread, *registers);
     if (const auto info = timed_waits_.on_returned(thread, *registers))
       on_signal_taken(thread, *registers, *info);
   }
-  if (registers && registers->orig_rax == SYS_signalfd4 && drops_sigterm_)
-    families_.shield_signal_descriptor(thread, static_cast<int>(registers->rax));
+  if (registers && SignalReads::is_watched(*registers))
+    on_signal_descriptor_used(thread, *registers);
   if (registers && registers->orig_rax == SYS_uname)
     families_.on_uname_returned(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
@@ -257,7 +258,7 @@ void Tracer::retry_waiting() {
 // The kernel drops a signal that is ignored, unless the thread is traced. Then it interrupts calls
 // such as epoll_wait, which never restart by themselves, and cuts writes short.
 void Tracer::on_signal(pid_t thread, int received) {
-  cut_writes_.on_signal(thread);
+  cut_transfers_.on_signal(thread);
   timed_waits_.before_signal(thread);
   const std::optional<int> passed_on = families_.on_signal(thread, received);
   if (!passed_on) return;
@@ -273,7 +274,7 @@ void Tracer::on_signal(pid_t thread, int received) {
     const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
     image::on_signal_stop(thread, is_dropped ? 0 : signal, waited);
     if (has_no_effect) restart_interrupted_call(thread);
-    if (has_no_effect && signal != SIGPIPE) cut_writes_.on_ignored_signal(thread);
+    if (has_no_effect && signal != SIGPIPE) cut_transfers_.on_ignored_signal(thread);
     resume(thread, is_dropped ? 0 : signal);
   });
 }
@@ -281,10 +282,24 @@ void Tracer::on_signal(pid_t thread, int received) {
 // sigwait takes a signal without a stop for it. One that is to be dropped has the call made again.
 void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
                              const siginfo_t& info) {
-  if (!families_.asks_to_end(thread, info)) return;
-  if (!image::is_disarmed(info) && (info.si_signo != SIGTERM || !drops_sigterm_))
+  if (!families_.asks_to_end(thread, info)) return families_.vouch_for(thread, registers.rsi, info);
+  if (info.si_signo != SIGTERM || !drops_sigterm_)
     return families_.on_signal_from_outside(thread, info.si_signo);
   timed_waits_.repeat(thread, registers);
+}
+
+void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& call) {
+  if (const int made = SignalReads::made_by(thread, call); made >= 0) {
+    if (drops_sigterm_ && call.orig_rax == SYS_signalfd4) families_.shield_signal_descriptor(thread, made);
+    if (!image::translates_its_calls(thread) && families_.begins_to_watch(thread, made))
+      signal_reads_.watch(thread, call, made);
+  }
+  for (const siginfo_t& info : SignalReads::taken_by(thread, call)) {
+    if (!families_.asks_to_end(thread, info)) continue;
+    families_.on_signal_from_outside(thread, info.si_signo);
+    // The shield has failed. The read cannot be made again, since `poll` may have promised a signal.
+    if (info.si_signo == SIGTERM && drops_sigterm_) ::kill(thread, SIGKILL);
+  }
 }
 
 // A new thread or process also begins with this kind of stop.
@@ -307,7 +322,8 @@ void Tracer::on_gone(pid_t thread) {
   processes_.erase(thread);
   fatal_deliveries_.on_gone(thread);
   timed_waits_.on_gone(thread);
-  cut_writes_.on_gone(thread);
+  cut_transfers_.on_gone(thread);
+  signal_reads_.on_gone(thread);
   renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, std::nullopt);

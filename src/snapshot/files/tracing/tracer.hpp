@@ -6,6 +6,7 @@
 
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/tracing/signal_reads.hpp"
 #include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/local_file_sample.hpp"
@@ -68,6 +69,7 @@ class Tracer {
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
+  void on_signal_descriptor_used(pid_t thread, const user_regs_struct& call);
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, std::optional<long> result);
@@ -82,7 +84,8 @@ class Tracer {
   std::set<pid_t> processes_;
   image::FatalDeliveries fatal_deliveries_;
   TimedWaits timed_waits_;
-  CutWrites cut_writes_;
+  CutTransfers cut_transfers_;
+  SignalReads signal_reads_;
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;

@@ -2,7 +2,9 @@
 
 #include <fmt/format.h>
 #include <sys/ptrace.h>
+#include <sys/socket.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <algorithm>
 #include <climits>
@@ -11,6 +13,7 @@
 
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/files/file_system.hpp"
+#include "snapshot/files/tracing/detours.hpp"
 #include "snapshot/image/call_timeout.hpp"
 #include "snapshot/image/short_transfer.hpp"
 
@@ -19,8 +22,6 @@ namespace {
 
 constexpr long restart_if_asked = -512;        // The kernel's -ERESTARTSYS.
 constexpr long restart_unless_handled = -514;  // The kernel's -ERESTARTNOHAND.
-constexpr int call_instruction_size = 2;
-constexpr std::uint64_t stack_in_use = 256;  // The red zone, and the note of tracer_hooks.cpp.
 
 unsigned long long* timeout_argument(user_regs_struct& registers) {
   switch (registers.orig_rax) {
@@ -48,29 +49,6 @@ std::uint64_t shorten(pid_t thread, const user_regs_struct& registers, std::uint
   return family::write_remote(thread, place, &rest, sizeof rest) ? place : timeout;
 }
 
-std::optional<image::SystemCall> rest_of_write(pid_t thread, const user_regs_struct& call) {
-  image::SystemCall local{static_cast<long>(call.orig_rax), {call.rdi, call.rsi, call.rdx}};
-  if ((local.number != SYS_write && local.number != SYS_writev) || static_cast<long>(call.rax) <= 0)
-    return std::nullopt;
-  std::vector<iovec> pieces;
-  if (local.number == SYS_writev) {
-    for (std::size_t index = 0; index < call.rdx; ++index) {
-      const auto piece = family::read_remote<iovec>(thread, call.rsi + index * sizeof(iovec));
-      if (!piece) return std::nullopt;
-      pieces.push_back(*piece);
-    }
-    local.arguments[1] = image::as_argument(pieces.data());
-  }
-  return image::rest_of_transfer(local, call.rax);
-}
-
-// Sets a thread that has just returned from `call` to make it again.
-user_regs_struct rewound(user_regs_struct call) {
-  call.rax = std::exchange(call.orig_rax, -1);
-  call.rip -= call_instruction_size;
-  return call;
-}
-
 // The kernel's codes for a call that was woken before it had done anything.
 bool is_restart(std::uint64_t result) {
   return static_cast<long>(result) <= restart_if_asked &&
@@ -83,6 +61,58 @@ bool is_stream(pid_t thread, int descriptor) {
       cached_status_of(fmt::format("/proc/{}/fd/{}", thread, descriptor));
   return status && (status->is_pipe() || S_ISSOCK(status->attributes.mode) ||
                     S_ISCHR(status->attributes.mode));
+}
+
+// Before Linux 5.15 the name of a local socket's protocol does not tell.
+bool is_stream_socket(const std::string& link) {
+  std::array<char, 32> name{};
+  ::getxattr(link.c_str(), "system.sockprotoname", name.data(), name.size() - 1);
+  const std::string_view protocol = name.data();
+  return protocol.starts_with("TCP") || protocol == "UNIX-STREAM";
+}
+
+bool is_whole(pid_t thread, const image::SystemCall& call) {
+  const auto file = static_cast<int>(call.arguments[0]);
+  const auto link = [&] { return fmt::format("/proc/{}/fd/{}", thread, file); };
+  struct stat status {};
+  switch (image::whole_on(call)) {
+    case image::WholeOn::any:
+      return call.number == SYS_getrandom || is_stream(thread, file);
+    case image::WholeOn::endless_device:
+      return is_stream(thread, file) && ::stat(link().c_str(), &status) == 0 &&
+             image::is_endless(status);
+    case image::WholeOn::stream_socket:
+      return is_stream_socket(link());
+    default:
+      return false;
+  }
+}
+
+std::optional<image::SystemCall> rest_of(pid_t thread, const user_regs_struct& r) {
+  image::SystemCall call{static_cast<long>(r.orig_rax), {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}};
+  if (static_cast<long>(r.rax) <= 0 || image::whole_on(call) == image::WholeOn::none)
+    return std::nullopt;
+  // A list of buffers has to be in this process.
+  msghdr message{};
+  std::vector<iovec> pieces;
+  const auto fetch = [&](std::uint64_t address, std::size_t count) {
+    for (std::size_t index = 0; index < std::min<std::size_t>(count, IOV_MAX); ++index) {
+      pieces.push_back(
+          family::read_remote<iovec>(thread, address + index * sizeof(iovec)).value_or(iovec{}));
+    }
+  };
+  if (call.number == SYS_sendmsg || call.number == SYS_recvmsg) {
+    message = family::read_remote<msghdr>(thread, r.rsi).value_or(message);
+    fetch(image::as_argument(message.msg_iov), message.msg_iovlen);
+    message = {.msg_iov = pieces.data(), .msg_iovlen = pieces.size()};
+    call.arguments[1] = image::as_argument(&message);
+  } else if (call.number == SYS_writev || call.number == SYS_readv || call.number == SYS_preadv) {
+    fetch(r.rsi, r.rdx);
+    call.arguments[1] = image::as_argument(pieces.data());
+    call.arguments[2] = pieces.size();
+  }
+  const std::optional<image::SystemCall> rest = image::rest_of_call(call, r.rax);
+  return rest && is_whole(thread, call) ? rest : std::nullopt;
 }
 
 }  // namespace
@@ -158,40 +188,41 @@ Duration TimedWaits::on_signal(pid_t thread, bool is_ignored) {
 }
 
 // A write of up to PIPE_BUF bytes to a pipe is done whole or not at all.
-bool CutWrites::is_exposed(pid_t thread, const user_regs_struct& call) {
+bool CutTransfers::is_exposed(pid_t thread, const user_regs_struct& call) {
+  if (call.orig_rax == SYS_sendto || call.orig_rax == SYS_sendmsg) return true;
   const bool may_be_long =
       call.orig_rax == SYS_writev || (call.orig_rax == SYS_write && call.rdx > PIPE_BUF);
   return may_be_long && is_stream(thread, static_cast<int>(call.rdi));
 }
 
 // The thread has yet to begin the rest.
-void CutWrites::on_signal(pid_t thread) {
+void CutTransfers::on_signal(pid_t thread) {
   if (const auto call = calls_.extract(thread))
-    ::ptrace(PTRACE_SETREGS, thread, nullptr, &call.mapped());
+    ::ptrace(PTRACE_SETREGS, thread, nullptr, &call.mapped().call);
 }
 
-void CutWrites::on_ignored_signal(pid_t thread) {
+void CutTransfers::on_ignored_signal(pid_t thread) {
   user_regs_struct call{};
   if (::ptrace(PTRACE_GETREGS, thread, nullptr, &call) == 0) go_on(thread, call);
 }
 
-void CutWrites::on_returned(pid_t thread, const user_regs_struct& registers) {
-  if (!is_rest(thread)) return go_on(thread, registers);
-  user_regs_struct call = calls_.extract(thread).mapped();
+void CutTransfers::on_returned(pid_t thread, const user_regs_struct& registers) {
+  if (!calls_.contains(thread)) return go_on(thread, registers);
+  user_regs_struct call = calls_.extract(thread).mapped().call;
   call.rax += std::max(static_cast<long>(registers.rax), 0L);
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &call);
   if (static_cast<long>(registers.rax) > 0 || is_restart(registers.rax)) go_on(thread, call);
 }
 
-void CutWrites::go_on(pid_t thread, const user_regs_struct& call) {
-  const std::optional<image::SystemCall> rest = rest_of_write(thread, call);
-  if (!rest || !is_stream(thread, static_cast<int>(call.rdi))) return;
-  user_regs_struct registers = rewound(call);
-  registers.rax = rest->number;
-  registers.rsi = rest->arguments[1];
-  registers.rdx = rest->arguments[2];
-  registers.r9 = 0;  // It must not pass for a call that is unwatched.
-  if (::ptrace(PTRACE_SETREGS, thread, nullptr, &registers) == 0) calls_[thread] = call;
+bool CutTransfers::on_call(pid_t thread) const {
+  const auto found = calls_.find(thread);
+  if (found != calls_.end()) substitute_call(thread, found->second.rest);
+  return found != calls_.end();
+}
+
+void CutTransfers::go_on(pid_t thread, const user_regs_struct& call) {
+  const std::optional<image::SystemCall> rest = rest_of(thread, call);
+  if (rest && begin_detour(thread, call)) calls_[thread] = {call, *rest};
 }
 
 }  // namespace tocsin::snapshot::files

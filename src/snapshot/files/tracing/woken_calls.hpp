@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -44,9 +45,9 @@ class TimedWaits {
   std::map<pid_t, Wait> waits_;  // Each thread's newest.
 };
 
-// A write to a full pipe or socket would return with only a part done. The thread is sent back to
-// write the rest, and then gets the sum as the result of its own call.
-class CutWrites {
+// A transfer, such as a write to a full pipe, would return with only a part done. The thread is sent
+// back to do the rest, and then gets the sum as the result of its own call.
+class CutTransfers {
  public:
   // Whether this trapped call may be cut short. It must then stop again as it returns.
   [[nodiscard]] static bool is_exposed(pid_t thread, const user_regs_struct& call);
@@ -55,14 +56,19 @@ class CutWrites {
   // is ignored.
   void on_signal(pid_t thread);
   void on_ignored_signal(pid_t thread);
-  // Whether the thread's present call is such a rest. It must then stop again as it returns.
-  [[nodiscard]] bool is_rest(pid_t thread) const { return calls_.contains(thread); }
+  // For any trapped call. True if it is such a rest, which must then stop again as it returns.
+  [[nodiscard]] bool on_call(pid_t thread) const;
   void on_gone(pid_t thread) { calls_.erase(thread); }
 
  private:
+  struct Transfer {
+    user_regs_struct call;  // As the program is to find it, with the sum so far.
+    image::SystemCall rest;
+  };
+
   void go_on(pid_t thread, const user_regs_struct& call);
 
-  std::map<pid_t, user_regs_struct> calls_;  // As the program is to find them, with the sum so far.
+  std::map<pid_t, Transfer> calls_;
 };
 
 }  // namespace tocsin::snapshot::files
