@@ -366,10 +366,12 @@ void small_stack() {
   const auto work = [] {
     while (!exists("sleep")) continue;
     idle();
+    close(open("sleep", O_RDONLY));  // After a rollback, this call is diverted.
   };
   makecontext(&inner, work, 0);
   // The dynamic linker needs more stack than that, to bind these calls.
   exists("sleep");
+  close(open(".", O_RDONLY));
   usleep(1);
   task.data.fill('d');
   say("ready");

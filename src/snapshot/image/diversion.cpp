@@ -19,6 +19,7 @@
 #include "snapshot/image/processor_time.hpp"
 #include "snapshot/image/timers.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
+#include "snapshot/image/translator.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
 namespace tocsin::image {
@@ -138,14 +139,15 @@ bool is_about_relatives(const Rule& rule) {
 
 Mailbox* mailbox = nullptr;
 
-long open_file(SystemCall call, std::size_t index, SignalSet blocked) {
-  const auto open = [&] {
-    while (true) {
-      if (const auto result = call_unblocked(call, blocked)) return *result;
-    }
-  };
+long wait_in(const SystemCall& call, Caller caller) {
+  while (true) {
+    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer)) return *result;
+  }
+}
+
+long open_file(SystemCall call, std::size_t index, Caller caller) {
   // Only this first attempt shows that the path can be read.
-  const long result = open();
+  const long result = wait_in(call, caller);
   if (result == -EFAULT) return result;
   const auto own_path = real_path(reinterpret_cast<const char*>(call.arguments[index]));
   if (!own_path) return result;
@@ -167,7 +169,7 @@ clockid_t clock_set_by(const SystemCall& call) {
   return call.number == SYS_timer_settime ? clock_of_timer(timer) : clock_of_timerfd(timer);
 }
 
-long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
+long wait_until(SystemCall call, std::size_t index, Caller caller) {
   const bool is_futex = call.number == SYS_futex;
   if (is_futex && (call.arguments[1] & 0x7f) == FUTEX_CMP_REQUEUE_PI) {
     return tocsin_system_call(&call);  // It has a count where the others have a deadline.
@@ -177,8 +179,8 @@ long wait_until(SystemCall call, std::size_t index, SignalSet blocked) {
   do {
     const timespec host_deadline = to_host_time(deadline, lead_of(clock));
     call.arguments[index] = as_argument(&host_deadline);
-    if (const auto result = call_unblocked(call, blocked)) return *result;
-  } while (!claim_pending_signal(blocked).has_handler());
+    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer)) return *result;
+  } while (!claim_pending_signal(caller.blocked).has_handler());
   return -EINTR;
 }
 
@@ -220,7 +222,7 @@ long name_child(const SystemCall& call, long result, const PidAliases& aliases) 
   return result;
 }
 
-long wait_for_child(SystemCall call, std::size_t index, SignalSet blocked) {
+long wait_for_child(SystemCall call, std::size_t index, Caller caller) {
   siginfo_t own_status{};
   if (call.arguments[index + 1] == 0) call.arguments[index + 1] = as_argument(&own_status);
   const auto known = static_cast<pid_t>(call.arguments[index]);
@@ -230,9 +232,9 @@ long wait_for_child(SystemCall call, std::size_t index, SignalSet blocked) {
     // A restore may follow the call at once, and its result is then an id from before.
     const PidAliases aliases = pid_aliases();
     if (names_process) call.arguments[index] = as_argument(real_pid_of(known));
-    if (const auto result = call_unblocked(call, blocked))
+    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer))
       return name_child(call, *result, aliases);
-    const SignalAction action = claim_pending_signal(blocked);
+    const SignalAction action = claim_pending_signal(caller.blocked);
     if (action.has_handler() && (action.flags & SA_RESTART) == 0) return -EINTR;
   }
 }
@@ -252,10 +254,10 @@ long make_signalfd(const SystemCall& call) {
   return result;
 }
 
-long read_signalfd(const SystemCall& call, SignalSet blocked) {
+long read_signalfd(const SystemCall& call, Caller caller) {
   std::optional<long> result;
-  while (!(result = call_unblocked(call, blocked))) {
-    const SignalAction action = claim_pending_signal(blocked);
+  while (!(result = call_unblocked(call, caller.blocked, caller.stack_pointer))) {
+    const SignalAction action = claim_pending_signal(caller.blocked);
     if (action.has_handler() && (action.flags & SA_RESTART) == 0) return -EINTR;
   }
   const auto size = static_cast<std::size_t>(std::max(*result, 0L));
@@ -264,7 +266,7 @@ long read_signalfd(const SystemCall& call, SignalSet blocked) {
   return *result;
 }
 
-long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
+long translate(SystemCall call, const Rule& rule, Caller caller) {
   std::uint64_t& argument = call.arguments[rule.index];
   const auto id = static_cast<pid_t>(argument);
   sigevent event{};
@@ -287,7 +289,7 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
     case Use::returns_parent:
       return pid_aliases().known_id(static_cast<pid_t>(tocsin_system_call(&call)));
     case Use::waits_for_child:
-      return wait_for_child(call, rule.index, blocked);
+      return wait_for_child(call, rule.index, caller);
     case Use::takes_thread_id:
       argument = real_thread_id(id);
       break;
@@ -306,25 +308,25 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
       argument = as_argument(&event);
       break;
     case Use::takes_path:
-      return open_file(call, rule.index, blocked);
+      return open_file(call, rule.index, caller);
     case Use::starts_thread:
       avoid_old_ids();
       break;
     case Use::ends_thread:
       put_real_id_in_robust_mutexes();
-      break;
+      return 0;  // The translator makes this call, once it has left its stack.
     case Use::returns_status:
       return get_status(call, rule.index);
     case Use::makes_signalfd:
       return make_signalfd(call);
     case Use::reads_signalfd:
-      return read_signalfd(call, blocked);
+      return read_signalfd(call, caller);
     case Use::lists_folder:
       return list_folder(call);
     case Use::uses_priority_futex:
-      return use_priority_futex(call, blocked);
+      return use_priority_futex(call, caller);
     case Use::waits_until:
-      return wait_until(call, rule.index, blocked);
+      return wait_until(call, rule.index, caller);
     case Use::sets_timer:
       setting = *reinterpret_cast<const itimerspec*>(argument);
       if (setting.it_value.tv_sec == 0 && setting.it_value.tv_nsec == 0) break;  // It disarms.
@@ -338,49 +340,12 @@ long translate(SystemCall call, const Rule& rule, SignalSet blocked) {
 }  // namespace
 
 // With signals blocked, no checkpoint can fall between the translation and the call.
-extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call) {
+extern "C" [[gnu::used]] long tocsin_translate(const SystemCall* call, Caller caller) {
   const Rule& rule =
       *std::ranges::find_if(rules, [&](const Rule& each) { return each.pattern.matches(*call); });
-  const SignalSet blocked = set_blocked(all_signals);
-  const bool is_translated = !is_about_itself(rule) || !is_fork();
-  const long result = is_translated ? translate(*call, rule, blocked) : 0;
-  set_blocked(blocked);
-  return is_translated ? result : tocsin_system_call(call);
+  if (!is_about_itself(rule) || !is_fork()) return translate(*call, rule, caller);
+  return rule.use == Use::takes_path ? wait_in(*call, caller) : tocsin_system_call(call);
 }
-
-// Like the kernel, it changes only rax, rcx and r11, and leaves the stack's red zone alone. A
-// thread that is cancelled in a wait unwinds through it.
-extern "C" void tocsin_translator();
-asm(R"(
-    .pushsection .text
-    .hidden tocsin_translator
-tocsin_translator:
-    lea -128(%rsp), %rsp
-    pushfq
-    .irp register, rcx, rbp, r9, r8, r10, rdx, rsi, rdi, rax
-    push %\register
-    .endr
-    mov %rsp, %rbp
-    mov %rsp, %rdi
-    sub $512, %rsp
-    and $-16, %rsp
-    fxsave (%rsp)
-    .cfi_startproc
-    .cfi_def_cfa %rbp, 208
-    .cfi_offset %rip, -144
-    .cfi_offset %rbp, -152
-    call tocsin_translate
-    .cfi_endproc
-    fxrstor (%rsp)
-    lea 8(%rbp), %rsp
-    .irp register, rdi, rsi, rdx, r10, r8, r9, rbp, rcx
-    pop %\register
-    .endr
-    popfq
-    lea 128(%rsp), %rsp
-    jmp *%rcx
-    .popsection
-)");
 
 bool can_divert() { return read_field("/proc/self/status", "TracerPid:") > 0U; }
 

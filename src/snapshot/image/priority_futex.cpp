@@ -23,7 +23,7 @@ bool has_passed(clockid_t clock, const timespec& deadline) {
 
 }  // namespace
 
-long use_priority_futex(const SystemCall& call, SignalSet blocked) {
+long use_priority_futex(const SystemCall& call, Caller caller) {
   auto& word = *reinterpret_cast<std::atomic<std::uint32_t>*>(call.arguments[0]);
   const auto operation = static_cast<int>(call.arguments[1]);
   const int command = operation & FUTEX_CMD_MASK;
@@ -53,7 +53,7 @@ long use_priority_futex(const SystemCall& call, SignalSet blocked) {
     const timespec timeout{.tv_nsec = wait_max_ns};
     std::ignore = call_unblocked(
         {SYS_futex, {as_argument(&word), FUTEX_WAIT | privacy, wanted, as_argument(&timeout)}},
-        blocked);
+caller.blocked, caller.stack_pointer);
   }
 }
 
