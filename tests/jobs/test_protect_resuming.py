@@ -4,6 +4,7 @@ import os
 import re
 import shutil
 import signal
+import subprocess
 
 import pytest
 from harness import processes, program
@@ -384,12 +385,46 @@ def start_on_large_inputs(job, script, making):
 def test_a_namesake_that_is_nearly_alike_is_no_copy(job, opens, difference):
     start_on_large_inputs(job, opens, NEARLY_ALIKE[difference] + "; touch -d 2020-01-01 own/part")
     assert tocsin(job, "checkpoint").returncode == 0
-    if opens != MAPS_IT:
-        assert "is another file" in tocsin(job, "drain", 2).stderr
+    assert "is another file" in tocsin(job, "drain", 2).stderr
     job.kill_nodes(2)
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "a").touch()
     assert job.wait() != 0 and re.search("own/part( here is another file|.* is not the same file)", job.stderr)
+
+
+@needs_root
+@pytest.mark.parametrize("is_copy", [False, True], ids=["namesake", "copy"])
+def test_an_input_that_is_read_directly_is_compared_too(job, is_copy):
+    """Only a real disk has O_DIRECT. Each host has its own folder of it, and its own name."""
+    for node in range(3):
+        (job.folder / f"disk{node}").mkdir()
+        (job.folder / f"disk{node}/part").write_text("0" * 9000 + str(0 if is_copy else node))
+    (job.folder / "own").mkdir()
+    if subprocess.run(["dd", "if=disk0/part", "iflag=direct"], cwd=job.folder, capture_output=True).returncode != 0:
+        pytest.skip("needs O_DIRECT")
+    opens = AS_FORTRAN.replace("os.O_RDWR", "os.O_DIRECT")
+    job.plan("sh", "-c", f'{opens}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=["unshare", "--mount", "--uts", "sh", "-c",
+                                     'mount --bind disk$0 own; echo host$0 >/proc/sys/kernel/hostname; exec "$@"', str(node)])
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert (job.wait() == 0) == is_copy and ("is another file" in job.stderr) != is_copy
+
+
+@needs_root
+def test_a_scratch_disk_below_a_folder_of_the_system_holds_inputs(job):
+    job.plan("sh", "-c", 'exec 7</usr/src/part; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=["unshare", "--mount", "sh", "-c",
+                                     'mount -t tmpfs disk /usr/src && echo $0 >/usr/src/part; exec "$@"', str(node)])
+    job.wait_for_output("^at a")
+    assert "/usr/src/part, which is another file" in tocsin(job, "drain", 2).stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0
 
 
 @needs_root

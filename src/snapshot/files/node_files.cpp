@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -13,6 +14,8 @@
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/undo.hpp"
+#include "snapshot/image/memory_map.hpp"
+#include "snapshot/image/proc.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -29,6 +32,21 @@ std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
   return inodes;
 }
 
+// Code is left out, since it has a check of its own, and so are the system's own files.
+std::set<std::string> data_mapped_by(pid_t process) {
+  std::set<std::string> paths;
+  std::set<std::string> code;
+  image::LineReader lines(fmt::format("/proc/{}/maps", process).c_str());
+  while (const auto line = lines.next()) {
+    const image::MapsLine mapping = image::parse_maps_line(*line);
+    ((mapping.region.protection & PROT_EXEC) != 0 ? code : paths).emplace(mapping.name);
+  }
+  std::erase_if(paths, [&](const std::string& path) {
+    return code.contains(path) || image::is_system_file(path);
+  });
+  return paths;
+}
+
 // To open a named pipe would let a waiting writer go on.
 Descriptor open_to_sample(const std::string& path) {
   const std::optional<Status> status = reachable_status_of(path);
@@ -41,25 +59,26 @@ bool is_agents(const std::string& path) {
                              [&](const std::string& link) { return read_link(link) == path; });
 }
 
-// The working folders and open files that a restore would have to find. They pass through an
+// The working folders, and the open or mapped files, that a restore would have to find. They pass through an
 // agreement, so there is a limit. Standard input is the new agent's to give, unless the job has
 // redirected it.
 std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
   constexpr std::size_t count_max = 256;
   std::set<std::string> paths;
+  const auto add = [&](const std::string& path) {
+    if (!path.starts_with('/') || is_kernel_interface(path) || paths.size() == count_max) return;
+    const std::optional<Status> status = reachable_status_of(path);
+    if (status && (status->is_regular() || status->is_folder() || status->is_pipe()))
+      paths.insert(path);
+  };
   for (const pid_t process : processes) {
     std::vector<std::string> links = descriptors_of(process);
     links.push_back(fmt::format("/proc/{}/cwd", process));
     for (const std::string& link : links) {
       const std::optional<std::string> path = read_link(link);
-      if (!path || !path->starts_with('/') || is_kernel_interface(*path) ||
-          paths.size() == count_max || (link.ends_with("/fd/0") && is_agents(*path)))
-        continue;
-      const std::optional<Status> status = reachable_status_of(*path);
-      if (status &&
-          (status->is_regular() || status->is_folder() || S_ISFIFO(status->attributes.mode)))
-        paths.insert(*path);
+      if (path && !(link.ends_with("/fd/0") && is_agents(*path))) add(*path);
     }
+    std::ranges::for_each(data_mapped_by(process), add);
   }
   std::vector<HeldPath> held;
   held.reserve(paths.size());

@@ -32,12 +32,13 @@ class Fingerprint {
  public:
   // Goes on for about `portion` bytes. Returns zero until it has covered the file.
   std::uint64_t extend(int file, off_t size, off_t portion) {
-    static std::array<std::uint64_t, (32 << 10) / 8> words;
+    // The program may have opened the file with O_DIRECT.
+    alignas(page_size) static std::array<std::uint64_t, (32 << 10) / 8> words;
     for (const off_t end = std::min(size, offset_ + portion); offset_ < end;) {
       const off_t wanted = std::min<off_t>(offset_ == 0 ? page_size : sizeof words, size - offset_);
       const std::span piece = std::span(words).first((wanted + 7) / 8);
-      piece.back() = 0;
-      if (raw::pread(file, piece.data(), wanted, offset_) != wanted) return 0;
+      if (raw::pread(file, piece.data(), round_up_to_page(wanted), offset_) < wanted) return 0;
+      std::ranges::fill(std::as_writable_bytes(piece).subspan(wanted), std::byte{});
       for (const std::uint64_t word : piece)
         hash_ = (hash_ ^ hash_ >> 29 ^ word) * 0x9e37'79b9'7f4a'7c15;
       const bool is_enough =

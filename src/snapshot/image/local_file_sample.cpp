@@ -8,11 +8,13 @@
 #include <array>
 #include <cstdlib>
 #include <filesystem>
+#include <memory>
 #include <optional>
 #include <sstream>
 #include <utility>
 
 #include "base/checksum.hpp"
+#include "snapshot/image/host_services.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 
@@ -24,7 +26,8 @@ constexpr auto local_types =
     std::to_array<long>({EXT4_SUPER_MAGIC, XFS_SUPER_MAGIC, BTRFS_SUPER_MAGIC, F2FS_SUPER_MAGIC,
                          TMPFS_MAGIC, OVERLAYFS_SUPER_MAGIC, zfs});
 
-constexpr std::size_t piece_size = 1024;
+// The program may have opened the file with O_DIRECT, so all reads are aligned to this.
+constexpr std::size_t piece_size = 4096;
 constexpr std::size_t piece_count = 8;
 
 // A restored process is shown its old host's name by uname, but not here.
@@ -36,13 +39,12 @@ std::uint64_t disk_of(const struct stat& status) {
 
 // Empty if the file is shorter, or cannot be read.
 std::optional<std::uint64_t> checksum_of(int file, std::uint64_t size) {
-  std::array<std::byte, piece_size> piece;
-  const std::uint64_t length = std::min<std::uint64_t>(size, piece_size);
+  alignas(piece_size) std::array<std::byte, piece_size> piece;
   std::uint64_t sum = 0;
-  for (std::size_t index = 0; index < piece_count; ++index) {
-    const std::uint64_t offset = (size - length) * index / (piece_count - 1);
-    if (raw::pread(file, piece.data(), length, offset) != static_cast<ssize_t>(length))
-      return std::nullopt;
+  for (std::size_t index = 0; size > 0 && index < piece_count; ++index) {
+    const std::uint64_t offset = (size - 1) / piece_size * index / (piece_count - 1) * piece_size;
+    const std::uint64_t length = std::min<std::uint64_t>(size - offset, piece_size);
+    if (std::cmp_less(raw::pread(file, piece.data(), piece_size, offset), length)) return std::nullopt;
     sum = 31 * sum + checksum(std::span(piece).first(length));
   }
   return sum;
@@ -54,13 +56,15 @@ bool is_on_local_disk(int file) {
 }
 
 bool starts_with(int file, const InputDigest& digest) {
-  Bytes piece(256 << 10);
+  struct alignas(piece_size) Block {
+    std::array<std::byte, 64 * piece_size> bytes;
+  };
+  const auto block = std::make_unique<Block>();
   RunningChecksum sum;
   for (std::uint64_t offset = 0; offset < digest.covered;) {
-    const ssize_t size =
-        raw::pread(file, piece.data(), std::min(piece.size(), digest.covered - offset), offset);
+    const ssize_t size = raw::pread(file, block.get(), sizeof(Block), offset);
     if (size <= 0) return false;
-    sum.add(ByteView(piece).first(size));
+    sum.add(ByteView(block->bytes).first(std::min<std::uint64_t>(size, digest.covered - offset)));
     offset += size;
   }
   return sum.finish() == digest.checksum;
@@ -96,10 +100,23 @@ bool LocalFileSample::is_namesake(int file) const {
   return (digest.covered < size && modified_ns != digest.modified_ns) || !starts_with(file, digest);
 }
 
-bool is_system_file(std::string_view path) {
+// A scratch disk may be mounted below one of these folders, and a batch system may run jobs there.
+bool is_system_file(const std::string& path) {
   constexpr std::array folders{"/etc/", "/usr/",     "/lib/",      "/lib64/",
                                "/run/", "/var/lib/", "/var/cache/"};
-  return std::ranges::any_of(folders, [&](const char* folder) { return path.starts_with(folder); });
+  constexpr uid_t first_user = 1000;
+  const auto* folder =
+      std::ranges::find_if(folders, [&](const char* each) { return path.starts_with(each); });
+  if (folder == folders.end()) return false;
+  struct stat file {};
+  struct stat parent {};
+  struct stat top {};
+  if (is_cache_of_host_service(path) || raw::stat(path.c_str(), &file) < 0) return true;
+  // On an overlay, only folders have its device.
+  raw::stat(path.substr(0, path.rfind('/')).c_str(), &parent);
+  raw::stat(*folder, &top);
+  const bool is_users = file.st_uid >= first_user || (file.st_uid != 0 && file.st_uid == ::geteuid());
+  return !is_users && parent.st_dev == top.st_dev;
 }
 
 bool is_ignored(const std::string& path) {

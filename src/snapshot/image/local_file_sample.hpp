@@ -4,7 +4,6 @@
 
 #include <cstdint>
 #include <string>
-#include <string_view>
 #include <tuple>
 
 namespace tocsin::image {
@@ -47,7 +46,7 @@ struct LocalFileSample {
 inline constexpr const char* ignored_variable = "TOCSIN_PROTECT_IGNORE";
 
 // Each host has its own of these, such as a cache of user names, and they are not the job's input.
-[[nodiscard]] bool is_system_file(std::string_view path);
+[[nodiscard]] bool is_system_file(const std::string& path);
 // By that variable.
 [[nodiscard]] bool is_ignored(const std::string& path);
 
