@@ -50,6 +50,7 @@ struct AgentSettings {
   std::vector<std::string> command;           // The program (found in PATH) and its arguments.
 
   NodeId self{};
+  std::uint32_t local_nodes = 1;  // That one mpiexec has started, and that share its descriptors.
   std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
   store::RoomSettings checkpoint_room;
   std::string events_path;      // Appended to, so nodes can share it. Empty means none.

@@ -35,12 +35,16 @@ struct CheckpointMessage {
     save,
     // `number` is the image's size. A second descriptor is the node's new file for shared regions.
     restore,
+    share_file,  // The answer to `offer_file`, with the descriptor that the process is to use.
     renew,
     resume,
     // Reports. Those after `restored` have a text, which follows the words "rank N ".
     parked,
     saved,    // `number` is the image's size.
     started,  // `number` is the pid of the process that is to become the rank. It has no answer.
+    // With a descriptor of a file that the ranks had inherited, and that has been opened again. Those
+    // of a logical node that offer one with the same text are to have one offset.
+    offer_file,
     shared,  // Its text is the name by which the process knows its host.
     restored,   // `number` and `characters` are those of the order to save.
     postponed,  // It cannot be saved now. `number` changes as the program makes MPI calls.
@@ -53,6 +57,7 @@ struct CheckpointMessage {
   std::uint64_t number = 0;
   std::uint64_t checksum = 0;  // Of the image to restore.
   std::array<char, 1024> characters{};
+  bool has_moved = false;  // Whether that image was started by another host's mpiexec.
 
   [[nodiscard]] static CheckpointMessage with_text(Kind kind, std::string_view text);
   [[nodiscard]] std::string_view text() const;

@@ -108,6 +108,7 @@ agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, st
                          agent::Resources resources, agent::OutputForwarder& output) {
   agent::AgentSettings settings = options.job;
   settings.self = node_at(index);
+  settings.local_nodes = options.local_nodes;
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);
   const bool first_on_host = index % options.local_nodes == 0;

@@ -466,7 +466,7 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
         kill_program(job)
         wrapper = job.wait_until(lambda: [event["pid"] for event in job.events("start") if event["cause"] == "restored"], "a restorer")[0]
         restoring = job.wait_until(lambda: [child for child in processes.children(wrapper)
-                                            if processes.read(child, "comm").strip() == "ordinary"], "the program")[0]
+                                            if processes.read(child, "cmdline").startswith("ordinary")], "the program")[0]
         assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
         job.wait_until(lambda: generation(job) == 2, "another rollback")
     finish(job, 1)

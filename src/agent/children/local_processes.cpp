@@ -93,7 +93,10 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
   ticker_.start(tick_interval);
 }
 
-void LocalProcesses::start_ranks() { start_first_processes(false, {}); }
+void LocalProcesses::start_ranks() {
+  if (attempt_ > 0 && !context_.settings.protect) program_.reopen_inherited_inputs();
+  start_first_processes(false, {});
+}
 
 void LocalProcesses::start_restorers(std::span<const ProcessId> spawned) {
   start_first_processes(true, spawned);

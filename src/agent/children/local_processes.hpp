@@ -39,6 +39,7 @@ class LocalProcesses {
   // Replies can be sent to every rank at once. One rank starts per turn of the loop, which so stays
   // responsive.
   void start_ranks();
+  [[nodiscard]] Program& program() { return program_; }
   // Starts restorers in place of the job's command. `spawned` has the logical ids of further
   // processes, of which this host starts its own.
   void start_restorers(std::span<const ProcessId> spawned);

@@ -112,6 +112,20 @@ void Program::probe_files(std::function<void()> on_answer) {
                  });
 }
 
+void Program::rewind_inherited_files(std::function<void()> on_done) {
+  if (inherited_files_.is_empty()) return on_done();
+  thread_.submit("rewind the inherited files",
+                 [files = inherited_files_, on_done = std::move(on_done)](const TaskContext& task) {
+                   files.rewind();
+                   task.post(on_done);
+                 });
+}
+
+void Program::reopen_inherited_inputs() {
+  thread_.submit("open the inherited files again",
+                 [files = inherited_files_](const TaskContext&) { files.reopen_inputs(); });
+}
+
 AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std::string> command,
                                          std::span<const std::string> variables) const {
   AsyncExec::Request request{.executable = plan.executable,

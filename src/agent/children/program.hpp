@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "agent/children/async_exec.hpp"
+#include "agent/children/inherited_files.hpp"
 #include "agent/code/code_registry.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "agent/context.hpp"
@@ -32,6 +33,10 @@ class Program {
   // These two call back on the loop too. See PinnedFiles.
   void find_foreign_file(std::function<void(const std::string& path)> on_result);
   void probe_files(std::function<void()> on_answer);
+  // See InheritedFiles for these two. The first calls back on the loop. The second is done before
+  // the next `plan_start` is.
+  void rewind_inherited_files(std::function<void()> on_done);
+  void reopen_inherited_inputs();
   // The caller adds the streams and the cores. `variables` are NAME=VALUE, and override the job's.
   [[nodiscard]] AsyncExec::Request make_request(const StartPlan& plan,
                                                 std::vector<std::string> command,
@@ -49,6 +54,7 @@ class Program {
   std::string name_;
   std::vector<std::string> environment_;
   std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
+  InheritedFiles inherited_files_{inherited_};
   std::vector<int> withheld_;   // Those of them for which processes get `placeholder_`.
   Descriptor placeholder_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.

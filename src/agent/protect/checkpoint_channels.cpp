@@ -18,8 +18,8 @@ bool CheckpointChannels::send(ProcessId process, const board::CheckpointMessage&
 }
 
 void CheckpointChannels::read(ProcessId process) {
-  if (const auto report = ends_.at(process).channel.receive()) {
-    on_report_(process, report->message);
+  if (auto report = ends_.at(process).channel.receive()) {
+    on_report_(process, *report);
   } else {
     ends_.erase(process);
   }

@@ -13,7 +13,7 @@ namespace tocsin::agent {
 // The agent's ends of the checkpoint channels of one generation's processes on this host.
 class CheckpointChannels {
  public:
-  using ReportHandler = std::function<void(ProcessId, const board::CheckpointMessage&)>;
+  using ReportHandler = std::function<void(ProcessId, board::CheckpointChannel::Received&)>;
 
   CheckpointChannels(EventLoop& loop, ReportHandler on_report)
       : loop_(loop), on_report_(std::move(on_report)) {}

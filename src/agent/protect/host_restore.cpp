@@ -76,12 +76,16 @@ void HostRestore::restore(Handler done) {
 }
 
 void HostRestore::send_image(ProcessId process) {
-  Descriptor& regions = regions_[placement().logical(process).node];
+  const NodeId node = placement().logical(process).node;
+  const AgentSettings& settings = services_.context.settings;
+  const bool has_moved = settings.nodes.size() > settings.local_nodes &&
+      index_of(node) / settings.local_nodes != index_of(settings.self) / settings.local_nodes;
+  Descriptor& regions = regions_[node];
   if (!regions) {
     regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
   }
   ImageStore::Shard& image = parts_.at(process).image;
-  if (services_.channels.send(process, {Kind::restore, image.size, image.checksum},
+  if (services_.channels.send(process, {.kind = Kind::restore, .number = image.size, .checksum = image.checksum, .has_moved = has_moved},
                               std::array{image.file.get(), regions.get()})) {
     image = {};
     return;
@@ -93,14 +97,24 @@ void HostRestore::send_image(ProcessId process) {
       WaitKind::program, "this user's other processes to take the descriptors that are in flight");
 }
 
+void HostRestore::share_file(ProcessId process, const std::string& key, Descriptor offered) {
+  Descriptor& first = shared_files_[{placement().logical(process).node, key}];
+  if (!first) first = std::move(offered);
+  // Without a descriptor, the answer has the process offer its own again.
+  if (!first || !services_.channels.send(process, {Kind::share_file}, std::array{first.get()}))
+    services_.channels.send(process, {Kind::share_file});
+}
+
 void HostRestore::resend_images() {
   for (const ProcessId process : std::exchange(unsent_, {})) send_image(process);
   if (unsent_.empty()) resend_wait_.reset();
 }
 
-void HostRestore::on_report(ProcessId process, const CheckpointMessage& report) {
+void HostRestore::on_report(ProcessId process, const CheckpointMessage& report, Descriptor file) {
   if (report.kind == Kind::started) {
     on_started(process, static_cast<pid_t>(report.number));
+  } else if (report.kind == Kind::offer_file) {
+    share_file(process, std::string(report.text()), std::move(file));
   } else if (report.kind == Kind::shared) {
     services_.attempt.local_processes().keep_node_name(process, report.text());
     if (++shared_count_ == parts_.size()) send_to_all(Kind::renew);

@@ -93,7 +93,9 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
-                   current_->restore ? current_->restore->restore(done) : done({});
+                   if (current_->restore) return current_->restore->restore(done);
+                   current_->attempt.local_processes().program().rewind_inherited_files(
+                       current_->lifetime.guard([done] { done({}); }));
                  }));
 }
 
@@ -267,9 +269,9 @@ void Protection::on_channel_opened(Process& process, const board::OpenCheckpoint
   if (opened.awaits_image && current_->restore) current_->restore->on_held();
 }
 
-void Protection::on_report(ProcessId process, const board::CheckpointMessage& report) {
-  if (current_->restore) current_->restore->on_report(process, report);
-  if (current_->checkpointer) current_->checkpointer->on_report(process, report);
+void Protection::on_report(ProcessId process, board::CheckpointChannel::Received& report) {
+  if (current_->restore) current_->restore->on_report(process, report.message, std::move(report.descriptors[0]));
+  if (current_->checkpointer) current_->checkpointer->on_report(process, report.message);
 }
 
 void Protection::refuse(const Process& process, std::string_view what) {

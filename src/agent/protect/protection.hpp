@@ -59,7 +59,7 @@ class Protection final : public Rollback {
                   std::span<Descriptor> descriptors);
   void on_channel_opened(Process& process, const board::OpenCheckpointChannel& opened,
                          Descriptor socket);
-  void on_report(ProcessId process, const board::CheckpointMessage& report);
+  void on_report(ProcessId process, board::CheckpointChannel::Received& report);
   void on_confirmed(const store::Version& version, Instant taken);
   void announce_interval();
   void on_demand();

@@ -78,6 +78,8 @@ struct Exchange {
     save_relatives,  // Into the descriptor `file`.
     release_relatives,
     restored,  // On the logical node `node`.
+    // From a restorer.
+    inherited,  // The endowment has more descriptors.
     // From a relative.
     parked,
     saved,

@@ -44,17 +44,6 @@ Start::Inherited* find_inherited(std::int64_t number) {
   return found != start.descriptors.end() ? &*found : nullptr;
 }
 
-// A program may itself open a file that it has inherited, and then has two offsets in it. Only one
-// descriptor can take over the inherited offset: the one under the same number, or else the first.
-bool is_heir(const Description& image, const OpenFile& file) {
-  const auto is_rival = [&](const OpenFile& each) {
-    return each.kind == Kind::named && each.other == file.other;
-  };
-  const OpenFile* in_place = image.find_open_file(file.other);
-  if (in_place != nullptr && is_rival(*in_place)) return in_place->number == file.number;
-  return std::ranges::find_if(image.open_files, is_rival)->number == file.number;
-}
-
 // For reading and writing, which never waits for another end. An empty path stands for a new pipe.
 Descriptor open_pipe(const std::string& path) {
   const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
@@ -69,6 +58,17 @@ Descriptor open_pipe(const std::string& path) {
 }
 
 }  // namespace
+
+// A program may itself open a file that it has inherited, and then has two offsets in it. Only one
+// descriptor can take over the inherited offset: the one under the same number, or else the first.
+bool is_heir(const Description& image, const OpenFile& file) {
+  const auto is_rival = [&](const OpenFile& each) {
+    return each.kind == Kind::named && each.other == file.other;
+  };
+  const OpenFile* in_place = image.find_open_file(file.other);
+  if (in_place != nullptr && is_rival(*in_place)) return in_place->number == file.number;
+  return std::ranges::find_if(image.open_files, is_rival)->number == file.number;
+}
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file,
                                  std::span<const NewPid> relatives)

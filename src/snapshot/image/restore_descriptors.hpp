@@ -9,6 +9,9 @@
 
 namespace tocsin::image {
 
+// For a named file that its process was started with.
+[[nodiscard]] bool is_heir(const Description& image, const OpenFile& file);
+
 // Until install(), nothing that the process has open is disturbed. A file gets its own number at
 // once if that is free, so a restore needs few more descriptors than the saved process had.
 class DescriptorTable {

@@ -12,6 +12,7 @@
 #include "snapshot/family/named_pids.hpp"
 #include "snapshot/family/rank.hpp"
 #include "snapshot/family/restoring/assignment.hpp"
+#include "snapshot/family/restoring/inherited_files.hpp"
 #include "snapshot/family/restoring/process_tree.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
 
@@ -36,7 +37,7 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
 }
 
 [[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders, int shard,
-                                 int regions) {
+                                 int regions, bool has_moved) {
   Assignment assignment{
       .manifest = Manifest::read(shard), .shard = shard, .orders = orders.descriptor()};
   const Manifest& manifest = assignment.manifest;
@@ -47,16 +48,17 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
                                         : image::Description::read(shard, member.offset));
   }
   image::note_start();
-  const std::vector<int> shared = open_shared_files(manifest, images, shard);
+  if (has_moved) disown_inherited_files();
+  std::vector<OpenedFile> opened = open_shared_files(manifest, images, shard);
+  share_inherited_files(images, shard, orders, has_moved, opened);
   const Pipe reports = make_pipe();
   const auto [gate, gate_keeper] = board::Channel::make_pair();
 
   const Place place = grow_process_tree(manifest.members);
   assignment.member = place.member;
   assignment.pids = place.pids;
-  for (std::size_t index = 0; index < shared.size(); ++index) {
-    if (manifest.shared[index].member != place.member) continue;
-    assignment.opened.push_back({manifest.shared[index].number, shared[index]});
+  for (const auto& [member, number, descriptor] : opened) {
+    if (member == place.member) assignment.opened.push_back({number, descriptor});
   }
   if (place.member == manifest.rank) {
     orders.send({CheckpointMessage::Kind::started, static_cast<std::uint64_t>(::getpid())});
@@ -92,7 +94,7 @@ int run_restorer() {
     }
     try {
       restore_family(channel.descriptor(), orders, order->descriptors[0].get(),
-                     order->descriptors[1].get());
+                     order->descriptors[1].get(), order->message.has_moved);
     } catch (const Error&) {
       report_failure(orders.descriptor());
     }

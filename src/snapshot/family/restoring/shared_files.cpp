@@ -19,7 +19,7 @@ class SharedFiles {
   SharedFiles(const Manifest& manifest, const std::vector<image::Description>& images, int shard)
       : manifest_(manifest), images_(images), shard_(shard) {}
 
-  std::vector<int> open_all() {
+  std::vector<OpenedFile> open_all() {
     // A reader's image has the unread bytes of a pipe. The rank's was written last, so it knows
     // best whether standard input has ended.
     std::vector<SharedDescriptor> order = manifest_.shared;
@@ -31,10 +31,10 @@ class SharedFiles {
       if (!descriptions_.contains(shared.description))
         descriptions_[shared.description] = open(shared);
     }
-    std::vector<int> descriptors;
+    std::vector<OpenedFile> descriptors;
     descriptors.reserve(manifest_.shared.size());
     for (const SharedDescriptor& shared : manifest_.shared) {
-      descriptors.push_back(descriptions_[shared.description]);
+      descriptors.push_back({shared.member, shared.number, descriptions_[shared.description]});
     }
     return descriptors;
   }
@@ -83,7 +83,7 @@ class SharedFiles {
 
 }  // namespace
 
-std::vector<int> open_shared_files(const Manifest& manifest,
+std::vector<OpenedFile> open_shared_files(const Manifest& manifest,
                                    const std::vector<image::Description>& images, int shard) {
   return SharedFiles(manifest, images, shard).open_all();
 }

@@ -95,6 +95,11 @@ void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {
       old_host_name_ = exchange->briefing.host_name;
       for (const pid_t member : processes_ | std::views::keys) known_ids_->add(member);
       return answer(caller, std::nullopt);
+    case Kind::inherited:
+      for (const Endowment::Given& given : exchange->briefing.endowment.descriptors.all()) {
+        if (endowment_) endowment_->descriptors.add(given);
+      }
+      return answer(caller, std::nullopt);
     case Kind::parked:
     case Kind::saved:
     case Kind::postponed:

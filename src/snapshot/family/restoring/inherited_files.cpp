@@ -1,0 +1,87 @@
+#include "snapshot/family/restoring/inherited_files.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "base/error.hpp"
+#include "base/time.hpp"
+#include "snapshot/family/exchange.hpp"
+#include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/start.hpp"
+
+namespace tocsin::snapshot::family {
+namespace {
+
+using board::CheckpointMessage;
+using image::OpenFile;
+
+// Standard input is one rank's own.
+bool was_inherited(const image::Description& image, const OpenFile& file) {
+  return file.kind == OpenFile::Kind::named && file.other > STDERR_FILENO &&
+         (file.status_flags & (O_APPEND | O_PATH)) == 0 && image::is_heir(image, file);
+}
+
+bool has_inherited(const std::string& path, int number) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 &&
+         image::start.inherited_as({status.st_dev, status.st_ino}, number) == number;
+}
+
+// Either message may find too many descriptors in flight.
+int trade(const board::CheckpointChannel& agent, const std::string& key, int offered) {
+  const auto offer = CheckpointMessage::with_text(CheckpointMessage::Kind::offer_file, key);
+  for (;; std::this_thread::sleep_for(10ms)) {
+    if (!agent.send(offer, std::array{offered})) continue;
+    auto answer = agent.receive();
+    if (!answer) throw Error("its agent has gone");
+    if (answer->descriptors[0]) return answer->descriptors[0].release();
+  }
+}
+
+// So that the next image says so too.
+void count_as_inherited(int descriptor, int number) {
+  struct stat status {};
+  ::fstat(descriptor, &status);
+  Exchange exchange;
+  exchange.briefing.endowment.descriptors.add({number, {status.st_dev, status.st_ino}});
+  exchange.ask(Exchange::Kind::inherited);
+}
+
+}  // namespace
+
+void disown_inherited_files() {
+  for (image::Start::Inherited& inherited : image::start.descriptors)
+    inherited.has_heir = inherited.number > STDERR_FILENO;
+}
+
+void share_inherited_files(const std::vector<image::Description>& images, int shard,
+                           const board::CheckpointChannel& agent, bool has_moved,
+                           std::vector<OpenedFile>& opened) {
+  for (std::uint32_t member = 0; member < images.size(); ++member) {
+    const image::Description& image = images[member];
+    for (const OpenFile& file : image.open_files) {
+      if (!was_inherited(image, file)) continue;
+      const std::string path = image.text(file.path);
+      const auto number = static_cast<int>(file.other);
+      if (!has_moved && has_inherited(path, number)) continue;
+
+      const auto known = std::ranges::find_if(opened, [&](const OpenedFile& each) {
+        return each.member == member && each.number == file.number;
+      });
+      const int own = known != opened.end() ? known->descriptor
+                                            : image::DescriptorTable(image, shard).open_one(file);
+      if (known == opened.end()) opened.push_back({member, file.number, own});
+      const int access = file.status_flags & O_ACCMODE;
+      const Descriptor shared(
+          trade(agent, fmt::format("{} {} {} {}", number, access, file.position, path), own));
+      checked(::dup3(shared.get(), own, O_CLOEXEC), fmt::format("share {} again", path));
+      count_as_inherited(own, number);
+    }
+  }
+}
+
+}  // namespace tocsin::snapshot::family
