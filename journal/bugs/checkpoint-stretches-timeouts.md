@@ -15,6 +15,6 @@ restarts itself. After an ignored signal it sends a writer back for the rest (`s
 
 **Cost** Each `sigtimedwait` of a protected program, and each `epoll_wait` with a timeout, takes some microseconds more. The library's own waits are exempt.
 
-**Left** An ignored signal can still cut a `send` short.
+**Then** An ignored signal could still [cut a `send` short](ignored-signal-cuts-send.md).
 
 Reproducers: checkpoint-stretches-timeouts

@@ -17,6 +17,6 @@ older version would have needed twice the memory for as long as the rank lived, 
 **Cost** A program that handles such a signal and runs on goes 30 s without a checkpoint, and then through a rollback, which undoes what it did
 on the signal. `SIGUSR1` and `SIGUSR2` are not affected.
 
-**Left** A program that resolves to die for another reason, such as `SIGUSR1` or what it reads from a `signalfd`, is still saved, as is one with a bug that strikes later.
+**Left** A program that resolves to die for another reason, such as `SIGUSR1`, is still saved, as is one with a bug that strikes later.
 
 Reproducers: deferred-death-is-saved

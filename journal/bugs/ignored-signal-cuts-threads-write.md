@@ -14,7 +14,6 @@ signal.
 **Cost.** Speed: one more stop for each `epoll_wait` with a timeout, and for each `writev`, or `write` of over 4 KiB, to a pipe, a socket or a device. To a
 file, those take one more `statx`.
 
-**Left.** Calls that the tracer never stops: an ignored signal can cut a `send` or a long read of `/dev/urandom` short, and with threads make an endless
-`epoll_wait` fail with `EINTR`.
+**Then.** [Other transfers](ignored-signal-cuts-send.md) were still cut short.
 
 Reproducers: ignored-signal-cuts-threads-write

@@ -15,6 +15,6 @@ if no host has the right one, the job ends and names it. A drain compares sample
 
 **Cost.** Eight reads of 1 KiB for each such file at a checkpoint. The format of images has changed.
 
-**Left.** Files that differ only between the samples pass for copies, and a file that is opened only after the move is not compared.
+**Then.** Files that differed only between the samples [passed for copies](namesake-passes-for-a-copy.md).
 
 Reproducers: moved-rank-reads-namesake, drain-ends-job-with-local-stdin

@@ -17,6 +17,6 @@ open is now passed over, and one that a forked helper shares is hidden again onc
 
 **Cost.** With `--checkpoint-dir`, a `signalfd` does not show a `SIGTERM` that comes from a timer or from an outsider's `sigqueue`.
 
-**Left.** It needs Linux 5.6. Before that the tracer could not put the signal back, so it leaves the mask alone. The case in `tests/known_bugs` now imitates such a kernel.
+**Then.** That needs Linux 5.6. On an older kernel [the read is caught instead](deferred-death-by-signalfd.md).
 
 Reproducers: signalfd-takes-shielded-sigterm, helpers-sigterm-lifts-signalfd-shield

@@ -1,0 +1,21 @@
+# The offset of an inherited file did not go back, or came apart
+
+**Showed.** With `mpiexec --protect ./model 3<input 4>result`, a rollback to the start skipped input and left a hole in the result. So did a restart, for the
+input. Ranks that had moved to another host each had an offset of their own, and overwrote each other's records, or shared that of the new host's ranks. The
+status was 0.
+
+**Found by.** A tester of client programs.
+
+**Cause.** Such an offset belongs to an open file description that the agent and all its ranks share. Only a restore set it, and only if the new agent had the
+same file.
+
+**Fix.** A rollback to the start sets the offsets back after the undo, and a restart opens the inputs again (`agent/children/inherited_files.hpp`). Restorers
+that have moved share one description by way of their agent (`snapshot/family/restoring/inherited_files.hpp`).
+
+**Test.** `tests/jobs/test_protect_inherited_files.py`.
+
+**Cost.** Two more messages between a restorer and its agent, for each such file after a move.
+
+**Left.** Ranks of different `--local-nodes` no longer share the offset after a move to another host, or that of an input after a restart.
+
+Reproducers: inherited-offset-survives-restart, moved-ranks-split-inherited-offset
