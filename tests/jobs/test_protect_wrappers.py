@@ -241,6 +241,19 @@ print("statuses", sorted(os.wait()[1] for _ in range(2)))"""
     assert f"statuses [0, {signal.SIGUSR1:d}]" in job.stdout
 
 
+@pytest.mark.parametrize("script", ['"$@" >log &', 'setsid -f "$@" >log', '{ "$@" >log; echo done >>steps; } &'],
+                         ids=["background", "setsid", "inner-wrapper"])
+def test_a_program_whose_wrapper_has_exited_is_saved(job, script):
+    start(job, f"echo began >>steps; {script}", flags=ON_DEMAND)
+    job.wait_until(lambda: "running" in text(job, "log"), "the program")
+    for _ in range(2):
+        save(job)
+        program = next(pid for pid in job.pids() if processes.read(pid, "comm").strip() == "ordinary")
+        assert await_rollback(job, lambda: os.kill(program, signal.SIGKILL))["version"] > 0
+    assert end(job) == 0 and text(job, "steps").split() == ["began", *["done"] * ("done" in script)]
+    check_log(text(job, "log"))
+
+
 def test_only_the_run_of_a_program_that_was_saved_is_restored(job):
     """The first loads the MPI library and exits, as `model --version` does."""
     start(job, f'''{sys.executable} -c 'import ctypes; ctypes.CDLL("{LIBRARY}"); print("tried")' >>steps; "$@" >log''')

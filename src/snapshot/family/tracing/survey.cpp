@@ -163,7 +163,11 @@ bool is_in_container(pid_t process) {
 
 Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
   const auto is_alive = [&](pid_t process) { return std::ranges::count(processes, process) > 0; };
-  if (!is_alive(first)) throw Error("has lost the process that mpiexec started");
+  if (!is_alive(first)) {
+    // The agent has adopted what that wrapper has left, and a restore begins with it.
+    first = rank;
+    while (is_alive(parent_of(first))) first = parent_of(first);
+  }
   Manifest manifest{.members = {describe(first, {}, false)}};
   std::vector<Member>& members = manifest.members;
   for (const pid_t process : processes) {
