@@ -36,6 +36,12 @@ def test_a_file_with_another_name_keeps_its_writes(job, steps, name):
     assert (job.folder / name).read_text() == "one\ntwo\nthree\n"
 
 
+def test_a_mapped_file_with_another_name_keeps_its_writes(job):
+    job.start(STEPS, "1:echo 0 >draft", "1*draft", "1:ln draft result; rm draft", "1!", "@a", "1!", "@b", "1!", ranks=2, nodes=2, flags=ON_DEMAND)
+    roll_back_and_finish(job)
+    assert (job.folder / "result").read_text() == "3\n"
+
+
 def test_a_link_in_the_journal_is_not_taken_for_a_name(job):
     (job.folder / "scratch").touch()
     job.start(STEPS, "1>scratch", "0:rm scratch", *WRITES, ranks=2, nodes=2, flags=ON_DEMAND)

@@ -3,9 +3,11 @@
 //   @NAME        Prints `at NAME`, and waits until the file NAME exists.
 //   R:COMMAND    Rank R runs a shell command.
 //   R>PATH       Rank R opens a file for writing, and keeps it open. R+PATH opens it to append.
+//   R*PATH       Rank R maps a file of one page, and closes it. R! adds 1 to its first byte.
 //   R=TEXT       Rank R writes a line to that file.
 #include <fcntl.h>
 #include <mpi.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -16,6 +18,7 @@ int main(int count, char** arguments) {
   int rank = 0;
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   int file = -1;
+  char* mapped = nullptr;
   for (int index = 1; index < count; ++index) {
     const char* step = arguments[index];
     const char kind = step[0] == '0' + rank ? step[1] : '\0';
@@ -25,6 +28,12 @@ int main(int count, char** arguments) {
     }
     if (kind == '>' || kind == '+')
       file = open(step + 2, O_WRONLY | O_CREAT | (kind == '+' ? O_APPEND : 0), 0644);
+    if (kind == '*') {
+      const int opened = open(step + 2, O_RDWR);
+      mapped = static_cast<char*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, opened, 0));
+      close(opened);
+    }
+    if (kind == '!' && mapped != nullptr) ++*mapped;
     if ((kind == ':' && std::system(step + 2) != 0) ||
         (kind == '=' && dprintf(file, "%s\n", step + 2) < 0)) {
       MPI_Abort(MPI_COMM_WORLD, 3);

@@ -12,6 +12,7 @@
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/system_call.hpp"
+#include "snapshot/image/true_name.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -137,7 +138,7 @@ class MemoryLister {
   }
 
   MaybeObstacle add_file_piece(Region region) {
-    const std::string_view name = mapping_.name;
+    std::string_view name = mapping_.name;
     const bool is_shared = (region.flags & Region::shared) != 0;
     // The tracer has seen to it that no relative has this memory.
     if (is_anonymous_shared(name) || name == "/dev/zero") {
@@ -156,6 +157,10 @@ class MemoryLister {
       return device_obstacle(name);
     }
     if (!is_known) {
+      if (status.st_ino != mapping_.inode && region.writes_to_file() &&
+          find_name_of_mapped(mapping_.inode, name, query_)) {
+        raw::stat(name.data(), &status);
+      }
       // A file that has been unlinked or replaced cannot be mapped again.
       if (status.st_ino != mapping_.inode) {
         const bool may_write = (region.flags & Region::may_write) != 0;
@@ -280,6 +285,7 @@ class MemoryLister {
   bool is_marked_guarded_ = false;  // Only newer kernels say so of a mapping.
   std::uint64_t last_inode_ = 0;    // Of the newest mapped file in the draft.
   std::array<char, PATH_MAX> name_;
+  NameQuery query_;
   std::array<std::uint64_t, 2048> entries_;
 };
 

@@ -54,4 +54,12 @@ NameQuery::Answer find_true_name(int descriptor, const struct stat& status, std:
   return path.ends_with(deleted_suffix) && !leads_to(path.data(), status) ? nameless : unchanged;
 }
 
+bool find_name_of_mapped(std::uint64_t inode, std::string_view& path, NameQuery& query) {
+  query = {.descriptor = -1, .inode = inode};
+  path.copy(query.path.data(), query.path.size() - 1);
+  std::ignore = raw::write(NameQuery::address, &query, sizeof query);
+  if (query.answer == NameQuery::Answer::found) path = query.path.data();
+  return query.answer == NameQuery::Answer::found;
+}
+
 }  // namespace tocsin::image

@@ -23,7 +23,7 @@ struct NameQuery {
     unknown,  // It has a name somewhere.
   };
 
-  int descriptor = 0;
+  int descriptor = 0;  // Negative for a mapping. `path` then holds its name in /proc.
   Answer answer = Answer::unchanged;
   std::uint64_t inode = 0;
   std::uint64_t links = 0;
@@ -36,5 +36,7 @@ struct NameQuery {
 // `path` is the name in /proc. It is replaced by one in `query`, if the answer is `found`.
 [[nodiscard]] NameQuery::Answer find_true_name(int descriptor, const struct stat& status,
                                                std::string_view& path, NameQuery& query);
+// The same for a mapped file that is not under that name. False if no other is found.
+[[nodiscard]] bool find_name_of_mapped(std::uint64_t inode, std::string_view& path, NameQuery& query);
 
 }  // namespace tocsin::image
