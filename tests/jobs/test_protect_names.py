@@ -60,6 +60,20 @@ def test_a_silent_nodes_file_goes_back_under_its_other_name(job):
     assert (job.folder / "result").read_text() == "one\ntwo\nthree\n"
 
 
+def test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file(job):
+    (job.folder / "scratch").touch()
+    job.start(STEPS, "1>scratch", "@a", "1:rm scratch", "@b", ranks=3, nodes=3, flags=ON_DEMAND)
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    await_rollback(job, lambda: job.freeze_nodes(1))
+    (job.folder / "a").touch()
+    job.wait_for_output("^at b")
+    assert tocsin(job, "checkpoint").returncode == 0
+    job.kill_nodes(1)
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
 def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
     server = new_job().folder
     (folder := job.folder / "mounted").mkdir()

@@ -31,13 +31,24 @@ bool holds(int pid, Inode inode, std::string_view path) {
   return false;
 }
 
+bool is_stopped_tracer(std::uint64_t pid) {
+  LineReader status(ShortText("/proc/{}/stat", pid).c_str());
+  return status.next().value_or("").find(" (tocsin-tracer) T ") != std::string_view::npos;
+}
+
+// Every node of the job runs during a checkpoint, so this is what is left of an evicted one.
+bool is_of_frozen_node(int pid) {
+  return is_stopped_tracer(pid) ||
+         is_stopped_tracer(read_field(ShortText("/proc/{}/status", pid).c_str(), "TracerPid:").value_or(0));
+}
+
 std::optional<pid_t> find_holder(Inode inode, std::string_view path,
                                  std::span<const pid_t> exempt) {
   const auto tracer = static_cast<int>(read_field("/proc/self/status", "TracerPid:").value_or(0));
   NumberReader pids("/proc");
   while (const auto pid = pids.next()) {
     if (*pid == start.pid || *pid == tracer || std::ranges::count(exempt, *pid) > 0) continue;
-    if (holds(*pid, inode, path)) return pid;
+    if (holds(*pid, inode, path) && !is_of_frozen_node(*pid)) return pid;
   }
   return std::nullopt;
 }
