@@ -3,6 +3,8 @@
 #include <dirent.h>
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/fs.h>
+#include <sys/ioctl.h>
 #include <linux/magic.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
@@ -64,6 +66,16 @@ bool is_on_networked_device(const std::string& folder) {
   const auto [known, is_new] = by_device.try_emplace(status->id.device);
   if (is_new) known->second = is_networked(folder);
   return known->second;
+}
+
+// The file system keeps these itself.
+constexpr int layout_flags = FS_INDEX_FL | FS_HUGE_FILE_FL | FS_EXTENT_FL | FS_INLINE_DATA_FL;
+
+// To open a device or a pipe could have an effect.
+Descriptor open_for_flags(const char* path) {
+  struct stat status {};
+  if (::lstat(path, &status) < 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return {};
+  return Descriptor(::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
 }
 
 }  // namespace
@@ -140,6 +152,20 @@ std::uint64_t generation_of(int file, const Status& status) {
   int mount = 0;
   if (::name_to_handle_at(file, "", handle, &mount, AT_EMPTY_PATH) != 0) return status.born_ns;
   return checksum(bytes);
+}
+
+std::optional<std::string> flags_of(const char* path) {
+  int flags = 0;
+  if (::ioctl(open_for_flags(path).get(), FS_IOC_GETFLAGS, &flags) < 0) return std::nullopt;
+  return std::to_string(flags & ~layout_flags);
+}
+
+void set_flags(const char* path, const std::string& flags) {
+  const Descriptor file = open_for_flags(path);
+  int now = 0;
+  if (::ioctl(file.get(), FS_IOC_GETFLAGS, &now) < 0) return;
+  const int wanted = (now & layout_flags) | std::atoi(flags.c_str());
+  if (wanted != now) ::ioctl(file.get(), FS_IOC_SETFLAGS, &wanted);
 }
 
 bool is_networked(const std::string& path) {

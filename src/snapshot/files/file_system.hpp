@@ -98,6 +98,12 @@ int with_retries(const std::function<int()>& call);
 // On this host, tells a file from the earlier ones that have had its inode number.
 [[nodiscard]] std::uint64_t generation_of(int file, const Status& status);
 
+// The flags of chattr(1) are recorded like an extended attribute, under a name that none can have.
+inline constexpr std::string_view flags_attribute = "flags";
+// The first is empty if the file has none. The second does what it is allowed to.
+[[nodiscard]] std::optional<std::string> flags_of(const char* path);
+void set_flags(const char* path, const std::string& flags);
+
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);
 

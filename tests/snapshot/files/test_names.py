@@ -159,6 +159,20 @@ def test_a_removed_folder_comes_back_with_its_extended_attributes(new_cluster, f
     assert os.getxattr(folder / "batch", "user.origin") == b"buoy 7"
 
 
+@pytest.mark.parametrize("change", ["chattr +A result", "echo more >>result; chattr -d result", "chattr -d batch", "rmdir batch"])
+def test_the_flags_of_chattr_go_back(new_cluster, folder, change):
+    def flags():
+        return subprocess.run(["lsattr", "-d", "result", "batch"], cwd=folder, capture_output=True, check=True).stdout
+
+    if subprocess.run("touch result; mkdir batch; chattr +d result batch", shell=True, cwd=folder).returncode != 0:
+        pytest.skip("needs chattr, and a file system with its flags")
+    before = flags()
+    cluster = new_cluster()
+    cluster[0].shell(change)
+    cluster.roll_back(0)
+    assert flags() == before
+
+
 @pytest.mark.parametrize("linked", ["before the cut", "after the cut"])
 @pytest.mark.parametrize("then", ["", "rm restart.old"])
 def test_a_file_that_still_has_a_name_gets_no_further_link(new_cluster, folder, linked, then):

@@ -12,6 +12,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 std::optional<std::string> extended_attribute(const std::string& path, const std::string& name) {
+  if (name == flags_attribute) return flags_of(ShortPath(path).c_str());
   std::string value(XATTR_SIZE_MAX, '\0');
   const ssize_t size =
       ::lgetxattr(ShortPath(path).c_str(), name.c_str(), value.data(), value.size());
@@ -29,6 +30,7 @@ std::vector<std::string> extended_attribute_names(const std::string& path) {
   if (size < 0 && errno != ENOTSUP && !is_lasting(errno)) throw LookupError(path, errno);
   std::vector<std::string> names;
   for (ssize_t at = 0; at < size; at += std::ssize(names.back()) + 1) names.emplace_back(&list[at]);
+  if (flags_of(ShortPath(path).c_str()).value_or("0") != "0") names.emplace_back(flags_attribute);
   return names;
 }
 

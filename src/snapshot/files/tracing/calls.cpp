@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <linux/aio_abi.h>
+#include <linux/fs.h>
 #include <sys/file.h>
 #include <sys/mman.h>
 #include <sys/sem.h>
@@ -167,6 +168,13 @@ Decoded set_extended_attribute(const Tracee& t, const Path& file, std::size_t na
   return name ? make<SetExtendedAttribute>(file, *name) : std::nullopt;
 }
 
+// Any other request clones a file into this one.
+Decoded control(const Tracee& t) {
+  if (static_cast<std::uint32_t>(t.argument(1)) == FS_IOC_SETFLAGS)
+    return make<SetExtendedAttribute>(descriptor(t), std::string(flags_attribute));
+  return make<Truncate>(descriptor(t), 0UL, true);
+}
+
 // A local socket's address is a new file.
 Decoded bind(const Tracee& t) {
   sockaddr_un address{};
@@ -240,7 +248,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_splice, copy},
     {SYS_copy_file_range, copy},
     {SYS_fallocate, allocate},
-    {SYS_ioctl, DECODE(make<Truncate>(descriptor(t), 0UL, true)), file_is_cloned},
+    {SYS_ioctl, control, changes_file},
     {SYS_pkey_mprotect, unprotect, makes_writable},
     {SYS_flock, lock_whole},
     {SYS_fcntl, lock_part, lock_is_set},

@@ -15,7 +15,7 @@ struct WatchedCall {
     unless_marked,
     mapping_is_shared,
     makes_writable,
-    file_is_cloned,
+    changes_file,
     lock_is_set
   };
   // Empty if the call changes nothing. Throws Error if its change could not be undone.

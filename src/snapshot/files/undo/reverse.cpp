@@ -115,6 +115,7 @@ void reverse(const OldExtendedAttribute& record) {
   const Place place(record.path);
   const char* name = record.name.c_str();
   const std::optional<std::string>& value = record.value;
+  if (record.name == flags_attribute && value) return set_flags(place.c_str(), *value);
   const int result = value ? ::lsetxattr(place.c_str(), name, value->data(), value->size(), 0)
                            : ::lremovexattr(place.c_str(), name);
   if (result != 0 && (errno == EIO || errno == ENOSPC || errno == EDQUOT)) {
