@@ -26,6 +26,12 @@ bool is_stream_socket(std::uint64_t socket) {
          type == SOCK_STREAM;
 }
 
+bool copies_to_other_file(const SystemCall& call) {
+  const struct stat first = status_of(call.arguments[0]);
+  const struct stat second = status_of(call.arguments[call.number == SYS_sendfile ? 1 : 2]);
+  return !S_ISFIFO(first.st_mode) && (first.st_dev != second.st_dev || first.st_ino != second.st_ino);
+}
+
 WholeOn whole_with_flags(std::uint64_t flags) {
   return (flags & (MSG_WAITALL | MSG_PEEK)) == MSG_WAITALL ? WholeOn::stream_socket : WholeOn::none;
 }
@@ -66,7 +72,6 @@ WholeOn whole_on(const SystemCall& call) {
     case SYS_sendto:
     case SYS_sendmsg:
     case SYS_getrandom:
-    case SYS_copy_file_range:
       return WholeOn::any;
     case SYS_read:
     case SYS_pread64:
@@ -78,7 +83,8 @@ WholeOn whole_on(const SystemCall& call) {
     case SYS_recvmsg:
       return whole_with_flags(call.arguments[2]);
     case SYS_sendfile:
-      return WholeOn::all_but_pipes;
+    case SYS_copy_file_range:
+      return WholeOn::other_file;
     default:
       return WholeOn::none;
   }
@@ -130,7 +136,7 @@ std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t
   const bool is_whole = files == WholeOn::any ||
                         (files == WholeOn::endless_device && is_endless(status_of(file))) ||
                         (files == WholeOn::stream_socket && is_stream_socket(file)) ||
-                        (files == WholeOn::all_but_pipes && !S_ISFIFO(status_of(file).st_mode));
+                        (files == WholeOn::other_file && copies_to_other_file(call));
   return is_whole ? rest_of_call(call, done) : std::nullopt;
 }
 

@@ -17,7 +17,8 @@ enum class WholeOn : std::uint8_t {
   any,
   endless_device,  // /dev/urandom, /dev/zero and their like.
   stream_socket,
-  all_but_pipes,
+  // Not a pipe, and not the source itself, whose end the first part has moved.
+  other_file,
 };
 [[nodiscard]] WholeOn whole_on(const SystemCall& call);
 [[nodiscard]] bool is_endless(const struct stat& status);

@@ -1,5 +1,6 @@
 #include <poll.h>
 #include <semaphore.h>
+#include <sys/mman.h>
 #include <sys/epoll.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
@@ -14,6 +15,7 @@
 #include <thread>
 
 #include "base/descriptor.hpp"
+#include "snapshot/image/short_transfer.hpp"
 #include "harness.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -212,6 +214,17 @@ TEST_F(InterruptedCall, OtherTransfersThatWaitForAllAreNotCutShortEither) {
   ::shutdown(writer.get(), SHUT_WR);
   EXPECT_EQ(read.get(), copy.size());
   EXPECT_TRUE(copy == text + "!");
+}
+
+TEST(ShortTransfer, ACopyThatHasReachedTheEndOfItsOwnFileDoesNotGoOn) {
+  const Descriptor file(::memfd_create("file", 0));
+  const Descriptor other(::memfd_create("other", 0));
+  const auto goes_on_to = [&](const Descriptor& target) {
+    const SystemCall call{SYS_copy_file_range, {as_argument(file.get()), 0, as_argument(target.get()), 0, 100}};
+    return rest_of_transfer(call, 10).has_value();
+  };
+  EXPECT_FALSE(goes_on_to(file));
+  EXPECT_TRUE(goes_on_to(other));
 }
 
 TEST_F(InterruptedCall, RealTimeSignalsStayInOrder) {
