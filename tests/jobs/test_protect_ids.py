@@ -67,6 +67,13 @@ def test_a_script_finds_its_children_in_proc(new_job, hosts):
     finish(stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=hosts), 1)
 
 
+def test_a_resume_under_a_lower_hard_stack_limit_says_so(new_job):
+    hosts = [["prlimit", f"--stack={size << 20}"] for size in (8, 4)]
+    job = stop_and_resume(new_job, ORDINARY, "counts_aloud", ranks=1, hosts=hosts)
+    finish(job, 1)
+    assert "a higher stack limit than this host's 4096 KiB" in job.stderr
+
+
 NAMED_HOSTS = [["unshare", "--uts", "sh", "-c", f'echo {name} >/proc/sys/kernel/hostname; exec "$@"', "host"] for name in ("first", "next")]
 
 
