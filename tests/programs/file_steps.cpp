@@ -30,7 +30,8 @@ int main(int count, char** arguments) {
       file = open(step + 2, O_WRONLY | O_CREAT | (kind == '+' ? O_APPEND : 0), 0644);
     if (kind == '*') {
       const int opened = open(step + 2, O_RDWR);
-      mapped = static_cast<char*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, opened, 0));
+      mapped =
+          static_cast<char*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, opened, 0));
       close(opened);
     }
     if (kind == '!' && mapped != nullptr) ++*mapped;

@@ -446,14 +446,27 @@ void spawning() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(argc, argv, {SCENARIO(late_writer),    SCENARIO(spawning),
-                                   SCENARIO(polling),        SCENARIO(idle),
-                                   SCENARIO(late_half),      SCENARIO(crash_handler),
-                                   SCENARIO(slow_to_park),   SCENARIO(handled_signal),
-                                   SCENARIO(deferred_death), SCENARIO(awaited_death),
-                                   SCENARIO(timed_waits),    SCENARIO(ignored_signals),
-                                   SCENARIO(stolen_signals), SCENARIO(polls_for_sigterm),
-                                   SCENARIO(reads_sigterm),  SCENARIO(small_stack),
-                                   SCENARIO(forking), SCENARIO(ignored_signals_in_transfers), SCENARIO(reads_request_to_end),        SCENARIO(held_thread),
-                                   SCENARIO(deaf_thread),    SCENARIO(window_with_new_child)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(late_writer),
+                       SCENARIO(spawning),
+                       SCENARIO(polling),
+                       SCENARIO(idle),
+                       SCENARIO(late_half),
+                       SCENARIO(crash_handler),
+                       SCENARIO(slow_to_park),
+                       SCENARIO(handled_signal),
+                       SCENARIO(deferred_death),
+                       SCENARIO(awaited_death),
+                       SCENARIO(timed_waits),
+                       SCENARIO(ignored_signals),
+                       SCENARIO(stolen_signals),
+                       SCENARIO(polls_for_sigterm),
+                       SCENARIO(reads_sigterm),
+                       SCENARIO(small_stack),
+                       SCENARIO(forking),
+                       SCENARIO(ignored_signals_in_transfers),
+                       SCENARIO(reads_request_to_end),
+                       SCENARIO(held_thread),
+                       SCENARIO(deaf_thread),
+                       SCENARIO(window_with_new_child)});
 }

@@ -233,7 +233,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .world = world_,
       .initial_world = initial_world_,
       .parent = parent ? std::optional(names_.for_ranks(*parent)) : std::nullopt,
-      .node_name = old_name != old_node_names_.end() ? old_name->second : context_.name_of(settings.self),
+      .node_name =
+          old_name != old_node_names_.end() ? old_name->second : context_.name_of(settings.self),
       .fabric_host = settings.fabric_host,
       .checksums = settings.checksums,
       .command = command,

@@ -55,7 +55,7 @@ class Program {
   std::vector<std::string> environment_;
   std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
   InheritedFiles inherited_files_{inherited_};
-  std::vector<int> withheld_;   // Those of them for which processes get `placeholder_`.
+  std::vector<int> withheld_;  // Those of them for which processes get `placeholder_`.
   Descriptor placeholder_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.
   store::DiskThread thread_;

@@ -78,14 +78,19 @@ void HostRestore::restore(Handler done) {
 void HostRestore::send_image(ProcessId process) {
   const NodeId node = placement().logical(process).node;
   const AgentSettings& settings = services_.context.settings;
-  const bool has_moved = settings.nodes.size() > settings.local_nodes &&
+  const bool has_moved =
+      settings.nodes.size() > settings.local_nodes &&
       index_of(node) / settings.local_nodes != index_of(settings.self) / settings.local_nodes;
   Descriptor& regions = regions_[node];
   if (!regions) {
     regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
   }
   ImageStore::Shard& image = parts_.at(process).image;
-  if (services_.channels.send(process, {.kind = Kind::restore, .number = image.size, .checksum = image.checksum, .has_moved = has_moved},
+  if (services_.channels.send(process,
+                              {.kind = Kind::restore,
+                               .number = image.size,
+                               .checksum = image.checksum,
+                               .has_moved = has_moved},
                               std::array{image.file.get(), regions.get()})) {
     image = {};
     return;

@@ -270,7 +270,8 @@ void Protection::on_channel_opened(Process& process, const board::OpenCheckpoint
 }
 
 void Protection::on_report(ProcessId process, board::CheckpointChannel::Received& report) {
-  if (current_->restore) current_->restore->on_report(process, report.message, std::move(report.descriptors[0]));
+  if (current_->restore)
+    current_->restore->on_report(process, report.message, std::move(report.descriptors[0]));
   if (current_->checkpointer) current_->checkpointer->on_report(process, report.message);
 }
 

@@ -4,8 +4,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/fs.h>
-#include <sys/ioctl.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/sysmacros.h>
 #include <sys/vfs.h>
 
@@ -74,7 +74,8 @@ constexpr int layout_flags = FS_INDEX_FL | FS_HUGE_FILE_FL | FS_EXTENT_FL | FS_I
 // To open a device or a pipe could have an effect.
 Descriptor open_for_flags(const char* path) {
   struct stat status {};
-  if (::lstat(path, &status) < 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode))) return {};
+  if (::lstat(path, &status) < 0 || !(S_ISREG(status.st_mode) || S_ISDIR(status.st_mode)))
+    return {};
   return Descriptor(::open(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
 }
 

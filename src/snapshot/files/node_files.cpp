@@ -59,9 +59,9 @@ bool is_agents(const std::string& path) {
                              [&](const std::string& link) { return read_link(link) == path; });
 }
 
-// The working folders, and the open or mapped files, that a restore would have to find. They pass through an
-// agreement, so there is a limit. Standard input is the new agent's to give, unless the job has
-// redirected it.
+// The working folders, and the open or mapped files, that a restore would have to find. They pass
+// through an agreement, so there is a limit. Standard input is the new agent's to give, unless the
+// job has redirected it.
 std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
   constexpr std::size_t count_max = 256;
   std::set<std::string> paths;
@@ -104,7 +104,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
       recorder_(journals_,
                 [this](const Journal& journal, const std::string& path) {
                   inputs_.on_changed_by_job(path);
-digests_.on_changed_by_job(path);
+                  digests_.on_changed_by_job(path);
                   outputs_.on_change(journal, path);
                 }),
       name_locks_(settings.job),
@@ -121,7 +121,7 @@ digests_.on_changed_by_job(path);
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
                .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
-.digest_of = std::bind_front(&InputDigests::of, &digests_)}) {}
+               .digest_of = std::bind_front(&InputDigests::of, &digests_)}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||

@@ -141,7 +141,8 @@ Mailbox* mailbox = nullptr;
 
 long wait_in(const SystemCall& call, Caller caller) {
   while (true) {
-    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer)) return *result;
+    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer))
+      return *result;
   }
 }
 
@@ -179,7 +180,8 @@ long wait_until(SystemCall call, std::size_t index, Caller caller) {
   do {
     const timespec host_deadline = to_host_time(deadline, lead_of(clock));
     call.arguments[index] = as_argument(&host_deadline);
-    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer)) return *result;
+    if (const auto result = call_unblocked(call, caller.blocked, caller.stack_pointer))
+      return *result;
   } while (!claim_pending_signal(caller.blocked).has_handler());
   return -EINTR;
 }

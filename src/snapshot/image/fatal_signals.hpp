@@ -30,7 +30,8 @@ inline constexpr SignalSet termination_signals =
     set_of(SIGHUP) | set_of(SIGINT) | set_of(SIGQUIT) | set_of(SIGTERM);
 
 // For a signal from outside that an image has held. False if a restored process must not get it.
-// One without a handler may be meant for sigwait(), so it is only marked, unless it asks for the end.
+// One without a handler may be meant for sigwait(), so it is only marked, unless it asks for the
+// end.
 [[nodiscard]] bool disarm(siginfo_t& info);
 // For the tracer, when `thread` is about to be given a signal: whether it must drop that one.
 [[nodiscard]] bool is_disarmed(pid_t thread);

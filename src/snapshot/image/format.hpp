@@ -85,7 +85,7 @@ struct FileIdentity {
   std::uint64_t size = 0;
   std::uint64_t modified_ns = 0;
   std::uint64_t fingerprint = 0;  // Zero if there is none.
-  std::uint64_t disk = 0;  // Of a large file. See LocalFileSample.
+  std::uint64_t disk = 0;         // Of a large file. See LocalFileSample.
 };
 
 struct MappedFile {

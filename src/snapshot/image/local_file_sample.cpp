@@ -44,7 +44,8 @@ std::optional<std::uint64_t> checksum_of(int file, std::uint64_t size) {
   for (std::size_t index = 0; size > 0 && index < piece_count; ++index) {
     const std::uint64_t offset = (size - 1) / piece_size * index / (piece_count - 1) * piece_size;
     const std::uint64_t length = std::min<std::uint64_t>(size - offset, piece_size);
-    if (std::cmp_less(raw::pread(file, piece.data(), piece_size, offset), length)) return std::nullopt;
+    if (std::cmp_less(raw::pread(file, piece.data(), piece_size, offset), length))
+      return std::nullopt;
     sum = 31 * sum + checksum(std::span(piece).first(length));
   }
   return sum;
@@ -115,7 +116,8 @@ bool is_system_file(const std::string& path) {
   // On an overlay, only folders have its device.
   raw::stat(path.substr(0, path.rfind('/')).c_str(), &parent);
   raw::stat(*folder, &top);
-  const bool is_users = file.st_uid >= first_user || (file.st_uid != 0 && file.st_uid == ::geteuid());
+  const bool is_users =
+      file.st_uid >= first_user || (file.st_uid != 0 && file.st_uid == ::geteuid());
   return !is_users && parent.st_dev == top.st_dev;
 }
 

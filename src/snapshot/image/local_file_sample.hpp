@@ -31,15 +31,17 @@ struct LocalFileSample {
   std::uint64_t checksum = 0;  // Of a few pieces. An output has no more than this.
   InputDigest digest;
 
-  // Without the digest. Empty unless it is a regular file on a host's own disk, and open for reading. Allocates
-  // nothing.
+  // Without the digest. Empty unless it is a regular file on a host's own disk, and open for
+  // reading. Allocates nothing.
   [[nodiscard]] static LocalFileSample of(int file);
   // With it, in a process that is traced.
   [[nodiscard]] static LocalFileSample with_digest(int file);
   // Whether `file` is on another disk, and is not known to have the same contents.
   [[nodiscard]] bool is_namesake(int file) const;
 
-  static auto fields(auto& self) { return std::tie(self.disk, self.size, self.checksum, self.digest); }
+  static auto fields(auto& self) {
+    return std::tie(self.disk, self.size, self.checksum, self.digest);
+  }
 };
 
 // The agent lists the absolute paths of --protect-ignore in this variable, one on each line.

@@ -39,7 +39,8 @@ bool is_stopped_tracer(std::uint64_t pid) {
 // Every node of the job runs during a checkpoint, so this is what is left of an evicted one.
 bool is_of_frozen_node(int pid) {
   return is_stopped_tracer(pid) ||
-         is_stopped_tracer(read_field(ShortText("/proc/{}/status", pid).c_str(), "TracerPid:").value_or(0));
+         is_stopped_tracer(
+             read_field(ShortText("/proc/{}/status", pid).c_str(), "TracerPid:").value_or(0));
 }
 
 std::optional<pid_t> find_holder(Inode inode, std::string_view path,

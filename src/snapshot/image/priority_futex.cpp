@@ -53,7 +53,7 @@ long use_priority_futex(const SystemCall& call, Caller caller) {
     const timespec timeout{.tv_nsec = wait_max_ns};
     std::ignore = call_unblocked(
         {SYS_futex, {as_argument(&word), FUTEX_WAIT | privacy, wanted, as_argument(&timeout)}},
-caller.blocked, caller.stack_pointer);
+        caller.blocked, caller.stack_pointer);
   }
 }
 

@@ -199,7 +199,8 @@ void DescriptorTable::open_named(const OpenFile& file) {
                              ? ::dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
-  if (!is_shared && !is_system_file(path) && !is_ignored(path) && file.sample.is_namesake(held_[file.number]))
+  if (!is_shared && !is_system_file(path) && !is_ignored(path) &&
+      file.sample.is_namesake(held_[file.number]))
     throw HostMismatch(fmt::format(
         "{} here is another file than the one that it was reading (see --protect-ignore)", path));
   ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);

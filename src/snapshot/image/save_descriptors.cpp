@@ -84,7 +84,8 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   }
   file.kind = Kind::named;
   file.owner = status.st_uid;
-  if ((file.status_flags & O_ACCMODE) != O_WRONLY) file.sample = LocalFileSample::with_digest(file.number);
+  if ((file.status_flags & O_ACCMODE) != O_WRONLY)
+    file.sample = LocalFileSample::with_digest(file.number);
   file.other = inherited_as;
   return describe_locks(draft, file);
 }

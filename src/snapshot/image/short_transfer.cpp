@@ -29,7 +29,8 @@ bool is_stream_socket(std::uint64_t socket) {
 bool copies_to_other_file(const SystemCall& call) {
   const struct stat first = status_of(call.arguments[0]);
   const struct stat second = status_of(call.arguments[call.number == SYS_sendfile ? 1 : 2]);
-  return !S_ISFIFO(first.st_mode) && (first.st_dev != second.st_dev || first.st_ino != second.st_ino);
+  return !S_ISFIFO(first.st_mode) &&
+         (first.st_dev != second.st_dev || first.st_ino != second.st_ino);
 }
 
 WholeOn whole_with_flags(std::uint64_t flags) {

@@ -44,7 +44,7 @@ struct Thread {
   std::array<char, 16> name{};
   cpu_set_t cores{};
   int nice = 0;
-  int death_signal = 0;  // That it has asked to get when its parent ends.
+  int death_signal = 0;   // That it has asked to get when its parent ends.
   int memory_policy = 0;  // As numactl sets it, with its set of NUMA nodes.
   std::array<std::uint64_t, 16> memory_nodes{};
   ProcessorTime processor_time;

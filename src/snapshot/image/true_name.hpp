@@ -37,6 +37,7 @@ struct NameQuery {
 [[nodiscard]] NameQuery::Answer find_true_name(int descriptor, const struct stat& status,
                                                std::string_view& path, NameQuery& query);
 // The same for a mapped file that is not under that name. False if no other is found.
-[[nodiscard]] bool find_name_of_mapped(std::uint64_t inode, std::string_view& path, NameQuery& query);
+[[nodiscard]] bool find_name_of_mapped(std::uint64_t inode, std::string_view& path,
+                                       NameQuery& query);
 
 }  // namespace tocsin::image

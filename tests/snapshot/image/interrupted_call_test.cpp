@@ -1,7 +1,7 @@
 #include <poll.h>
 #include <semaphore.h>
-#include <sys/mman.h>
 #include <sys/epoll.h>
+#include <sys/mman.h>
 #include <sys/socket.h>
 #include <sys/timerfd.h>
 #include <sys/uio.h>
@@ -15,8 +15,8 @@
 #include <thread>
 
 #include "base/descriptor.hpp"
-#include "snapshot/image/short_transfer.hpp"
 #include "harness.hpp"
+#include "snapshot/image/short_transfer.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -220,7 +220,8 @@ TEST(ShortTransfer, ACopyThatHasReachedTheEndOfItsOwnFileDoesNotGoOn) {
   const Descriptor file(::memfd_create("file", 0));
   const Descriptor other(::memfd_create("other", 0));
   const auto goes_on_to = [&](const Descriptor& target) {
-    const SystemCall call{SYS_copy_file_range, {as_argument(file.get()), 0, as_argument(target.get()), 0, 100}};
+    const SystemCall call{SYS_copy_file_range,
+                          {as_argument(file.get()), 0, as_argument(target.get()), 0, 100}};
     return rest_of_transfer(call, 10).has_value();
   };
   EXPECT_FALSE(goes_on_to(file));

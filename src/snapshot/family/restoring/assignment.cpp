@@ -116,7 +116,8 @@ void execute(const Assignment& assignment, const image::Description& image) {
   ::getrlimit(RLIMIT_STACK, &stack);
   if (member.stack_limit > stack.rlim_max && assignment.member == assignment.manifest.rank) {
     fmt::print(stderr,
-               "tocsin: a rank was saved with a higher stack limit than this host's {} KiB, and may now run out of stack; raise `ulimit -Hs`\n",
+               "tocsin: a rank was saved with a higher stack limit than this host's {} KiB, and "
+               "may now run out of stack; raise `ulimit -Hs`\n",
                stack.rlim_max >> 10);
   }
   stack.rlim_cur = std::min<rlim_t>(member.stack_limit, stack.rlim_max);

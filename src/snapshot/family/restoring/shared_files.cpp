@@ -84,7 +84,8 @@ class SharedFiles {
 }  // namespace
 
 std::vector<OpenedFile> open_shared_files(const Manifest& manifest,
-                                   const std::vector<image::Description>& images, int shard) {
+                                          const std::vector<image::Description>& images,
+                                          int shard) {
   return SharedFiles(manifest, images, shard).open_all();
 }
 

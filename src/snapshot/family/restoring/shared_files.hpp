@@ -17,8 +17,7 @@ struct OpenedFile {
 // Opens once what several members had open, for them to inherit. `images` has one for each member.
 // The result has a descriptor for each of the manifest's shared ones, which closes on exec. Throws
 // Error.
-[[nodiscard]] std::vector<OpenedFile> open_shared_files(const Manifest& manifest,
-                                                 const std::vector<image::Description>& images,
-                                                 int shard);
+[[nodiscard]] std::vector<OpenedFile> open_shared_files(
+    const Manifest& manifest, const std::vector<image::Description>& images, int shard);
 
 }  // namespace tocsin::snapshot::family

@@ -55,7 +55,7 @@ void Families::add(pid_t process, pid_t parent) {
   const auto found = processes_.find(parent);
   if (found == processes_.end()) return;
   processes_[process] = {.family = found->second.family,
- .watched_descriptors = found->second.watched_descriptors};
+                         .watched_descriptors = found->second.watched_descriptors};
   found->second.family->add(process);
   for (const auto& family : restored_) family->known_ids()->on_reused(process);
 }

@@ -29,7 +29,8 @@ class Families {
   // Call it once for each signal that `thread` stops for, and the second if that is passed on.
   [[nodiscard]] bool is_from_outside(pid_t thread, int signal);
   void on_signal_from_outside(pid_t thread, int signal);
-  // Whether a signal that the program has taken by sigwait or a signalfd is a request to end from outside.
+  // Whether a signal that the program has taken by sigwait or a signalfd is a request to end from
+  // outside.
   [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
   // For any other that sigwait has put at `address`. A save takes the waiting signals in that way,
   // and could not tell one of the job's from an outsider's if its sender has ended.

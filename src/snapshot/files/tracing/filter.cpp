@@ -58,7 +58,12 @@ Code verdict(WatchedCall::When when) {
       return {load_argument(2), BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, PROT_WRITE, 1, 0), allow,
               trap};
     case WatchedCall::When::changes_file:
-      return {load_argument(1), if_equal(FS_IOC_SETFLAGS, 3, 0), if_equal(FICLONE, 2, 0), if_equal(FICLONERANGE, 1, 0), allow, trap};
+      return {load_argument(1),
+              if_equal(FS_IOC_SETFLAGS, 3, 0),
+              if_equal(FICLONE, 2, 0),
+              if_equal(FICLONERANGE, 1, 0),
+              allow,
+              trap};
     case WatchedCall::When::lock_is_set:
       return {load_argument(1),
               if_equal(F_SETLK, 4, 0),

@@ -53,9 +53,11 @@ void answer_for_mapping(pid_t thread, image::NameQuery& query) {
     unsigned minor = 0;
     char colon = 0;
     std::uint64_t inode = 0;
-    std::istringstream(line) >> skipped >> skipped >> skipped >> std::hex >> major >> colon >> minor >> std::dec >> inode;
+    std::istringstream(line) >> skipped >> skipped >> skipped >> std::hex >> major >> colon >>
+        minor >> std::dec >> inode;
     if (inode == query.inode && line.ends_with(path))
-      return answer_with(find_other_name({makedev(major, minor), inode}, path, Search::unless_tried), query);
+      return answer_with(
+          find_other_name({makedev(major, minor), inode}, path, Search::unless_tried), query);
   }
 }
 
@@ -64,7 +66,8 @@ void answer_for_mapping(pid_t thread, image::NameQuery& query) {
 void answer_name_query(pid_t thread, std::uint64_t address, Journals& journals) {
   auto query = family::read_remote<image::NameQuery>(thread, address);
   if (!query) return;
-  query->descriptor < 0 ? answer_for_mapping(thread, *query) : answer_for_descriptor(thread, *query, journals);
+  query->descriptor < 0 ? answer_for_mapping(thread, *query)
+                        : answer_for_descriptor(thread, *query, journals);
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

@@ -53,7 +53,8 @@ std::vector<siginfo_t> SignalReads::taken_by(pid_t thread, const user_regs_struc
 
 int SignalReads::made_by(pid_t thread, const user_regs_struct& call) {
   const auto result = static_cast<int>(call.rax);
-  return makes_descriptor(call) && result >= 0 && is_signal_descriptor(thread, result) ? result : -1;
+  return makes_descriptor(call) && result >= 0 && is_signal_descriptor(thread, result) ? result
+                                                                                       : -1;
 }
 
 void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descriptor) {
@@ -77,10 +78,10 @@ void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descript
 bool SignalReads::on_call(pid_t thread) const {
   const auto found = detours_.find(thread);
   if (found == detours_.end()) return false;
-  substitute_call(thread, {SYS_seccomp,
-                           {SECCOMP_SET_MODE_FILTER,
-                            SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC,
-                            found->second.filter}});
+  substitute_call(
+      thread, {SYS_seccomp,
+               {SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW | SECCOMP_FILTER_FLAG_TSYNC,
+                found->second.filter}});
   return true;
 }
 

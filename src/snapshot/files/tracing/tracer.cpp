@@ -126,7 +126,8 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 }
 
 void Tracer::on_trap(pid_t thread) {
-  if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread)) return resume_until_return(thread);
+  if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread))
+    return resume_until_return(thread);
   const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
@@ -290,14 +291,16 @@ void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
 
 void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& call) {
   if (const int made = SignalReads::made_by(thread, call); made >= 0) {
-    if (drops_sigterm_ && call.orig_rax == SYS_signalfd4) families_.shield_signal_descriptor(thread, made);
+    if (drops_sigterm_ && call.orig_rax == SYS_signalfd4)
+      families_.shield_signal_descriptor(thread, made);
     if (!image::translates_its_calls(thread) && families_.begins_to_watch(thread, made))
       signal_reads_.watch(thread, call, made);
   }
   for (const siginfo_t& info : SignalReads::taken_by(thread, call)) {
     if (!families_.asks_to_end(thread, info)) continue;
     families_.on_signal_from_outside(thread, info.si_signo);
-    // The shield has failed. The read cannot be made again, since `poll` may have promised a signal.
+    // The shield has failed. The read cannot be made again, since `poll` may have promised a
+    // signal.
     if (info.si_signo == SIGTERM && drops_sigterm_) ::kill(thread, SIGKILL);
   }
 }

@@ -45,8 +45,8 @@ class TimedWaits {
   std::map<pid_t, Wait> waits_;  // Each thread's newest.
 };
 
-// A transfer, such as a write to a full pipe, would return with only a part done. The thread is sent
-// back to do the rest, and then gets the sum as the result of its own call.
+// A transfer, such as a write to a full pipe, would return with only a part done. The thread is
+// sent back to do the rest, and then gets the sum as the result of its own call.
 class CutTransfers {
  public:
   // Whether this trapped call may be cut short. It must then stop again as it returns.
