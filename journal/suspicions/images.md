@@ -1,0 +1,28 @@
+# Suspicions about images, the tracer and the undo
+
+| Suspicion | Verdict |
+|---|---|
+| Inputs that differ only between the samples pass for copies | Shown, and [fixed](../bugs/namesake-passes-for-a-copy.md) |
+| A rollback loses `PR_SET_PDEATHSIG` | Shown, and [fixed](../bugs/death-signal-lost-in-rollback.md) |
+| An ignored signal cuts a `send` short | Shown, and [fixed](../bugs/ignored-signal-cuts-send.md). For a pipe it [had been](../bugs/checkpoint-stretches-timeouts.md) |
+| A later worker has another processor name | Shown, and [fixed](../bugs/later-worker-has-another-processor-name.md) |
+| No checkpoints once the wrapper has exited | Shown, and [fixed](../bugs/orphan-gets-no-checkpoints.md) |
+| A shared mapping whose name is gone is refused | Shown, and [fixed](../bugs/mapping-with-another-name-is-refused.md) where the file has another. With none it is refused by design |
+| "shares … (deleted)" after a node froze | Shown, and [fixed](../bugs/frozen-node-shares-unlinked-file.md). It needs the lost node's processes on the same machine |
+| The flags of `chattr` are not restored | Shown, and [fixed](../bugs/chattr-flags-stay.md) |
+| A checkpoint made a `copy_file_range` copy more | Follows from the code, and [fixed](../bugs/checkpoint-lengthens-copy.md) |
+| A lower hard `ulimit -s` clamps a resume in silence | Shown. It is [now said](../bugs/lower-stack-limit-is-silent.md) |
+| Removing a hard-linked twin of an output ends a rollback | Of 16 orders of link, removal and the job's change, two show it: the link is both made and removed after the job's last write. [Open](../../tests/known_bugs/undo/passing-link-taken-for-an-edit). Only the ctime has moved, as after an edit whose time was put back, and to tell them apart would take a checksum of all that the job writes |
+| A fresh plugin with an older one's name ends a rollback | Shown, if a wrapper compiles it. [Open](../../tests/known_bugs/launching/wrappers-plugin-in-new-folder-ends-job). One that the rank compiles itself counts as generated, also after a restore |
+| A provider's descriptors leak into background commands | Shown with `tcp` and `udp`. [Open](../../tests/known_bugs/parking/helper-inherits-fabric-sockets): they are opened at any time, and to mark every new descriptor would catch those of the program's other threads |
+| Departed workers that wait for each other's files deadlock | [Cured](../bugs/departed-worker-holds-up-the-rest.md): while one is departing, `Checkpointer` holds the others for only 5 s of each minute |
+| `forget_before` renames records away before it marks that | Cured: the mark comes first, and is synced ([the undo log](../undo-log.md#what-went-wrong)) |
+| A file that is unlinked between the cut and the sync is not synced | Cured: `Unsynced::sync` syncs the whole file system of an inode that it does not find. A removal drops only inodes of the next version |
+| A host's first write in a later run opens a second journal on one file system | Cured: `Journals::find_or_make` takes the journal that the hosts' merged lists name on that disk, and `Quiesce` spreads those lists first |
+| A rename stays if its old name has become a folder | [Cured](../bugs/rename-stays-in-place.md) |
+| Only `open` finds `/proc/<pid>` by the old pid | [Cured](../bugs/old-pid-names-another-process.md) |
+| A waiting `setuid`, signals beyond 1,024, `mlock` and NUMA policies are lost. In `prog --version; prog` the first run gets the image | [Cured](../bugs/small-losses-in-a-restore.md) |
+| A timer on `CLOCK_BOOTTIME` gets the wrong shift | [Cured](../bugs/thread-state-not-restored.md) |
+| `make_copy` goes by path, and inherits a default ACL | [Cured](../bugs/copy-inherits-access.md). It creates with `O_EXCL`, and then uses only descriptors |
+| A false "somebody else" in random file operations, and for a shared output | Two causes were [found](../bugs/reused-inode-blames-somebody-else.md) and [cured](../bugs/torn-time-blames-somebody-else.md), and the job's own `chattr` was a third. The campaigns were not run again |
+| The times of folders do not go back | True, and [said](../../docs/protected-files.md#limits) |
