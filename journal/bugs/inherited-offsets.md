@@ -12,6 +12,10 @@ same file.
 **Fix.** A rollback to the start sets the offsets back after the undo, and a restart opens the inputs again (`agent/children/inherited_files.hpp`). Restorers
 that have moved share one description by way of their agent (`snapshot/family/restoring/inherited_files.hpp`).
 
+The test of that fix found one more cause. To learn whether two descriptors are one, a save changed a status flag and looked for the change. Ranks that did
+so at once, to the description that they had all inherited, misled each other, and a wrapper came back with an offset of its own. It now asks `kcmp`, and
+where that is forbidden the ranks take turns (`snapshot/image/same_description.hpp`).
+
 **Test.** `tests/jobs/test_protect_inherited_files.py`.
 
 **Cost.** Two more messages between a restorer and its agent, for each such file after a move.

@@ -186,6 +186,13 @@ def test_a_rank_that_waits_for_sigterm_with_no_siginfo_is_shielded_too(job):
     finish(job, 1)
 
 
+def test_a_rank_that_only_looks_for_a_pending_sigterm_is_shielded_too(job):
+    job.start(*BLOCKING_SIGTERM, PARKING, "peeks_at_sigterm", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    job.wait_for_output("^ready")
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    finish(job, 1)
+
+
 def lends_descriptors():
     pidfd_getfd = 438
     libc = ctypes.CDLL(None, use_errno=True)

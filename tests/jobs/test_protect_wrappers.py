@@ -245,7 +245,7 @@ print("statuses", sorted(os.wait()[1] for _ in range(2)))"""
                          ids=["background", "setsid", "inner-wrapper"])
 def test_a_program_whose_wrapper_has_exited_is_saved(job, script):
     start(job, f"echo began >>steps; {script}", flags=ON_DEMAND)
-    job.wait_until(lambda: "running" in text(job, "log"), "the program")
+    job.wait_until(lambda: "running" in processes.text_of(job.folder / "log"), "the program")
     for _ in range(2):
         save(job)
         program = next(pid for pid in job.pids() if processes.read(pid, "comm").strip() == "ordinary")
@@ -477,9 +477,7 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
     save(job)
     with gate.closed():
         kill_program(job)
-        wrapper = job.wait_until(lambda: [event["pid"] for event in job.events("start") if event["cause"] == "restored"], "a restorer")[0]
-        restoring = job.wait_until(lambda: [child for child in processes.children(wrapper)
-                                            if processes.read(child, "cmdline").startswith("ordinary")], "the program")[0]
+        restoring = job.wait_until(lambda: [pid for pid in job.pids() if processes.read(pid, "cmdline") == "ordinary\0"], "the program")[0]
         assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
         job.wait_until(lambda: generation(job) == 2, "another rollback")
     finish(job, 1)

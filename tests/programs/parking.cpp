@@ -327,6 +327,19 @@ void polls_for_sigterm() {
   }
 }
 
+// The same without taking it. It must still see the job's own.
+void peeks_at_sigterm() {
+  const auto is_pending = [] {
+    sigset_t signals;
+    return sigpending(&signals) == 0 && sigismember(&signals, SIGTERM) == 1;
+  };
+  say("ready");
+  idle();
+  CHECK(!is_pending());
+  raise(SIGTERM);
+  CHECK(is_pending());
+}
+
 // The same with a signalfd, which must still show the job's own SIGTERM.
 void reads_sigterm() {
   sigset_t signals;
@@ -464,6 +477,7 @@ int main(int argc, char** argv) {
                        SCENARIO(reads_sigterm),
                        SCENARIO(small_stack),
                        SCENARIO(forking),
+                       SCENARIO(peeks_at_sigterm),
                        SCENARIO(ignored_signals_in_transfers),
                        SCENARIO(reads_request_to_end),
                        SCENARIO(held_thread),

@@ -9,6 +9,7 @@
 #include "snapshot/image/interrupted_call.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/proc.hpp"
+#include "snapshot/image/same_description.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/unblocked_call.hpp"
 
@@ -21,27 +22,17 @@ Exchange exchange;
 image::SignalAction previous_action;
 image::ParkStack* armed_stack = nullptr;
 
-bool is_nonblocking(const Holding& holding) {
-  const image::ShortText path("/proc/{}/fdinfo/{}", holding.pid, holding.number);
-  return (image::read_field(path.c_str(), "flags:", 8).value_or(0) & O_NONBLOCK) != 0;
-}
-
-// Status flags belong to the open file description, so a change shows in every descriptor that
-// shares it. kcmp(2) would say the same, but containers often forbid it.
 void find_shared_descriptions(Briefing& briefing) {
   const std::span<Holding> holdings = briefing.holdings.all();
   const std::span<const image::Inode> inodes = briefing.inodes.all();
   for (std::size_t own = 0; own < holdings.size(); ++own) {
     if (holdings[own].pid != image::start.pid || holdings[own].description >= 0) continue;
     holdings[own].description = static_cast<int>(own);
-    const int flags = ::fcntl(holdings[own].number, F_GETFL);
     for (std::size_t other = 0; other < holdings.size(); ++other) {
       if (holdings[other].description >= 0 || inodes[other] != inodes[own]) continue;
-      const bool before = is_nonblocking(holdings[other]);
-      ::fcntl(holdings[own].number, F_SETFL, flags ^ O_NONBLOCK);
-      if (is_nonblocking(holdings[other]) != before)
+      if (image::have_same_description(inodes[own], holdings[own].number, holdings[other].pid,
+                                       holdings[other].number))
         holdings[other].description = static_cast<int>(own);
-      ::fcntl(holdings[own].number, F_SETFL, flags);
     }
   }
 }

@@ -19,7 +19,7 @@ struct InputDigest {
 
 // A process asks for one as it does with a NameQuery.
 struct DigestQuery {
-  static constexpr int address = -0x7c52;
+  static constexpr int address = -0x7c53;
 
   int descriptor = 0;
   InputDigest digest;

@@ -15,6 +15,7 @@
 #include "snapshot/image/other_holders.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/same_description.hpp"
 #include "snapshot/image/save_streams.hpp"
 #include "snapshot/image/start.hpp"
 #include "snapshot/image/thread_files.hpp"
@@ -24,16 +25,6 @@ namespace tocsin::image {
 namespace {
 
 using Kind = OpenFile::Kind;
-
-// Status flags belong to the open file description, so a change shows in every duplicate. kcmp(2)
-// would say the same, but containers often forbid it.
-bool is_duplicate(const OpenFile& file, const OpenFile& earlier) {
-  if (file.status_flags != earlier.status_flags) return false;
-  raw::fcntl(earlier.number, F_SETFL, earlier.status_flags ^ O_NONBLOCK);
-  const bool has_changed = raw::fcntl(file.number, F_GETFL) != file.status_flags;
-  raw::fcntl(earlier.number, F_SETFL, earlier.status_flags);
-  return has_changed;
-}
 
 // /dev/null, /dev/urandom and their like, or /dev/tty.
 bool is_stateless_device(const struct stat& status) {
@@ -111,7 +102,7 @@ MaybeObstacle describe(Draft& draft, std::size_t index, const struct stat& statu
   for (std::size_t earlier = 0; earlier < index; ++earlier) {
     const OpenFile& candidate = draft.open_files[earlier];
     if (draft.open_inodes[earlier] != inode || candidate.kind == Kind::placeholder) continue;
-    if (is_duplicate(file, candidate)) {
+    if (have_same_description(inode, file.number, start.pid, candidate.number)) {
       file.kind = Kind::duplicate;
       file.other = candidate.number;
       return std::nullopt;

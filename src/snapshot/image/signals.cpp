@@ -2,6 +2,7 @@
 
 #include <bit>
 
+#include "base/unwatched.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/pending_signals.hpp"
 
@@ -39,7 +40,7 @@ long send_park_signal(pid_t thread, void* stack) {
 
 SignalAction claim_pending_signal(SignalSet blocked) {
   SignalSet pending = 0;
-  system_call(SYS_rt_sigpending, &pending, sizeof pending);
+  system_call(SYS_rt_sigpending, &pending, sizeof pending, 0, 0, &pending, unwatched_mark);
   for (pending &= ~blocked & ~set_of(park_signal); pending != 0; pending &= pending - 1) {
     const int signal = std::countr_zero(pending) + 1;
     const SignalAction action = action_of(signal);

@@ -50,6 +50,15 @@ std::optional<unsigned long> event_data_of(pid_t thread) {
   return data;
 }
 
+// The first few signals that wait for the whole process.
+std::vector<siginfo_t> waiting_for_process(pid_t thread) {
+  std::vector<siginfo_t> signals(image::signal_count);
+  const __ptrace_peeksiginfo_args request{.flags = PTRACE_PEEKSIGINFO_SHARED,
+                                          .nr = image::signal_count};
+  signals.resize(std::max(::ptrace(PTRACE_PEEKSIGINFO, thread, &request, signals.data()), 0L));
+  return signals;
+}
+
 bool is_ignored(pid_t thread, int signal) {
   const auto is_in = [&](std::string_view set) {
     const auto bits = std::strtoull(proc_field(thread, "status", set).c_str(), nullptr, 16);
@@ -133,7 +142,8 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
-  if (r.orig_rax == SYS_uname || SignalReads::is_watched(r)) return resume_until_return(thread);
+  if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
+    return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
@@ -227,6 +237,8 @@ void Tracer::on_call_returned(pid_t thread) {
   }
   if (registers && SignalReads::is_watched(*registers))
     on_signal_descriptor_used(thread, *registers);
+  if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)
+    on_pending_signals_listed(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_uname)
     families_.on_uname_returned(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_getdents64 && !attempt(thread, [&] {
@@ -287,6 +299,26 @@ void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
   if (info.si_signo != SIGTERM || !drops_sigterm_)
     return families_.on_signal_from_outside(thread, info.si_signo);
   timed_waits_.repeat(thread, registers);
+}
+
+// A program may keep a request to end blocked, and only look whether one has come.
+void Tracer::on_pending_signals_listed(pid_t thread, std::uint64_t address) {
+  auto listed = family::read_remote<image::SignalSet>(thread, address);
+  if (!listed || (*listed & image::termination_signals) == 0) return;
+  // One that waits for this thread alone is no `kill`, and so the job's own.
+  const image::SignalSet own =
+      std::strtoull(proc_field(thread, "status", "SigPnd").c_str(), nullptr, 16);
+  for (const siginfo_t& info : waiting_for_process(thread)) {
+    if ((*listed & ~own & image::set_of(info.si_signo)) == 0 ||
+        !families_.asks_to_end(thread, info))
+      continue;
+    if (info.si_signo == SIGTERM && drops_sigterm_) {
+      *listed &= ~image::set_of(SIGTERM);
+    } else {
+      families_.on_signal_from_outside(thread, info.si_signo);
+    }
+  }
+  family::write_remote(thread, address, &*listed, sizeof *listed);
 }
 
 void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& call) {
