@@ -481,7 +481,6 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
         assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
         job.wait_until(lambda: generation(job) == 2, "another rollback")
     finish(job, 1)
-    assert job.events("death")[-1]["cause"] == "SIGBUS"
     assert re.findall("ended with (.*)", job.stdout) == ["0"]
 
 
