@@ -38,20 +38,24 @@ trap 'signalled=yes' TERM
 trap : USR1 USR2 ALRM XCPU # These are for the program.
 
 # If this machine is lost, the job goes on and saves itself, but this script is gone. So the last node
-# stands by, and requeues the job at the last moment if this allocation has taken it further.
+# stands by, and requeues the job at the last moment if this allocation has taken it further. If the
+# job has finished, it does so at once, which frees the nodes: the next run only says so.
 stand_by() {
   trap '' USR1 USR2 ALRM XCPU
-  local began end
+  local began job left nodes
   began=$(date +%s)
-  while end=$(SLURM_TIME_FORMAT=%s scontrol show job "$1" | grep -oP '\bEndTime=\K\d+') || return
-    ((end - $(date +%s) > 10)); do
-    sleep $((end - $(date +%s) - 10))
+  while job=$(SLURM_TIME_FORMAT=%s scontrol show job "$1") || { sleep 5 && continue; }
+    left=$(grep -oP '\bEndTime=\K\d+' <<<"$job") || return
+    ((left -= $(date +%s) + 10, left > 0)); do
+    nodes=$(scontrol show hostnames "$(grep -oP '\bNodeList=\K\S+' <<<"$job")")
+    [[ -e $2/.tocsin-finished && $nodes ]] && ! grep -qx "$3" <<<"$nodes" && exec scontrol requeue "$1"
+    sleep $((left < 60 ? left : 60))
   done
   [[ $(find "$2" -maxdepth 1 -newermt "@$began" -name 'version-*') ]] && scontrol requeue "$1"
 }
 if ((SLURM_JOB_NUM_NODES > 1)); then
   srun --overlap --nodes=1 --ntasks=1 --relative=$((SLURM_JOB_NUM_NODES - 1)) --mem=0 --gres=none --mpi=none \
-    bash -c "$(declare -f stand_by)"'; stand_by "$@"' - "$this_job" "checkpoints-$run" </dev/null &>/dev/null &
+    bash -c "$(declare -f stand_by)"'; stand_by "$@"' - "$this_job" "checkpoints-$run" "$SLURMD_NODENAME" </dev/null &>/dev/null &
 fi
 
 mpiexec --protect --checkpoint-dir "checkpoints-$run" --output-dir "output-$run" "$@"

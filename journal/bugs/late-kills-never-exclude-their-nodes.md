@@ -1,10 +1,10 @@
-# Two nodes whose ranks were killed after `MPI_Finalize` kept them
+# Two nodes whose ranks were killed after `MPI_Finalize` kept them for long
 
-**Showed.** On two nodes of four, each rank was killed as it wrote its results. The protected job rolled back again and again, though the other two could have finished it.
+**Showed.** On two nodes of four, each rank was killed as it wrote its results. The protected job rolled back at least 20 times before it left either.
 
 **Found by** trying the suspicion that deaths on half of the nodes pass for the program's own bug.
 
-**Cause.** Only deaths before `MPI_Finalize` counted against a node. One such node was still left after 20 kills in a row, but with two, each rank outlived some of the other's deaths.
+**Cause.** Only deaths before `MPI_Finalize` counted against a node. So only the limit of 20 kills in a row moved a rank, and each time that it outlived the other's death, that count began again.
 
 **Fix.** A `SIGKILL` after `MPI_Finalize` counts as well.
 

@@ -69,6 +69,7 @@ def test_kills_after_mpi_finalize_count_against_their_nodes(run):
     job = run("sh", "-c", 'case $TOCSIN_NODE in 1|3) exec "$@" kill;; esac; exec "$@" return', "sh", program("ends_late"),
               ranks=4, nodes=4, flags=["--protect"])
     assert job.status == 0 and excluded(job) == [1, 3]
+    assert max(len(deaths_on(job, node)) for node in (1, 3)) < 20  # The limit on kills in a row.
 
 
 def test_an_excluded_node_shows_in_the_status_and_is_passed_over_though_it_is_empty(job):

@@ -101,6 +101,16 @@ def test_a_job_is_requeued_without_its_batch_host(site, job):
     batch.await_state("PENDING")
 
 
+def test_a_job_that_finishes_without_its_batch_host_gives_up_its_nodes(site, job):
+    batch = Batch(site, job, "--time=60")
+    await_steps(site, job)
+    site.power_off(0)
+    site.on_login("scontrol", "update", "NodeName=h0", "State=DOWN", "Reason=silent")
+    (job.folder / "stop").touch()
+    batch.await_state("PENDING")
+    assert list(job.folder.glob("checkpoints-*/.tocsin-finished"))
+
+
 def test_sigterm_to_an_ssh_launcher_saves_the_job_for_other_hosts(new_site, job):
     site = new_site(4).start_sshd()
 
