@@ -7,7 +7,7 @@ checkpoints. After a rollback the change was made twice, and the job exited with
 
 **Cause.** These cannot be saved, and were refused only if a checkpoint found them mapped or open.
 
-**Fix.** The tracer refuses them by name at the call, as promise 18 asks: a writable `shmat`, `mq_open`, and a `semctl` that sets
+**Fix.** The tracer refuses them by name at the call, as promise 18 asks: a writable `shmat` of another process's segment, `mq_open`, and a `semctl` that sets
 a value.
 
 **Test.** Three more cases of `test_a_change_that_could_not_be_undone_is_refused_by_name` in

@@ -121,6 +121,17 @@ def test_a_change_that_could_not_be_undone_is_refused_by_name(new_cluster, state
     assert named in wait_until(lambda: node.refusals)[0]
 
 
+def test_only_its_maker_may_attach_shared_memory(new_cluster, folder):
+    """UCX makes a segment as it is loaded. A restored process is not the maker of any."""
+    (node,) = new_cluster().nodes
+    maker = node.worker()
+    maker("segment = libc.shmget(0, 4096, 0o600); assert libc.shmat(segment, None, 0) != -1; libc.shmctl(segment, 0, None)")
+    maker("os.write(os.open('id', os.O_WRONLY | os.O_CREAT), b'%d' % segment)")
+    assert not node.refusals
+    node.worker().send(f"libc.shmat({(folder / 'id').read_text()}, None, 0)")
+    assert "System V shared memory" in wait_until(lambda: node.refusals)[0]
+
+
 def test_a_change_that_only_a_container_sees_is_refused(new_cluster, folder):
     (folder / "private").mkdir()
     contain = "unshare --mount sh -ec 'mount -t tmpfs none private; {}'"

@@ -224,8 +224,13 @@ Decoded refuse_setting_semaphore(const Tracee& t) {
   return t.integer(2) == SETVAL || t.integer(2) == SETALL ? refuse_semaphore(t) : Decoded();
 }
 
-Decoded refuse_writable_segment(const Tracee& t) {
+// A process may use a segment of its own making, as UCX does when it is loaded. After a rollback it
+// has another pid, so it cannot come back to one that holds changes from after the checkpoint.
+Decoded refuse_foreign_segment(const Tracee& t) {
+  shmid_ds segment{};
   if ((t.integer(2) & SHM_RDONLY) != 0) return {};
+  if (::shmctl(t.integer(0), IPC_STAT, &segment) == 0 && t.is_thread_of(segment.shm_cpid))
+    return {};
   throw Error("it uses System V shared memory, which no checkpoint holds; use MPI instead");
 }
 
@@ -302,7 +307,7 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_io_submit, submit},
     {io_uring_setup, refuse_io_uring},
     // These have no descriptor or mapping by which a checkpoint would notice them, or not for long.
-    {SYS_shmat, refuse_writable_segment},
+    {SYS_shmat, refuse_foreign_segment},
     {SYS_mq_open, refuse_posix_queue},
     {SYS_semctl, refuse_setting_semaphore},
     {SYS_semop, refuse_semaphore},

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/syscall.h>
 #include <sys/uio.h>
 
 #include <climits>
@@ -68,6 +69,10 @@ std::string field_of(const std::string& text, std::string_view name) {
 }
 
 }  // namespace
+
+bool Tracee::is_thread_of(pid_t process) const {
+  return ::syscall(SYS_tgkill, process, thread_, 0) == 0;
+}
 
 bool Tracee::read(std::uint64_t address, std::span<std::byte> out) const {
   const iovec local{out.data(), out.size()};

@@ -27,6 +27,7 @@ class Tracee {
 
   [[nodiscard]] std::uint64_t argument(std::size_t index) const { return arguments_.at(index); }
   [[nodiscard]] int integer(std::size_t index) const { return static_cast<int>(argument(index)); }
+  [[nodiscard]] bool is_thread_of(pid_t process) const;
 
   [[nodiscard]] bool read(std::uint64_t address, std::span<std::byte> out) const;
   template <typename T>
