@@ -151,6 +151,14 @@ def test_a_checkpoint_leaves_a_waiting_filters_errno_alone(job):
     assert end(job) == 0 and text(job, "errno") == "1234\n"
 
 
+def test_an_orphan_comes_back_in_its_leaders_group(job):
+    start(job, """set -e; setsid sh -c '(sleep 1000 & echo $! >pid); sleep 1000' & group=$!
+                  until [ -s pid ]; do sleep 0.02; done; "$@" >log; kill -- -$group
+                  while kill -0 $(cat pid) 2>/dev/null; do sleep 0.02; done""", "bash")
+    kill_twice(job)
+    assert end(job) == 0
+
+
 def test_a_group_whose_leader_has_gone_comes_back(job):
     start(job, """set -e; setsid sh -c 'sleep 1000 & echo $! >pids; sleep 1000 & echo $! >>pids' & group=$!; wait
                   "$@" >log; kill -- -$group

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <csignal>
 #include <span>
+#include <utility>
 
 #include "base/pipe.hpp"
 
@@ -66,6 +67,14 @@ bool founds_group(const std::vector<Member>& members, const Member& member) {
          &*std::ranges::find_if(members, is_in_group) == &member;
 }
 
+// A process can be in a session only if a member of it has forked it.
+std::uint32_t forker_of(const std::vector<Member>& members, const Member& member) {
+  if (member.parent) return *member.parent;
+  const auto leader = std::ranges::find(members, member.session, &Member::pid);
+  const bool has_leader = leader != members.end() && !leader->wait_status && &*leader != &member;
+  return has_leader ? leader - members.begin() : 0;
+}
+
 }  // namespace
 
 Place grow_process_tree(const std::vector<Member>& members) {
@@ -75,17 +84,18 @@ Place grow_process_tree(const std::vector<Member>& members) {
   const std::span pids(static_cast<int*>(memory), members.size());
   Pipe barrier = make_pipe();
 
-  // Children come after their parent, so a new process goes on with the same loop.
+  // A new process begins the same loop again, for its own children.
   std::uint32_t own = 0;
   pids[own] = ::getpid();
   for (std::uint32_t index = 1; index < members.size(); ++index) {
     const Member& member = members[index];
-    if (member.is_former_leader() || member.parent.value_or(0) != own || !fork_as(member)) continue;
-    own = index;
+    if (member.is_former_leader() || forker_of(members, member) != own || !fork_as(member))
+      continue;
+    own = std::exchange(index, 0);
     pids[own] = ::getpid();
-    if (member.wait_status) end_with(*member.wait_status);
-    if (member.session == member.pid) ::setsid();
+    if (member.session == member.pid && !member.wait_status) ::setsid();
     if (member.group == member.pid) ::setpgid(0, 0);
+    if (member.wait_status) end_with(*member.wait_status);
     if (founds_group(members, member)) pids[leader_of(members, member)] = found_leaderless_group();
   }
   barrier.writing.reset();
