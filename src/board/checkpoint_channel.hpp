@@ -57,6 +57,7 @@ struct CheckpointMessage {
   Kind kind = Kind::resume;
   std::uint64_t number = 0;
   std::uint64_t checksum = 0;  // Of the image to restore.
+  std::uint64_t subject = 0;   // Of the obstacle that has postponed a checkpoint.
   std::array<char, 1024> characters{};
   bool has_moved = false;  // Whether that image was started by another host's mpiexec.
 

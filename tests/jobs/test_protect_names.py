@@ -88,12 +88,12 @@ def test_a_file_that_another_host_has_renamed_keeps_its_writes(job, new_job):
     assert {path.name: path.read_text() for path in server.iterdir()} == {"log.1": "two\nthree\n", "log": "new\n"}
 
 
-def start_hosts_apart(job, *steps):
+def start_hosts_apart(job, *steps, command=STEPS):
     """Neither sees the other's processes, and each has a disk of its own at `own`."""
     if os.geteuid() != 0:
         pytest.skip("namespaces need root")
     (job.folder / "own").mkdir()
-    job.plan(STEPS, *steps, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "200ms"])
+    job.plan(command, *steps, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "200ms"])
     for node in range(2):
         job.start_node(node, prefix=["unshare", "--pid", "--fork", "--kill-child", "--mount-proc", "sh", "-c",
                                      'mount -t tmpfs disk own && "$@"', "host"])
@@ -103,6 +103,17 @@ def test_an_unlinked_file_that_hosts_share_is_named(job):
     start_hosts_apart(job, "0>scratch", "1>scratch", "0:rm scratch", "@a")
     assert job.wait() == 1
     assert f"ranks on different nodes share {job.folder}/scratch" in job.stderr
+
+
+@pytest.mark.parametrize("apart", [False, True])
+def test_unlinked_files_that_come_and_go_only_put_checkpoints_off(job, apart):
+    if apart:
+        start_hosts_apart(job, command=program("passing_scratch"))
+    else:
+        job.start(program("passing_scratch"), ranks=2, flags=["--protect", "--checkpoint-every", "200ms"])
+    job.wait_for_output("waited .* a chance to take a checkpoint")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0
 
 
 def test_unlinked_files_of_one_name_on_different_disks_are_saved(job):

@@ -227,14 +227,14 @@ void Checkpointer::on_saving_decided(const Decision& decision) {
     if (auto outputs = wire::decode<HostFiles>(note))
       roster_.outputs.push_back(std::move(*outputs));
   }
-  const std::optional<std::string> shared = find_shared_nameless_file(roster_.outputs);
+  const auto shared = find_shared_nameless_file(roster_.outputs);
   shares_nameless_file_ = shared.has_value();
   if (shared) {
     note({true,
-          "ranks on different nodes share " + *shared +
+          "ranks on different nodes share " + shared->path +
               ", and a file without a name cannot be shared again after a rollback; have the "
               "program remove it only when it is done",
-          stamp_});
+          stamp_, shared->key});
   }
   const bool all_saved = (decision.flags & has_saved) != 0 && !shared;
   if (all_saved) obstacles_.clear();

@@ -68,7 +68,7 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
   if (report.kind != Kind::parked && report.kind != Kind::saved) {
     obstacle = {report.kind == Kind::postponed,
                 fmt::format("{} {}", name_process(process, placement()), report.text()),
-                report.number};
+                report.number, report.subject};
   }
   if (has_resumed_) {
     part.stage = Stage::running;

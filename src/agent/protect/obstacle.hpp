@@ -11,6 +11,7 @@ struct Obstacle {
   std::string text;  // A whole message for the user.
   // If it is in a process: a number that changes as that process makes MPI calls.
   std::uint64_t activity = 0;
+  std::uint64_t subject = 0;  // Tells apart the things that one text may name, such as files.
 };
 
 }  // namespace tocsin::agent

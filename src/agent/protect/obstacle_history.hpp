@@ -37,7 +37,8 @@ class ObstacleHistory {
       wait_ = waits_.add(WaitKind::program, "a chance to take a checkpoint: " + obstacle.text, now);
     }
     Sighting& seen =
-        sightings_.try_emplace(obstacle.text, Sighting{obstacle.activity}).first->second;
+        sightings_.try_emplace({obstacle.text, obstacle.subject}, Sighting{obstacle.activity})
+            .first->second;
     seen.last_try = try_count_;
     if (!obstacle.may_pass) return true;
     if (std::exchange(seen.activity, obstacle.activity) == obstacle.activity) return false;
@@ -60,7 +61,8 @@ class ObstacleHistory {
 
   WaitRegistry& waits_;
   WaitRegistry::Registration wait_;
-  std::map<std::string, Sighting> sightings_;  // By the obstacle's text, which names the process.
+  // By the obstacle's text, which names the process, and its subject.
+  std::map<std::pair<std::string, std::uint64_t>, Sighting> sightings_;
   std::uint64_t try_count_ = 0;
 };
 

@@ -138,6 +138,7 @@ class Checkpoint {
   [[nodiscard]] CheckpointMessage report_of(const image::Obstacle& obstacle) const {
     CheckpointMessage report = CheckpointMessage::with_text(
         obstacle.may_pass ? Kind::postponed : Kind::refused, obstacle.text);
+    report.subject = obstacle.subject;
     if (!obstacle.never_lasts)
       report.number = safe_point_.last_activity().time_since_epoch().count();
     return report;

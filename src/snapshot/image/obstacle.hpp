@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <array>
+#include <cstdint>
 #include <cstring>
 #include <optional>
 #include <string_view>
@@ -15,6 +16,7 @@ struct Obstacle {
   bool never_lasts = false;  // It is waited for, even if the program goes on calling MPI.
   // Follows the words "rank N ", and names the thing and the cure. The next obstacle overwrites it.
   std::string_view text;
+  std::uint64_t subject = 0;  // Tells apart the things that one text may name, such as files.
 };
 
 using MaybeObstacle = std::optional<Obstacle>;

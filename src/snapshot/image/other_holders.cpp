@@ -1,5 +1,6 @@
 #include "snapshot/image/other_holders.hpp"
 
+#include <fcntl.h>
 #include <sys/stat.h>
 
 #include <algorithm>
@@ -11,8 +12,8 @@
 namespace tocsin::image {
 namespace {
 
-// The search is slow, and a file without a name gains no holders. Its old name is part of the key,
-// because inode numbers are reused.
+// The search is slow, and a file without a name gains no holders. Its old name and its birth are
+// part of the key, because inode numbers are reused.
 std::array<std::size_t, 256> cleared_keys;
 std::size_t cleared_count = 0;
 
@@ -60,15 +61,20 @@ std::optional<pid_t> find_stranger_with(Inode inode, std::string_view path) {
   return find_holder(inode, path, {start.relatives.data(), start.relatives.size()});
 }
 
-MaybeObstacle check_for_other_holders(Inode inode, std::string_view path) {
-  const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number;
+MaybeObstacle check_for_other_holders(int descriptor, Inode inode, std::string_view path) {
+  struct statx status {};
+  raw::statx(descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status);
+  const std::size_t key = std::hash<std::string_view>()(path) ^ inode.number ^
+                          (std::size_t{status.stx_btime.tv_nsec} << 32);
   if (std::ranges::count(cleared_keys, key) > 0) return std::nullopt;
 
   if (const std::optional<pid_t> pid = find_holder(inode, path, {})) {
-    return passing(
+    Obstacle obstacle = passing(
         "shares {} with another process (pid {}), and a file without a name cannot be shared again "
         "after a rollback; have the program remove it only when it is done",
         path, *pid);
+    obstacle.subject = key;
+    return obstacle;
   }
   cleared_keys[cleared_count++ % cleared_keys.size()] = key;
   return std::nullopt;

@@ -68,7 +68,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
     if (file.other < 0) file.contents_size = status.st_size;
     const bool is_own = (file.status_flags & O_ACCMODE) != O_RDONLY && inherited_as < 0 &&
                         std::ranges::count(draft.shared_inodes, inode) == 0;
-    return is_own ? check_for_other_holders(inode, path) : std::nullopt;
+    return is_own ? check_for_other_holders(file.number, inode, path) : std::nullopt;
   }
   if (status.st_nlink == 0) {
     return passing("has {} open, which cannot be opened again; have the program close it", path);
