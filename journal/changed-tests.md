@@ -453,3 +453,9 @@ Each script, or the reproducer that it was copied from, was also run once on d53
   and by `kill`, which is a fault in any process. It stays as it is, for those cases. `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` forces the bug.
 - `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` also opens a file after its rollback, and `test_a_later_worker_has_its_nodes_old_name` also checks the processor name. Both are only stricter.
 - The two cases of `known_bugs/parking` hold, and have [successors](bugs/deferred-death-by-signalfd.md).
+## A gray failure excuses no earlier death, and a brief one is timed by the kernel
+
+| Change | Was the test wrong? | As strict? |
+|---|---|---|
+| `history/gray/cluster.py`, `evictions.py`: an eviction explains only the deaths since the fault that allowed it began | Lax: it excused every death on that node since the job's start | Stricter. `test_death_check.py` fails with the old excuse |
+| `briefly_bad_port`, **after it failed** under load | Yes. The script itself ended the fault, and had 0.2 s to start `nft`. On a loaded machine a fault of 0.8 s lasted 2.1 s, and was then rightly not counted. The kernel now ends it. If it met no packet, it is injected again | Stricter: the same packets, victim and 0.8 of the pause tolerance. An eviction used to be allowed if the script was late, and now never is |

@@ -122,11 +122,13 @@ class GrayCluster(Cluster):
         for line in self._events.read():
             if '"event":"eviction"' in line:
                 self.evicted.add(event := json.loads(line))
-                self.mark_lost([event["subject"]], since_ns=0)  # Any of the faults so far may have taken it.
+                self.mark_lost([event["subject"]], since_ns=self.evicted.fault_began_ns[event["subject"]])
             elif '"event":"wait"' in line:
                 self.waits.add(json.loads(line))
             elif '"event":"death"' in line:
-                self._deaths[json.loads(line)["node"]] += 1
+                event = json.loads(line)
+                self._deaths[event["node"]] += 1
+                self._died_ns[self.run, event["pid"]] = event["time_ns"]
             elif '"event":"exclusion"' in line:
                 self._exclusions.append(json.loads(line))
 

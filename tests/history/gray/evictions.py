@@ -1,6 +1,7 @@
 """Promise 15: only faulty nodes are evicted, and no more of them than the fault explains."""
 
 import math
+import time
 from collections import defaultdict
 from dataclasses import dataclass
 
@@ -11,6 +12,7 @@ class Allowance:
 
     nodes: set
     count: int
+    began_ns: int
     expires: float = math.inf
 
 
@@ -19,9 +21,10 @@ class Evictions:
         self._report = report
         self._allowances, self._views = [], {}
         self.times = defaultdict(dict)  # When each node learned of each eviction: [subject][node].
+        self.fault_began_ns = {}  # For each evicted node, when the fault that took it began.
 
     def allow(self, nodes, count):
-        self._allowances.append(Allowance(set(nodes), count))
+        self._allowances.append(Allowance(set(nodes), count, time.time_ns()))
 
     def expire_allowances(self, when):
         for allowance in self._allowances:
@@ -35,7 +38,9 @@ class Evictions:
         if subject not in self.times:
             if allowance := self._find(subject, when):
                 allowance.count -= 1
+                self.fault_began_ns[subject] = allowance.began_ns
             else:
+                self.fault_began_ns[subject] = event["time_ns"]
                 self._report("only the sick are evicted", f"node {subject} was evicted: {event}")
         if self._views.setdefault(subject, event["view"]) != event["view"]:
             self._report("right evictions", f"nodes disagree on the view of an eviction: {event}")

@@ -49,10 +49,17 @@ class GrayNetwork(Network):
     def between(self, one, other):
         return [f"{self.sent_by(a)} {self.sent_to(b)}" for a, b in ((one, other), (other, one))]
 
-    def add_filter(self, paths, packets, action="drop"):
-        """Applies `action` to these packets on these paths, until `heal`. Returns a name for `dropped_by`."""
-        name = f"filter{next(self._filter_numbers)}"
-        self._nft(f"add counter ip faults {name}",
+    def add_filter(self, paths, packets, action="drop", seconds=None):
+        """Applies `action` to these packets on these paths, until `heal`, or until the kernel has counted
+        `seconds`. Returns a name for `dropped_by`.
+        """
+        name, timer = f"filter{next(self._filter_numbers)}", []
+        if seconds:
+            senders = ", ".join(f"{address} timeout {round(seconds * 1000)}ms" for address in self.addresses)
+            timer = [f"add set ip faults {name} {{ type ipv4_addr; flags timeout; }}",
+                     f"add element ip faults {name} {{ {senders} }}"]
+            packets = f"ip saddr @{name} {packets}"
+        self._nft(f"add counter ip faults {name}", *timer,
                   *(f"add rule ip faults losses {path} {packets} counter name {name} {action}" for path in paths))
         return name
 

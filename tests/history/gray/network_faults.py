@@ -6,6 +6,7 @@ from .network import EVERYTHING, TCP, UDP, at_random, hashed_by_ports, longer_th
 
 ALL_PATHS = [""]
 OUTAGE_TIMEOUT = 25  # In seconds, for the jobs whose fault outlasts it.
+BRIEF_FAULT_TRIES = 30
 ENDED_BY_OUTAGE = "jobs ended by an outage"
 
 
@@ -46,12 +47,12 @@ def any_port_fault(injector):
 class BadPort:
     """Drops some of one node's packets. The time limit for its eviction runs from the first drop."""
 
-    def __init__(self, injector, node, packets, one_way=False, action="drop"):
+    def __init__(self, injector, node, packets, one_way=False, action="drop", seconds=None):
         self.node, self._network = node, injector.network
         paths = [self._network.sent_by(node), self._network.sent_to(node)]
         paths = [injector.rng.choice(paths)] if one_way else paths
         injector.note(action, packets, "on", paths, "of node", node)
-        self._filter = self._network.add_filter(paths, packets, action)
+        self._filter = self._network.add_filter(paths, packets, action, seconds)
         self._first_drop_at, self._next_poll = None, 0
 
     def first_drop_at(self):
@@ -171,15 +172,14 @@ def bad_ports_with_last_copies(injector, dead):
 
 def briefly_bad_port(injector):
     """Nobody may be evicted: this is milder than a full cut of the same length, which promise 6 tolerates."""
-    packets = any_port_fault(injector)
-    began = time.monotonic()
-    port = BadPort(injector, injector.victim(), packets)
-    time.sleep(max(0, began + 0.8 * injector.pause_tolerance - time.monotonic()))
-    injector.network.heal()
-    if time.monotonic() - began > injector.pause_tolerance:  # This machine was too busy to end it in time.
-        injector.blame([port.node])
-        return False
-    return port.has_dropped_packets()
+    packets, node, seconds = any_port_fault(injector), injector.victim(), 0.8 * injector.pause_tolerance
+    # A job that is short of cores may send no such packet in that time, and then there has been no fault.
+    for _ in range(BRIEF_FAULT_TRIES):
+        port = BadPort(injector, node, packets, seconds=seconds)
+        time.sleep(seconds)
+        if port.has_dropped_packets():
+            return True
+    return False
 
 
 def slow_port(injector):
