@@ -10,4 +10,6 @@ such markers takes its bounds from them alone. That gives 16, and so does Open M
 **Fix.** None. The extent is not compiled into a binary, and a correct program, which may run on either library, counts on the standard's or resizes the struct.
 The page of supported calls now names the difference.
 
+**Cost.** None in speed, and no format changed. A program that counts on MPICH's extent, against the standard, lays out arrays of such a struct differently here.
+
 Reproducers: none.
