@@ -1,10 +1,11 @@
-// The logs of a journal, as bytes and as records, and the undo that acts on them.
+// The logs of a journal, as bytes and as records, the undo that acts on them, and its lists of paths.
 #include <fcntl.h>
 #include <fmt/format.h>
 
 #include <filesystem>
 
 #include "input.hpp"
+#include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/undo.hpp"
 
@@ -82,6 +83,20 @@ void write_log(const std::string& path, fuzz::Input& input, const Sandbox& sandb
   TOCSIN_ASSERT(count_records(path) <= count);
 }
 
+// The paths in such a list are only looked up, so they need not be confined.
+void read_list_of_paths(const Journal& journal, const std::string& folder, ByteView bytes) {
+  const std::string list = join(folder, "undone.other.0");
+  write_at(open_file(list, O_WRONLY | O_CREAT).get(), 0, bytes, list);
+  std::set<std::string> seen;
+  try {
+    refresh_paths(journal, seen);
+    TOCSIN_ASSERT(seen.contains(list));
+  } catch (const Error&) {
+    TOCSIN_ASSERT(seen.empty());
+  }
+  TOCSIN_ASSERT(::unlink(list.c_str()) == 0);
+}
+
 }  // namespace
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
@@ -91,6 +106,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   Journal journal(JournalFolder::make(join(sandbox.root(), "journal")).value(),
                   writer_name(job, NodeId{0}), false);
   const std::string folder = journal.make_version_folder(0);
+  read_list_of_paths(journal, folder, std::as_bytes(std::span(data, size)));
   const Undo request{.lost = {{NodeId{1}, input.draw<bool>()}}};
   for (const NodeId host : {NodeId{0}, NodeId{1}}) {
     write_log(join(folder, fmt::format("log.{}.0", writer_name(job, host))), input, sandbox);
