@@ -49,5 +49,5 @@ Beside those drops, bare UDP was cut for up to 3.7 s and came back for as little
 ## Limits
 
 - A port that is bad, and that other traffic keeps loaded through every hold, stays until that traffic pauses, or [until shortly before the outage timeout](bugs/loaded-bad-port-ends-job.md).
-- A port counts as loaded from 3 Mbit/s with three neighbors, and from 12 with sixteen. A slower one must drain within about 4 s of a hold.
+- A port counts as loaded from 3 Mbit/s with three neighbors, and from 12 with sixteen. A slower one is known by [the tails that it drops](bugs/slow-full-port-evicts-gather-root.md).
 - A crash during a hold is repaired only after it.

@@ -220,7 +220,9 @@ std::optional<Duration> SimulatedNetwork::transit(NodeId from, NodeId to, Packet
   return queued ? std::optional(delay + *queued) : std::nullopt;
 }
 
-void SimulatedNetwork::limit_ports(int packets_per_second, int queue_length) {
+void SimulatedNetwork::limit_ports(int packets_per_second, int queue_length,
+                                   std::optional<NodeId> only) {
+  only_limited_ = only;
   time_per_packet_ = Duration(1s) / packets_per_second;
   queue_length_ = queue_length;
 }
@@ -232,7 +234,7 @@ Duration SimulatedNetwork::queue_delay(NodeId node) const {
 }
 
 std::optional<Duration> SimulatedNetwork::enqueue(NodeId to, PacketInfo packet) {
-  if (time_per_packet_ == 0s) return 0s;
+  if (time_per_packet_ == 0s || to != only_limited_.value_or(to)) return 0s;
   const Duration ahead = queue_delay(to);
   if (ahead >= queue_length_ * time_per_packet_) return std::nullopt;
   // A step of a TCP exchange stands for several packets: full segments and their acknowledgements,

@@ -96,7 +96,7 @@ class SimulatedNetwork {
   // Delays every packet between `side` and the other nodes.
   CutId slow_down(const Nodes& side, Duration delay);
   // From now on the switch passes each node that many packets a second, from a drop-tail queue.
-  void limit_ports(int packets_per_second, int queue_length);
+  void limit_ports(int packets_per_second, int queue_length, std::optional<NodeId> only = {});
   // How long a packet for the node would wait in that queue.
   [[nodiscard]] Duration queue_delay(NodeId node) const;
   void heal(CutId cut) { cuts_.erase(cut); }
@@ -155,6 +155,7 @@ class SimulatedNetwork {
   std::map<CutId, Cut> cuts_;
   Duration time_per_packet_{};  // Zero unless the ports are limited.
   int queue_length_ = 0;
+  std::optional<NodeId> only_limited_;
   std::map<NodeId, Instant> queues_empty_at_;
   std::uint64_t cuts_made_ = 0;
   std::uint64_t ports_used_ = 0;

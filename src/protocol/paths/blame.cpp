@@ -67,7 +67,7 @@ std::vector<Eviction> find_bad_ports(const Edges& edges, std::size_t member_coun
   std::erase_if(others, [&](const Edge& edge) {
     return !with_good_path.contains(edge.low) || !with_good_path.contains(edge.high);
   });
-  const std::size_t cut_off_count = remove_cut_off_nodes(others).size();
+  const std::vector<NodeId> cut_off = remove_cut_off_nodes(others);
   const std::set<NodeId> sound = with_mostly_good_paths(others);
 
   struct PathCounts {
@@ -88,6 +88,8 @@ std::vector<Eviction> find_bad_ports(const Edges& edges, std::size_t member_coun
     for (const auto& [end, peer] : {std::pair(edge.low, edge.high), {edge.high, edge.low}}) {
       // A path to a node that is paused or dead is neither good nor doubtful.
       if (with_good_path.contains(end) || !edge.is_doubtful()) continue;
+      // One to a node that is cut off would be bad whatever this port is like.
+      if (std::ranges::count(cut_off, peer) > 0) continue;
       const bool is_bad = edge.is_bad(thresholds::bad_port_loss);
       PathCounts& counts = counts_by_node[end];
       ++counts.doubtful;
@@ -104,7 +106,7 @@ std::vector<Eviction> find_bad_ports(const Edges& edges, std::size_t member_coun
     found.push_back({node, counts.cause()});
   }
   // Where a large share of all paths is bad, some nodes have only bad ones by chance.
-  if (2 * (found.size() + cut_off_count) > member_count || !are_mostly_usable(others)) return {};
+  if (2 * (found.size() + cut_off.size()) > member_count || !are_mostly_usable(others)) return {};
   return found;
 }
 

@@ -12,6 +12,10 @@ bool LossMeter::Count::exceeds(int expected, int deviations) const {
   return lost > sent * share + deviations * std::sqrt(sent * share * (1 - share));
 }
 
+bool LossMeter::TailDrop::shows_overflow() const {
+  return excess > thresholds::tail_drop_deviations * std::sqrt(variance);
+}
+
 void LossMeter::on_probe(Instant now, const LossProbe& probe) {
   if (probe.index >= probe.train_length || probe.train_length > LossProbe::train_length_max) return;
   const auto train = trains_.try_emplace(probe.stamp.round, Train{now, probe.train_length}).first;
@@ -32,6 +36,20 @@ LossRate LossMeter::rate(Instant now) const {
   // The idle time at the end of a hold would otherwise be split between two thirds as they move on.
   if (last_held_ >= now - 2 * third) include_third_until(last_held_);
   return {static_cast<std::uint8_t>(total(now).percent()), static_cast<std::uint8_t>(sustained)};
+}
+
+LossMeter::TailDrop LossMeter::tail_drop(Instant now) const {
+  const Instant end = now - thresholds::train_spread_max;
+  TailDrop sum;
+  for (const auto& [round, train] : trains_) {
+    if (train.first_arrival < end - window_ / 3 || train.first_arrival >= end) continue;
+    const auto arrived = static_cast<int>(train.arrived.count());
+    if (arrived == train.length || train.length % 2 != 0) continue;
+    const auto in_tail = static_cast<int>((train.arrived >> train.length / 2).count());
+    // The number in one half is hypergeometric.
+    sum.add({arrived - 2 * in_tail, arrived * (train.length - arrived) / (train.length - 1.0)});
+  }
+  return sum;
 }
 
 // Promise 6 tolerates faults that recur after a second without any, which holds three whole trains.

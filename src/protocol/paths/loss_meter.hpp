@@ -23,6 +23,18 @@ class LossMeter {
     [[nodiscard]] bool exceeds(int expected, int deviations) const;
   };
 
+  // A queue that overflows drops the tail of a train, whose head has filled it. A fault drops any
+  // probe alike. So this is a sign of overflow at any speed of the port, and whoever fills it.
+  struct TailDrop {
+    int excess = 0;       // How many more were lost from second halves than from first halves.
+    double variance = 0;  // Of that, if the same losses had fallen at random.
+    void add(TailDrop other) {
+      excess += other.excess;
+      variance += other.variance;
+    }
+    [[nodiscard]] bool shows_overflow() const;
+  };
+
   explicit LossMeter(Duration window) : window_(window) {}
 
   void on_probe(Instant now, const LossProbe& probe);
@@ -33,6 +45,7 @@ class LossMeter {
   [[nodiscard]] Count total(Instant now) const { return count(now, window_); }
   [[nodiscard]] LossRate rate(Instant now) const;
   [[nodiscard]] Count last_third(Instant now) const { return count(now, window_ / 3); }
+  [[nodiscard]] TailDrop tail_drop(Instant now) const;  // In the last third.
   [[nodiscard]] bool has_clean_interval(Instant now) const;
 
  private:

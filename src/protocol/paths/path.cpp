@@ -109,7 +109,10 @@ void Path::on_round(Instant now, HoldPhase own_hold, bool has_long_queue, bool i
   is_node_tracing_ = is_node_tracing;
   if (wants_tracing(now)) last_traced_ = now;
   if (!is_traced()) corruption_.age_tally(now);
-  own_hold_ = own_hold;
+  // The queue may be one that the peer sends through, of which this node sees only this path.
+  if (own_hold == HoldPhase::holding) overflowed_in_hold_ = tail_drop(now).shows_overflow();
+  own_hold_ =
+      own_hold == HoldPhase::completed && overflowed_in_hold_ ? HoldPhase::futile : own_hold;
   if (full_size_.missing_for(now) >= window_ / 2) last_recovery_ = now;
   if (has_long_queue) last_long_queue_ = now;
   if (is_congested(now)) {

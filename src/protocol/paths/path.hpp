@@ -55,6 +55,7 @@ class Path {
   [[nodiscard]] bool loses_inbound(Instant now) const {
     return inbound_.rate(now).sustained >= thresholds::bad_port_loss;
   }
+  [[nodiscard]] LossMeter::TailDrop tail_drop(Instant now) const { return inbound_.tail_drop(now); }
   // No TCP test has passed for a whole window.
   [[nodiscard]] bool is_blocked(Instant now) const;
   // Tests pass again after a fault, but a link that it stalled may not have tried since.
@@ -105,6 +106,7 @@ class Path {
   Instant last_loss_ = Instant::min();
 
   HoldPhase own_hold_ = HoldPhase::none;
+  bool overflowed_in_hold_ = false;  // At its end.
   // At the last moment when both ends held back their traffic. It is reset when the path recovers.
   bool was_bad_in_hold_ = false;
   bool was_bad_when_idle_ = false;  // And both ends have completed that hold.

@@ -134,6 +134,12 @@ bool PathMonitor::may_load_explain_trouble(Instant now) const {
   return rate >= thresholds::loaded_port_rate(tests_.size());
 }
 
+bool PathMonitor::drops_tails(Instant now) const {
+  LossMeter::TailDrop sum;
+  for (const auto& [peer, test] : tests_) sum.add(test.path.tail_drop(now));
+  return sum.shows_overflow();
+}
+
 bool PathMonitor::are_most_paths_doubtful(Instant now) const {
   const auto troubled = static_cast<std::size_t>(std::ranges::count_if(
       tests_, [now](const auto& entry) { return entry.second.path.is_doubtful(now); }));
@@ -209,8 +215,11 @@ void PathMonitor::run_round(Instant now, Effects& out) {
   std::erase_if(tests_, [now](const auto& entry) {
     return !entry.second.is_active && entry.second.last_request < now - thresholds::report_lifetime;
   });
+  // A slow port overflows at a rate that `set_port_rate` takes for no load.
+  const bool has_tail_drop = drops_tails(now);
+  if (has_tail_drop && are_most_paths_doubtful(now)) last_loaded_ = now;
   if (hold_.phase(now) == HoldPhase::holding) {
-    hold_.observe(now, may_load_explain_trouble(now), are_most_paths_doubtful(now));
+    hold_.observe(now, may_load_explain_trouble(now), are_most_paths_doubtful(now), has_tail_drop);
   }
   is_tracing_ = std::ranges::any_of(
       tests_, [now](const auto& entry) { return entry.second.path.wants_tracing(now); });

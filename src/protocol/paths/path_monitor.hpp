@@ -94,6 +94,7 @@ class PathMonitor {
   }
   [[nodiscard]] bool holds_up_data(Instant now, NodeId peer) const;
   [[nodiscard]] bool are_most_paths_doubtful(Instant now) const;
+  [[nodiscard]] bool drops_tails(Instant now) const;
   [[nodiscard]] bool may_load_explain_trouble(Instant now) const;
   void run_spot_tests(Instant now, Effects& out);
   void run_round(Instant now, Effects& out);

@@ -139,6 +139,9 @@ inline constexpr Duration hold_gap_min = 2s;
 [[nodiscard]] inline std::uint64_t loaded_port_rate(std::size_t paths) {
   return (128 + 80 * paths) << 10;
 }
+// Trains show an overflow if their tails lose this many standard deviations more than their heads.
+// A lossy port passes for a full one in one hold of 30,000, and then goes after the next.
+inline constexpr int tail_drop_deviations = 4;
 // A port that moves this many bytes a second is busy: twice what a survey's own tests add up to.
 inline constexpr std::uint64_t busy_port_rate = 2 << 20;
 // A port counts as busy for this long afterwards, which spans a hold and is less than a long wait.

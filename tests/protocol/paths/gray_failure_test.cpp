@@ -43,6 +43,14 @@ TEST(SeveralLastingFaults, DoNotCostANodeThatOnlyFaultyPeersCannotReach) {
   }
 }
 
+// Most of the full port's bad paths lead into a rack of four, and one other measures as bad.
+TEST(SeveralLastingFaults, ABadUplinkDoesNotCountAgainstAFullPort) {
+  const sim::FaultMixOutcome outcome = sim::run_fault_mix(
+      {.nodes = 12, .seed = 7046, .protocol = {.degree_limit = 4}, .network = {.loss = 0.05}});
+  EXPECT_EQ(outcome.healthy_evicted, 0U) << outcome.faults;
+  EXPECT_TRUE(outcome.goes_on) << outcome.faults;
+}
+
 // Most nodes then have as many bad paths as good ones, and many have more.
 TEST(ABadUplinkOfAlmostHalfOfTheJob, CostsJustTheSmallerSide) {
   for (std::size_t run = 0; run < 3; ++run) {
@@ -114,6 +122,33 @@ TEST(RepeatedCutsOfASlowNetwork, AddUpToNoBadPath) {
     cluster.run_for(2s);
   }
   EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty());
+}
+
+// No hold empties its queue, since the tests alone overflow it.
+TEST(ASlowPortThatAGatherFills, CostsNobody) {
+  for (const auto& [nodes, packets_per_second] :
+       {std::pair(4U, 300), {8U, 500}, {8U, 900}, {16U, 1000}, {16U, 2000}}) {
+    for (const int queue_length : {16, 64}) {
+      sim::Cluster cluster({.nodes = nodes, .seed = sim::test_seed()});
+      const sim::RingWorkload workload(cluster);
+      cluster.network().limit_ports(packets_per_second, queue_length, node_at(0));
+      sim::fill_port(cluster, node_at(0), {.loss = 0.3, .drain_time = 1s, .length = 90s});
+      cluster.run_for(100s);
+      EXPECT_THAT(sim::evicted_nodes(cluster), IsEmpty())
+          << nodes << " nodes, " << packets_per_second << " a second, queue of " << queue_length;
+    }
+  }
+}
+
+TEST(ASlowPortThatAGatherFills, DoesNotHideAnotherThatIsBad) {
+  sim::Cluster cluster({.nodes = 8, .seed = sim::test_seed()});
+  const sim::RingWorkload workload(cluster);
+  cluster.network().limit_ports(500, 64, node_at(0));
+  sim::fill_port(cluster, node_at(0), {.loss = 0.3, .drain_time = 1s, .length = 90s});
+  cluster.network().cut_off({node_at(5)}, 0.3);
+  EXPECT_TRUE(sim::run_until_evicted(cluster, {node_at(5)}, 30s));
+  cluster.run_for(60s);
+  EXPECT_THAT(sim::evicted_nodes(cluster), ElementsAre(node_at(5)));
 }
 
 // No hold can tell it from a port that is only full, but by then the job would end either way.
