@@ -1,4 +1,5 @@
-// The logs of a journal, as bytes and as records, the undo that acts on them, and its lists of paths.
+// The logs of a journal, as bytes and as records, the undo that acts on them, and its lists of
+// paths.
 #include <fcntl.h>
 #include <fmt/format.h>
 
