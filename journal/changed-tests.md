@@ -449,8 +449,9 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 [the bug](bugs/looping-step-taken-for-monitor.md). One test with three monitors replaces them. It demands that the job ends, names the process once, and fails.
 ## A signal during a restore, and signalfds
 
-- `test_a_fault_behind_a_wrapper_begins_the_rollback_again` passed without [its fix](bugs/signal-in-rollback-ends-job.md): the first `start` event names the wrapper, so it signalled that,
-  and by `kill`, which is a fault in any process. It stays as it is, for those cases. `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` forces the bug.
+- `test_a_fault_behind_a_wrapper_begins_the_rollback_again` passed without [its fix](bugs/signal-in-rollback-ends-job.md): it signals by `kill`, which is a fault in any process,
+  and at a time when the program may have blocked the signal. It stays as it is, for those cases. `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` forces the bug:
+  it fails if the agent is not told which process is the program.
 - `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` also opens a file after its rollback, and `test_a_later_worker_has_its_nodes_old_name` also checks the processor name. Both are only stricter.
 - The two cases of `known_bugs/parking` hold, and have [successors](bugs/deferred-death-by-signalfd.md).
 ## A gray failure excuses no earlier death, and a brief one is timed by the kernel

@@ -12,6 +12,9 @@ the scheduler's, stopped short, and the job exited with 0.
 an old kernel cannot hide, the process is killed before the read returns, and the job goes back. A request that was only waiting in an image is dropped by the
 restore, unless the job itself had sent it.
 
+A program need not read the descriptor: `poll` tells it enough. So on such a kernel, a process with a `signalfd` for `SIGTERM` is also killed at any
+trapped call, `exit_group` included, while the scheduler's signal waits for it.
+
 **Test.** `test_a_rank_that_has_read_a_request_to_end_from_a_signalfd_is_not_saved` and
 `test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd` in `tests/jobs/test_protect_parking.py`.
 

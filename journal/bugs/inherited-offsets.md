@@ -16,7 +16,7 @@ The test of that fix found one more cause. To learn whether two descriptors are 
 so at once, to the description that they had all inherited, misled each other, and a wrapper came back with an offset of its own. It now asks `kcmp`, and
 where that is forbidden the ranks take turns (`snapshot/image/same_description.hpp`).
 
-**Test.** `tests/jobs/test_protect_inherited_files.py`.
+**Test.** `tests/jobs/test_protect_inherited_files.py`. The last test there needs a race, which showed in the first run on the old code.
 
 **Cost.** Two more messages between a restorer and its agent, for each such file after a move.
 

@@ -1,5 +1,7 @@
 """A file that mpiexec was started with, as by `3<input`, has one offset for all its ranks, which goes back with them."""
 
+import sys
+
 import pytest
 from harness import program
 from protecting import kill_nodes, kill_rank, needs_images, tocsin
@@ -66,3 +68,23 @@ def test_ranks_that_have_moved_share_their_offsets_and_no_others(job, rollbacks)
     pass_gate(job)
     for node in range(3):
         assert sorted((job.folder / f"result.{node}").read_text().split()) == ["100", "101", "102", "103"]
+
+
+WITHOUT_KCMP = """import ctypes, os, struct, sys
+code = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, 312, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
+libc, no_new_privileges, seccomp = ctypes.CDLL(None), 38, 22
+assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
+assert libc.prctl(seccomp, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])"""
+
+
+@needs_images
+@pytest.mark.parametrize("container", [[], [sys.executable, "-c", WITHOUT_KCMP]], ids=["plain", "without-kcmp"])
+def test_wrappers_that_are_saved_at_once_go_on_sharing_an_offset(job, container):
+    job.start(*around_gate("true", "echo line >&3"), ranks=8, flags=ON_DEMAND, under=[*container, *redirecting("3>result")])
+    job.wait_for_output("^at a")
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+        kill_rank(job, 0)
+    pass_gate(job)
+    assert (job.folder / "result").read_text() == "line\n" * 8

@@ -211,8 +211,9 @@ def test_a_rank_that_reads_a_signalfd_sees_only_the_jobs_own_sigterm(job, rollba
     finish(job, 1)
 
 
-def test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd(job):
-    job.start(*BLOCKING_SIGTERM, PARKING, "reads_request_to_end", 0, flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], env=OLD_KERNEL)
+@pytest.mark.parametrize("scenario", ["reads_request_to_end", "polls_signalfd"])
+def test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd(job, scenario):
+    job.start(*BLOCKING_SIGTERM, PARKING, scenario, 0, flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], env=OLD_KERNEL)
     job.wait_for_output("^ready")
     checkpoint(job)
     os.kill(pid_of(job, 0), signal.SIGTERM)

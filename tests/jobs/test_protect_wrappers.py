@@ -485,10 +485,11 @@ def test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_
     save(job)
     with gate.closed():
         kill_program(job)
-        restoring = job.wait_until(lambda: [pid for pid in job.pids() if processes.read(pid, "cmdline") == "ordinary\0"], "the program")[0]
+        restoring = job.wait_until(lambda: [event["pid"] for event in job.events("start") if event["cause"] == "restored"], "the program")[0]
         assert ctypes.CDLL(None).sigqueue(restoring, signal.SIGBUS, None) == 0
         job.wait_until(lambda: generation(job) == 2, "another rollback")
     finish(job, 1)
+    assert "SIGBUS" in job.events("death")[-1]["cause"]
     assert re.findall("ended with (.*)", job.stdout) == ["0"]
 
 

@@ -1,4 +1,5 @@
 // Ordinary programs that are hard to park, or to save at one moment.
+#include <poll.h>
 #include <sys/epoll.h>
 #include <sys/mman.h>
 #include <sys/random.h>
@@ -314,6 +315,19 @@ void reads_request_to_end() {
   std::raise(SIGKILL);
 }
 
+// Takes a signalfd that can be read for a request to end, and then stops short with no error.
+void polls_signalfd() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGTERM);
+  pollfd requests{.fd = signalfd(-1, &signals, 0), .events = POLLIN};
+  say("ready");
+  for (bool is_last = false; !is_last;) {
+    is_last = exists("stop");
+    if (poll(&requests, 1, 1) > 0) return say("flagged");
+  }
+}
+
 // Looks for SIGTERM, which the job's command has blocked, without asking who has sent it.
 void polls_for_sigterm() {
   sigset_t signals;
@@ -477,6 +491,7 @@ int main(int argc, char** argv) {
                        SCENARIO(reads_sigterm),
                        SCENARIO(small_stack),
                        SCENARIO(forking),
+                       SCENARIO(polls_signalfd),
                        SCENARIO(peeks_at_sigterm),
                        SCENARIO(ignored_signals_in_transfers),
                        SCENARIO(reads_request_to_end),

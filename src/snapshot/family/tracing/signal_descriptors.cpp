@@ -51,6 +51,19 @@ bool is_left_open(pid_t process, int descriptor) {
 
 }  // namespace
 
+bool can_hide_sigterm() {
+  static const bool can = ::syscall(pidfd_getfd_number, -1, 0, 0) < 0 && errno == EBADF;
+  return can;
+}
+
+bool shows_sigterm(pid_t process) {
+  image::NumberReader descriptors(image::ShortText("/proc/{}/fd", process).c_str());
+  while (const std::optional<int> descriptor = descriptors.next()) {
+    if ((mask_of(process, *descriptor) & sigterm) != 0) return true;
+  }
+  return false;
+}
+
 void hide_sigterm(pid_t process, int descriptor) {
   const image::SignalSet mask = mask_of(process, descriptor);
   if ((mask & sigterm) != 0) set_mask(process, descriptor, (mask & ~sigterm) | stand_in);

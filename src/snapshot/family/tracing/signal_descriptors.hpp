@@ -2,12 +2,16 @@
 // SIGTERM there. Instead it takes SIGTERM out of the descriptor's mask, until the job itself sends
 // one. SIGSTKFLT, which Linux never raises, stands in for it, so an image needs no record of that.
 //
-// All do nothing before Linux 5.6, where the tracer cannot reach another process's signalfd.
+// Before Linux 5.6 the tracer cannot reach another process's signalfd, and no mask is changed.
 #pragma once
 
 #include <sys/types.h>
 
 namespace tocsin::snapshot::family {
+
+[[nodiscard]] bool can_hide_sigterm();
+// Whether any of the process's descriptors would show it.
+[[nodiscard]] bool shows_sigterm(pid_t process);
 
 void hide_sigterm(pid_t process, int descriptor);
 // On all of the process's descriptors, but those that another program has merely left open in it.

@@ -15,6 +15,7 @@
 
 #include "base/unwatched.hpp"
 #include "snapshot/family/tracing/sent_signals.hpp"
+#include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/image/call_timeout.hpp"
 
@@ -125,6 +126,7 @@ Code compile() {
     code.push_back(if_equal(number, 0, unless_marked.size()));
     code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   }
+  if (!family::can_hide_sigterm()) code.insert(code.end(), {if_equal(SYS_exit_group, 0, 1), trap});
   code.push_back(allow);
   return code;
 }

@@ -8,6 +8,7 @@
 
 #include "base/interrupted_call.hpp"
 #include "snapshot/family/tracing/remote.hpp"
+#include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
@@ -137,6 +138,7 @@ void Tracer::on_stop(pid_t thread, int signal, int event) {
 void Tracer::on_trap(pid_t thread) {
   if (cut_transfers_.on_call(thread) || signal_reads_.on_call(thread))
     return resume_until_return(thread);
+  if (may_have_seen_sigterm(thread)) return void(::kill(thread, SIGKILL));
   const std::optional<unsigned long> data = event_data_of(thread);
   if (data && image::on_seccomp_stop(thread, *data)) return resume(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
@@ -299,6 +301,16 @@ void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
   if (info.si_signo != SIGTERM || !drops_sigterm_)
     return families_.on_signal_from_outside(thread, info.si_signo);
   timed_waits_.repeat(thread, registers);
+}
+
+// Where a signalfd cannot be shielded, `poll` alone tells the program of the scheduler's signal.
+// Before that can have an effect, the program has to write, exit or be saved, and all are trapped.
+bool Tracer::may_have_seen_sigterm(pid_t thread) const {
+  if (!drops_sigterm_ || family::can_hide_sigterm()) return false;
+  const auto is_it = [&](const siginfo_t& info) {
+    return info.si_signo == SIGTERM && families_.asks_to_end(thread, info);
+  };
+  return std::ranges::any_of(waiting_for_process(thread), is_it) && family::shows_sigterm(thread);
 }
 
 // A program may keep a request to end blocked, and only look whether one has come.

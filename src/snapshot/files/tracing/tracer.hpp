@@ -69,6 +69,7 @@ class Tracer {
   void on_call_returned(pid_t thread);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
+  [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
   void on_pending_signals_listed(pid_t thread, std::uint64_t address);
   void on_signal_descriptor_used(pid_t thread, const user_regs_struct& call);
   void on_job_control(pid_t thread, bool stopped);
