@@ -3,15 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
-#include <sys/statvfs.h>
 
 #include <cerrno>
-#include <charconv>
 
 #include "base/error.hpp"
 #include "base/stream_input.hpp"
 #include "store/files.hpp"
 #include "store/part_format.hpp"
+#include "store/room_check.hpp"
 
 namespace tocsin::store {
 namespace {
@@ -114,18 +113,10 @@ void await_writeback(const PendingFile& file, std::uint64_t offset) {
   ::posix_fadvise(file.get(), begin, step_size, POSIX_FADV_DONTNEED);
 }
 
-template <typename Number>
-bool take(std::string_view& text, std::string_view prefix, Number& number, int base) {
-  if (!text.starts_with(prefix)) return false;
-  const auto [end, error] = std::from_chars(text.begin() + prefix.size(), text.end(), number, base);
-  text = {end, text.end()};
-  return error == std::errc{};
-}
-
 std::optional<std::uint16_t> parse_part_name(std::string_view name) {
   std::string_view rest = name;
   std::uint16_t seat = 0;
-  const bool parsed = take(rest, "part-", seat, 10) && name == fmt::format("part-{}", seat);
+  const bool parsed = take_number(rest, "part-", seat) && name == fmt::format("part-{}", seat);
   return parsed && seat < UINT16_MAX ? std::optional(seat) : std::nullopt;
 }
 
@@ -149,9 +140,13 @@ std::optional<Branch> parse_branch_name(std::string_view name) {
   Branch branch;
   std::string_view rest = name;
   const bool parsed =
-      take(rest, ".tocsin-branch.", branch.next, 16) && take(rest, ".", branch.restored, 16);
+      take_number(rest, ".tocsin-branch.", branch.next, 16) && take_number(rest, ".", branch.restored, 16);
   const bool possible = branch.restored < branch.next && branch.next <= INT64_MAX;
   return parsed && possible && name_of(branch) == name ? std::optional(branch) : std::nullopt;
+}
+
+bool is_part_of_flush(std::string_view name) {
+  return name == commit_record || parse_part_name(name) || RoomCheck::is_claim(name);
 }
 
 // If the lookup fails for another reason, the record may exist: assume that it does.
@@ -173,10 +168,10 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
   Version& version = flush.version;
   std::string_view rest = name;
   std::uint64_t job = 0;
-  const bool parsed = take(rest, "version-", version.label, 10) &&
-                      take(rest, ".ranks-", version.shard_count, 10) &&
-                      take(rest, ".", version.stamp, 16) && take(rest, ".", flush.begun, 16) &&
-                      take(rest, ".", job, 16);
+  const bool parsed = take_number(rest, "version-", version.label) &&
+                      take_number(rest, ".ranks-", version.shard_count) &&
+                      take_number(rest, ".", version.stamp, 16) && take_number(rest, ".", flush.begun, 16) &&
+                      take_number(rest, ".", job, 16);
   version.job = JobId{job};
   const bool possible = version && flush && version.label >= 0 && version.shard_count > 0 &&
                         version.shard_count <= shard_count_max && version.stamp <= INT64_MAX &&
@@ -232,39 +227,22 @@ void Folder::write(const Flush& flush, const Seat& seat, const std::vector<Shard
       throw_system_error("make the folder " + path_of(flush).string());
     sync_folder(folder.handle.get(), path_);
     const Descriptor own = open_to_change(folder, flush);
-    write_pieces(own.get(), path_of(flush, seat.node), pieces, seat.layout.node_count,
-                 stop_requested);
+    write_pieces(own.get(), flush, seat, pieces, stop_requested);
     sync_folder(own.get(), path_of(flush));
   });
 }
 
-namespace {
-
-// The program may write to this disk too, and must not find it full for a flush that will fail
-// anyway. The margin is for that, and for the steps that other nodes have under way.
-void check_room(int file, std::uint64_t bytes_left, std::uint64_t size, std::uint64_t node_count,
-                const fs::path& path) {
-  struct statvfs disk {};
-  if (::fstatvfs(file, &disk) != 0 || disk.f_blocks == 0) return;
-  const std::uint64_t room = disk.f_frsize * (::geteuid() == 0 ? disk.f_bfree : disk.f_bavail);
-  const std::uint64_t margin =
-      std::min({disk.f_frsize * disk.f_blocks / 50, 16 * size, 2 * (node_count + 1) * step_size});
-  if (room >= bytes_left + margin) return;
-  errno = ENOSPC;
-  throw_system_error("write " + path.string());
-}
-
-}  // namespace
-
-void Folder::write_pieces(int folder, const fs::path& path, const std::vector<ByteView>& pieces,
-                          std::size_t node_count,
+void Folder::write_pieces(int folder, const Flush& flush, const Seat& seat,
+                          const std::vector<ByteView>& pieces,
                           const std::function<bool()>& stop_requested) const {
+  const fs::path path = path_of(flush, seat.node);
   const PendingFile file(folder, path);
   std::uint64_t size = 0;
   for (const ByteView piece : pieces) size += piece.size();
   std::uint64_t written = 0;
   std::uint64_t settled = 0;
-  std::uint64_t next_check = 0;
+  RoomCheck room(folder, seat.node, size, seat.layout.node_count, "write " + path.string());
+  std::uint64_t allowed = 0;
   // Waiting in steps shows progress, leaves fsync little to do, and keeps the page cache small.
   const auto settle_until = [&](std::uint64_t end) {
     for (; settled < end; settled += step_size) {
@@ -275,11 +253,8 @@ void Folder::write_pieces(int folder, const fs::path& path, const std::vector<By
   for (ByteView rest : pieces) {
     while (!rest.empty()) {
       if (stop_requested()) throw Error("the job is over");
-      if (written >= next_check) {
-        check_room(file.get(), size - written, size, node_count, path);
-        next_check = written + step_size;
-      }
-      const ByteView step = take_front(rest, step_size);
+      if (written == allowed) allowed += room.allowance(written);
+      const ByteView step = take_front(rest, allowed - written);
       append(file.get(), step, "write " + path.string());
       written += step.size();
       if (written - settled >= step_size)
@@ -336,7 +311,7 @@ void Folder::remove(const Flush& flush) const {
     // again, so a node that loses a race for a file can leave the rest to the others.
     for (bool removed_any = true; std::exchange(removed_any, false);) {
       for (const std::string& name : names_in(own.get())) {
-        if (name != commit_record && !parse_part_name(name)) continue;  // It is the user's.
+        if (!is_part_of_flush(name)) continue;  // It is the user's.
         if (::unlinkat(own.get(), name.c_str(), 0) == 0) {
           removed_any = true;
           on_progress_(0);

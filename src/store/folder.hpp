@@ -2,6 +2,7 @@
 //
 //   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
 //                                              /committed   empty; made once enough are synced
+//                                              /claim-*     empty; see room_check.hpp
 //   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
 // A node writes what it holds and reads any part that it can see, so it never needs to know whether
@@ -76,8 +77,8 @@ class Folder {
  private:
   [[nodiscard]] OpenFolder open(FolderUse use) const;
   [[nodiscard]] Descriptor open_to_change(const OpenFolder& folder, const Flush& flush) const;
-  void write_pieces(int folder, const std::filesystem::path& path,
-                    const std::vector<ByteView>& pieces, std::size_t node_count,
+  void write_pieces(int folder, const Flush& flush, const Seat& seat,
+                    const std::vector<ByteView>& pieces,
                     const std::function<bool()>& stop_requested) const;
   [[nodiscard]] std::filesystem::path path_of(const Flush& flush) const;
 

@@ -6,6 +6,9 @@
 #include <latch>
 #include <thread>
 
+#include "base/error.hpp"
+#include "store/room_check.hpp"
+
 namespace tocsin::store {
 namespace {
 
@@ -41,6 +44,34 @@ TEST(Folder, AFlushThatManyNodesRemoveAtOnceGoesWhole) {
     nodes.clear();
     EXPECT_TRUE(fs::is_empty(scratch));
   }
+  fs::remove_all(scratch);
+}
+
+TEST(RoomCheck, PartsInOneFolderMustFitTogether) {
+  const fs::path scratch = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
+  const OpenFolder folder = open_folder(scratch, FolderUse::write);
+  const std::uint64_t size = fs::space(scratch).available / 4;
+  const auto fits = [&](std::size_t seat) {
+    try {
+      return RoomCheck(folder.handle.get(), node_at(seat), size, 100, "write").allowance(0) > 0;
+    } catch (const Error&) {
+      return false;
+    }
+  };
+  EXPECT_TRUE(fits(0));
+  std::size_t seat = 1;
+  while (seat < 100 && fits(seat)) ++seat;
+  EXPECT_LT(seat, 100);
+  fs::remove_all(scratch);
+}
+
+TEST(RoomCheck, WhereRoomIsScarceAStepOfEveryNodeFitsInTheMargin) {
+  constexpr std::size_t node_count = 20'000;
+  const fs::path scratch = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
+  const OpenFolder folder = open_folder(scratch, FolderUse::write);
+  const fs::space_info disk = fs::space(scratch);
+  RoomCheck room(folder.handle.get(), NodeId{0}, disk.available / 1000, node_count, "write");
+  EXPECT_LE(room.allowance(0), std::max<std::uint64_t>(4096, disk.capacity / 100 / node_count));
   fs::remove_all(scratch);
 }
 
