@@ -176,8 +176,9 @@ void ModelStore::flush() {
     });
   }
   if (known.written_settled != applied_.written_settled && known.written_settled == flush_.flush) {
-    later([this, flush = known.written_settled] {
-      if (disk_.folders.contains(flush)) disk_.folders[flush].is_committed = true;
+    later([this, flush = known.written_settled,
+           count = known.parts_written_of(known.written_settled)] {
+      record_commit(flush, count);
       if (flush_.flush == flush) flush_.stage = FlushStage::recorded;
     });
   }
@@ -188,13 +189,19 @@ void ModelStore::flush() {
   }
 }
 
+void ModelStore::record_commit(const Flush& flush, std::uint32_t parts_written) {
+  const auto folder = disk_.folders.find(flush);
+  if (folder == disk_.folders.end() || std::exchange(folder->second.is_committed, true)) return;
+  folder->second.parts_written = parts_written;
+}
+
 void ModelStore::search() {
   const Watermarks& known = watermarks();
   if (known.history_settled == known.history.revision &&
       std::exchange(revision_, known.history.revision) != known.history.revision) {
     later([this, history = known.history] {
       disk_.branches.insert(history.branches.begin(), history.branches.end());
-      if (disk_.folders.contains(history.source)) disk_.folders[history.source].is_committed = true;
+      record_commit(history.source, history.source_parts_written);
       search_.history_recorded = std::max(search_.history_recorded, history.revision);
     });
   }
@@ -205,7 +212,8 @@ void ModelStore::search() {
       search_.flushes.clear();
       search_.branches.assign(disk_.branches.begin(), disk_.branches.end());
       for (const auto& [flush, folder] : disk_.folders) {
-        FoundFlush& found = search_.flushes.emplace_back(FoundFlush{flush, folder.is_committed});
+        FoundFlush& found = search_.flushes.emplace_back(
+            FoundFlush{flush, folder.is_committed, {}, folder.parts_written});
         for (const auto& [seat, layout] : folder.parts) {
           const auto index = static_cast<std::uint32_t>(seat);
           append(found.seats, {index, index});

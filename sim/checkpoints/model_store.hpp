@@ -18,6 +18,7 @@ struct ModelDisk {
   struct Folder {
     std::map<NodeId, Layout> parts;
     bool is_committed = false;
+    std::uint32_t parts_written = 0;
   };
   std::map<Flush, Folder> folders;
   std::set<Branch> branches;
@@ -78,6 +79,7 @@ class ModelStore {
   void encode(const Layout& layout);
   void adopt(const Adoption& adoption);
   void flush();
+  void record_commit(const Flush& flush, std::uint32_t parts_written);
   void search();
   [[nodiscard]] Progress own_progress() const;
 

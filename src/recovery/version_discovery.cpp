@@ -115,6 +115,8 @@ std::optional<Version> VersionDiscovery::search_disk(RestoreScope scope) {
   }
   if (!result.lost || scope == RestoreScope::any) return std::nullopt;
   if (result.is_void) throw RecoveryError(TOCSIN_ERR_LOST, store::describe_void(result.lost));
+  if (result.parts_written > 0)
+    throw RecoveryError(TOCSIN_ERR_LOST, store::describe_missing_disks(result));
   report_loss(result.lost, result.lost_shards);
 }
 

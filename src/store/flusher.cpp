@@ -40,9 +40,10 @@ void Flusher::advance() {
   }
   if (const Flush flush = watermarks.written_settled;
       flush == progress_.flush && flush > watermarks.on_disk && record_task_ == 0) {
+    const std::uint32_t count = watermarks.parts_written_of(flush);
     record_task_ = disk_.run(
         "write a checkpoint to",
-        [flush](Disk::Access& access) { access.folder.record_commit(flush); },
+        [flush, count](Disk::Access& access) { access.folder.record_commit(flush, count); },
         complete_stage(FlushStage::recorded));
   }
 }

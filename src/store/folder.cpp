@@ -120,15 +120,15 @@ std::optional<std::uint16_t> parse_part_name(std::string_view name) {
   return parsed && seat < UINT16_MAX ? std::optional(seat) : std::nullopt;
 }
 
-ShardRanges list_seats(const fs::path& folder) {
-  ShardRanges seats;
-  std::error_code error;
-  for (fs::directory_iterator file(folder, error), end; !error && file != end;
-       file.increment(error)) {
-    if (const auto seat = parse_part_name(file->path().filename().string()))
-      seats.push_back({*seat, *seat});
-  }
-  return unite(std::move(seats), {});
+std::string count_record(std::uint32_t parts_written) {
+  return fmt::format("written-{}", parts_written);
+}
+
+std::optional<std::uint32_t> parse_count_record(std::string_view name) {
+  std::string_view rest = name;
+  std::uint32_t count = 0;
+  const bool parsed = take_number(rest, "written-", count) && name == count_record(count);
+  return parsed ? std::optional(count) : std::nullopt;
 }
 
 // All is in the name, so that it can be written to a disk that is full.
@@ -139,20 +139,34 @@ std::string name_of(const Branch& branch) {
 std::optional<Branch> parse_branch_name(std::string_view name) {
   Branch branch;
   std::string_view rest = name;
-  const bool parsed =
-      take_number(rest, ".tocsin-branch.", branch.next, 16) && take_number(rest, ".", branch.restored, 16);
+  const bool parsed = take_number(rest, ".tocsin-branch.", branch.next, 16) &&
+                      take_number(rest, ".", branch.restored, 16);
   const bool possible = branch.restored < branch.next && branch.next <= INT64_MAX;
   return parsed && possible && name_of(branch) == name ? std::optional(branch) : std::nullopt;
 }
 
 bool is_part_of_flush(std::string_view name) {
-  return name == commit_record || parse_part_name(name) || RoomCheck::is_claim(name);
+  return name == commit_record || parse_count_record(name) || parse_part_name(name) ||
+         RoomCheck::is_claim(name);
 }
 
 // If the lookup fails for another reason, the record may exist: assume that it does.
 bool has_commit_record(const fs::path& flush) {
   return ::access((flush / commit_record).c_str(), F_OK) == 0 ||
          (errno != ENOENT && errno != ENOTDIR);
+}
+
+FoundFlush examine_flush(const Flush& flush, const fs::path& folder) {
+  FoundFlush found{flush, has_commit_record(folder)};
+  std::error_code error;
+  for (fs::directory_iterator file(folder, error), end; !error && file != end;
+       file.increment(error)) {
+    const std::string name = file->path().filename();
+    if (const auto seat = parse_part_name(name)) found.seats.push_back({*seat, *seat});
+    if (const auto count = parse_count_record(name)) found.parts_written = *count;
+  }
+  found.seats = unite(std::move(found.seats), {});
+  return found;
 }
 
 }  // namespace
@@ -170,8 +184,8 @@ std::optional<Flush> parse_flush_name(std::string_view name) {
   std::uint64_t job = 0;
   const bool parsed = take_number(rest, "version-", version.label) &&
                       take_number(rest, ".ranks-", version.shard_count) &&
-                      take_number(rest, ".", version.stamp, 16) && take_number(rest, ".", flush.begun, 16) &&
-                      take_number(rest, ".", job, 16);
+                      take_number(rest, ".", version.stamp, 16) &&
+                      take_number(rest, ".", flush.begun, 16) && take_number(rest, ".", job, 16);
   version.job = JobId{job};
   const bool possible = version && flush && version.label >= 0 && version.shard_count > 0 &&
                         version.shard_count <= shard_count_max && version.stamp <= INT64_MAX &&
@@ -270,11 +284,14 @@ void Folder::write_pieces(int folder, const Flush& flush, const Seat& seat,
   ::posix_fadvise(file.get(), 0, 0, POSIX_FADV_DONTNEED);
 }
 
-void Folder::record_commit(const Flush& flush) const {
-  const fs::path path = path_of(flush) / commit_record;
+void Folder::record_commit(const Flush& flush, std::uint32_t parts_written) const {
   files_.run([&] {
     const Descriptor own = open_to_change(open(FolderUse::write), flush);
-    sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
+    const auto make = [&](const fs::path& path) {
+      sync(open_file(own.get(), path, O_WRONLY | O_CREAT | O_NOFOLLOW).get(), path);
+    };
+    if (parts_written > 0) make(path_of(flush) / count_record(parts_written));
+    make(path_of(flush) / commit_record);
     sync_folder(own.get(), path_of(flush));
   });
 }
@@ -299,7 +316,8 @@ void Folder::record_history(const History& history) const {
   });
   // The power may have failed before this disk had the record, and older flushes are about to go.
   for (const FoundFlush& found : list().flushes) {
-    if (found.flush == history.source && !found.is_committed) record_commit(found.flush);
+    if (found.flush == history.source && !found.is_committed)
+      record_commit(found.flush, history.source_parts_written);
   }
 }
 
@@ -348,7 +366,7 @@ Folder::Contents Folder::list() const {
     if (struct stat status{}; (flush || branch) && ::lstat(route.c_str(), &status) == 0)
       check_owner(status, folder.user, path_ / name);
     if (flush) {
-      contents.flushes.push_back({*flush, has_commit_record(route), list_seats(route)});
+      contents.flushes.push_back(examine_flush(*flush, route));
     } else if (branch) {
       contents.branches.push_back(*branch);
     } else if (parse_flush_name(name + ".0") && has_commit_record(route)) {

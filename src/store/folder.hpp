@@ -2,6 +2,7 @@
 //
 //   version-200.ranks-128.<stamp>.<begun>.<job>/part-17     node 17's shards and parity
 //                                              /committed   empty; made once enough are synced
+//                                              /written-20  empty; how many had been by then
 //                                              /claim-*     empty; see room_check.hpp
 //   .tocsin-branch.<next>.<restored>                        empty; see checkpoints/history.hpp
 //
@@ -56,7 +57,7 @@ class Folder {
   // When these return, what they wrote survives a loss of power.
   void write(const Flush& flush, const Seat& seat, const std::vector<Shard>& shards,
              const std::function<bool()>& stop_requested) const;
-  void record_commit(const Flush& flush) const;
+  void record_commit(const Flush& flush, std::uint32_t parts_written) const;
   void record_history(const History& history) const;
 
   // Several nodes may do these at once. Errors are ignored.

@@ -5,7 +5,7 @@
 #include <cstdint>
 #include <string>
 
-#include "protocol/checkpoints/version.hpp"
+#include "protocol/checkpoints/watermarks.hpp"
 
 namespace tocsin::store {
 
@@ -21,6 +21,20 @@ namespace tocsin::store {
       "start over, remove the folder on every node; to go on from that checkpoint all the same, "
       "remove the files .tocsin-branch.* in it",
       version.label);
+}
+
+[[nodiscard]] inline std::string describe_missing_disks(const checkpoints::SearchResult& result) {
+  std::string found;
+  for (const auto [first, last] : result.parts_found) {
+    found += fmt::format("{}{}", found.empty() ? "" : ",", first);
+    if (last != first) found += fmt::format("-{}", last);
+  }
+  return fmt::format(
+      "checkpoint {0} is lost, or may not be the newest: {1} nodes wrote a part of it, and these "
+      "disks have only {2}. Resume with all but two of those nodes' disks. If they are gone for "
+      "good, and held nothing newer, remove version-{0}.*/written-{1} in the folder on every node",
+      result.lost.label, result.parts_written,
+      found.empty() ? "its commit record" : "part " + found);
 }
 
 }  // namespace tocsin::store

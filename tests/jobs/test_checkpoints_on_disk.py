@@ -51,7 +51,7 @@ def flip_a_bit(file):
 
 
 @pytest.mark.parametrize("layout, ranks, nodes", [
-    ("shared", 1, 1), ("shared", 21, 7), ("disk%", 12, 6), ("disk%", 5, 3), ("disk%", 16, 8)])
+    ("shared", 1, 1), ("shared", 21, 7), ("disk%", 12, 6), ("disk%", 5, 4), ("disk%", 16, 8)])
 def test_a_power_cut_at_any_moment_and_another_size(job, resume, tmp_path, layout, ranks, nodes):
     job.start(*checkpoints(folder=tmp_path / layout, every=1, wait=2), ranks=12, nodes=6)
     wait_for_checkpoint(job, "on_disk")
@@ -101,6 +101,22 @@ def test_nodes_come_back_with_an_old_disk_and_an_empty_one(save, resume, tmp_pat
         shutil.rmtree(tmp_path / node)
     (tmp_path / "old").rename(tmp_path / "disk0")
     assert resume(tmp_path / "disk%", ranks=6, nodes=3) == 20
+
+
+def test_disks_that_were_left_behind_do_not_pass_their_version_off_as_the_newest(save, resume, tmp_path):
+    save(10, tmp_path / "disk%", ranks=6, nodes=6)
+    for node in range(3):
+        shutil.copytree(tmp_path / f"disk{node}", tmp_path / f"left{node}")
+        shutil.copytree(tmp_path / f"disk{node}", tmp_path / f"all-that-is-left{node}")
+    save(20, tmp_path / "disk%", ranks=6, nodes=6)
+
+    code, text = resume(tmp_path / "left%", ranks=5, nodes=3)
+    assert code == ERR_LOST and "6 nodes wrote a part of it, and these disks have only part 0-2" in text
+    assert resume(tmp_path / "left%", ranks=5, nodes=3, older=1) == 10
+
+    for record in tmp_path.glob("all-that-is-left*/version-10.*/written-6"):  # As the message advises.
+        record.unlink()
+    assert resume(tmp_path / "all-that-is-left%", ranks=5, nodes=3) == 10
 
 
 def test_a_spare_finds_a_relative_folder_in_its_own_directory(new_job, tmp_path):

@@ -63,6 +63,16 @@ def test_the_disk_of_a_discarded_job_does_not_outrank_a_later_one(start):
     check_files(job, 3, finish(job, 3))
 
 
+def test_too_few_of_the_disks_cannot_show_that_their_checkpoint_is_the_newest(start):
+    run_and_stop(start("abcdef"))
+    job = start("abcxyz")
+    assert job.wait() == 1 and "may not be the newest" in job.stderr
+
+    job = start("abcdyz")
+    assert job.wait_for_output(r"resuming from checkpoint (\d+)") == ["1"]
+    check_files(job, 6, finish(job, 6))
+
+
 def test_two_runs_with_no_disk_in_common_are_not_mixed(start):
     remove_output(run_and_stop(start("abcde")))
     folder = run_and_stop(start("vwxyz"))

@@ -420,11 +420,11 @@ TEST_P(CheckpointServerTest, AFlushEndsWhicheverNodeDiesDuringIt) {
     servers.evict(label % 3);
     ASSERT_EQ(servers.await(9, version(label, 10), disk), confirmed);
 
-    // Every node of the layout has a part there, and the commit record is one more.
+    // Every node of the layout has a part there, and the commit record and its count are two more.
     const Watermarks status = servers.status(9);
     EXPECT_EQ(
         std::ranges::distance(fs::directory_iterator(folder_ + "/" + name_of(status.on_disk))),
-        10 - status.flushing.layout.view + 1);
+        10 - status.flushing.layout.view + 2);
   }
 }
 

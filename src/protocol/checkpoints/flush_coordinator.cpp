@@ -60,8 +60,9 @@ void FlushCoordinator::continue_flush(RootStep& step) {
     if (!job.failed.empty()) cause = job.failure + ", and the other disks have every shard";
     if (!job.slow_disks.empty() || !job.failed.empty()) watermarks.degraded = {flush, cause};
     step.log(flush.version, "on_disk", std::move(cause));
-  } else {
+  } else if (watermarks.written != flush) {
     watermarks.written = flush;
+    watermarks.parts_written = {flush, static_cast<std::uint32_t>(job.written.size())};
   }
 
   if (watermarks.flush_failure.flush == flush) {

@@ -33,6 +33,7 @@ struct History {
   std::uint32_t revision = 0;    // Counts the branches that this job has started.
   std::vector<Branch> branches;  // Oldest first.
   Flush source;                  // What the newest branch was read from, if that was committed.
+  std::uint32_t source_parts_written = 0;
   // It is not recorded until every agent has found that its files can go back. A job that is
   // refused then leaves the newer versions as they were.
   bool needs_consent = false;
@@ -46,7 +47,8 @@ struct History {
 
   friend auto operator<=>(const History&, const History&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.revision, self.branches, self.source, self.needs_consent);
+    return std::tie(self.revision, self.branches, self.source, self.source_parts_written,
+                    self.needs_consent);
   }
 };
 

@@ -60,10 +60,13 @@ struct FlushProgress {
 struct FoundFlush {
   Flush flush;
   bool is_committed = false;
-  ShardRanges seats;  // The indices of the nodes whose files are there.
+  ShardRanges seats;                // The indices of the nodes whose files are there.
+  std::uint32_t parts_written = 0;  // On all disks, by the commit record. 0 if it does not say.
 
   friend bool operator==(const FoundFlush&, const FoundFlush&) = default;
-  static auto fields(auto& self) { return std::tie(self.flush, self.is_committed, self.seats); }
+  static auto fields(auto& self) {
+    return std::tie(self.flush, self.is_committed, self.seats, self.parts_written);
+  }
 };
 
 // One node's part in a search of the disks.

@@ -50,7 +50,7 @@ std::set<NodeId> hosts_of(const std::vector<HostedSeat>& seats) {
 
 // What all the nodes' folders hold.
 struct Listing {
-  std::map<Flush, bool, std::greater<>> flushes;  // Whether any disk has its commit record.
+  std::map<Flush, FoundFlush, std::greater<>> flushes;  // What the disks have of each, together.
   const DiskReport* stalled = nullptr;
   std::string failure;
   bool is_complete = true;
@@ -70,9 +70,20 @@ std::optional<Listing> gather_listings(const RootStep& step, bool needs_all) {
       all.failure = disk.failure;
       all.is_complete = false;
     }
-    for (const FoundFlush& found : disk.flushes) all.flushes[found.flush] |= found.is_committed;
+    for (const FoundFlush& found : disk.flushes) {
+      FoundFlush& sum = all.flushes.try_emplace(found.flush, found).first->second;
+      sum.is_committed |= found.is_committed;
+      if (sum.seats != found.seats) sum.seats = unite(std::move(sum.seats), found.seats);
+      sum.parts_written = std::max(sum.parts_written, found.parts_written);
+    }
   }
   return all;
+}
+
+// The disks that are missing may have gone on to a newer version without the others. If they are
+// no more than a version has to outlive, the job must take that risk.
+bool lacks_too_many_disks(const FoundFlush& found) {
+  return count_of(found.seats) + parity_count_max < found.parts_written;
 }
 
 // Only the job's first branch continues what earlier jobs have left on the disks.
@@ -86,7 +97,7 @@ History known_history(const RootStep& step) {
 }
 
 // Starts a branch, unless `result` is the version at which the job already stands.
-void branch(RootStep& step, History history, const SearchResult& result, const Flush& source) {
+void branch(RootStep& step, History history, const SearchResult& result, const FoundFlush& source) {
   Watermarks& watermarks = step.watermarks;
   const Version& safe = watermarks.newest_safe();
   const bool is_first = history.revision == 0 && !safe;
@@ -97,7 +108,8 @@ void branch(RootStep& step, History history, const SearchResult& result, const F
   Stamp next = std::max({watermarks.search.id, watermarks.rollback.next, history.newest().next});
   if (is_first) next = std::max({next + 1, step.time_of_day, result.newest_stamp + 1});
   history.add({next, result.version.stamp});
-  history.source = source;
+  history.source = source.flush;
+  history.source_parts_written = source.parts_written;
   history.needs_consent = watermarks.search.undoes_files;
   ++history.revision;
   watermarks.history = std::move(history);
@@ -146,7 +158,7 @@ void SearchCoordinator::step(RootStep& step) {
 
   const History history = known_history(step);
   SearchResult result{.search = search.id};
-  Flush source;
+  FoundFlush source;
   if (!choose(step, history, result, source)) return;
 
   const bool begins_afresh = result.failure.empty() && (!result.lost || search.accepts_none);
@@ -181,7 +193,7 @@ bool SearchCoordinator::awaits_record(RootStep& step) {
 }
 
 bool SearchCoordinator::choose(RootStep& step, const History& history, SearchResult& result,
-                               Flush& source) {
+                               FoundFlush& source) {
   const Watermarks& watermarks = step.watermarks;
   const Version& safe = watermarks.newest_safe();
   const bool accepts_older = watermarks.search.accepts_older;
@@ -192,10 +204,10 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
 
   Version newest = safe;
   Version newest_void;
-  for (const auto& [flush, is_committed] : listing->flushes) {
+  for (const auto& [flush, found] : listing->flushes) {
     result.newest_stamp = std::max({result.newest_stamp, flush.version.stamp, flush.begun});
     Version& of_its_kind = history.voids(flush.version) ? newest_void : newest;
-    if (is_committed) of_its_kind = std::max(of_its_kind, flush.version);
+    if (found.is_committed) of_its_kind = std::max(of_its_kind, flush.version);
   }
   if (!listing->is_complete && !knows_newest) listing->flushes.clear();
 
@@ -206,17 +218,22 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     result.version = newest;
     return true;
   }
-  for (const auto& [flush, is_committed] : listing->flushes) {
+  const FoundFlush* doubted = nullptr;
+  for (const auto& [flush, found] : listing->flushes) {
     if (history.voids(flush.version)) continue;
     // A lost root may have flushed a version that the survivors never heard of, and abandoned.
     const bool is_vouched_for =
-        is_committed || flush.version == safe || flush == watermarks.flushing.flush;
+        found.is_committed || flush.version == safe || flush == watermarks.flushing.flush;
     if (!is_vouched_for || (flush.version < newest && !accepts_older)) continue;
+    if (!knows_newest && lacks_too_many_disks(found)) {
+      if (doubted == nullptr) doubted = &found;
+      continue;
+    }
     const Outcome outcome = load(step, flush);
     if (outcome == Outcome::pending) return false;
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
-    if (is_committed) source = flush;
+    if (found.is_committed) source = found;
     return true;
   }
 
@@ -230,6 +247,10 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
   }
   // If all versions are void, only the user knows whether the job was meant to begin afresh.
   result.lost = newest ? newest : newest_void;
+  if (doubted != nullptr) {
+    result.parts_written = doubted->parts_written;
+    result.parts_found = doubted->seats;
+  }
   result.is_void = history.voids(result.lost);
   result.lost_shards = attempts_.lost_shards.value_or(result.lost.shard_count -
                                                       count_of(step.job.shards_held(result.lost)));

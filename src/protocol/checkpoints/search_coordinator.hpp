@@ -34,7 +34,7 @@ class SearchCoordinator {
 
   // Returns false while it waits for a node.
   [[nodiscard]] bool choose(RootStep& step, const History& history, SearchResult& result,
-                            Flush& source);
+                            FoundFlush& source);
   [[nodiscard]] bool awaits_record(RootStep& step);
   [[nodiscard]] Outcome load(RootStep& step, const Flush& flush);
   void order(RootStep& step, const Flush& flush, bool with_parity, std::vector<HostedSeat> seats);

@@ -77,6 +77,15 @@ struct StartedFlush {
   static auto fields(auto& self) { return std::tie(self.flush, self.layout); }
 };
 
+// How many nodes had synced their parts of a flush when it was found to be whole.
+struct PartCount {
+  Flush flush;
+  std::uint32_t count = 0;
+
+  friend auto operator<=>(const PartCount&, const PartCount&) = default;
+  static auto fields(auto& self) { return std::tie(self.flush, self.count); }
+};
+
 struct VersionFailure {
   Flush flush;  // `begun` is 0 for a failure in memory.
   std::string reason;
@@ -120,11 +129,15 @@ struct SearchResult {
   bool is_void = false;    // `lost` may be whole, but a job has gone back past it.
   std::string failure;     // A disk that may hold a newer version has failed, or memory ran out.
   Stamp newest_stamp = 0;  // Of any version, flush or branch that was seen.
+  // If not 0, `lost` was not read: of this many parts, too few are there to rule out a newer one.
+  std::uint32_t parts_written = 0;
+  ShardRanges parts_found;
 
   friend auto operator<=>(const SearchResult&, const SearchResult&) = default;
   static auto fields(auto& self) {
     return std::tie(self.search, self.version, self.holders, self.lost, self.lost_shards,
-                    self.is_void, self.failure, self.newest_stamp);
+                    self.is_void, self.failure, self.newest_stamp, self.parts_written,
+                    self.parts_found);
   }
 };
 
@@ -175,6 +188,7 @@ struct Watermarks {
   Version last;             // The program has finished, and this is its last.
   StartedFlush flushing;
   Flush written;  // Enough of it was on disk.
+  PartCount parts_written;
   // Every node knew that, so none will remove it as unfinished. Nodes may add the commit record.
   Flush written_settled;
   Flush on_disk;  // The record was added. The program may be told, and older flushes removed.
@@ -195,14 +209,14 @@ struct Watermarks {
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
-                    self.memory_failure, self.crowding, self.adoption, self.damaged, self.rollback,
-                    self.rollback_settled, self.claim_requested, self.claim_granted,
-                    self.world_requested, self.world_granted, self.folder, self.flush_requested,
-                    self.last, self.flushing, self.written, self.written_settled, self.on_disk,
-                    self.degraded, self.flush_failure, self.search, self.loading,
-                    self.search_result, self.resumed, self.reload_requested, self.reload_begun,
-                    self.history, self.history_settled, self.history_recorded);
+    return std::tie(
+        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
+        self.crowding, self.adoption, self.damaged, self.rollback, self.rollback_settled,
+        self.claim_requested, self.claim_granted, self.world_requested, self.world_granted,
+        self.folder, self.flush_requested, self.last, self.flushing, self.written,
+        self.parts_written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
+        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
+        self.reload_begun, self.history, self.history_settled, self.history_recorded);
   }
 
   // Such a version is not to be committed.
@@ -211,6 +225,9 @@ struct Watermarks {
   // No rollback may go back further.
   [[nodiscard]] const Version& newest_safe() const {
     return std::max(committed.version(), resumed);
+  }
+  [[nodiscard]] std::uint32_t parts_written_of(const Flush& flush) const {
+    return parts_written.flush == flush ? parts_written.count : 0;
   }
   [[nodiscard]] bool is_searching() const { return search_result.search < search.id; }
   [[nodiscard]] bool is_recording() const { return history_recorded.revision < history.revision; }
