@@ -12,7 +12,9 @@ whether it was refused. A part with such a member needs the first survivor of th
 
 **Test.** `test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery` in `tests/jobs/test_checkpoint_usage.py`.
 
-**Cost.** None. Not covered: a second part that first asks after a shrink or a restart, ahead of the holder. After a shrink it
-looks like one part whose border has moved.
+**Then.** A second part that first asked after a restart, ahead of the holder, got its state. Under repair the claim now outlasts restarts
+(`test_a_second_part_does_not_get_the_series_by_asking_first_after_a_restart`).
+
+**Cost.** None. After a shrink, a second part that has never asked cannot be told from one part whose border has moved. Whichever asks later is refused.
 
 Reproducers: claim-changes-hands-after-repair, claim-changes-hands-after-shrink

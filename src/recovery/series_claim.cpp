@@ -53,8 +53,10 @@ void SeriesClaim::on_new_communicator(const Communicator& comm, int recoveries) 
 
 store::Claim SeriesClaim::claim_of(const Communicator& comm) const {
   const ProcessId member = comm.members().front();
-  return {(restarts_of(comm) << 32) + shrinks_ + 1, member,
-          keeps_ranks_ ? whole_->rank_of(member).value_or(-1) : -1};
+  // A rank is the same after a restart, so a claim that names one lasts.
+  if (const auto rank = keeps_ranks_ ? whole_->rank_of(member) : std::nullopt)
+    return {1, member, *rank};
+  return {(restarts_of(comm) << 32) + shrinks_ + 1, member};
 }
 
 ProcessId SeriesClaim::holder_of(const store::Claim& claim) const {

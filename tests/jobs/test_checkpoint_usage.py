@@ -53,6 +53,16 @@ def test_a_part_that_was_refused_does_not_get_the_series_in_a_recovery(run, usag
     assert run(USAGE, usage, "", victim, ranks=6, nodes=2).status == 0
 
 
+def test_a_second_part_does_not_get_the_series_by_asking_first_after_a_restart(run):
+    job = run(USAGE, "asks_first", "", ranks=4, nodes=2, flags=["--max-restarts", "1"])
+    assert job.status == 0 and restored(job) == [1]
+
+
+def test_a_shard_that_one_rank_cannot_write_fails_the_checkpoint_at_all(run, tmp_path):
+    job = run(USAGE, "cannot_write", "", ranks=4, nodes=2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path])
+    assert job.status == 0
+
+
 def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):
     refused = run(USAGE, "spawns", "", "parents,children", ranks=2, nodes=2)
     assert refused.status == 3 and "on another communicator" in refused.stderr and restored(refused) == [-1]

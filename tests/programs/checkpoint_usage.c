@@ -1,10 +1,12 @@
 /* Unusual ways to use tocsin/recovery.h, mostly with no fault. Each is named by the first argument.
  */
+#include <errno.h>
 #include <mpi.h>
 #include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
+#include <sys/syscall.h>
 #include <tocsin/recovery.h>
 #include <unistd.h>
 
@@ -121,6 +123,46 @@ static void asks_again_after_a_death(int victim) {
   }
 }
 
+/* The lower half saves. After a restart, the upper asks for the first time, and ahead of it. */
+static void asks_first_after_a_restart(void) {
+  MPI_Comm half = MPI_COMM_NULL;
+  const int saves = rank < size / 2;
+  MPI_Comm_split(comm, saves, rank, &half);
+  check(tocsin_protect(0, &size, sizeof size));
+  if (access("restarted", F_OK) != 0) {
+    if (saves) check(tocsin_restore(half, &version));
+    if (saves) check(tocsin_checkpoint(half, 1));
+    if (saves) check(tocsin_wait(half, TOCSIN_IN_MEMORY));
+    int all = 1;
+    MPIX_Comm_agree(comm, &all);
+    fclose(fopen("restarted", "w"));
+    raise(SIGKILL);
+  }
+  if (!saves && tocsin_restore(half, &version) != TOCSIN_ERR_USAGE) MPI_Abort(comm, 4);
+  MPI_Barrier(comm);
+  if (saves) check(tocsin_restore(half, &version));
+  if (rank == 0) printf("restored version=%d\n", (int)version);
+}
+
+static int is_disk_failing;
+
+/* The library calls this in place of the C library's. */
+ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
+  if (!is_disk_failing) return syscall(SYS_pwrite64, file, bytes, count, offset);
+  errno = EIO;
+  return -1;
+}
+
+/* The last rank cannot write its second shard, which has to be in the spill folder. */
+static void cannot_write_a_shard(void) {
+  saves_once(1 << 20);
+  is_disk_failing = rank == size - 1;
+  if (tocsin_checkpoint(comm, 8) != TOCSIN_ERR_SYSTEM) MPI_Abort(comm, 4);
+  is_disk_failing = 0;
+  check(tocsin_checkpoint(comm, 9));
+  check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
+}
+
 /* The last version has no room for its copies. Then a rank dies, and nobody restores. */
 static void finishes_after_a_death(void) {
   int all = 1;
@@ -195,6 +237,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "on_derived") == 0) saves_on_derived();
   if (strcmp(argv[1], "only_child") == 0) loses_its_only_child(argv);
   if (strstr(argv[1], "asks_again")) asks_again_after_a_death(atoi(argv[3]));
+  if (strcmp(argv[1], "asks_first") == 0) asks_first_after_a_restart();
+  if (strcmp(argv[1], "cannot_write") == 0) cannot_write_a_shard();
   if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
