@@ -18,6 +18,7 @@
 #include "launch/named_variables.hpp"
 #include "launch/recorded_input.hpp"
 #include "launch/remote/launch_commands.hpp"
+#include "snapshot/files/journal/names.hpp"
 #include "store/files.hpp"
 #include "store/folder.hpp"
 #include "store/lock_files.hpp"
@@ -182,6 +183,41 @@ void write_record(const CheckedFolder& folder, const RunOptions& options, std::s
   if (!is_written) throw_system_error(action);
 }
 
+// With a folder on each host, the job may have been begun again without this host. Such a run keeps
+// its undo records in or above the working folder, until it has finished too.
+void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) {
+  std::error_code error;
+  const auto finished = fs::last_write_time(folder.route() / agent::finished_mark, error);
+  const fs::path working =
+      fs::canonical(options.working_folder.empty() ? "." : options.working_folder, error);
+  const std::string& name = options.job.protect->folder;
+  const std::string mark = snapshot::files::run_mark_prefix(fs::canonical(name, error), working);
+  const auto entries_of = [&](const fs::path& parent, std::string_view prefix) {
+    std::vector<fs::path> found;
+    for (fs::directory_iterator entry(parent, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (entry->path().filename().string().starts_with(prefix)) found.push_back(entry->path());
+    }
+    return found;
+  };
+  fs::path above;
+  for (const fs::path& step : working) {
+    for (const fs::path& journal : entries_of(above /= step, snapshot::files::journal_prefix)) {
+      for (const fs::path& run : entries_of(journal, mark)) {
+        if (struct stat status{}; ::lstat(run.c_str(), &status) < 0 ||
+                                  status.st_uid != ::geteuid() ||
+                                  fs::last_write_time(run, error) <= finished)
+          continue;
+        throw Error(fmt::format(
+            "the job in {0} had finished, but has since been begun again on other hosts, and has "
+            "not finished there\n  To go on with that run, remove {0} on this host. Its undo "
+            "records are in {1}.",
+            name, journal.string()));
+      }
+    }
+  }
+}
+
 }  // namespace
 
 void compare_with_recorded_input(const RunOptions& options) {
@@ -189,20 +225,17 @@ void compare_with_recorded_input(const RunOptions& options) {
   if (options.host_index.value_or(0) != 0) return;
   const CheckedFolder folder(options);
   if (!folder.has(job_record)) return;
-  // A job that goes on needs its input, so only the head of that can be looked at.
-  const bool may_take_input = folder.has(agent::finished_mark);
   agent::InputDigest longest;
   for (const std::string& name : store::names_in(folder.get())) {
     const std::optional<agent::InputDigest> digest = agent::InputRecord::digest_in(name);
-    if (digest && digest->extends(longest) &&
-        (may_take_input || digest->length <= agent::InputDigest::head_size)) {
-      longest = *digest;
-    }
+    if (digest && digest->extends(longest)) longest = *digest;
   }
+  const bool is_finished = folder.has(agent::finished_mark);
   // A run that has failed for want of input, and saved nothing, may be given some.
   const bool had_none =
-      longest.is_of_empty_input() && (may_take_input || !store::flushes_in(folder.get()).empty());
-  if ((longest.length == 0 && !had_none) || !has_other_input(longest, options.job.outage_timeout))
+      longest.is_of_empty_input() && (is_finished || !store::flushes_in(folder.get()).empty());
+  if ((longest.length == 0 && !had_none) ||
+      !has_other_input(longest, !is_finished, options.job.outage_timeout))
     return;
   throw another_job(options.job.protect->folder, "had another standard input");
 }
@@ -211,7 +244,9 @@ void compare_with_recorded_input(const RunOptions& options) {
 bool has_finished(const RunOptions& options) {
   if (!has_checkpoint_folder(options.job)) return false;
   const CheckedFolder folder(options);
-  return folder.has(agent::finished_mark) && folder.difference().empty();
+  if (!folder.has(agent::finished_mark) || !folder.difference().empty()) return false;
+  check_no_later_run(folder, options);
+  return true;
 }
 
 std::vector<std::string> runs_in_checkpoint_folder(const RunOptions& options) {

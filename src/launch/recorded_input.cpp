@@ -3,14 +3,20 @@
 #include <poll.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
+#include <sys/wait.h>
 
+#include <array>
+#include <csignal>
 #include <utility>
 
 #include "agent/children/input_spool.hpp"
 #include "base/checksum.hpp"
+#include "base/close_descriptors.hpp"
 #include "base/error.hpp"
+#include "base/pipe.hpp"
 #include "base/wait_registry.hpp"
 #include "launch/messages.hpp"
+#include "store/files.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -42,9 +48,53 @@ void await_input(std::uint64_t size, Duration patience) {
   }
 }
 
+// Copies `source` to standard output until either ends.
+void relay(int source) {
+  std::array<char, InputDigest::head_size> block{};
+  for (;;) {
+    std::array<pollfd, 2> entries{{{.fd = source, .events = POLLIN}, {.fd = STDOUT_FILENO}}};
+    if (::poll(entries.data(), entries.size(), -1) < 0) continue;
+    if (entries[1].revents != 0) return;
+    const ssize_t size = ::read(source, block.data(), block.size());
+    if (size < 0 && (errno == EAGAIN || errno == EINTR)) continue;
+    if (size <= 0) return;
+    store::append(STDOUT_FILENO, std::as_bytes(std::span(block).first(size)), "pass on input");
+  }
+}
+
+// Replaces standard input by a pipe that brings `taken`, and then the rest. The process that feeds
+// it is not a child, which would count as one of the job's, and it ends with the pipe's last
+// reader. It takes no signal, since its end would pass for that of the input.
+void put_back(const Descriptor& taken) {
+  const Pipe pipe = make_pipe();
+  const pid_t child = checked(::fork(), "pass on standard input");
+  if (child == 0) {
+    sigset_t all;
+    ::sigfillset(&all);
+    ::sigprocmask(SIG_BLOCK, &all, nullptr);
+    if (const pid_t feeder = ::fork(); feeder != 0) ::_exit(feeder < 0 ? 1 : 0);
+    ::dup2(pipe.writing.get(), STDOUT_FILENO);
+    ::dup2(taken.get(), STDERR_FILENO);
+    close_descriptors(STDERR_FILENO + 1);
+    try {
+      ::lseek(STDERR_FILENO, 0, SEEK_SET);
+      relay(STDERR_FILENO);
+      ::close(STDERR_FILENO);
+      relay(STDIN_FILENO);
+    } catch (const Error&) {
+      // The job has ended.
+    }
+    ::_exit(0);
+  }
+  int status = 0;
+  ::waitpid(child, &status, 0);
+  if (status != 0) throw Error("cannot start a process to pass on standard input");
+  checked(::dup2(pipe.reading.get(), STDIN_FILENO), "pass on standard input");
+}
+
 }  // namespace
 
-bool has_other_input(InputDigest earlier, Duration patience) {
+bool has_other_input(InputDigest earlier, bool is_needed, Duration patience) {
   struct stat status {};
   if (::fstat(STDIN_FILENO, &status) < 0) return false;
   const bool is_file = S_ISREG(status.st_mode);
@@ -54,26 +104,33 @@ bool has_other_input(InputDigest earlier, Duration patience) {
   const std::uint64_t wanted = earlier.length + (earlier.is_whole ? 1 : 0);
   RunningChecksum hash;
   std::uint64_t length = 0;
+  Descriptor taken;
   const auto add = [&](std::string_view block) {
     block = block.substr(0, wanted - length);
     hash.add(std::as_bytes(std::span(block)));
     length += block.size();
+    if (taken) store::append(taken.get(), std::as_bytes(std::span(block)), "keep standard input");
   };
   if (!is_file && earlier.length <= InputDigest::head_size) {
     await_input(wanted, patience);
     add(agent::InputSpool({.keeps_all = false}).peek());
   } else {
+    if (!is_file && is_needed) taken = store::make_memory_file();
     const off_t start = is_file ? ::lseek(STDIN_FILENO, 0, SEEK_CUR) : 0;
     for (std::string block(InputDigest::head_size, '\0'); length < wanted;) {
       if (!is_file) await_input(1, patience);
-      const ssize_t size = is_file ? ::pread(STDIN_FILENO, block.data(), block.size(),
-                                             start + static_cast<off_t>(length))
-                                   : ::read(STDIN_FILENO, block.data(), block.size());
+      const std::size_t most = std::min(block.size(), wanted - length);
+      const ssize_t size =
+          is_file ? ::pread(STDIN_FILENO, block.data(), most, start + static_cast<off_t>(length))
+                  : ::read(STDIN_FILENO, block.data(), most);
       if (checked(size, "read standard input") == 0) break;
       add({block.data(), static_cast<std::size_t>(size)});
     }
   }
-  return length > 0 && (length != earlier.length || hash.value() != earlier.checksum);
+  if (length == 0) return false;
+  if (length != earlier.length || hash.value() != earlier.checksum) return true;
+  if (taken) put_back(taken);
+  return false;
 }
 
 }  // namespace tocsin::launch

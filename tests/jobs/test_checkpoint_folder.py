@@ -9,7 +9,7 @@ import time
 
 import pytest
 import recovering
-from harness import HANG_LIMIT, processes, tool
+from harness import HANG_LIMIT, processes, program, tool
 from protecting import ORDINARY, check_files, finish, needs_images, tocsin
 from recovering import checkpoints, confirmed, wait_for_checkpoint
 
@@ -167,6 +167,24 @@ def test_a_slow_input_is_compared_before_a_job_goes_on(job):
     (job.folder / "end").write_text("sleep 1; exit $STATUS")
     assert [run_case("one", 3), run_case("two", 0), run_case("one", 0)] == [3, 1, 0]
     assert job.stdout.split() == ["one", "one"]
+
+
+@needs_images
+@pytest.mark.parametrize("rest", ["", "seq 200000"], ids=["read to its end", "read in part"])
+def test_all_input_that_a_checkpoint_stands_on_is_compared_before_a_job_goes_on(job, new_job, rest):
+    def start(job, case):
+        under = ["sh", "-c", f'{{ seq 30000; echo $0; {rest or ":"}; }} | "$@"', case]
+        return job.start(program("file_steps"), "0:head -c 168898 > first", "@a", "0:cat > second", flags=on_disk("saved"), under=under)
+
+    start(job, "one").wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+    (job.folder / "a").touch()
+    other = start(next_run(new_job, job), "two")
+    assert other.wait() == 1 and "had another standard input" in other.stderr
+    (job.folder / "events.jsonl").touch()
+    assert start(next_run(new_job, job), "one").wait() == 0
+    assert (job.folder / "first").read_text().endswith("30000\none\n")
+    assert (job.folder / "second").read_text().split() == [str(number + 1) for number in range(200000 if rest else 0)]
 
 
 @needs_images

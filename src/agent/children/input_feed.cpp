@@ -152,6 +152,11 @@ void InputFeed::record_head() {
   handlers_.record({length, false, checksum(as_bytes(spool_.read(0)).first(length))});
 }
 
+void InputFeed::record_given() const {
+  if (handlers_.record && !is_comparing_ && !lacks_input_)
+    handlers_.record({hashed_, false, hash_.value()});
+}
+
 // A pipe does not tell its writer of every read, so this looks from time to time.
 void InputFeed::offer() {
   const bool is_ready = is_readable(spool_.source());

@@ -24,7 +24,8 @@ class InputFeed {
     std::function<InputDigest()> job_input;
     std::function<void(InputDigest)> on_given;
     std::function<void()> on_missing;  // The job has to stop.
-    // If set, it is told of the stream's head as that grows, and of the whole at its end.
+    // If set, it is told of the stream's head as that grows, of what each checkpoint stands on, and
+    // of the whole at its end.
     std::function<void(InputDigest)> record;
   };
 
@@ -38,6 +39,9 @@ class InputFeed {
   [[nodiscard]] bool is_starved() const;
   // Calls `on_missing` now if that is due. Nothing that the rank has done may count before this.
   void check_bait();
+
+  // For a checkpoint, which stands on all that has been given so far.
+  void record_given() const;
 
   // How much has been read from the pipe. Nobody may be reading during these two calls.
   [[nodiscard]] std::uint64_t position() const;

@@ -1,9 +1,11 @@
 #include "agent/children/input_record.hpp"
 
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <sstream>
 #include <string_view>
+#include <utility>
 
 #include "base/mark_file.hpp"
 
@@ -21,11 +23,11 @@ std::function<void(InputDigest)> InputRecord::recorder() {
 
 void InputRecord::add(InputDigest given) {
   if (!given.extends(latest_)) return;
-  latest_ = given;
+  const std::string previous = name_of(std::exchange(latest_, given));
   if (!thread_) thread_.emplace(context_.loop, "input");
-  thread_->submit("record the input", [folder = context_.settings.protect->checked_folder,
+  thread_->submit("record the input", [folder = context_.settings.protect->checked_folder, previous,
                                        name = name_of(given)](const store::DiskThread::Context&) {
-    std::ignore = leave_mark(folder, name);
+    if (leave_mark(folder, name)) ::unlink(fmt::format("{}/{}", folder, previous).c_str());
   });
 }
 

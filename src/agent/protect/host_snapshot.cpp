@@ -90,7 +90,10 @@ void HostSnapshot::save(const snapshot::files::Cut& cut, Handler done) {
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
   InputFeed* input = services_.attempt.local_processes().input_feed();
-  if (input != nullptr) input->check_bait();
+  if (input != nullptr) {
+    input->check_bait();
+    input->record_given();
+  }
   const std::uint64_t position = input != nullptr && !input->has_ended() ? input->position() : 0;
   for (auto& [id, part] : parts_) {
     CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? position : 0};

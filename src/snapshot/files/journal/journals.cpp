@@ -8,6 +8,8 @@
 #include <fstream>
 #include <ranges>
 
+#include "base/mark_file.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -48,6 +50,12 @@ std::uint64_t mount_of(const std::string& folder) {
   return mount;
 }
 
+std::string run_mark_of(const Settings& settings) {
+  if (!settings.durable) return "";
+  return run_mark_prefix(resolve(parent_of(settings.journal)), resolve(".")) +
+         job_name(settings.job);
+}
+
 }  // namespace
 
 bool is_kernel_interface(const std::string& path) {
@@ -62,6 +70,7 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       naming_key_(settings.naming_key),
       writer_(writer_name(settings.job, settings.host)),
       durable_(settings.durable),
+      run_mark_(run_mark_of(settings)),
       home_(&open_home(settings)) {
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
   open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
@@ -99,7 +108,11 @@ Journal& Journals::open_home(const Settings& settings) {
 Journal& Journals::adopt(JournalFolder folder) {
   const std::string name = folder.name();
   const auto [entry, is_new] = by_folder_.try_emplace(name, std::move(folder), writer_, durable_);
-  if (is_new) entry->second.start_log(version_);
+  if (!is_new) return entry->second;
+  entry->second.start_log(version_);
+  // It is for a launcher that has another disk. A full disk must not stop an undo.
+  if (durable_ && !name.ends_with("/undo"))
+    std::ignore = leave_mark(entry->second.path(), run_mark_);
   return entry->second;
 }
 

@@ -76,6 +76,7 @@ class Journals {
   Bytes naming_key_;
   std::string writer_;
   bool durable_;
+  std::string run_mark_;  // Empty unless the journals are durable.
   std::vector<std::string> ignored_;
   std::uint64_t version_ = 0;
   std::map<std::string, Journal> by_folder_;

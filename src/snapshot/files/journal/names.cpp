@@ -1,4 +1,5 @@
 #include "snapshot/files/journal/names.hpp"
+#include "base/checksum.hpp"
 
 #include <fmt/format.h>
 #include <sodium.h>
@@ -28,6 +29,12 @@ std::string job_name(JobId job) { return fmt::format("{:016x}", static_cast<std:
 
 std::string writer_name(JobId job, NodeId host) {
   return fmt::format("{}-{}", job_name(job), index_of(host));
+}
+
+std::string run_mark_prefix(const std::string& checkpoint_folder,
+                            const std::string& working_folder) {
+  const Bytes folders = wire::encode(fmt::format("{}\n{}", checkpoint_folder, working_folder));
+  return fmt::format("run.{:016x}.", checksum(folders));
 }
 
 Bytes naming_key(ByteView job_key) {

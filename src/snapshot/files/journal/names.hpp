@@ -16,6 +16,11 @@ inline constexpr std::string_view journal_prefix = ".tocsin-undo-";
 [[nodiscard]] std::string job_name(JobId job);
 [[nodiscard]] std::string writer_name(JobId job, NodeId host);
 
+// Starts the name of the mark that each run leaves in the journals beside its files. It stands for
+// the two folders that the runs of one job have in common, whichever hosts they have.
+[[nodiscard]] std::string run_mark_prefix(const std::string& checkpoint_folder,
+                                          const std::string& working_folder);
+
 // Derived from the job's key, which the tracer is not given.
 [[nodiscard]] Bytes naming_key(ByteView job_key);
 // The path of the job's journal in `folder`. Later attempts are for when a name has been taken.
