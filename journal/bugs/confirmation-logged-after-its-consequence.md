@@ -9,7 +9,7 @@ A node's departure was logged 5 ms before the confirmation that had allowed it.
 
 **Fix.** It logs first.
 
-**Test.** That test, by chance only: nothing forces the root to be preempted there.
+**Test.** `NoNodeHearsOfAConfirmationBeforeItIsLogged` in `tests/store/server_test.cpp`, which holds the root up there.
 
 **Cost.** None.
 

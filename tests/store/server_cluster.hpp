@@ -98,6 +98,11 @@ class ServerCluster {
   VersionState await(std::size_t index, const Version& version, StorageLevel level) {
     return ask(index, Await{version, level}).response.status.state_of(version, level);
   }
+  // It is called on a server's thread, which it holds up, before that event counts as logged.
+  void before_logging(std::function<void(const std::string& state)> handler) {
+    const std::lock_guard lock(mutex_);
+    before_logging_ = std::move(handler);
+  }
   [[nodiscard]] bool await_events(const std::string& state, std::size_t count) {
     std::unique_lock lock(mutex_);
     return logged_.wait_for(lock, hang_limit, [&] { return states_[state] >= count; });
@@ -123,8 +128,14 @@ class ServerCluster {
     WaitRegistry& waits() override { return registry; }
     [[nodiscard]] Instant traffic_held_until() const override { return {}; }
     void log(LogEvent event) override {
-      const std::lock_guard lock(all.mutex_);
-      ++all.states_[std::get<std::string>(event.details.at(1).value)];
+      const auto& state = std::get<std::string>(event.details.at(1).value);
+      std::unique_lock lock(all.mutex_);
+      if (const auto handler = all.before_logging_) {
+        lock.unlock();
+        handler(state);
+        lock.lock();
+      }
+      ++all.states_[state];
       all.logged_.notify_all();
     }
 
@@ -138,6 +149,7 @@ class ServerCluster {
   std::mutex mutex_;
   std::condition_variable logged_;
   std::map<std::string, std::size_t> states_;
+  std::function<void(const std::string&)> before_logging_;
   std::vector<Descriptor> sockets_;
   std::deque<Node> nodes_;
 };

@@ -106,6 +106,19 @@ TEST_P(CheckpointServerTest, AConfirmedVersionDisplacesTheOneBefore) {
   EXPECT_TRUE(has_all(servers, 5, version(3, 12)));
 }
 
+TEST_P(CheckpointServerTest, NoNodeHearsOfAConfirmationBeforeItIsLogged) {
+  std::atomic<bool> was_heard = false;
+  ServerCluster servers(3, "");
+  servers.before_logging([&](const std::string& state) {
+    if (state != "in_memory") return;
+    std::this_thread::sleep_for(300ms);
+    was_heard = static_cast<bool>(servers.server(1).confirmed().in_memory.version);
+  });
+  save(servers, version(1, 3));
+  ASSERT_TRUE(servers.await_events("in_memory", 1));
+  EXPECT_FALSE(was_heard);
+}
+
 TEST_P(CheckpointServerTest, AVersionThatLacksAShardDoesNotDisplaceTheOneBefore) {
   ServerCluster servers(4, folder_);
   save(servers, version(1, 4));
