@@ -13,6 +13,10 @@ the job appends to no file that has been written since.
 **Cost.** With checkpoint folders on the hosts' own disks, a host that takes over another's ranks also refuses to append to a file that the user has changed
 between the runs.
 
-**Left.** As with a backup, the lost run's other changes to files that the checkpoint does not list stay.
+**Then.** A file that the job reads and replaces, such as a counter, was updated twice, as the author of this fix had suspected. The job now remembers which files
+from that time it has read, across checkpoints, and ends before it truncates, renames or removes one
+(`test_without_its_undo_records_a_job_does_not_update_a_file_twice`). It costs a refusal, with its cure, if that file was the user's message to the job.
+
+**Left.** Without the records, nothing tells a file that the lost run has removed, or one that the job only reads, from the user's own change.
 
 Reproducers: missing-undo-folder-repeats-records

@@ -24,6 +24,7 @@ file that has not kept its time. A checkpoint holds each host's time. Not notice
 rolled back, which keeps all times.
 
 A third tester showed that a program which appends as Fortran does, by a seek to the end, was missed. Such a file is now checked at each write.
-One that is open across a later stop and resume before its first write is still missed.
+So is one that is open across a later stop and resume, which the review of this fix suspected
+(`test_a_file_that_is_open_across_that_stop_is_checked_at_its_first_write`).
 
 Reproducers: backup-repeats-fortran-append, older-backup-repeats-appended-records, backup-repeats-in-unlisted-file, copied-job-folder-is-refused, backup-forgotten-after-one-stop

@@ -10,4 +10,9 @@ other had left. That resumed its ranks, a moment before the rollback for the oth
 
 **Fix.** Halted ranks stay parked once a node with ranks has been evicted.
 
-**Test.** That one, in `tests/jobs/test_protect_departures.py`. It does not force the race.
+**Test.** `test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked`, in
+`tests/jobs/test_protect_departures.py`, which holds the rollback up by stopping the tracer.
+
+**Cost.** None: the ranks that stay parked are about to be killed. A refusal looks at each node's state once.
+
+Reproducers: none

@@ -1,6 +1,7 @@
 """No drain or stop loses a confirmed checkpoint, and each command's status tells what happened."""
 
 import os
+import re
 import signal
 import subprocess
 import time
@@ -8,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import processes
+from harness import processes, program
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -78,6 +79,24 @@ def test_of_three_drains_at_once_on_three_nodes_one_is_refused(job):
     assert "is repeated" not in job.stdout
 
 
+def test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked(job, full_disk):
+    start(job, *PATIENT, "--checkpoint-dir", full_disk / "saved", ranks=2, nodes=2)
+    tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.text_of(f"/proc/{pid_of(job, 0)}/status"))[1])
+    with ThreadPoolExecutor() as pool:
+        drain = pool.submit(tocsin, job, "drain", 1)
+        job.wait_until(lambda: any(event["state"] == "saved" for event in job.events("checkpoint")), "the checkpoint")
+        # The rollback waits until the old rank is gone, which the agent learns only after its tracer.
+        os.kill(tracer, signal.SIGSTOP)
+        try:
+            is_in_time = not job.events("eviction")
+            assert not is_in_time or (drain.result().returncode == 0 and tocsin(job, "checkpoint", "--stop").returncode == 1)
+        finally:
+            os.kill(tracer, signal.SIGCONT)
+    await_steps(job)
+    finish_with_no_step_twice(job, 2)
+    assert "is repeated" not in job.stdout
+
+
 def test_spares_take_turns_too(job):
     start(job, "--spare-nodes", 4, ranks=5, nodes=9)
     assert drain_at_once(job, 2, 5, 8) == [0, 0, 0]
@@ -141,6 +160,33 @@ def test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full(job):
     if job.launchers[0].poll() == 77:
         pytest.skip("a loop device cannot be mounted here")
     assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+
+
+def write_to_a_full_disk(job, relief):
+    """The ballast stands in for a flush under a quota. The program does not check its write."""
+    if os.geteuid() != 0:
+        pytest.skip("mounting a file system needs root")
+    mounted = f'''mkdir disk && mount -t tmpfs -o size=4m disk disk || exit
+        until test -e filled; do sleep 0.1; done && sleep 0.5 && {relief} &
+        "$@" && cp disk/log .'''
+    fill = "test -e filled || { head -c 4M /dev/zero > disk/ballast; touch filled; }"
+    job.start(program("file_steps"), "@a", f"0:exec >> disk/log; echo 1; {fill}; seq 2 20000; rm -f disk/ballast",
+              flags=[*ON_DEMAND, "--checkpoint-dir", "saved", "--protect-ignore", "filled", "--protect-ignore", "disk/ballast"],
+              under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+    return (job.folder / "log").read_text().split()
+
+
+def test_a_write_that_finds_the_disk_full_is_made_once_more(job):
+    assert len(write_to_a_full_disk(job, "rm -f disk/ballast")) == 20000
+
+
+def test_a_disk_that_stays_full_is_the_programs_to_deal_with(job):
+    write_to_a_full_disk(job, "true")
+    assert generation(job) == 0 and "seq: write error" in job.stderr
 
 
 def test_a_flush_goes_round_one_full_disk_and_says_so(job, full_disk):

@@ -78,6 +78,38 @@ def test_a_finished_jobs_results_outlast_the_power(job, disk):
     assert processes.text_of(disk.view / "result").split() == [str(number) for number in range(1, 10001)]
 
 
+@pytest.mark.parametrize("ending, result", [("", "scratch/made/result"), ("; mv scratch/made kept", "kept/result")])
+def test_so_do_those_that_it_has_written_at_an_ignored_path(job, disk, ending, result):
+    job.start(STEPS, f"0:cd {disk.folder}; mkdir -p scratch/made; seq 10000 > scratch/made/result{ending}",
+              flags=[*ON_DISK, "--protect-ignore", disk.folder / "scratch"], under=disk.enter(job.folder))
+    assert job.wait() == 0
+    disk.cut_power()
+    assert processes.text_of(disk.view / result).split() == [str(number) for number in range(1, 10001)]
+
+
+def test_a_host_that_missed_a_new_run_does_not_call_the_job_finished(next_run):
+    def start(*disks):
+        """Each host finds its own disk at `saved`."""
+        job = next_run().plan(STEPS, "0:echo one > log", "@a", ranks=len(disks), nodes=len(disks), flags=ON_DISK)
+        for node, disk in enumerate(disks):
+            mount = f'mkdir -p -m 700 {disk} saved && mount --bind {disk} saved && exec "$@"'
+            job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, "host"])
+        return job
+
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    gate = next_run().folder / "a"
+    gate.touch()
+    assert start("old0", "old1").wait() == 0
+    gate.unlink()
+    stop_at(start("new0", "new1"), "a")
+    refused = start("old0", "old1")
+    assert refused.wait() == 1 and "begun again on other hosts" in refused.stderr
+    assert start("new0", "new1").wait() == 0
+    finished = start("old0", "old1")
+    assert finished.wait() == 0 and "has already finished" in finished.stderr
+
+
 @pytest.mark.parametrize("failure", [PoweredDisk.fail, PoweredDisk.turn_read_only])
 def test_a_host_whose_checkpoint_disk_has_failed_costs_only_itself(job, disk, failure):
     def folder_of(node):
@@ -266,6 +298,41 @@ def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(nex
     refused = start()
     assert refused.wait() == 1 and "is a copy" in refused.stderr
     assert (job.folder / "log").read_text() == "one\n"
+
+
+def test_a_file_that_is_open_across_that_stop_is_checked_at_its_first_write(next_run):
+    def start():
+        return next_run().start(STEPS, "@a", "0>log", "@b", "0=one", "@c", flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
+    stop_at(start(), "c")
+    assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
+    stop_at(start(), "b")
+    refused = start()
+    assert refused.wait() == 1 and f"{job.folder}/log has been written" in refused.stderr
+
+
+@pytest.mark.parametrize("update", ["cp next count", "mv next count", "rm count; cp next count"])
+def test_without_its_undo_records_a_job_does_not_update_a_file_twice(next_run, update):
+    def start():
+        return next_run().start(STEPS, "@a", "0:expr $(cat count) + 1 > next", "@b", f"0:{update}", "@c", flags=ON_DISK)
+
+    folder = next_run().folder
+    (folder / "count").write_text("0\n")
+    stop_at(start(), "a")
+    (folder / "b").touch()
+    lost = start()
+    lost.wait_for_output("^at c")
+    kill_all(lost)
+    shutil.rmtree(folder / "saved" / "undo")
+    (folder / "b").unlink()
+    (folder / "c").touch()
+    stop_at(start(), "b")
+    refused = start()
+    assert refused.wait() == 1 and f"{folder}/count has been written" in refused.stderr
+    assert (folder / "count").read_text() == "1\n"
 
 
 def test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended(next_run):

@@ -214,7 +214,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   } else if (!shares_nameless_file_) {
     obstacles_.clear();
   }
-  const bool is_saved = !obstacle && !is_past_finalize() && snapshot_->is_complete();
+  const bool is_saved = !obstacle && !is_spoilt_ && !is_past_finalize() && snapshot_->is_complete();
   refusals_at_halt_ = services_.demands.refusal_count();
   const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0),

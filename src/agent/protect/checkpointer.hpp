@@ -36,6 +36,8 @@ class Checkpointer {
 
   // Takes a checkpoint sooner if one is demanded, and ends a halt whose demand was refused.
   void on_demand();
+  // What the processes are doing must not be saved, since a rollback is to undo it.
+  void take_no_more() { is_spoilt_ = true; }
   void on_decided(const protocol::Decided& decided);
   void on_report(ProcessId process, const board::CheckpointMessage& report);
   void on_place_regions(Process& process, const board::PlaceRegions& request);
@@ -82,6 +84,7 @@ class Checkpointer {
   std::uint64_t stamp_;      // Of the newest checkpoint that was begun.
   std::uint64_t confirmed_stamp_;
   bool is_resting_ = true;  // The timer runs for the interval, and not for another try.
+  bool is_spoilt_ = false;
   bool has_given_up_ = false;
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;

@@ -208,6 +208,20 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
   on_demand();
 }
 
+// A flush may have taken the room for a moment, as under a quota that nothing shows, and few
+// programs check their writes. Each version is flushed once, so a second time has another cause,
+// and the program is told.
+void Protection::on_out_of_room() {
+  if (!has_checkpoint_folder(context_.settings) || !current_ || !current_->checkpointer) return;
+  const store::Stamp newest = std::max(store_.confirmed().in_memory.version, settled_).stamp;
+  if (newest <= retried_for_room_) return;
+  retried_for_room_ = newest;
+  current_->checkpointer->take_no_more();
+  current_->attempt.attribution().interrupt(
+      {1, fmt::format("a write on {} found its disk full, which a checkpoint may have filled",
+                      context_.describe(context_.settings.self))});
+}
+
 void Protection::on_demand() {
   Checkpointer* checkpointer =
       current_ && current_->checkpointer ? &*current_->checkpointer : nullptr;

@@ -33,6 +33,8 @@ class Protection final : public Rollback {
   [[nodiscard]] Demands& demands() { return exits_.demands(); }
   [[nodiscard]] status::CommandResult obey(const status::Command& command, const JobResult* end);
   [[nodiscard]] bool has_waiting_command() const { return commands_.is_any_waiting(); }
+  // A call of the program has found a disk full.
+  void on_out_of_room();
   // For an agreement in `checkpoint_group` or `departures_group`.
   void on_decided(const protocol::Decided& decided);
   // To all rollbacks so far: the work that was undone, and the time that it took to go back.
@@ -80,6 +82,7 @@ class Protection final : public Rollback {
   store::Version settled_;            // What the store gave at the last freeze.
   std::optional<std::uint32_t> view_of_last_retry_;
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
+  store::Stamp retried_for_room_ = 0;  // The last version that was gone back to for a full disk.
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.

@@ -231,6 +231,15 @@ struct CodeUsed {
   static auto fields(auto& self) { return std::tie(self.path); }
 };
 
-using Report = std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, CodeUsed>;
+// A call on a file that is rolled back has failed, or fallen short, for lack of room. The process
+// has yet to learn of that.
+struct OutOfRoom {
+  pid_t thread = 0;
+
+  static auto fields(auto& self) { return std::tie(self.thread); }
+};
+
+using Report =
+    std::variant<Answer, Refusal, NewJournal, JobControl, Exit, HomeFailed, CodeUsed, OutOfRoom>;
 
 }  // namespace tocsin::snapshot::files

@@ -54,6 +54,11 @@ Descriptor open_to_sample(const std::string& path) {
   return Descriptor(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
 }
 
+int flags_of(pid_t process, const std::string& descriptor) {
+  const std::string fdinfo = "fdinfo" + descriptor.substr(descriptor.rfind('/'));
+  return static_cast<int>(std::strtol(proc_field(process, fdinfo, "flags").c_str(), nullptr, 8));
+}
+
 bool is_agents(const std::string& path) {
   return std::ranges::any_of(descriptors_of(::getppid()),
                              [&](const std::string& link) { return read_link(link) == path; });
@@ -113,6 +118,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                .on_job_control = report,
                .on_exit = report,
                .on_executed = [this](pid_t process) { code_.on_executed(process); },
+               .on_out_of_room = report,
                .on_opened =
                    [this](const std::string& path) {
                      inputs_.on_opened(path);
@@ -178,9 +184,7 @@ Bytes NodeFiles::save_outputs() {
     for (const std::string& descriptor : descriptors_of(process)) {
       const std::optional<std::string> path = read_link(descriptor);
       if (!path || !outputs_.states().knows(*path)) continue;
-      const std::string fdinfo = "fdinfo" + descriptor.substr(descriptor.rfind('/'));
-      const auto flags =
-          static_cast<int>(std::strtol(proc_field(process, fdinfo, "flags").c_str(), nullptr, 8));
+      const int flags = flags_of(process, descriptor);
       // It counts as appended to only if it is through every descriptor.
       if ((flags & O_ACCMODE) != O_RDONLY)
         open_files.try_emplace(*path, flags).first->second &= flags;
@@ -195,7 +199,11 @@ void NodeFiles::carry_over(pid_t process,
                            const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                            const std::set<FileId>& locked) {
   for (const std::string& descriptor : descriptors_of(process)) {
-    if (const std::optional<std::string> path = read_link(descriptor)) inputs_.on_opened(*path);
+    if (const std::optional<std::string> path = read_link(descriptor)) {
+      inputs_.on_opened(*path);
+      if (outputs_.is_only_synced(*path) && (flags_of(process, descriptor) & O_ACCMODE) != O_RDONLY)
+        outputs_.sync_if_ignored(*path);
+    }
     const std::optional<Status> status =
         locked.empty() ? std::nullopt : cached_status_of(descriptor);
     if (!status || !locked.contains(status->id)) continue;

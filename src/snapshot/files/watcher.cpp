@@ -140,6 +140,7 @@ void Watcher::receive() {
                           [this](const NewJournal& made) { handlers_.on_new_journal(made); },
                           [this](const HomeFailed& failed) { handlers_.on_home_failed(failed); },
                           [this](const CodeUsed& used) { handlers_.on_code_used(used); },
+                          [this](const OutOfRoom&) { handlers_.on_out_of_room(); },
                           [this](const JobControl& change) {
                             stopped_.erase(change.pid);
                             if (change.stopped) stopped_.insert(change.pid);

@@ -39,6 +39,9 @@ class Contents {
   [[nodiscard]] std::optional<Writing> before_write(const change::Write& write);
   [[nodiscard]] std::optional<Writing> before_truncation(const change::Truncate& truncate);
   void after_write(const Writing& writing, std::optional<long> result);
+  [[nodiscard]] Journal& journal_of(const Writing& writing) const {
+    return *files_.at(writing.id).journal;
+  }
   // Saves the whole file, whose burst then lasts until `end_all`. For a mapping that is read-only
   // that is put off until some shared mapping is made writable, so that any change is another's.
   void before_mapping(const change::Map& map);

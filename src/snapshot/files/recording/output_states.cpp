@@ -88,9 +88,10 @@ struct HostOutputs {
   std::int64_t cut_ns = 0;
   std::vector<OutputState> states;
   std::vector<TimeRange> unrecorded;
+  std::vector<std::string> doubtful_inputs;
 
   static auto fields(auto& self) {
-    return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded);
+    return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded, self.doubtful_inputs);
   }
 };
 
@@ -144,13 +145,23 @@ bool OutputStates::Doubt::is_about(const std::optional<Status>& file) const {
   return found && file ? found->id == file->id && found->stamp == file->stamp : !found && !file;
 }
 
-// A later run may also have written to files of which the checkpoint knows nothing.
-void OutputStates::check_not_written_later(const std::string& path) const {
+bool OutputStates::is_unlisted(const std::string& path) const {
+  return !knows(path) && !doubts_.contains(path) && !journals_.is_ignored(path);
+}
+
+// Null unless the file was last written in a time of which there are no records.
+const TimeRange* OutputStates::gap_of(const std::string& path) const {
   const std::optional<Status> file = status_of(path);
-  if (!file || !file->is_regular() || file->stamp.size == 0) return;
+  if (!file || !file->is_regular() || file->stamp.size == 0) return nullptr;
   const auto gap = std::ranges::find_if(
       unrecorded_, [&](const TimeRange& each) { return each.contains(file->stamp.modified_ns); });
-  if (gap == unrecorded_.end()) return;
+  return gap == unrecorded_.end() ? nullptr : &*gap;
+}
+
+// A later run may also have written to files of which the checkpoint knows nothing.
+void OutputStates::check_not_written_later(const std::string& path) const {
+  const TimeRange* gap = gap_of(path);
+  if (gap == nullptr) return;
   throw Error(fmt::format(
       "{} has been written since the checkpoint, whose folder is a copy or new and may be older "
       "than the "
@@ -160,16 +171,33 @@ void OutputStates::check_not_written_later(const std::string& path) const {
 }
 
 void OutputStates::before_write(const std::string& descriptor) const {
-  const std::optional<std::string> path = unlisted_.empty() ? std::nullopt : read_link(descriptor);
-  if (path && unlisted_.contains(*path)) check_not_written_later(*path);
+  if (unrecorded_.empty()) return;
+  const std::optional<std::string> path = read_link(descriptor);
+  // To open a file with O_CREAT makes it known, with whatever it holds.
+  if (path && (is_unlisted(*path) || doubtful_inputs_.contains(*path)))
+    check_not_written_later(*path);
+}
+
+// The lost run will have done the same, so what the job has read was that run's work.
+void OutputStates::before_replacing(const std::string& file) const {
+  if (doubtful_inputs_.empty()) return;
+  const std::string path = file.starts_with("/proc/") ? read_link(file).value_or("") : file;
+  const TimeRange* gap = doubtful_inputs_.contains(path) ? gap_of(path) : nullptr;
+  if (gap == nullptr) return;
+  throw Error(fmt::format(
+      "{} has been written since the checkpoint, whose folder is a copy or new and may be older "
+      "than the job's last run, and the job has read it\n  If a later run wrote it, put back both "
+      "the file and the folder as they were. Then mark the file as right with `touch -d @{}`.",
+      path, gap->first_ns / 1'000'000'000 - 1));
 }
 
 void OutputStates::before_open(const change::Open& open) {
-  if (!unrecorded_.empty() && (open.flags & (O_TRUNC | O_EXCL)) == 0 && !knows(open.file) &&
-      !doubts_.contains(open.file) && !journals_.is_ignored(open.file)) {
+  if ((open.flags & O_TRUNC) != 0) {
+    before_replacing(open.file);
+  } else if (!unrecorded_.empty() && (open.flags & O_EXCL) == 0 && is_unlisted(open.file)) {
     // Any other file may be only read, since Fortran opens its inputs for writing too.
     if ((open.flags & O_APPEND) != 0) check_not_written_later(open.file);
-    if (status_of(open.file)) unlisted_.insert(open.file);
+    if (gap_of(open.file) != nullptr) doubtful_inputs_.insert(open.file);
   }
   if (!has_doubted_inode_ && !doubts_.contains(open.file)) return;
   if ((open.flags & (O_TRUNC | O_EXCL)) != 0 || journals_.is_ignored(open.file)) return;
@@ -222,7 +250,10 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
     if (!doubt.is_own || known_.contains(path) || doubt_count++ >= closed_max_) continue;
     if (doubt.is_about(status_of(path))) states.push_back(doubt.state);
   }
-  return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_});
+  std::vector<std::string> inputs(doubtful_inputs_.begin(), doubtful_inputs_.end());
+  inputs.resize(std::min(inputs.size(), open_max_));
+  return wire::encode(
+      HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_, std::move(inputs)});
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
@@ -244,8 +275,11 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   };
 
   // The job may come to a file from such a time only in a later run, or on another host.
+  doubtful_inputs_.clear();
   for (const Bytes& part : refresh.outputs) {
-    for (const TimeRange& gap : decode_host(part).unrecorded) add_unrecorded_time(gap);
+    const HostOutputs host = decode_host(part);
+    for (const TimeRange& gap : host.unrecorded) add_unrecorded_time(gap);
+    doubtful_inputs_.insert(host.doubtful_inputs.begin(), host.doubtful_inputs.end());
   }
   if (refresh.resumes) note_unrecorded_time(refresh);
   known_.clear();

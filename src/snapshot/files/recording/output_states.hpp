@@ -66,6 +66,8 @@ class OutputStates {
   void before_open(const change::Open& open);
   // The same for a call that writes through that descriptor in /proc.
   void before_write(const std::string& descriptor) const;
+  // The same for one that truncates, renames or removes the file.
+  void before_replacing(const std::string& file) const;
 
   [[nodiscard]] auto all() const {
     return known_ | std::views::values | std::views::transform(&Known::state);
@@ -80,6 +82,8 @@ class OutputStates {
   [[nodiscard]] static bool bring_up_to_date(Known& known);
   void add_unrecorded_time(const TimeRange& gap);
   void note_unrecorded_time(const Refresh& refresh);
+  [[nodiscard]] bool is_unlisted(const std::string& path) const;
+  [[nodiscard]] const TimeRange* gap_of(const std::string& path) const;
   void check_not_written_later(const std::string& path) const;
   static void check(const OutputState& state, std::vector<std::string>& warnings);
 
@@ -94,7 +98,9 @@ class OutputStates {
   bool has_doubted_inode_ = false;
   // For each run that began with a copy of the journal: from its checkpoint until it began.
   std::vector<TimeRange> unrecorded_;
-  std::set<std::string> unlisted_;  // Files that were opened then, of which no state is known.
+  // Files last written in such a time, which the job has opened as they were. Each is an input that
+  // the user has changed, unless the job goes on to change it too.
+  std::set<std::string> doubtful_inputs_;
 };
 
 }  // namespace tocsin::snapshot::files

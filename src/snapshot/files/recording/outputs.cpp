@@ -1,5 +1,6 @@
 #include "snapshot/files/recording/outputs.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <ranges>
@@ -35,6 +36,29 @@ void Outputs::before_recording(const change::Change& change) {
   if (const auto* write = std::get_if<change::Write>(&change)) states_.before_write(write->file);
   const auto* map = std::get_if<change::Map>(&change);
   if (map != nullptr && map->is_writable) states_.before_write(map->file);
+  if (const auto* cut = std::get_if<change::Truncate>(&change)) states_.before_replacing(cut->file);
+  if (const auto* gone = std::get_if<change::Remove>(&change)) states_.before_replacing(gone->path);
+  if (const auto* move = std::get_if<change::Rename>(&change)) {
+    states_.before_replacing(move->path);
+    states_.before_replacing(move->to);
+  }
+}
+
+bool Outputs::is_only_synced(const std::string& path) const {
+  return durable_ && path.starts_with('/') && !is_kernel_interface(path) &&
+         journals_.is_ignored(path);
+}
+
+void Outputs::sync_if_ignored(const std::string& path) {
+  if (is_only_synced(path)) unsynced_.add_ignored(path);
+}
+
+// What has been written at an ignored path is known only by the name that it had then.
+void Outputs::on_moved(const std::string& from, const std::string& to) {
+  if (!is_only_synced(from) && !is_only_synced(to)) return;
+  sync_if_ignored(from);
+  unsynced_.add_ignored(to);
+  unsynced_.add_moved_in(to);
 }
 
 void Outputs::after_recording(const change::Change& change) {
@@ -42,6 +66,10 @@ void Outputs::after_recording(const change::Change& change) {
   if (const auto* remove = std::get_if<change::Remove>(&change); remove != nullptr && durable_) {
     doomed_ = id_if_last_name(remove->path);
   }
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && (open->flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY)
+    sync_if_ignored(open->file);
+  if (const auto* create = std::get_if<change::Create>(&change)) sync_if_ignored(create->path);
   const auto* rename = std::get_if<change::Rename>(&change);
   if (rename == nullptr) return;
   on_rename(rename->path, rename->to);
@@ -60,6 +88,7 @@ void Outputs::on_call_succeeded() {
 // A file keeps its old name here too, since the call may fail.
 void Outputs::on_rename(const std::string& from, const std::string& to) {
   states_.on_rename(from, to);
+  on_moved(from, to);
   for (auto& [named, others] : samples_ | std::views::values) {
     std::vector<std::string> moved;
     if (is_at_or_under(named, from)) moved.push_back(named);

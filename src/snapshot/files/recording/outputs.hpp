@@ -13,7 +13,7 @@ namespace tocsin::snapshot::files {
 class Outputs {
  public:
   Outputs(const Journals& journals, const Settings& settings)
-      : durable_(settings.durable), states_(journals, settings) {}
+      : journals_(journals), durable_(settings.durable), states_(journals, settings) {}
 
   // These three come in this order for a call that has yet to run. The first throws Error if it
   // must not.
@@ -22,6 +22,9 @@ class Outputs {
   void after_recording(const change::Change& change);
   // For a call by path.
   void on_call_succeeded();
+  // Files that are not rolled back must outlast a loss of power all the same.
+  [[nodiscard]] bool is_only_synced(const std::string& path) const;
+  void sync_if_ignored(const std::string& path);
 
   [[nodiscard]] bool is_durable() const { return durable_; }
   // Only a durable journal needs these two. The first is what has changed since the last call.
@@ -40,7 +43,9 @@ class Outputs {
 
   void add_sample(const std::string& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
+  void on_moved(const std::string& from, const std::string& to);
 
+  const Journals& journals_;
   bool durable_;
   Unsynced unsynced_;
   std::optional<FileId> doomed_;  // By the call that is under way, if it succeeds.

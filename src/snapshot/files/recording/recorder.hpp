@@ -41,6 +41,11 @@ class Recorder {
   // There is no result if the process died before its call was seen to return.
   void after(const Call& call, std::optional<long> result);
 
+  // Of a call that is under way, and not empty.
+  [[nodiscard]] Journal& journal_of(const Call& call) const {
+    return call.written ? contents_.journal_of(*call.written) : *call.journal;
+  }
+
   // Returns the files that have been locked since the last call.
   std::set<FileId> end_version();
   void record_lock(const change::Lock& lock);

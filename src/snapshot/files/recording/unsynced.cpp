@@ -40,7 +40,10 @@ void Unsynced::add(const std::string& path) {
   }
 }
 
+void Unsynced::add_ignored(const std::string& path) { paths_.insert({path, parent_of(path)}); }
+
 void Unsynced::merge(Unsynced other) {
+  moved_in_.merge(other.moved_in_);
   paths_.merge(other.paths_);
   inodes_.merge(other.inodes_);
 }
@@ -49,6 +52,10 @@ void Unsynced::sync() const {
   std::map<FileId, std::string> missed = inodes_;
   for (const std::string& path : paths_) {
     if (const std::optional<FileId> synced = sync_and_identify(path)) missed.erase(*synced);
+  }
+  for (const std::string& path : moved_in_) {
+    const std::optional<Status> status = cached_status_of(path);
+    if (status && status->is_folder()) missed.emplace(status->id, path);
   }
   std::set<std::uint64_t> devices;
   for (const auto& [id, path] : missed) {

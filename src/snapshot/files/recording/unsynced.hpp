@@ -14,6 +14,10 @@ class Unsynced {
  public:
   // The job is about to change or make whatever has this name.
   void add(const std::string& path);
+  // The same for a name at which changes are not recorded. It is not looked at before `sync`.
+  void add_ignored(const std::string& path);
+  // A folder whose contents are not known may have been given this name.
+  void add_moved_in(const std::string& path) { moved_in_.insert(path); }
   // The job has removed it, so it need not be looked for under another name.
   void drop(FileId id) { inodes_.erase(id); }
   void merge(Unsynced other);
@@ -23,6 +27,7 @@ class Unsynced {
 
  private:
   std::set<std::string> paths_;
+  std::set<std::string> moved_in_;
   std::map<FileId, std::string> inodes_;  // Each with a path that it has had.
 };
 

@@ -249,6 +249,12 @@ void Tracer::on_call_returned(pid_t thread) {
       })) {
     return;
   }
+  if (const auto call = calls_.find(thread);
+      may_flush_ && registers && call != calls_.end() && !call->second.is_empty() &&
+      has_found_no_room(call->second, *registers) &&
+      room_waits_.await_room(recorder_.journal_of(call->second))) {
+    handlers_.on_out_of_room({thread});
+  }
   const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
   if (complete_call(thread, result)) resume(thread);
 }

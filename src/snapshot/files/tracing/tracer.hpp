@@ -6,6 +6,7 @@
 
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/tracing/room_waits.hpp"
 #include "snapshot/files/tracing/signal_reads.hpp"
 #include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
@@ -25,6 +26,7 @@ class Tracer {
     std::function<void(const JobControl&)> on_job_control;
     std::function<void(const Exit&)> on_exit;
     std::function<void(pid_t process)> on_executed;
+    std::function<void(const OutOfRoom&)> on_out_of_room;
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;
     // For each call that is to run. The first may throw Error.
@@ -39,6 +41,7 @@ class Tracer {
       : recorder_(recorder),
         locks_(locks),
         drops_sigterm_(settings.drops_sigterm),
+        may_flush_(settings.durable),
         handlers_(std::move(handlers)),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()) {}
@@ -81,6 +84,7 @@ class Tracer {
   Recorder& recorder_;
   NameLocks& locks_;
   bool drops_sigterm_;
+  bool may_flush_;  // The job writes checkpoints to disk.
   Handlers handlers_;
   std::deque<std::pair<pid_t, int>> round_;  // Threads and their wait statuses, yet to be handled.
   std::set<pid_t> processes_;
@@ -88,6 +92,7 @@ class Tracer {
   TimedWaits timed_waits_;
   CutTransfers cut_transfers_;
   SignalReads signal_reads_;
+  RoomWaits room_waits_;
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;

@@ -1,0 +1,57 @@
+#include "snapshot/files/tracing/room_waits.hpp"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <thread>
+#include <utility>
+
+namespace tocsin::snapshot::files {
+namespace {
+
+// A node whose part does not fit gives its room back at once, and the others when they hear of it.
+constexpr Duration patience = 10s;
+constexpr Duration probe_interval = 100ms;
+constexpr std::size_t probe_size = 64 << 10;
+
+// Only a write finds a limit that `statvfs` does not show.
+bool has_room(Journal& journal) {
+  std::string path;
+  bool is_written = true;
+  try {
+    path = journal.path_for_copy();
+    const Descriptor file = open_file(path, O_WRONLY | O_CREAT);
+    write_at(file.get(), 0, Bytes(probe_size, std::byte{1}), path);
+    sync_file(file.get(), path);
+  } catch (const Error&) {
+    is_written = false;
+  }
+  ::unlink(path.c_str());
+  return is_written;
+}
+
+}  // namespace
+
+// A write to a regular file is cut short by little else. Calls that copy may just lack input.
+bool has_found_no_room(const Recorder::Call& call, const user_regs_struct& registers) {
+  constexpr long write_size_max = 0x7ffff000;
+  const auto result = static_cast<long>(registers.rax);
+  if (result < 0) return result == -ENOSPC || result == -EDQUOT;
+  const bool is_write = registers.orig_rax == SYS_write || registers.orig_rax == SYS_pwrite64 ||
+                        registers.orig_rax == SYS_writev || registers.orig_rax == SYS_pwritev ||
+                        registers.orig_rax == SYS_pwritev2;
+  return is_write && call.written && result < write_size_max &&
+         std::cmp_less(result, call.written->size);
+}
+
+bool RoomWaits::await_room(Journal& journal) {
+  const Instant deadline = Clock::now() + (given_up_.erase(&journal) > 0 ? 0s : patience);
+  for (; !has_room(journal); std::this_thread::sleep_for(probe_interval)) {
+    if (Clock::now() < deadline) continue;
+    given_up_.insert(&journal);
+    return false;
+  }
+  return true;
+}
+
+}  // namespace tocsin::snapshot::files
