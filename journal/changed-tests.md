@@ -460,3 +460,12 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 |---|---|---|
 | `history/gray/cluster.py`, `evictions.py`: an eviction explains only the deaths since the fault that allowed it began | Lax: it excused every death on that node since the job's start | Stricter. `test_death_check.py` fails with the old excuse |
 | `briefly_bad_port`, **after it failed** under load | Yes. The script itself ended the fault, and had 0.2 s to start `nft`. On a loaded machine a fault of 0.8 s lasted 2.1 s, and was then rightly not counted. The kernel now ends it. If it met no packet, it is injected again | Stricter: the same packets, victim and 0.8 of the pause tolerance. An eviction used to be allowed if the script was late, and now never is |
+## Half of the disks no longer do
+
+`test_a_power_cut_at_any_moment_and_another_size` resumed a job of six hosts from the disks of three. That demanded what promise 12 forbids: the other three
+[may have gone on](bugs/older-version-on-the-only-disks.md). The case now has four, which is the least that row C3 promises. The three are in
+`test_disks_that_were_left_behind_do_not_pass_their_version_off_as_the_newest`: refused, and then resumed at the same size by both of the ways that the error leaves.
+
+`AFlushEndsWhicheverNodeDiesDuringIt` counts the files of a flush, of which there is one more.
+
+`known_bugs/store/flushes-of-several-nodes-fill-disk` holds, and is replaced by `flush-reaches-hidden-quota`, which shows what is left.

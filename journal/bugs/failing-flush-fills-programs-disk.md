@@ -14,10 +14,8 @@ first 4 GiB, and another tester found that a small job could then not be saved o
 **Test.** `test_a_flush_that_cannot_fit_leaves_the_disk_to_the_program` and
 `test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full` in `tests/jobs/test_protect_departures.py`.
 
-**Cost.** A flush is refused that would just have fitted, or only by compression. A quota that `statvfs` does not show is still
-filled.
+**Cost.** A flush is refused that would just have fitted, or only by compression.
 
-**Left.** Each node counts only its own part, so several can still fill a small disk together. A tester of this fix showed that
-(`tests/known_bugs/store/flushes-of-several-nodes-fill-disk`).
+**Then.** [Several nodes could still fill a disk together](flushes-of-several-nodes-fill-disk.md).
 
 Reproducers: failing-flush-fills-programs-disk, flush-that-fits-is-refused

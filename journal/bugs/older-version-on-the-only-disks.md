@@ -9,18 +9,23 @@ has only node 2's disk resumes from 10.
 must resume (`test_a_spare_finds_a_relative_folder_in_its_own_directory`). A node that is evicted is often dead or cut off, so
 nothing can mark its disk. The layout does show that disks are missing, in both cases alike.
 
-**Not fixed.** An earlier version of this page called a fix impossible, and an independent reader showed that it claimed too much. No rule
-can both catch this case and resume with two disks of three empty, since the disks are the same in both. But promise 12 allows a clear
-error, so it is the second that could give way: it is row C3 of [the list of promises](../../docs/data/verification/promise-list.md), and
-that list may not be weakened.
+**Fixed, where more than two disks are missing.** The commit record now says how many parts had been synced, which leaves out stalled and failed disks. A new job
+that finds all but two of them goes on. Otherwise it names the parts that it has, and touches nothing. So an older version passes for the newest only if
+all but two of the disks that got it are there, and none of them has a trace of the newer one.
 
-What could be done within it is to refuse when more than two disks are missing. That would leave only a newest version that at most two disks
-held. It needs a count of the parts that were really written, which the commit record lacks: a flush may leave out stalled disks, and must
-still be resumed. It has not been built.
+**No fix exists for the rest,** within [the list of promises](../../docs/data/verification/promise-list.md). Take two histories, with the same disks D present
+and two absent. In the first, the power fails after version 10 is confirmed, and the two are destroyed. In the second, the nodes of D lose their power at that
+same moment, and the two go on and confirm 20, as promise 12 and row C1 let them once the others are proved dead, or if they are a majority. D holds the same bytes in both.
+Row C3 demands that the first resumes from 10, and C4 that the second does not. A job that sees only D must break one. The two could refuse to confirm
+20, but then a job that has lost nodes could never save itself again, and the newer state would be lost for certain.
+
+**Cost.** A job that has lost more than two of its hosts' disks resumes only with `tocsin_restore_older`, or once the user has removed the files `written-*`.
+Half of them used to do for a version in copies. Each flush has one more empty file, and the servers' messages change. Earlier flushes are read as before.
 
 Any trace of the newer version, on any one disk, is heeded. Under `--protect` the undo records beside the program's files are such a trace.
 
-**Test.** `tests/known_bugs/store/older-version-on-the-only-disks`, which is expected to fail. `test_an_older_version_is_never_passed_off_as_the_newest`
+**Test.** `tests/known_bugs/store/older-version-on-the-only-disks`, which is expected to fail.
+`test_disks_that_were_left_behind...` and `test_too_few_of_the_disks...` show the fix. `test_an_older_version_is_never_passed_off_as_the_newest`
 and `test_nodes_come_back_with_an_old_disk_and_an_empty_one` cover the cases with a trace.
 
 Reproducers: older-version-on-the-only-disks
