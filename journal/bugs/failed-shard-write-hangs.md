@@ -5,12 +5,12 @@ they waited for ever for that version.
 
 **Found by.** The review of b32fbab, which suspected it but had no reproducer.
 
-**Cause.** The ranks wrote their shards after they had compared notes.
+**Cause.** The ranks write their shards after they have compared notes, so that none waits for the slowest.
 
-**Fix.** They write first, and a failure is told to all, as a lack of room is.
+**Fix.** That rank exits, as for any other failure of its own, and the others recover. A node on which that keeps happening is excluded.
 
-**Test.** `test_a_shard_that_one_rank_cannot_write_fails_the_checkpoint_at_all`, in `tests/jobs/test_checkpoint_usage.py`.
+**Test.** `test_a_rank_that_cannot_write_its_shard_is_replaced`, in `tests/jobs/test_checkpoint_usage.py`.
 
-**Cost.** Each rank now waits in `tocsin_checkpoint` for the slowest one's copy.
+**Cost.** None.
 
 Reproducers: none

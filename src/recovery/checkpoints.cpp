@@ -7,7 +7,6 @@
 #include <array>
 #include <filesystem>
 
-#include "base/error.hpp"
 #include "protocol/checkpoints/root.hpp"
 #include "recovery/errors.hpp"
 
@@ -87,18 +86,17 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   const ShardWriter writer(blocks_);
   const std::vector<BlockRange> ids = writer.summary();
   auto [reservation, file] = server_.call(store::Reserve{writer.size()});
-  // Before the ranks compare notes, so that all hear of a failure.
-  std::string problem = reservation.failure_text;
   try {
-    if (problem.empty()) writer.write_to(file.get());
-  } catch (const Error& error) {
-    problem = fmt::format("rank {} {}", comm.rank(), error.what());
-  }
-  try {
-    const store::Stamp rollback = check_with_all_ranks(comm, label, ids, before, problem);
+    const store::Stamp rollback =
+        check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
     // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
     // version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
+    try {
+      writer.write_to(file.get());
+    } catch (const Error& error) {
+      throw ShardNotWritten(error.what());
+    }
   } catch (...) {
     server_.send(store::Release{reservation.ticket});
     throw;

@@ -24,4 +24,10 @@ struct Interrupted {
   messaging::Status status;
 };
 
+// The other ranks have gone on, and would wait for ever for this one's part of their version.
+class ShardNotWritten : public Error {
+ public:
+  using Error::Error;
+};
+
 }  // namespace tocsin::recovery

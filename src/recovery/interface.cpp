@@ -73,8 +73,9 @@ int enter(const char* call, Body body) {
     return MPIX_ERR_PROC_FAILED;
   } catch (const std::exception& error) {
     // Were this returned, the rank would have all the others give up.
-    if (mpi::is_expendable && dynamic_cast<const OutOfDescriptors*>(&error) != nullptr)
-      mpi::exit_for_recovery(error.what());
+    const bool is_own_fault = dynamic_cast<const OutOfDescriptors*>(&error) != nullptr ||
+                              dynamic_cast<const ShardNotWritten*>(&error) != nullptr;
+    if (mpi::is_expendable && is_own_fault) mpi::exit_for_recovery(error.what());
     error_text() = fmt::format("{}: {}", call, error.what());
     const auto* recovery_error = dynamic_cast<const RecoveryError*>(&error);
     return recovery_error != nullptr ? recovery_error->code() : TOCSIN_ERR_SYSTEM;

@@ -58,9 +58,9 @@ def test_a_second_part_does_not_get_the_series_by_asking_first_after_a_restart(r
     assert job.status == 0 and restored(job) == [1]
 
 
-def test_a_shard_that_one_rank_cannot_write_fails_the_checkpoint_at_all(run, tmp_path):
+def test_a_rank_that_cannot_write_its_shard_is_replaced(run, tmp_path):
     job = run(USAGE, "cannot_write", "", ranks=4, nodes=2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path])
-    assert job.status == 0
+    assert job.status == 0 and "cannot write a checkpoint" in job.stderr
 
 
 def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):

@@ -153,14 +153,21 @@ ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   return -1;
 }
 
-/* The last rank cannot write its second shard, which has to be in the spill folder. */
+/* The last rank cannot write its first shard, which has to be in the spill folder. The program
+ * counts on tocsin_wait to tell. */
 static void cannot_write_a_shard(void) {
-  saves_once(1 << 20);
-  is_disk_failing = rank == size - 1;
-  if (tocsin_checkpoint(comm, 8) != TOCSIN_ERR_SYSTEM) MPI_Abort(comm, 4);
-  is_disk_failing = 0;
-  check(tocsin_checkpoint(comm, 9));
-  check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
+  tocsin_status status;
+  int error = MPI_SUCCESS;
+  for (size_t at = 0; at < 1 << 20; ++at) memory[at] = (char)rand();
+  check(tocsin_protect(rank, memory, 1 << 20));
+  do {
+    check(tocsin_get_status(&status));
+    is_disk_failing = rank == size - 1 && status.recoveries == 0;
+    if ((error = tocsin_restore(comm, &version))) continue;
+    tocsin_checkpoint(comm, 1);
+    error = tocsin_wait(comm, TOCSIN_IN_MEMORY);
+  } while ((error = tocsin_recover(&comm, error)) == TOCSIN_AGAIN);
+  check(error);
 }
 
 /* The last version has no room for its copies. Then a rank dies, and nobody restores. */

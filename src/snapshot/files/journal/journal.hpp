@@ -19,6 +19,7 @@ namespace tocsin::snapshot::files {
 //   writer.WRITER            Empty until that node is fenced.
 //                            If durable and local, it is locked while that node's tracer lives.
 //   place.WRITER             If durable, the name that this folder had for that node.
+//   run.FOLDERS.JOB          That job has used this journal, and has yet to finish (names.hpp).
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
