@@ -5,7 +5,7 @@ the first hosts, and it exited with 0: "already finished", with half of its resu
 
 **Found by.** A review, which suspected it but had no reproducer.
 
-**Cause.** The launcher believed the mark on its own disk. No disk that it can see need know of the later run.
+**Cause.** The launcher believed the mark on its own disk. It now [asks the hosts that it starts](stale-finished-mark-on-launchers-disk.md), but none of them need know of the later run, and hosts that are started one by one cannot be asked.
 
 **Fix.** But that run's undo records lie beside its files until it has finished. Each run now leaves a mark there that names its two folders. The launcher
 looks in and above the working folder, and refuses if it finds one that is newer than its own.
