@@ -16,10 +16,13 @@ The test of that fix found one more cause. To learn whether two descriptors are 
 so at once, to the description that they had all inherited, misled each other, and a wrapper came back with an offset of its own. It now asks `kcmp`, and
 where that is forbidden the ranks take turns (`snapshot/image/same_description.hpp`).
 
+A tester of the fix found that it stalled a job whose hosts each ran `flock FILE mpiexec`: ranks that had moved waited for the lock of their own new agent, or
+for each other's. Locks are now taken once the description is shared, and not at all if the agent's descriptor of that file holds one.
+
 **Test.** `tests/jobs/test_protect_inherited_files.py`. The last test there needs a race, which showed in the first run on the old code.
 
 **Cost.** Two more messages between a restorer and its agent, for each such file after a move.
 
-**Left.** Ranks of different `--local-nodes` no longer share the offset after a move to another host, or that of an input after a restart.
+**Left.** Ranks of different `--local-nodes` no longer share the offset after a move to another host, or that of an input after a restart. An inherited file that is another on the new host ends the job, even if no rank would have read it: nothing tells. `--protect-ignore` cures that.
 
-Reproducers: inherited-offset-survives-restart, moved-ranks-split-inherited-offset
+Reproducers: inherited-offset-survives-restart, moved-ranks-split-inherited-offset, moved-rank-waits-for-new-hosts-lock

@@ -1,5 +1,6 @@
 """A file that mpiexec was started with, as by `3<input`, has one offset for all its ranks, which goes back with them."""
 
+import os
 import sys
 
 import pytest
@@ -68,6 +69,26 @@ def test_ranks_that_have_moved_share_their_offsets_and_no_others(job, rollbacks)
     pass_gate(job)
     for node in range(3):
         assert sorted((job.folder / f"result.{node}").read_text().split()) == ["100", "101", "102", "103"]
+
+
+@needs_images
+@pytest.mark.parametrize("locking", ["exec 9>lock.$0; flock 9", "exec 9>>lock.$0; flock 9", "exec 9<lock; flock --shared 9",
+                                     "mount -t tmpfs disk own; exec 9>own/lock; flock 9"],
+                         ids=["own name", "appending", "shared", "own disk"])
+def test_ranks_that_have_moved_do_not_wait_for_a_lock_that_they_have_inherited(job, locking):
+    if "mount" in locking and os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    (job.folder / "lock").touch()
+    (job.folder / "own").mkdir()
+    job.plan(STEPS, "@a", ranks=6, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=[*["unshare", "--mount"] * ("mount" in locking), "sh", "-ec", f'{locking}; exec "$@"', str(node)])
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_nodes(job, 2)
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 5)
+    pass_gate(job)
 
 
 WITHOUT_KCMP = """import ctypes, os, struct, sys

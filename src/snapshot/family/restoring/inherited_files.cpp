@@ -6,11 +6,14 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "base/error.hpp"
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
+#include "snapshot/image/restore_locks.hpp"
 #include "snapshot/image/start.hpp"
 
 namespace tocsin::snapshot::family {
@@ -22,13 +25,21 @@ using image::OpenFile;
 // Standard input is one rank's own.
 bool was_inherited(const image::Description& image, const OpenFile& file) {
   return file.kind == OpenFile::Kind::named && file.other > STDERR_FILENO &&
-         (file.status_flags & (O_APPEND | O_PATH)) == 0 && image::is_heir(image, file);
+         (file.status_flags & O_PATH) == 0 && image::is_heir(image, file);
 }
 
 bool has_inherited(const std::string& path, int number) {
   struct stat status {};
   return ::stat(path.c_str(), &status) == 0 &&
          image::start.inherited_as({status.st_dev, status.st_ino}, number) == number;
+}
+
+bool holds_lock(int descriptor) {
+  image::LineReader lines(image::ShortText("/proc/self/fdinfo/{}", descriptor).c_str());
+  while (const auto line = lines.next()) {
+    if (line->starts_with("lock:")) return true;
+  }
+  return false;
 }
 
 // Either message may find too many descriptors in flight.
@@ -53,34 +64,44 @@ void count_as_inherited(int descriptor, int number) {
 
 }  // namespace
 
-void disown_inherited_files() {
+InheritedFiles::InheritedFiles(std::vector<image::Description>& images, bool has_moved)
+    : images_(images) {
   for (image::Start::Inherited& inherited : image::start.descriptors)
-    inherited.has_heir = inherited.number > STDERR_FILENO;
+    inherited.has_heir = has_moved && inherited.number > STDERR_FILENO;
+  for (std::uint32_t member = 0; member < images.size(); ++member) {
+    image::Description& image = images[member];
+    for (OpenFile& file : image.open_files) {
+      if (!was_inherited(image, file)) continue;
+      const auto number = static_cast<int>(file.other);
+      const bool agent_has_it = has_inherited(image.text(file.path), number);
+      if (agent_has_it && !has_moved) continue;
+      const image::Slice locks = std::exchange(file.details, {});
+      // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
+      files_.push_back({member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks});
+    }
+  }
 }
 
-void share_inherited_files(const std::vector<image::Description>& images, int shard,
-                           const board::CheckpointChannel& agent, bool has_moved,
-                           std::vector<OpenedFile>& opened) {
-  for (std::uint32_t member = 0; member < images.size(); ++member) {
-    const image::Description& image = images[member];
-    for (const OpenFile& file : image.open_files) {
-      if (!was_inherited(image, file)) continue;
-      const std::string path = image.text(file.path);
-      const auto number = static_cast<int>(file.other);
-      if (!has_moved && has_inherited(path, number)) continue;
-
-      const auto known = std::ranges::find_if(opened, [&](const OpenedFile& each) {
-        return each.member == member && each.number == file.number;
-      });
-      const int own = known != opened.end() ? known->descriptor
-                                            : image::DescriptorTable(image, shard).open_one(file);
-      if (known == opened.end()) opened.push_back({member, file.number, own});
-      const int access = file.status_flags & O_ACCMODE;
-      const Descriptor shared(
-          trade(agent, fmt::format("{} {} {} {}", number, access, file.position, path), own));
-      checked(::dup3(shared.get(), own, O_CLOEXEC), fmt::format("share {} again", path));
-      count_as_inherited(own, number);
-    }
+void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
+                           std::vector<OpenedFile>& opened) const {
+  for (const File& each : files_) {
+    const image::Description& image = images_[each.member];
+    OpenFile file = each.saved;
+    const std::string path = image.text(file.path);
+    const auto number = static_cast<int>(file.other);
+    const auto known = std::ranges::find_if(opened, [&](const OpenedFile& other) {
+      return other.member == each.member && other.number == file.number;
+    });
+    const int own = known != opened.end() ? known->descriptor
+                                          : image::DescriptorTable(image, shard).open_one(file);
+    if (known == opened.end()) opened.push_back({each.member, file.number, own});
+    const int access = file.status_flags & O_ACCMODE;
+    const Descriptor shared(
+        trade(agent, fmt::format("{} {} {} {}", number, access, file.position, path), own));
+    checked(::dup3(shared.get(), own, O_CLOEXEC), fmt::format("share {} again", path));
+    file.details = each.locks;
+    image::take_locks(image, file, own);
+    count_as_inherited(own, number);
   }
 }
 

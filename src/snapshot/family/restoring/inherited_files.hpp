@@ -11,12 +11,25 @@
 
 namespace tocsin::snapshot::family {
 
-// After a move, call it before any file is opened again.
-void disown_inherited_files();
+class InheritedFiles {
+ public:
+  // Make it before any file is opened again. It takes those files' locks out of `images`, since
+  // only the description that is shared in the end may hold them.
+  InheritedFiles(std::vector<image::Description>& images, bool has_moved);
 
-// Replaces such descriptors among `opened`, and adds those that it lacks. Throws Error.
-void share_inherited_files(const std::vector<image::Description>& images, int shard,
-                           const board::CheckpointChannel& agent, bool has_moved,
-                           std::vector<OpenedFile>& opened);
+  // Replaces such descriptors among `opened`, and adds those that it lacks. Throws Error.
+  void share(int shard, const board::CheckpointChannel& agent,
+             std::vector<OpenedFile>& opened) const;
+
+ private:
+  struct File {
+    std::uint32_t member = 0;
+    image::OpenFile saved;
+    image::Slice locks;
+  };
+
+  const std::vector<image::Description>& images_;
+  std::vector<File> files_;  // That the agent's own descriptors will not do for.
+};
 
 }  // namespace tocsin::snapshot::family

@@ -48,9 +48,9 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
                                         : image::Description::read(shard, member.offset));
   }
   image::note_start();
-  if (has_moved) disown_inherited_files();
+  const InheritedFiles inherited(images, has_moved);
   std::vector<OpenedFile> opened = open_shared_files(manifest, images, shard);
-  share_inherited_files(images, shard, orders, has_moved, opened);
+  inherited.share(shard, orders, opened);
   const Pipe reports = make_pipe();
   const auto [gate, gate_keeper] = board::Channel::make_pair();
 
