@@ -20,8 +20,8 @@ A third tester found that one more stop made the job forget that stretch of time
 in `tests/jobs/test_protect_resuming.py`.
 
 **Cost.** With a folder that was copied, a note that the user has added to such a file is refused too, and so is a copy of the
-file that has not kept its time. A checkpoint holds each host's time. Not noticed: a snapshot of the folder's file system that is
-rolled back, which keeps all times.
+file that has not kept its time. A checkpoint holds each host's time. A snapshot that is rolled back keeps all times,
+so it takes [the register of runs](original-folder-after-its-copy-repeats-records.md) to notice that.
 
 A third tester showed that a program which appends as Fortran does, by a seek to the end, was missed. Such a file is now checked at each write.
 So is one that is open across a later stop and resume, which the review of this fix suspected

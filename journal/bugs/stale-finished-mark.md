@@ -12,6 +12,6 @@ looks in and above the working folder, and refuses if it finds one that is newer
 
 **Test.** `test_a_host_that_missed_a_new_run_does_not_call_the_job_finished`, in `tests/jobs/test_protect_resuming.py`.
 
-**Cost.** One more synced file in such a journal for each run. A later run that has written nothing to the working folder's file system is not seen.
+**Cost.** One more synced file in such a journal for each run. A later run that writes elsewhere is seen by its [register](original-folder-after-its-copy-repeats-records.md), from its first checkpoint on.
 
 Reproducers: none

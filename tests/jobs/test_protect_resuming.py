@@ -285,6 +285,70 @@ def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, 
     assert (job.folder / "log").read_text() == right + "two\n"
 
 
+@pytest.mark.parametrize("first, later", [(["0+log", "0=one"], "0=two"), ([], "0:echo two >> log")], ids=["open", "new"])
+@pytest.mark.parametrize("end", [lambda job: stop_at(job, "b"), lambda job: (job.wait_for_output("^at b"), kill_all(job)),
+                                 lambda job: ((job.folder / "b").touch(), job.wait())], ids=["stopped", "killed", "finished"])
+def test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended(next_run, first, later, end):
+    def start():
+        return next_run().start(STEPS, *first, "@a", later, "@b", flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    right = processes.text_of(job.folder / "log")
+    assert job.launch("sh", "-c", "mv saved original; cp -a original saved").wait() == 0
+    end(start())
+    assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv original saved; touch b").wait() == 0
+    for _ in range(2):
+        refused = start()
+        assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "a later run" in refused.stderr
+    os.truncate(job.folder / "log", len(right))
+    assert job.launch(*re.search("`(.*)`", refused.stderr)[1].split(), "log").wait() == 0
+    assert start().wait() == 0
+    assert (job.folder / "log").read_text() == right + "two\n"
+    assert not list(job.folder.glob(".tocsin-*"))
+
+
+@pytest.mark.parametrize("is_elsewhere", [False, True])
+def test_a_log_may_be_added_to_between_any_runs_on_one_folder(next_run, disk, is_elsewhere):
+    def start():
+        job = next_run()
+        return job.start(STEPS, "0+log", "0=one", "@a", "@b", "0=two", "@c", "0=three", ranks=2, nodes=2, under=disk.enter(job.folder),
+                         flags=[*ON_DEMAND, "--checkpoint-dir", disk.folder / "saved" if is_elsewhere else "saved"])
+
+    def add_note():
+        with open(job.folder / "log", "a") as log:
+            log.write("note\n")
+
+    job = start()
+    stop_at(job, "a")
+    lost = start()
+    lost.wait_for_output("^at b")
+    kill_all(lost)
+    add_note()
+    (job.folder / "b").touch()
+    stop_at(start(), "c")
+    add_note()
+    assert start().wait() == 0
+    assert (job.folder / "log").read_text().split() == ["one", "note", "two", "note", "three"]
+
+
+@needs_root
+def test_an_old_mark_does_not_finish_a_new_run_that_writes_to_another_disk(next_run, disk):
+    def start(own):
+        mount = f'mkdir -p -m 700 {own} saved && mount --bind {own} saved && exec "$@"'
+        job = next_run()
+        return job.start(STEPS, f"0:echo one > {disk.folder}/log", "@a", flags=ON_DISK,
+                         under=[*disk.enter(job.folder), "unshare", "--mount", "sh", "-c", mount, "host"])
+
+    gate = next_run().folder / "a"
+    gate.touch()
+    assert start("old").wait() == 0
+    gate.unlink()
+    stop_at(start("new"), "a")
+    refused = start("old")
+    assert refused.wait() == 1 and "begun again" in refused.stderr
+
+
 def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(next_run):
     def start():
         return next_run().start(STEPS, "@a", "@b", "0:echo one >> log", "@c", flags=ON_DISK)

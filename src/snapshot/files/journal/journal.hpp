@@ -22,6 +22,7 @@ namespace tocsin::snapshot::files {
 //   run.FOLDERS.JOB          That job has used this journal, and has yet to finish (names.hpp).
 //   home.WRITER              This is that node's home journal.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
+//   register.KEY             In a home journal, leads to a register of runs (run_register.hpp).
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
 //   VERSION/size.WRITER.N    How much of its log has been synced.

@@ -19,7 +19,7 @@ constexpr std::string_view label_prefix = "name.";
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds = std::to_array<std::string_view>(
       {"claim", "clock", "home", "locks", "name", "oldest", "other", "place", "probe", "progress",
-       "removed", "run", "used", "writer"});
+       "register", "removed", "run", "used", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }

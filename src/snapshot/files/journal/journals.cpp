@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/mark_file.hpp"
+#include "snapshot/files/journal/run_register.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -266,6 +267,7 @@ void Journals::leave() {
 
 void Journals::remove_all() {
   start_logs(version_);  // NFS cannot remove a file that is open.
+  RunRegister::remove_all(*home_);
   for (const std::string& folder : listing().journals()) {
     if (by_folder_.contains(folder) || !status_of(folder)) continue;
     if (const std::optional<JournalFolder> other = JournalFolder::open(folder)) other->remove();

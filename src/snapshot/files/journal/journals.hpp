@@ -34,6 +34,8 @@ class Journals {
   void check_fence_at(const std::string& path) const;
   [[nodiscard]] bool is_ignored(const std::string& path) const;
   [[nodiscard]] Journal& home() { return *home_; }
+  [[nodiscard]] const Journal& home() const { return *home_; }
+  [[nodiscard]] const std::string& run_mark() const { return run_mark_; }
   [[nodiscard]] Listing listing() const { return {*home_, durable_}; }
   // As far as can be told now: a host that has yet to start does not count as sharing it.
   [[nodiscard]] bool is_home_shared() const;

@@ -39,15 +39,14 @@ std::uint64_t fingerprint_of(const std::string& path, std::uint64_t size) {
   return sum.finish();
 }
 
-// `longer` is somebody else's addition, since the undo has taken back the job's own. But with a
-// copy of the journal it may be the work of a later run, which is `perhaps_ahead`.
+constexpr std::string_view since_doubted_checkpoint =
+    "since the checkpoint, whose folder is a copy, is new, or may have missed a later run";
+
+// `longer` is somebody else's addition, since the undo has taken back the job's own. But after a
+// time of which there are no records it may be the work of a later run, which is `perhaps_ahead`.
 enum class Difference : std::uint8_t { none, longer, perhaps_ahead, time, contents, gone };
 
-bool is_journal_a_copy(const OutputState& state) {
-  return Journal::is_copy(state.journal, state.writer, state.stamp.modified_ns);
-}
-
-Difference compare(const OutputState& state) {
+Difference compare(const OutputState& state, const std::vector<TimeRange>& unrecorded) {
   const std::optional<Status> status = status_of(state.path);
   if (!status || !status->is_regular()) return Difference::gone;
   const std::uint64_t size = state.stamp.size;
@@ -58,18 +57,21 @@ Difference compare(const OutputState& state) {
   const bool is_unreadable = fingerprint == 0 || state.fingerprint == 0;
   if (is_unreadable ? !has_stamp : fingerprint != state.fingerprint) return Difference::contents;
   if (has_stamp) return Difference::none;
-  if (status->stamp.size > size)
-    return is_journal_a_copy(state) ? Difference::perhaps_ahead : Difference::longer;
+  if (status->stamp.size > size) {
+    const auto is_later = [&](const TimeRange& gap) {
+      return gap.first_ns > state.stamp.modified_ns;
+    };
+    return std::ranges::any_of(unrecorded, is_later) ? Difference::perhaps_ahead
+                                                     : Difference::longer;
+  }
   return size <= whole_size_max ? Difference::none : Difference::time;
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
   if (difference == Difference::perhaps_ahead) {
     throw Error(fmt::format(
-        "{} has grown since the checkpoint, whose folder is a copy or new and may be older than "
-        "the job's "
-        "last run\n  Cut it back with `truncate -s {}`, or name it with --protect-ignore.",
-        state.path, state.stamp.size));
+        "{} has grown {}\n  Cut it back with `truncate -s {}`, or name it with --protect-ignore.",
+        state.path, since_doubted_checkpoint, state.stamp.size));
   }
   constexpr std::int64_t second = 1'000'000'000;
   const std::int64_t time_ns = state.stamp.modified_ns;
@@ -89,9 +91,11 @@ struct HostOutputs {
   std::vector<OutputState> states;
   std::vector<TimeRange> unrecorded;
   std::vector<std::string> doubtful_inputs;
+  RunRegister::Receipt receipt;
 
   static auto fields(auto& self) {
-    return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded, self.doubtful_inputs);
+    return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded, self.doubtful_inputs,
+                    self.receipt);
   }
 };
 
@@ -115,6 +119,7 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
 OutputStates::OutputStates(const Journals& journals, const Settings& settings)
     : journals_(journals),
       home_(settings.journal),
+      register_(journals, settings),
       writer_(writer_name(settings.job, settings.host)),
       open_max_(std::max(open_per_job / settings.host_count, open_per_host_min)),
       closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
@@ -162,12 +167,10 @@ const TimeRange* OutputStates::gap_of(const std::string& path) const {
 void OutputStates::check_not_written_later(const std::string& path) const {
   const TimeRange* gap = gap_of(path);
   if (gap == nullptr) return;
-  throw Error(fmt::format(
-      "{} has been written since the checkpoint, whose folder is a copy or new and may be older "
-      "than the "
-      "job's last run\n  Take out whatever a later run has added, and then mark the file as right "
-      "with `touch -d @{}`.",
-      path, gap->first_ns / 1'000'000'000 - 1));
+  throw Error(
+      fmt::format("{} has been written {}\n  Take out whatever a later run has added, and then "
+                  "mark the file as right with `touch -d @{}`.",
+                  path, since_doubted_checkpoint, gap->first_ns / 1'000'000'000 - 1));
 }
 
 void OutputStates::before_write(const std::string& descriptor) const {
@@ -185,10 +188,9 @@ void OutputStates::before_replacing(const std::string& file) const {
   const TimeRange* gap = doubtful_inputs_.contains(path) ? gap_of(path) : nullptr;
   if (gap == nullptr) return;
   throw Error(fmt::format(
-      "{} has been written since the checkpoint, whose folder is a copy or new and may be older "
-      "than the job's last run, and the job has read it\n  If a later run wrote it, put back both "
+      "{} has been written {}, and the job has read it\n  If a later run wrote it, put back both "
       "the file and the folder as they were. Then mark the file as right with `touch -d @{}`.",
-      path, gap->first_ns / 1'000'000'000 - 1));
+      path, since_doubted_checkpoint, gap->first_ns / 1'000'000'000 - 1));
 }
 
 void OutputStates::before_open(const change::Open& open) {
@@ -207,7 +209,7 @@ void OutputStates::before_open(const change::Open& open) {
     if (!doubt.is_about(file) || (!file && path != open.file)) continue;
     OutputState state = doubt.state;
     state.path = open.file;  // It may have been renamed.
-    const Difference difference = compare(state);
+    const Difference difference = compare(state, unrecorded_);
     const bool appends = difference == Difference::longer && (open.flags & O_APPEND) != 0;
     if (difference != Difference::none && !appends) refuse(state, difference);
   }
@@ -252,8 +254,8 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
   }
   std::vector<std::string> inputs(doubtful_inputs_.begin(), doubtful_inputs_.end());
   inputs.resize(std::min(inputs.size(), open_max_));
-  return wire::encode(
-      HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_, std::move(inputs)});
+  return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_,
+                                  std::move(inputs), register_.sign()});
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
@@ -270,7 +272,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     return std::any_of(first, last, [&](const auto& each) {
       const std::optional<Status> status = has_many_writers ? status_of(path) : std::nullopt;
       return (status && status->stamp == each.second->stamp) ||
-             compare(*each.second) == Difference::none;
+             compare(*each.second, unrecorded_) == Difference::none;
     });
   };
 
@@ -306,6 +308,9 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
       known_[state.path] = {state, ++change_count_};
     }
   }
+  const std::vector<Bytes>& parts =
+      refresh.outputs.empty() ? refresh.other_outputs : refresh.outputs;
+  if (!parts.empty()) register_.sign(decode_host(parts.front()).receipt.folder);
   return warnings;
 }
 
@@ -315,24 +320,27 @@ void OutputStates::add_unrecorded_time(const TimeRange& gap) {
 
 // A file server's clock may be ahead of the hosts', so the files' own times count too.
 void OutputStates::note_unrecorded_time(const Refresh& refresh) {
-  bool is_copy = false;
+  bool has_all_records = true;
   std::int64_t cut_ns = 0;
   for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
     for (const Bytes& part : *parts) {
       const HostOutputs host = decode_host(part);
-      if (parts == &refresh.outputs) is_copy |= Journal::is_copy(home_, host.writer, host.cut_ns);
+      if (parts == &refresh.outputs && has_all_records) {
+        has_all_records = !Journal::is_copy(home_, host.writer, host.cut_ns) &&
+                          register_.vouches_for(host.receipt);
+      }
       cut_ns = std::max(cut_ns, host.cut_ns);
       for (const OutputState& state : host.states)
         cut_ns = std::max(cut_ns, state.stamp.modified_ns);
     }
   }
   const std::optional<Status> began = status_of(join(home_, "home." + writer_));
-  if (began && is_copy) add_unrecorded_time({cut_ns + 1, began->stamp.modified_ns - 1});
+  if (began && !has_all_records) add_unrecorded_time({cut_ns + 1, began->stamp.modified_ns - 1});
 }
 
 // For a file that differs from `state`.
-void OutputStates::check(const OutputState& state, std::vector<std::string>& warnings) {
-  const Difference difference = compare(state);
+void OutputStates::check(const OutputState& state, std::vector<std::string>& warnings) const {
+  const Difference difference = compare(state, unrecorded_);
   const bool may_go_on =
       state.use == Use::closed || (state.use == Use::appending && difference == Difference::longer);
   if (!may_go_on || !Journal::has_writer(state.journal, state.writer)) refuse(state, difference);

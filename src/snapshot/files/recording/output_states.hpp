@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/journal/run_register.hpp"
 #include "snapshot/files/recording/changes.hpp"
 
 namespace tocsin::snapshot::files {
@@ -40,7 +41,11 @@ struct OutputState {
 //   changed or gone, and closed                         the job ends only if it opens the file to
 //                                                       go on with it, since users move results
 //                                                       away
-//   only added to, where the job appends                a warning, unless the journal is a copy
+//   only added to, where the job appends                a warning
+//
+// All that takes the undo records for complete. They are, if the checkpoint folder is no copy and
+// the register of runs vouches for it. Otherwise the time since the checkpoint is *unrecorded*, and
+// the job builds on nothing that was written then, since that may be its own work.
 class OutputStates {
   struct Known {
     OutputState state;
@@ -85,10 +90,11 @@ class OutputStates {
   [[nodiscard]] bool is_unlisted(const std::string& path) const;
   [[nodiscard]] const TimeRange* gap_of(const std::string& path) const;
   void check_not_written_later(const std::string& path) const;
-  static void check(const OutputState& state, std::vector<std::string>& warnings);
+  void check(const OutputState& state, std::vector<std::string>& warnings) const;
 
   const Journals& journals_;
   std::string home_;
+  RunRegister register_;
   std::string writer_;
   std::size_t open_max_;
   std::size_t closed_max_;
@@ -96,7 +102,7 @@ class OutputStates {
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.
   bool has_doubted_inode_ = false;
-  // For each run that began with a copy of the journal: from its checkpoint until it began.
+  // For each run that began with doubtful records: from its checkpoint until it began.
   std::vector<TimeRange> unrecorded_;
   // Files last written in such a time, which the job has opened as they were. Each is an input that
   // the user has changed, unless the job goes on to change it too.

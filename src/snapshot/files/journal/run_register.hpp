@@ -1,0 +1,48 @@
+// A checkpoint folder can undo only the runs that have used it. If it has been copied, the job may
+// have run on from the other, and nothing in this one shows that. So every run of a job also signs
+// a *register*, which stays behind in the working folder when the checkpoint folder is copied.
+//
+//   the register, on resuming                       the folder's records are
+//   has the checkpoint's run, and no new stranger   complete, unless it is itself a copy
+//   has a new stranger                              incomplete
+//   lacks that run, or has gone                     in doubt: a run that finishes removes it
+//
+// A *stranger* is a run that the home journal does not know.
+#pragma once
+
+#include "snapshot/files/journal/journals.hpp"
+
+namespace tocsin::snapshot::files {
+
+class RunRegister {
+ public:
+  // What a checkpoint holds.
+  struct Receipt {
+    std::string folder;     // Empty if the run could not sign.
+    std::string signature;  // The name of its mark (names.hpp).
+    std::uint64_t stranger_count = 0;
+
+    static auto fields(auto& self) {
+      return std::tie(self.folder, self.signature, self.stranger_count);
+    }
+  };
+
+  RunRegister(const Journals& journals, const Settings& settings);
+
+  // Signs once: at `inherited`, from the checkpoint that the run resumes, or in a new register.
+  const Receipt& sign(const std::string& inherited = "");
+  // Whether the home journal knows every run since that one. Throws Error.
+  [[nodiscard]] bool vouches_for(const Receipt& receipt) const;
+  // For a job that has finished. Throws Error.
+  static void remove_all(const Journal& home);
+
+ private:
+  [[nodiscard]] bool sign_at(const std::string& name);
+  [[nodiscard]] std::uint64_t count_strangers(const JournalFolder& folder) const;
+
+  const Journal& home_;
+  std::vector<std::string> places_;  // For a new register, the best first.
+  Receipt receipt_;
+};
+
+}  // namespace tocsin::snapshot::files
