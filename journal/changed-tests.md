@@ -469,3 +469,7 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 `AFlushEndsWhicheverNodeDiesDuringIt` counts the files of a flush, of which there is one more.
 
 `known_bugs/store/flushes-of-several-nodes-fill-disk` holds, and is replaced by `flush-reaches-hidden-quota`, which shows what is left.
+
+## A script that broke is no verdict
+
+`known_bugs/test_known_bugs.py` took a Python traceback, whose status is 1 too, for the bug showing. It now skips such a case, so that the count of expected failures is true.

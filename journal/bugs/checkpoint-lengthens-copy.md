@@ -10,3 +10,5 @@ first part had moved that end.
 **Fix.** A copy within one file is left as it has returned.
 
 **Test.** `ShortTransfer.ACopyThatHasReachedTheEndOfItsOwnFileDoesNotGoOn`.
+
+**Cost.** None. Such a copy may return short, as `copy_file_range` always may.

@@ -11,4 +11,6 @@ waited for the helper hung.
 
 **Test.** `test_a_helper_still_hears_of_its_parents_end_and_a_subreaper_still_adopts_it` in `tests/jobs/test_protect_wrappers.py`.
 
+**Cost.** Two more fields in an image.
+
 **Left.** A restored process is the child of its parent's main thread, whichever thread had made it.

@@ -11,3 +11,5 @@ process".
 votes](unlinked-file-is-no-longer-shared.md).
 
 **Test.** `test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file` in `tests/jobs/test_protect_names.py`.
+
+**Cost.** None in a job without a frozen node.

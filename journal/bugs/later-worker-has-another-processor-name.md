@@ -9,3 +9,5 @@
 **Fix.** Each restored process tells it, before any goes on.
 
 **Test.** `test_a_later_worker_has_its_nodes_old_name` in `tests/jobs/test_protect_ids.py`.
+
+**Cost.** One more message from each restored process to its agent.

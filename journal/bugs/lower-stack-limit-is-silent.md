@@ -9,3 +9,5 @@
 **Fix.** It still has to, but says so. To refuse would strand the checkpoint of a program that never needed `ulimit -s unlimited`.
 
 **Test.** `test_a_resume_under_a_lower_hard_stack_limit_says_so` in `tests/jobs/test_protect_ids.py`.
+
+**Cost.** None.

@@ -9,3 +9,5 @@
 **Fix.** If that has ended, the list begins with the highest ancestor of the rank that is left, which is the one that the agent has adopted.
 
 **Test.** `test_a_program_whose_wrapper_has_exited_is_saved` in `tests/jobs/test_protect_wrappers.py`.
+
+**Cost.** None.
