@@ -9,7 +9,7 @@ exited with 0 and records missing. The same happened to one node under a quota t
 
 **Fix.** Where room is scarce, nodes leave claims in the flush's folder and add them up, and write in steps that all fit in half of the margin
 (`store/room_check.hpp`). And under `--protect`, whose tracer sees the result of each call, a write that finds no room is held for up to 10 s. If room comes back,
-the job rolls back, once for each version. Otherwise the program gets its error: a first attempt rolled back at once, and the undo found no room either.
+the job rolls back: up to ten times for a version that is not on disk, since a flush fails on node after node, and else once. Otherwise the program gets its error: a first attempt rolled back at once, and the undo found no room either.
 
 **Test.** `RoomCheck.*` in `tests/store/folder_test.cpp`, and `test_a_write_that_finds_the_disk_full_is_made_once_more` in `tests/jobs/test_protect_departures.py`.
 

@@ -162,19 +162,21 @@ def test_a_flush_that_fits_is_made_on_a_disk_that_is_nearly_full(job):
     assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
 
 
-def write_to_a_full_disk(job, relief):
+def write_to_a_full_disk(job, relief, times=1, folder="saved"):
     """The ballast stands in for a flush under a quota. The program does not check its write."""
     if os.geteuid() != 0:
         pytest.skip("mounting a file system needs root")
     mounted = f'''mkdir disk && mount -t tmpfs -o size=4m disk disk || exit
-        until test -e filled; do sleep 0.1; done && sleep 0.5 && {relief} &
+        for time in $(seq {times}); do until test -e filled/$time; do sleep 0.1; done; sleep 0.5; {relief}; done &
         "$@" && cp disk/log .'''
-    fill = "test -e filled || { head -c 4M /dev/zero > disk/ballast; touch filled; }"
+    fill = (f"time=$(expr $(ls filled | wc -l) + 1); test $time -gt {times} || "
+            "{ head -c 4M /dev/zero > disk/ballast; touch filled/$time; }")
+    (job.folder / "filled").mkdir()
     job.start(program("file_steps"), "@a", f"0:exec >> disk/log; echo 1; {fill}; seq 2 20000; rm -f disk/ballast",
-              flags=[*ON_DEMAND, "--checkpoint-dir", "saved", "--protect-ignore", "filled", "--protect-ignore", "disk/ballast"],
+              flags=[*ON_DEMAND, "--checkpoint-dir", folder, "--protect-ignore", "filled", "--protect-ignore", "disk/ballast"],
               under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
     job.wait_for_output("^at a")
-    assert tocsin(job, "checkpoint").returncode == 0
+    assert "Checkpoint 1 is" in (command := tocsin(job, "checkpoint")).stdout or "is in memory" in command.stderr
     (job.folder / "a").touch()
     assert job.wait() == 0
     return (job.folder / "log").read_text().split()
@@ -182,6 +184,10 @@ def write_to_a_full_disk(job, relief):
 
 def test_a_write_that_finds_the_disk_full_is_made_once_more(job):
     assert len(write_to_a_full_disk(job, "rm -f disk/ballast")) == 20000
+
+
+def test_it_is_made_again_and_again_beside_a_flush_that_has_failed(job, full_disk):
+    assert len(write_to_a_full_disk(job, "rm -f disk/ballast", 3, full_disk / "saved")) == 20000
 
 
 def test_a_disk_that_stays_full_is_the_programs_to_deal_with(job):

@@ -209,13 +209,20 @@ void Protection::on_confirmed(const store::Version& version, Instant taken) {
 }
 
 // A flush may have taken the room for a moment, as under a quota that nothing shows, and few
-// programs check their writes. Each version is flushed once, so a second time has another cause,
-// and the program is told.
+// programs check their writes. One that fails does so on node after node. But the cause may be the
+// program's own, so in the end it is told.
 void Protection::on_out_of_room() {
-  if (!has_checkpoint_folder(context_.settings) || !current_ || !current_->checkpointer) return;
-  const store::Stamp newest = std::max(store_.confirmed().in_memory.version, settled_).stamp;
-  if (newest <= retried_for_room_) return;
-  retried_for_room_ = newest;
+  constexpr int retries_max = 10;
+  if (!has_checkpoint_folder(context_.settings) || !current_ || !current_->checkpointer ||
+      current_->checkpointer->is_spoilt()) {
+    return;
+  }
+  const store::Confirmed confirmed = store_.confirmed();
+  const store::Stamp newest = std::max(confirmed.in_memory.version, settled_).stamp;
+  if (std::exchange(retried_for_room_, newest) != newest) retries_for_room_ = 0;
+  const bool is_flushed = confirmed.on_disk.version.stamp == newest;
+  if (newest == 0 || retries_for_room_ >= (is_flushed ? 1 : retries_max)) return;
+  ++retries_for_room_;
   current_->checkpointer->take_no_more();
   current_->attempt.attribution().interrupt(
       {1, fmt::format("a write on {} found its disk full, which a checkpoint may have filled",

@@ -83,6 +83,7 @@ class Protection final : public Rollback {
   std::optional<std::uint32_t> view_of_last_retry_;
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   store::Stamp retried_for_room_ = 0;  // The last version that was gone back to for a full disk.
+  int retries_for_room_ = 0;
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.
