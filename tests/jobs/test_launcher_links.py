@@ -305,3 +305,17 @@ def test_two_runs_get_two_folders_whatever_their_flags(job, submit, words):
         (job.folder / name).mkdir()
         assert job.wait_for_exit(submit(number, *(word.format(name) for word in words))) == 0
     assert len(list(job.folder.glob("checkpoints-*"))) == 2
+
+
+@pytest.mark.parametrize("words", [
+    "-wdir {} model", "--wd {} model", "-wdir={} model", "--x CASE={} model", "--genv CASE {} model", "-env=CASE {} model",
+    "-oversubscribe {}", "-protect {}", "--genvall {}", "-mca a b {}", "--mca=a b {}", "-- -{} a"])
+def test_the_batch_script_reads_flags_as_mpiexec_does(job, submit, words):
+    """Its folder depends on the case, and on no flag that is of no consequence."""
+    def folder_for(line):
+        assert job.wait_for_exit(submit(1, *line.split())) == 0
+        return (job.folder / "named").read_text()
+
+    (job.folder / "mpiexec").write_text('#!/bin/sh\necho "$3" > named\n')
+    (job.folder / "mpiexec").chmod(0o700)
+    assert folder_for(words.format("one")) == folder_for("-n 2 " + words.format("one")) != folder_for(words.format("two"))
