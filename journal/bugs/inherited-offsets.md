@@ -23,6 +23,6 @@ for each other's. Locks are now taken once the description is shared, and not at
 
 **Cost.** Two more messages between a restorer and its agent, for each such file after a move.
 
-**Left.** Ranks of different `--local-nodes` no longer share the offset after a move to another host, or that of an input after a restart. An inherited file that is another on the new host ends the job, even if no rank would have read it: nothing tells. `--protect-ignore` cures that.
+**Left.** [More was found](inherited-offsets-of-nodes-and-caller.md). An inherited file that is another on the new host ends the job, even if no rank would have read it: nothing tells. `--protect-ignore` cures that.
 
 Reproducers: inherited-offset-survives-restart, moved-ranks-split-inherited-offset, moved-rank-waits-for-new-hosts-lock

@@ -14,6 +14,7 @@
 #include <utility>
 #include <vector>
 
+#include "agent/children/inherited_files.hpp"
 #include "agent/children/input_spool.hpp"
 #include "agent/network/address.hpp"
 #include "agent/output/child_output.hpp"
@@ -81,6 +82,8 @@ struct Resources {
   Descriptor datagram_socket;                     // Bound.
   Descriptor stream_socket;                       // Bound. The agent makes it listen.
   std::shared_ptr<const InputSpool> input_spool;  // Rank 0's standard input. Null for none.
+  // Null unless the job can roll back or restart.
+  std::shared_ptr<const InheritedFiles> inherited_files;
 
   // Takes the reading ends of a new process's standard output and error. Must not block.
   // If not set, children share the agent's streams.

@@ -60,7 +60,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                log_,          waits_, std::bind_front(&NodeAgent::print_message, this),
                watcher_.get()},
       protocol_deadline_(loop_, [] {}),
-      program_(context_),
+      program_(context_, resources_.inherited_files),
       datagrams_(loop_, std::move(resources_.datagram_socket), settings.nodes,
                  {.on_datagram = std::bind_front(&NodeAgent::on_datagram, this),
                   .on_port_unreachable = std::bind_front(&NodeAgent::on_port_unreachable, this)}),

@@ -43,8 +43,8 @@ struct CheckpointMessage {
     saved,    // `number` is the image's size.
     started,  // `number` is the pid of the process that is to become the rank. It has no answer.
     // With a descriptor of a file that the ranks had inherited, and that has been opened again.
-    // Those
-    // of a logical node that offer one with the same text are to have one offset.
+    // Processes that began on one machine, and offer one with the same text, are to have one
+    // offset.
     offer_file,
     shared,     // Its text is the name by which the process knows its host.
     restored,   // `number` and `characters` are those of the order to save.

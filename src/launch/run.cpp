@@ -13,6 +13,7 @@
 #include <sstream>
 
 #include "agent/bootstrap/bootstrap.hpp"
+#include "agent/children/async_exec.hpp"
 #include "agent/children/process_table.hpp"
 #include "agent/limits.hpp"
 #include "agent/protect/file_rollback.hpp"
@@ -210,12 +211,21 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .may_be_other = !relay && first != 0,
       .cut_signal = relay ? std::move(relay->input_cut) : Descriptor(),
       .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
-  for (agent::Resources& node : nodes) node.input_spool = spool;
+  std::shared_ptr<const agent::InheritedFiles> inherited_files;
+  if (options.job.protect || options.job.max_restarts > 0) {
+    inherited_files = std::make_shared<const agent::InheritedFiles>(
+        agent::inheritable_descriptors(), options.job.protect.has_value());
+  }
+  for (agent::Resources& node : nodes) {
+    node.input_spool = spool;
+    node.inherited_files = inherited_files;
+  }
   const bool is_whole_job = nodes.size() == options.job.nodes.size();
   agent::NodeExit outcome =
       supervise_nodes(options.job, first, std::move(nodes),
                       relay ? std::move(relay->flushes) : agent::FlushSocket(),
                       std::bind_front(run_node, std::cref(options), std::cref(shares)));
+  if (inherited_files) inherited_files->hand_back();
   // With --node-index, only the agents know the job's id.
   if (is_whole_job && !options.host_index && !outcome.is_final)
     remove_undo_records(options.job, outcome);

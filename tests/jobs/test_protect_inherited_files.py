@@ -51,6 +51,98 @@ def test_a_restart_reads_an_input_from_its_start(job):
     assert job.wait() == 0 and "read one" in job.stdout
 
 
+def numbered_input(job):
+    (job.folder / "input").write_text("".join(f"{number}\n" for number in range(100, 200)))
+
+
+def records_in(job, name):
+    return sorted(map(int, (job.folder / name).read_text().split()))
+
+
+COPY = "dd bs=4 count=1 status=none <&3 >&4"
+
+
+@pytest.mark.parametrize("opening", ["3<input", "3<>input"])
+def test_after_a_restart_all_nodes_and_the_caller_still_share_an_input(job, opening):
+    numbered_input(job)
+    script = f'exec 4>>result.$TOCSIN_ATTEMPT; {COPY}; "$@" || exit; {COPY.replace("&3", "&5")}'
+    caller = ["sh", "-c", f'exec {opening} 5<&3; "$@" && exec 4>next && {COPY}', "sh"]
+    job.start("sh", "-c", script, "sh", STEPS, "@a", ranks=4, nodes=4, flags=["--max-restarts", 1], under=caller)
+    job.wait_for_output("^at a")
+    job.kill_rank(3)
+    job.wait_for_output("^at a", count=2)
+    pass_gate(job)
+    assert records_in(job, "result.1") == list(range(100, 108)) and records_in(job, "next") == [108]
+
+
+@needs_images
+def test_the_nodes_of_a_machine_that_move_to_another_go_on_sharing_an_offset(job):
+    """The last machine is the spare."""
+    numbered_input(job)
+    job.plan(*around_gate(COPY, COPY), ranks=4, nodes=3, flags=[*ON_DEMAND, "--local-nodes", 2, "--spare-nodes", 2])
+    for machine in range(3):
+        job.start_node(machine, prefix=redirecting(f"3<input 4>result.{machine}"))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_nodes(job, 1)
+    pass_gate(job)
+    assert records_in(job, "result.0") == records_in(job, "result.1") == [100, 101, 102, 103]
+
+
+@needs_images
+@pytest.mark.parametrize("again", ["3<input 4<>result", "3<input 4>>result", "3<>input 4<result", ""])
+def test_resumed_ranks_go_on_sharing_their_offsets(job, again):
+    numbered_input(job)
+    command = around_gate(COPY, COPY)
+    options = {"ranks": 4, "nodes": 2, "flags": [*ON_DEMAND, "--checkpoint-dir", "saved"]}
+    job.start(*command, **options, under=redirecting("3<input 4>result"))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(job.start(*command, **options, under=redirecting(again)).launchers[-1]) == 0
+    assert records_in(job, "result") == list(range(100, 108))
+
+
+@needs_images
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("mode", ["rb", "r+b", "wb"])
+def test_a_rollback_leaves_the_offset_of_a_file_that_only_the_caller_uses(job, mode, has_checkpoint):
+    numbered_input(job)
+    with open(job.folder / "input", mode, buffering=0) as file:
+        job.start(STEPS, "@a", ranks=2, nodes=2, flags=ON_DEMAND, pass_fds=[file.fileno()])
+        job.wait_for_output("^at a")
+        assert not has_checkpoint or tocsin(job, "checkpoint").returncode == 0
+        file.write(b"100\n") if mode == "wb" else file.read(4)
+        kill_rank(job, 0)
+        pass_gate(job)
+        assert file.tell() == 4
+
+
+@needs_images
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_the_caller_goes_on_where_a_job_that_has_rolled_back_has_ended(job, has_checkpoint):
+    numbered_input(job)
+    caller = ["sh", "-c", f'exec 3<input 4>result; "$@" && {COPY}', "sh"]
+    job.start(*around_gate(COPY, COPY), ranks=2, nodes=2, flags=ON_DEMAND, under=caller)
+    job.wait_for_output("^at a")
+    assert not has_checkpoint or tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 0)
+    kill_rank(job, 1)
+    pass_gate(job)
+    assert records_in(job, "result") == list(range(100, 105))
+
+
+@needs_images
+def test_ranks_that_have_opened_an_inherited_file_again_keep_their_own_offsets(job):
+    numbered_input(job)
+    job.start(*around_gate(f"exec 3</dev/fd/3; {COPY}", COPY), ranks=2, flags=ON_DEMAND, under=redirecting("3<input 4>result"))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 0)
+    pass_gate(job)
+    assert records_in(job, "result") == [100, 100, 101, 101]
+
+
 @needs_images
 @pytest.mark.parametrize("rollbacks", [1, 2])
 def test_ranks_that_have_moved_share_their_offsets_and_no_others(job, rollbacks):

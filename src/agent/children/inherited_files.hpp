@@ -1,34 +1,60 @@
 #pragma once
 
-#include <sys/types.h>
+#include <sys/stat.h>
 
 #include <span>
 #include <vector>
 
+#include "agent/children/shared_descriptions.hpp"
+
 namespace tocsin::agent {
 
-// The regular files that mpiexec was started with, as by `3<input`. The ranks move their offsets,
-// so those have to go back when the ranks start afresh.
+// The regular files that mpiexec was started with, as by `3<input`. The ranks of a machine have one
+// offset in each, which has to go back with them. But it is also that of mpiexec's caller, who may
+// be the only one to use it, and nothing tells who has moved it.
+//
+//   The file is                      After a fault
+//   read, or overwritten in place    The job goes on with an offset of its own. If that ends up
+//                                    ahead of the caller's, the caller gets it.
+//   written at its end               The offset stays the caller's, since both may write. It goes
+//                                    back only if what was added has been undone.
+//
+// Each call may block, and throws Error.
 class InheritedFiles {
  public:
-  explicit InheritedFiles(std::span<const int> descriptors);
+  // Make it before the agents are forked.
+  InheritedFiles(std::span<const int> descriptors, bool is_protected);
 
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
+  [[nodiscard]] const SharedDescriptions& shared() const { return shared_; }
+
+  // Each agent calls this before it starts any process again. For a restart, which undoes no
+  // output, it also rewinds the inputs.
+  void renew(Generation generation) const;
   // For a rollback to the start, once the files are undone and while no rank runs on any node.
   void rewind() const;
-  // For a restart, which undoes no output. Nodes that share the offset restart at different times,
-  // so each takes one of its own.
-  void reopen_inputs() const;
+  // For the supervisor, once the agents have ended.
+  void hand_back() const;
 
  private:
   struct File {
-    int descriptor = 0;
+    std::vector<int> numbers;  // Several after `4<&3`.
+    struct stat status {};
     int flags = 0;
     off_t offset = 0;
-    off_t size = 0;
+
+    [[nodiscard]] int descriptor() const { return numbers.front(); }
+    [[nodiscard]] std::string key() const { return std::to_string(descriptor()); }
+    [[nodiscard]] bool is_read_only() const;
+    [[nodiscard]] bool is_written_at_end() const;
+    [[nodiscard]] bool is_input() const;
   };
 
+  void renew(const File& file, Generation generation) const;
+
+  bool is_protected_;
   std::vector<File> files_;
+  SharedDescriptions shared_;
 };
 
 }  // namespace tocsin::agent

@@ -61,11 +61,12 @@ Descriptor make_placeholder() {
 
 }  // namespace
 
-Program::Program(const AgentContext& context)
+Program::Program(const AgentContext& context, std::shared_ptr<const InheritedFiles> inherited_files)
     : started_(context.started),
       name_(context.settings.command.front()),
       environment_(own_environment_with(context.settings.environment)),
       inherited_(inheritable_descriptors()),
+      inherited_files_(std::move(inherited_files)),
       withheld_(context.settings.protect ? streams_among(inherited_) : std::vector<int>()),
       placeholder_(withheld_.empty() ? Descriptor() : make_placeholder()),
       files_(std::make_shared<PinnedFiles>(value_of("LD_AUDIT=", environment_),
@@ -113,17 +114,37 @@ void Program::probe_files(std::function<void()> on_answer) {
 }
 
 void Program::rewind_inherited_files(std::function<void()> on_done) {
-  if (inherited_files_.is_empty()) return on_done();
+  if (inherited_files_->is_empty()) return on_done();
   thread_.submit("rewind the inherited files",
                  [files = inherited_files_, on_done = std::move(on_done)](const TaskContext& task) {
-                   files.rewind();
+                   files->rewind();
                    task.post(on_done);
                  });
 }
 
-void Program::reopen_inherited_inputs() {
-  thread_.submit("open the inherited files again",
-                 [files = inherited_files_](const TaskContext&) { files.reopen_inputs(); });
+void Program::renew_inherited_files(Generation generation) {
+  submit("open the inherited files again",
+         [files = inherited_files_, generation](const TaskContext&) { files->renew(generation); });
+}
+
+void Program::share_description(SharedDescriptions::Name name, Descriptor offered,
+                                std::function<void(int)> on_shared) {
+  submit("share an inherited file", [files = inherited_files_, name = std::move(name),
+                                     file = std::make_shared<Descriptor>(std::move(offered)),
+                                     on_shared = std::move(on_shared)](const TaskContext& task) {
+    *file = files->shared().find_or_add(name, [&] { return std::move(*file); });
+    if (*file) task.post([file, on_shared] { on_shared(file->get()); });
+  });
+}
+
+void Program::submit(std::string purpose, store::DiskThread::Task task) {
+  thread_.submit(std::move(purpose), [task = std::move(task)](const TaskContext& context) {
+    try {
+      task(context);
+    } catch (const Error& error) {
+      context.post([error] { throw Error(error); });
+    }
+  });
 }
 
 AsyncExec::Request Program::make_request(const StartPlan& plan, std::vector<std::string> command,

@@ -20,7 +20,7 @@ namespace tocsin::agent {
 // files are touched only by a background thread.
 class Program {
  public:
-  explicit Program(const AgentContext& context);
+  Program(const AgentContext& context, std::shared_ptr<const InheritedFiles> inherited_files);
   Program(const Program&) = delete;
   ~Program();
 
@@ -36,7 +36,11 @@ class Program {
   // See InheritedFiles for these two. The first calls back on the loop. The second is done before
   // the next `plan_start` is.
   void rewind_inherited_files(std::function<void()> on_done);
-  void reopen_inherited_inputs();
+  void renew_inherited_files(Generation generation);
+  // Calls back on the loop with the first description that any agent of this machine has offered
+  // under `name`, unless the generation is over.
+  void share_description(SharedDescriptions::Name name, Descriptor offered,
+                         std::function<void(int descriptor)> on_shared);
   // The caller adds the streams and the cores. `variables` are NAME=VALUE, and override the job's.
   [[nodiscard]] AsyncExec::Request make_request(const StartPlan& plan,
                                                 std::vector<std::string> command,
@@ -48,13 +52,15 @@ class Program {
   using TaskContext = store::DiskThread::Context;
 
   void on_code_added(const board::CodeFile& file);
+  // An Error of the task's is thrown on the loop.
+  void submit(std::string purpose, store::DiskThread::Task task);
 
   Instant started_;
   std::optional<Duration> time_to_init_;
   std::string name_;
   std::vector<std::string> environment_;
   std::vector<int> inherited_;  // What mpiexec was started with, beyond the standard streams.
-  InheritedFiles inherited_files_{inherited_};
+  std::shared_ptr<const InheritedFiles> inherited_files_;  // Used only on `thread_`.
   std::vector<int> withheld_;  // Those of them for which processes get `placeholder_`.
   Descriptor placeholder_;
   std::shared_ptr<PinnedFiles> files_;  // Used only on `thread_`.

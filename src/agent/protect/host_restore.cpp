@@ -77,10 +77,7 @@ void HostRestore::restore(Handler done) {
 
 void HostRestore::send_image(ProcessId process) {
   const NodeId node = placement().logical(process).node;
-  const AgentSettings& settings = services_.context.settings;
-  const bool has_moved =
-      settings.nodes.size() > settings.local_nodes &&
-      index_of(node) / settings.local_nodes != index_of(settings.self) / settings.local_nodes;
+  const bool has_moved = machine_of(node) != machine_of(services_.context.settings.self);
   Descriptor& regions = regions_[node];
   if (!regions) {
     regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
@@ -103,11 +100,21 @@ void HostRestore::send_image(ProcessId process) {
 }
 
 void HostRestore::share_file(ProcessId process, const std::string& key, Descriptor offered) {
-  Descriptor& first = shared_files_[{placement().logical(process).node, key}];
-  if (!first) first = std::move(offered);
   // Without a descriptor, the answer has the process offer its own again.
-  if (!first || !services_.channels.send(process, {Kind::share_file}, std::array{first.get()}))
-    services_.channels.send(process, {Kind::share_file});
+  const auto answer = [this, process](int shared) {
+    if (shared < 0 || !services_.channels.send(process, {Kind::share_file}, std::array{shared}))
+      services_.channels.send(process, {Kind::share_file});
+  };
+  if (!offered) return answer(-1);
+  const std::size_t first_machine = machine_of(placement().logical(process).node);
+  services_.attempt.local_processes().program().share_description(
+      {services_.attempt.number(), fmt::format("{} {}", first_machine, key)}, std::move(offered),
+      lifetime_.guard(answer));
+}
+
+std::size_t HostRestore::machine_of(NodeId node) const {
+  const AgentSettings& settings = services_.context.settings;
+  return settings.nodes.size() > settings.local_nodes ? index_of(node) / settings.local_nodes : 0;
 }
 
 void HostRestore::resend_images() {

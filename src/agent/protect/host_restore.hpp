@@ -41,6 +41,7 @@ class HostRestore {
   void fetch_image(ProcessId process, std::function<void()> next);
   void send_image(ProcessId process);
   void share_file(ProcessId process, const std::string& key, Descriptor offered);
+  [[nodiscard]] std::size_t machine_of(NodeId node) const;
   void resend_images();
   void on_started(ProcessId id, pid_t pid);
   void rewind_input(std::uint64_t position);
@@ -57,7 +58,6 @@ class HostRestore {
   std::function<void(const std::string&)> on_unavailable_;
   std::map<ProcessId, Part> parts_;
   std::map<NodeId, Descriptor> regions_;  // A file for the shared regions of each logical node.
-  std::map<std::pair<NodeId, std::string>, Descriptor> shared_files_;
   std::vector<ProcessId> unsent_;  // Their images wait for room among the descriptors in flight.
   Timer resend_timer_{services_.context.loop, [this] { resend_images(); }};
   WaitRegistry::Registration resend_wait_;

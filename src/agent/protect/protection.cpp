@@ -106,6 +106,8 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   attempt.filter_requests(std::bind_front(&Protection::on_request, this));
   const std::uint64_t stamp = plan.version;
   if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
+  if (plan.generation > 0 || stamp != 0)
+    attempt.local_processes().program().renew_inherited_files(plan.generation);
   const auto on_held = [this, done](const PhaseResult& result) {
     result.kind == PhaseResult::Kind::ok ? done({}) : on_unavailable(result.reason);
   };

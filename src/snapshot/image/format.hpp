@@ -136,10 +136,13 @@ struct OpenFile {
   std::uint64_t contents_size = 0;  // Of an unlinked file, whose bytes are in the image.
   std::uint64_t owner = 0;          // Of a named file.
   // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
+  // For a named file, 1 if it is open for writing and the offset is at its end.
   std::uint64_t mode = 0;
   LocalFileSample sample;  // Of a named file that can be read.
   Slice path;
   Slice details;
+
+  [[nodiscard]] bool was_written_to_end() const { return kind == Kind::named && mode != 0; }
 };
 
 }  // namespace tocsin::image

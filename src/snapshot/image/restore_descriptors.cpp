@@ -44,6 +44,17 @@ Start::Inherited* find_inherited(std::int64_t number) {
   return found != start.descriptors.end() ? &*found : nullptr;
 }
 
+// The offset of an inherited output is also that of mpiexec's caller. If the file has kept what was
+// added through it, then that was not the job's to undo, and must not be overwritten.
+bool must_go_back(int inherited, const OpenFile& file) {
+  const auto saved = static_cast<off_t>(file.position);
+  const off_t offset = ::lseek(inherited, 0, SEEK_CUR);
+  struct stat status {};
+  const bool has_grown = file.was_written_to_end() && offset > saved &&
+                         ::fstat(inherited, &status) == 0 && status.st_size >= offset;
+  return offset != saved && !has_grown;
+}
+
 // For reading and writing, which never waits for another end. An empty path stands for a new pipe.
 Descriptor open_pipe(const std::string& path) {
   const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
@@ -68,6 +79,13 @@ bool is_heir(const Description& image, const OpenFile& file) {
   const OpenFile* in_place = image.find_open_file(file.other);
   if (in_place != nullptr && is_rival(*in_place)) return in_place->number == file.number;
   return std::ranges::find_if(image.open_files, is_rival)->number == file.number;
+}
+
+// A job that began with `4>result` is resumed with `4<>result`, which does not truncate.
+bool has_access_for(int inherited, const OpenFile& file) {
+  const int access = ::fcntl(inherited, F_GETFL) & O_ACCMODE;
+  const int wanted = file.status_flags & O_ACCMODE;
+  return access == wanted || (inherited > STDERR_FILENO && access == O_RDWR && wanted == O_WRONLY);
 }
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file,
@@ -192,8 +210,7 @@ void DescriptorTable::open_named(const OpenFile& file) {
                         ::stat(path.c_str(), &status) == 0;
   const Inode inode{status.st_dev, status.st_ino};
   const bool is_shared =
-      inherits && inherited->inode == inode &&
-      ((::fcntl(inherited->number, F_GETFL) ^ file.status_flags) & O_ACCMODE) == 0;
+      inherits && inherited->inode == inode && has_access_for(inherited->number, file);
   if (is_shared) inherited->has_heir = true;
   const int descriptor = is_shared
                              ? ::dup(inherited->number)
@@ -203,7 +220,8 @@ void DescriptorTable::open_named(const OpenFile& file) {
       file.sample.is_namesake(held_[file.number]))
     throw HostMismatch(fmt::format(
         "{} here is another file than the one that it was reading (see --protect-ignore)", path));
-  ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
+  if (!is_shared || must_go_back(held_[file.number], file))
+    ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);
 }
 

@@ -6,7 +6,9 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <utility>
 
+#include "base/inherited_description.hpp"
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/fdinfo.hpp"
 #include "snapshot/image/old_inodes.hpp"
@@ -77,7 +79,12 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   file.owner = status.st_uid;
   if ((file.status_flags & O_ACCMODE) != O_WRONLY)
     file.sample = LocalFileSample::with_digest(file.number);
-  file.other = inherited_as;
+  const bool is_own_offset = inherited_as > STDERR_FILENO && S_ISREG(status.st_mode) &&
+                             !is_marked_as_inherited(file.number);
+  file.other = is_own_offset ? -1 : inherited_as;
+  // The size was read first, so a write of the caller's in between changes nothing.
+  file.mode = (file.status_flags & O_ACCMODE) != O_RDONLY &&
+              std::cmp_greater_equal(file.position, status.st_size);
   return describe_locks(draft, file);
 }
 

@@ -9,6 +9,7 @@
 #include <utility>
 
 #include "base/error.hpp"
+#include "base/inherited_description.hpp"
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
 #include "snapshot/image/proc.hpp"
@@ -74,7 +75,7 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images, bool has
       if (!was_inherited(image, file)) continue;
       const auto number = static_cast<int>(file.other);
       const bool agent_has_it = has_inherited(image.text(file.path), number);
-      if (agent_has_it && !has_moved) continue;
+      if (agent_has_it && !has_moved && image::has_access_for(number, file)) continue;
       const image::Slice locks = std::exchange(file.details, {});
       // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
       files_.push_back({member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks});
@@ -99,6 +100,7 @@ void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
     const Descriptor shared(
         trade(agent, fmt::format("{} {} {} {}", number, access, file.position, path), own));
     checked(::dup3(shared.get(), own, O_CLOEXEC), fmt::format("share {} again", path));
+    mark_as_inherited(own);
     file.details = each.locks;
     image::take_locks(image, file, own);
     count_as_inherited(own, number);

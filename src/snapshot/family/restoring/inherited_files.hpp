@@ -1,5 +1,5 @@
-// The ranks of a node have one offset in a file that mpiexec was started with, as by `3>result`. A
-// restored rank takes it from its agent if that has the same. Otherwise, as after a move, each
+// The ranks of a machine have one offset in a file that mpiexec was started with, as by `3>result`.
+// A restored rank takes it from its agent if that has the same. Otherwise, as after a move, each
 // restorer opens the file and offers it to the agent, which gives all of them the first.
 #pragma once
 

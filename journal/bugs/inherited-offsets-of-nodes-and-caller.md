@@ -1,0 +1,26 @@
+# An inherited offset came apart between nodes, and a rollback took the caller's
+
+**Showed.** With `mpiexec --local-nodes 4 ./model 3<input 4>result`, each node had an offset of its own after a restart, a move, or a resume that was not given
+the same descriptors: input was read twice, and records were overwritten. A rollback also set back the offset of a file that only the caller of `mpiexec` used,
+as in `while read -u 3 case; do mpiexec … & done 3<list`, and had the caller overwrite its own log. And ranks that had each opened an inherited file again, by
+`exec 3</dev/fd/3`, came back sharing one offset. The status was 0.
+
+**Found by.** A tester of [the first fix](inherited-offsets.md), and the last case by reading.
+
+**Cause.** Agents had no way to give each other an open file description. A rollback moved the caller's own description, whoever had used it. And a descriptor
+counted as inherited if its file was.
+
+**Fix.** The agents of a machine keep new descriptions in a socket that all have inherited (`agent/children/shared_descriptions.hpp`). After a fault the job goes
+on with one of its own, and the caller gets its offset at the end, if that is ahead. An output that is written at its end stays the caller's, and goes back only if
+what was added has been undone (`agent/children/inherited_files.hpp`). Inherited descriptions have a mark (`base/inherited_description.hpp`).
+
+**Test.** Six tests in `tests/jobs/test_protect_inherited_files.py`, from `test_after_a_restart_all_nodes_and_the_caller_still_share_an_input` on.
+
+**Cost.** Three descriptors in each agent of a job that can roll back or restart. An inherited output under `--protect-ignore` now repeats records after a
+rollback, as standard output does, where it used to overwrite them.
+
+**Left.** A description that holds a lock, or that the user could not open, has no substitute, so it is set back for the caller too. A resumed job leaves the caller
+at least at the offset that the checkpoint has. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
+a file again, and a fresh offset would silently give each replacement the first record.
+
+Reproducers: ranks-on-one-host-split-inherited-input, resumed-ranks-split-inherited-offset, rollback-rewinds-callers-list
