@@ -17,15 +17,23 @@ all but two of the disks that got it are there, and none of them has a trace of 
 and two absent. In the first, the power fails after version 10 is confirmed, and the two are destroyed. In the second, the nodes of D lose their power at that
 same moment, and the two go on and confirm 20, as promise 12 and row C1 let them once the others are proved dead, or if they are a majority. D holds the same bytes in both.
 Row C3 demands that the first resumes from 10, and C4 that the second does not. A job that sees only D must break one. The two could refuse to confirm
-20, but then a job that has lost nodes could never save itself again, and the newer state would be lost for certain.
+20, but then a job that has lost nodes could never save itself again, and the newer state would be lost for certain. Nor can D be marked: its nodes are off by then.
+A witness on another disk would tell the two apart, but a job of `recovery.h` need not have one.
 
 **Cost.** A job that has lost more than two of its hosts' disks resumes only with `tocsin_restore_older`, or once the user has removed the files `written-*`.
 Half of them used to do for a version in copies. Each flush has one more empty file, and the servers' messages change. Earlier flushes are read as before.
 
-Any trace of the newer version, on any one disk, is heeded. Under `--protect` the undo records beside the program's files are such a trace.
+**What it can harm.** Any trace of the newer version in any one checkpoint folder is heeded. Without one, the older version is whole, the newer stays on the absent disks,
+and the work between them is done again. Under `--protect` the undo records do not keep the older version from being taken. They keep the files right:
+
+| The records beside the files | The job |
+|---|---|
+| reach back to the older version, as they do until the checkpoint after the next flush | takes the files back with it, and ends as a run without faults would. Both protected resumes of [the campaign](../power-cuts.md) did so |
+| no longer do | is refused, and changes no file |
+| are in a journal that the stale disk [never heard of](stale-disk-misses-journal.md) | finds it through the working folder, and goes on as above. If that is missing too, it builds on no file that has been written since |
 
 **Test.** `tests/known_bugs/store/older-version-on-the-only-disks`, which is expected to fail.
 `test_disks_that_were_left_behind...` and `test_too_few_of_the_disks...` show the fix. `test_an_older_version_is_never_passed_off_as_the_newest`
-and `test_nodes_come_back_with_an_old_disk_and_an_empty_one` cover the cases with a trace.
+and `test_nodes_come_back_with_an_old_disk_and_an_empty_one` cover the cases with a trace, and `tests/jobs/test_protect_stale_disks.py` the table.
 
 Reproducers: older-version-on-the-only-disks

@@ -16,6 +16,7 @@ class DiskResumption {
     store::Version version;  // Empty if there is none.
     std::uint64_t run = 0;
     std::string error;
+    bool lacks_disks = false;
   };
   static constexpr AgreementKey key{checkpoint_group(0), AgreementSeries::library};
 
@@ -25,7 +26,7 @@ class DiskResumption {
     store.use_folder(context.settings.protect->folder);
     store.load({.search = 1, .undoes_files = true}, lifetime_, [&](const store::Response& found) {
       outcome_ = {found.version, run_after(found.status.search_result.newest_stamp),
-                  found.failure_text};
+                  found.failure_text, found.status.search_result.lacks_disks};
       vote_as_host(context, key, {.notes = {wire::encode(outcome_.run)}});
     });
   }

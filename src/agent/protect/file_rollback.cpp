@@ -123,7 +123,7 @@ void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller
 
 void FileRollback::expect(const std::vector<HostFiles>& outputs,
                           const protocol::Placement& placement) {
-  refresh_ = {};
+  refresh_ = {.lacks_disks = lacks_disks_};
   for (const HostFiles& host : outputs) {
     if (host.states.empty()) continue;
     const bool runs_here = std::ranges::any_of(placement.blocks(), [&](const auto& block) {
@@ -150,6 +150,7 @@ void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lif
 files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver) {
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
+  if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
   // A program that starts afresh needs nothing that it wrote before.
   if (plan.version == 0) hosts_.clear();
   for (const protocol::Placement::Block& block : plan.placement.blocks()) {

@@ -41,6 +41,8 @@ class FileRollback {
   void forget_before(std::uint64_t version);
 
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);
+  // The job begins without the disks of some hosts, and so without their lists of journals.
+  void note_missing_disks() { lacks_disks_ = true; }
   // Of the version that is being restored. `refresh` checks them.
   void expect(const std::vector<HostFiles>& outputs, const protocol::Placement& placement);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
@@ -69,6 +71,7 @@ class FileRollback {
   snapshot::files::Refresh refresh_;
   std::uint64_t forgotten_before_ = 0;
   bool ignores_answers_ = false;
+  bool lacks_disks_ = false;
   Lifetime lifetime_;
 };
 

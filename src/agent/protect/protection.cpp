@@ -83,6 +83,7 @@ void Protection::begin_run(const std::function<void(std::uint64_t)>& done) {
   resumption_.emplace(context_, store_, [this, done](const DiskResumption::Outcome& found) {
     run_ = found.run;
     settled_ = found.version;
+    if (found.lacks_disks) files_.note_missing_disks();
     if (!found.error.empty()) exits_.fail("the job cannot resume: " + found.error);
     done(found.version.stamp);
   });

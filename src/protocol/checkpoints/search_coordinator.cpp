@@ -233,6 +233,7 @@ bool SearchCoordinator::choose(RootStep& step, const History& history, SearchRes
     if (outcome == Outcome::pending) return false;
     if (outcome == Outcome::failed) continue;
     result.version = flush.version;
+    result.lacks_disks = count_of(found.seats) < found.parts_written;
     if (found.is_committed) source = found;
     return true;
   }

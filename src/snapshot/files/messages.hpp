@@ -105,10 +105,11 @@ struct Undo {
   std::vector<Bytes> manifests;  // Of the hosts whose ranks now run here.
   JobId saver{};                 // Of the version.
   bool only_checks = false;      // That the journals reach back to it. No file changes.
+  Bytes outputs;  // If the version is an earlier job's: `first_outputs` of the Refresh to come.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
-                    self.only_checks);
+                    self.only_checks, self.outputs);
   }
 };
 
@@ -118,10 +119,17 @@ struct Refresh {
   // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
-  bool resumes = false;  // The version is an earlier job's, so its files are checked.
+  bool resumes = false;      // The version is an earlier job's, so its files are checked.
+  bool lacks_disks = false;  // Of the hosts that had saved the version that the job began from.
+
+  [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
+  // They name the register of runs that this host is to use.
+  [[nodiscard]] const Bytes& first_outputs() const {
+    return (outputs.empty() ? other_outputs : outputs).front();
+  }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.resumes);
+    return std::tie(self.outputs, self.other_outputs, self.resumes, self.lacks_disks);
   }
 };
 

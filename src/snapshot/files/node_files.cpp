@@ -101,7 +101,11 @@ std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests
 NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report)
     : job_(settings.job),
       has_other_hosts_(settings.host_count > 1),
-      journals_(settings, report),
+      journals_(settings,
+                [this, report](const NewJournal& made) {
+                  outputs_.states().on_new_journal(made);
+                  report(made);
+                }),
       inputs_(journals_),
       code_(settings, report),
       digests_(journals_),
@@ -249,6 +253,8 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
 }
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
+  if (!request.outputs.empty())
+    journals_.listing().add(OutputStates::journals_since(request.outputs));
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {

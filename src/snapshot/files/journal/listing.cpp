@@ -47,7 +47,33 @@ std::string first_step(const std::string& folder, const std::string& path) {
   return path.substr(0, path.find('/', folder.size() + 1));
 }
 
+std::vector<ListEntry> entries_in(const std::string& path, std::string_view prefix) {
+  std::vector<ListEntry> found;
+  for (const std::string& name : list_folder(path)) {
+    const auto target = name.starts_with(prefix) ? read_link(join(path, name)) : std::nullopt;
+    if (target && target != itself) found.push_back({name, *target});
+  }
+  return found;
+}
+
 }  // namespace
+
+void add_entries(const std::string& path, const std::string& folder_name,
+                 const std::vector<ListEntry>& entries) {
+  for (const auto& [name, target] : entries) {
+    const bool is_entry = name.starts_with(journal_entry) || name.starts_with(use_entry);
+    if (!is_entry || name.find('/') != name.npos) continue;
+    if (::symlink(target.c_str(), join(path, name).c_str()) != 0 && errno != EEXIST) {
+      throw_system_error("make " + join(folder_name, name));
+    }
+  }
+}
+
+std::vector<ListEntry> entries_in(const std::string& path) {
+  std::vector<ListEntry> found = entries_in(path, journal_entry);
+  for (ListEntry& use : entries_in(path, use_entry)) found.push_back(std::move(use));
+  return found;
+}
 
 std::string Listing::agree(const std::string& root, const std::string& journal) const {
   const std::string name = entry_for(root);
@@ -68,13 +94,7 @@ std::vector<ListEntry> Listing::note_use(const std::string& journal, JobId job,
 }
 
 void Listing::add(const std::vector<ListEntry>& entries) const {
-  for (const auto& [name, target] : entries) {
-    const bool is_entry = name.starts_with(journal_entry) || name.starts_with(use_entry);
-    if (!is_entry || name.find('/') != name.npos) continue;
-    if (::symlink(target.c_str(), home_.path(name).c_str()) != 0 && errno != EEXIST) {
-      throw_system_error("make " + join(home_.folder(), name));
-    }
-  }
+  add_entries(home_.path(), home_.folder(), entries);
   if (durable_) sync_path(home_.path());
 }
 
@@ -83,24 +103,10 @@ std::optional<std::string> Listing::read(const std::string& name) const {
   return status_of(path) ? read_link(path) : std::nullopt;
 }
 
-std::vector<ListEntry> Listing::entries(std::string_view prefix) const {
-  std::vector<ListEntry> found;
-  for (const std::string& name : list_folder(home_.path())) {
-    const auto target = name.starts_with(prefix) ? read_link(home_.path(name)) : std::nullopt;
-    if (target && target != itself) found.push_back({name, *target});
-  }
-  return found;
-}
-
-std::vector<ListEntry> Listing::entries() const {
-  std::vector<ListEntry> found = entries(journal_entry);
-  for (ListEntry& use : entries(use_entry)) found.push_back(std::move(use));
-  return found;
-}
-
 std::set<std::string> Listing::journals() const {
   std::set<std::string> found;
-  for (ListEntry& entry : entries(journal_entry)) found.insert(std::move(entry.target));
+  for (ListEntry& entry : entries_in(home_.path(), journal_entry))
+    found.insert(std::move(entry.target));
   return found;
 }
 
@@ -114,7 +120,7 @@ std::optional<std::string> Listing::find_loss(const std::string& journal, JobId 
     // Many sites empty a host's /tmp and /dev/shm between two allocations.
     return is_recent && (is_networked(parent_of(journal)) || status_of(use.target));
   };
-  if (std::ranges::none_of(entries(prefix), matters)) return std::nullopt;
+  if (std::ranges::none_of(entries_in(home_.path(), prefix), matters)) return std::nullopt;
   return fmt::format(
       "{} has been removed or replaced, and without it the job's files beside it "
       "cannot go back\n"

@@ -12,6 +12,11 @@
 
 namespace tocsin::snapshot::files {
 
+// For a list in the folder that `path` leads to. They throw Error, and sync nothing.
+void add_entries(const std::string& path, const std::string& folder_name,
+                 const std::vector<ListEntry>& entries);
+[[nodiscard]] std::vector<ListEntry> entries_in(const std::string& path);
+
 // Its members throw Error.
 class Listing {
  public:
@@ -25,7 +30,7 @@ class Listing {
   // Adds those of another host's list.
   void add(const std::vector<ListEntry>& entries) const;
 
-  [[nodiscard]] std::vector<ListEntry> entries() const;
+  [[nodiscard]] std::vector<ListEntry> entries() const { return entries_in(home_.path()); }
   [[nodiscard]] std::set<std::string> journals() const;
   // For a journal that this host does not find. That is harmless if it has no records after
   // `version`, which `saver` saved, or was on another host's own disk, or went together with its
@@ -35,7 +40,6 @@ class Listing {
 
  private:
   [[nodiscard]] std::optional<std::string> read(const std::string& name) const;
-  [[nodiscard]] std::vector<ListEntry> entries(std::string_view prefix) const;
 
   const Journal& home_;
   bool durable_;

@@ -11,6 +11,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view note_prefix = "register.";
+constexpr std::string_view lister_prefix = "writer.";
 constexpr std::uint32_t naming_attempt = UINT32_MAX;  // No journal has this one.
 
 // Of a run's mark, or of a writer's file in a journal.
@@ -19,10 +20,14 @@ std::string job_in(const std::string& path) {
   return last.substr(0, last.find('-'));
 }
 
+std::optional<JournalFolder> open_register(const std::string& name) {
+  return !name.empty() && status_of(name) ? JournalFolder::open(name) : std::nullopt;
+}
+
 }  // namespace
 
 RunRegister::RunRegister(const Journals& journals, const Settings& settings)
-    : home_(journals.home()), receipt_{.signature = journals.run_mark()} {
+    : journals_(journals), home_(journals.home()), receipt_{.signature = journals.run_mark()} {
   const std::string beside_checkpoints = parent_of(parent_of(home_.folder()));
   for (const std::string& parent : {read_link("/proc/self/cwd").value_or("/"), beside_checkpoints})
     places_.push_back(journal_in(parent, settings.job, settings.naming_key, naming_attempt));
@@ -43,6 +48,8 @@ bool RunRegister::sign_at(const std::string& name) {
     if (::symlink(name.c_str(), home_.path(note).c_str()) != 0 && errno != EEXIST) return false;
     const std::optional<JournalFolder> folder = JournalFolder::make(name);
     if (!folder || !leave_mark(folder->path(), receipt_.signature)) return false;
+    if (!journals_.is_home_shared())
+      std::ignore = leave_mark(folder->path(), std::string(lister_prefix) + home_.writer());
     sync_path(parent_of(name));
     receipt_.stranger_count = count_strangers(*folder);
     receipt_.folder = name;
@@ -62,17 +69,39 @@ std::uint64_t RunRegister::count_strangers(const JournalFolder& folder) const {
 }
 
 bool RunRegister::vouches_for(const Receipt& receipt) const {
-  if (receipt.folder.empty() || !status_of(receipt.folder)) return false;
-  const std::optional<JournalFolder> folder = JournalFolder::open(receipt.folder);
+  const std::optional<JournalFolder> folder = open_register(receipt.folder);
   return folder && status_of(folder->path(receipt.signature)) &&
          count_strangers(*folder) <= receipt.stranger_count;
+}
+
+// As for a signature, the job goes on without. The marks can be removed even on a full disk.
+void RunRegister::list(const std::vector<ListEntry>& entries) const {
+  std::optional<JournalFolder> folder;
+  try {
+    folder = open_register(receipt_.folder);
+    if (!folder) return;
+    add_entries(folder->path(), folder->name(), entries);
+    sync_path(folder->path());
+  } catch (const Error&) {
+    if (!folder) return;
+    for (const std::string& mark : Journal::files_in(folder->path(), lister_prefix))
+      ::unlink(mark.c_str());
+  }
+}
+
+std::vector<ListEntry> RunRegister::entries_of(const Receipt& receipt) {
+  const std::optional<JournalFolder> folder = open_register(receipt.folder);
+  return folder ? entries_in(folder->path()) : std::vector<ListEntry>();
+}
+
+bool RunRegister::lists_journals_of(const Receipt& receipt, const std::string& writer) {
+  return !receipt.folder.empty() && Journal::has_writer(receipt.folder, writer);
 }
 
 void RunRegister::remove_all(const Journal& home) {
   for (const std::string& note : Journal::files_in(home.path(), note_prefix)) {
     const std::optional<std::string> name = read_link(note);
-    if (!name || !status_of(*name)) continue;
-    if (const std::optional<JournalFolder> folder = JournalFolder::open(*name)) folder->remove();
+    if (const auto folder = open_register(name.value_or(""))) folder->remove();
   }
 }
 

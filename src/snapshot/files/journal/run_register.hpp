@@ -8,6 +8,10 @@
 //   lacks that run, or has gone                     in doubt: a run that finishes removes it
 //
 // A *stranger* is a run that the home journal does not know.
+//
+// A host that the job has lost hears of no journal that is made afterwards, and yet its disk may be
+// the only one that a later run has. So hosts that share no home journal also list theirs here, as
+// in listing.hpp. The mark `writer.WRITER` says that a host does so.
 #pragma once
 
 #include "snapshot/files/journal/journals.hpp"
@@ -33,6 +37,11 @@ class RunRegister {
   const Receipt& sign(const std::string& inherited = "");
   // Whether the home journal knows every run since that one. Throws Error.
   [[nodiscard]] bool vouches_for(const Receipt& receipt) const;
+  // Before the first record in a new journal.
+  void list(const std::vector<ListEntry>& entries) const;
+  // These two throw Error.
+  [[nodiscard]] static std::vector<ListEntry> entries_of(const Receipt& receipt);
+  [[nodiscard]] static bool lists_journals_of(const Receipt& receipt, const std::string& writer);
   // For a job that has finished. Throws Error.
   static void remove_all(const Journal& home);
 
@@ -40,6 +49,7 @@ class RunRegister {
   [[nodiscard]] bool sign_at(const std::string& name);
   [[nodiscard]] std::uint64_t count_strangers(const JournalFolder& folder) const;
 
+  const Journals& journals_;
   const Journal& home_;
   std::vector<std::string> places_;  // For a new register, the best first.
   Receipt receipt_;

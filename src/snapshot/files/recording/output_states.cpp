@@ -258,6 +258,10 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
                                   std::move(inputs), register_.sign()});
 }
 
+std::vector<ListEntry> OutputStates::journals_since(const Bytes& saved) {
+  return RunRegister::entries_of(decode_host(saved).receipt);
+}
+
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   std::vector<OutputState> states = decode(refresh.outputs);
   const std::size_t own_count = states.size();
@@ -283,7 +287,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     for (const TimeRange& gap : host.unrecorded) add_unrecorded_time(gap);
     doubtful_inputs_.insert(host.doubtful_inputs.begin(), host.doubtful_inputs.end());
   }
-  if (refresh.resumes) note_unrecorded_time(refresh);
+  if (refresh.resumes && refresh.has_outputs()) note_unrecorded_time(refresh);
   known_.clear();
   doubts_.clear();
   has_doubted_inode_ = false;
@@ -308,9 +312,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
       known_[state.path] = {state, ++change_count_};
     }
   }
-  const std::vector<Bytes>& parts =
-      refresh.outputs.empty() ? refresh.other_outputs : refresh.outputs;
-  if (!parts.empty()) register_.sign(decode_host(parts.front()).receipt.folder);
+  if (refresh.has_outputs()) register_.sign(decode_host(refresh.first_outputs()).receipt.folder);
   return warnings;
 }
 
@@ -320,6 +322,7 @@ void OutputStates::add_unrecorded_time(const TimeRange& gap) {
 
 // A file server's clock may be ahead of the hosts', so the files' own times count too.
 void OutputStates::note_unrecorded_time(const Refresh& refresh) {
+  const RunRegister::Receipt receipt = decode_host(refresh.first_outputs()).receipt;
   bool has_all_records = true;
   std::int64_t cut_ns = 0;
   for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
@@ -328,6 +331,11 @@ void OutputStates::note_unrecorded_time(const Refresh& refresh) {
       if (parts == &refresh.outputs && has_all_records) {
         has_all_records = !Journal::is_copy(home_, host.writer, host.cut_ns) &&
                           register_.vouches_for(host.receipt);
+      }
+      // A host whose disk is missing may have gone on, and made a journal that only it knows of.
+      if (refresh.lacks_disks && has_all_records) {
+        has_all_records = Journal::has_writer(home_, host.writer) ||
+                          RunRegister::lists_journals_of(receipt, host.writer);
       }
       cut_ns = std::max(cut_ns, host.cut_ns);
       for (const OutputState& state : host.states)

@@ -67,6 +67,7 @@ class OutputStates {
 
   void on_change(const Journal& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
+  void on_new_journal(const NewJournal& made) const { register_.list(made.entries); }
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
   // The same for a call that writes through that descriptor in /proc.
@@ -80,6 +81,8 @@ class OutputStates {
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
   // For a checkpoint. `open_files` has the flags of each file that is open for writing.
   [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files);
+  // The entries of the journals that the job has begun to use since `save` gave this. Throws Error.
+  [[nodiscard]] static std::vector<ListEntry> journals_since(const Bytes& saved);
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 

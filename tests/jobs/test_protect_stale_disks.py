@@ -1,0 +1,56 @@
+"""A job resumes on the disk of a host that it had lost, while those of the hosts that went on are missing."""
+
+import shutil
+
+import pytest
+from protecting import await_rollback, needs_images
+from test_protect_resuming import ON_DEMAND, go_on, kill_all, own_folder, save_at, start_hosts
+from test_protect_resuming import disk, next_run  # noqa: F401
+
+pytestmark = needs_images
+
+
+def resume_on_the_lost_disk(next_run, disk, first="true", later_versions=0, own_flags=own_folder):
+    """Returns the second run. The first has appended `two` after it had lost node 2."""
+    def start():
+        job = next_run()
+        return start_hosts(job, f"2:cd {disk.folder}; {first}", f"@{job.folder}/a", f"2:echo two >> {disk.folder}/log",
+                           f"@{job.folder}/b", flags=ON_DEMAND, own_flags=own_flags, prefix=disk.enter(job.folder))
+
+    job = start()
+    save_at(job, job.folder / "a")
+    await_rollback(job, lambda: job.kill_nodes(2))
+    go_on(job, "a", to=job.folder / "b")
+    for _ in range(later_versions):
+        save_at(job, job.folder / "b")
+    if later_versions > 1:
+        job.wait_until(lambda: list(disk.view.glob(".tocsin-undo-*/oldest.*")), "the old records to go")
+    kill_all(job)
+    for folder in [*job.folder.glob("saved.[01]"), *job.folder.glob("work.[01]")]:
+        shutil.rmtree(folder)
+    (job.folder / "b").touch()
+    return start()
+
+
+@pytest.mark.parametrize("later_versions", [0, 1])
+@pytest.mark.parametrize("first, log", [("true", "two\n"), ("echo one > log", "one\ntwo\n")], ids=["unknown", "known"])
+def test_files_go_back_whether_or_not_that_host_knew_their_journal(next_run, disk, first, log, later_versions):
+    assert resume_on_the_lost_disk(next_run, disk, first, later_versions).wait() == 0
+    assert (disk.view / "log").read_text() == log
+    assert not list(disk.view.glob(".tocsin-*"))
+
+
+def test_the_job_is_refused_if_they_no_longer_can(next_run, disk):
+    job = resume_on_the_lost_disk(next_run, disk, later_versions=2)
+    assert job.wait() == 1 and "no longer has the records" in job.stderr
+    assert (disk.view / "log").read_text() == "two\n"
+
+
+def test_nothing_is_appended_twice_where_the_hosts_share_no_working_folder_either(next_run, disk):
+    def own_folders(node):
+        (next_run().folder / f"work.{node}").mkdir(exist_ok=True)
+        return [*own_folder(node), "--wdir", f"work.{node}"]
+
+    job = resume_on_the_lost_disk(next_run, disk, own_flags=own_folders)
+    assert job.wait() == 1 and "log has been written since the checkpoint" in job.stderr
+    assert (disk.view / "log").read_text() == "two\n"
