@@ -13,6 +13,7 @@
 #include "snapshot/files/tracing/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/renewals.hpp"
 #include "snapshot/files/undo/undo.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
@@ -236,6 +237,7 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   contents().end_all();
   recorder_.end_version();
   journals_.start_logs(quiesce.version);
+  quiesced_version_ = quiesce.version;
   Work work;
   for (const std::string& path : inputs_.take_changed(quiesce.version)) {
     work.answer.warnings.push_back(
@@ -264,9 +266,12 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
 }
 
 NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
+  std::vector<image::Renewal> renewals;
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
+    std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
   }
+  tracer_.set_renewals(std::move(renewals));
   Work work{.answer = {.warnings = outputs_.restore(refresh, journals_)}};
   name_locks_.suspend(false);
   return work;

@@ -60,6 +60,7 @@ class NodeFiles {
   NameLocks name_locks_;
   Tracer tracer_;
   bool has_quiesced_ = false;
+  std::uint64_t quiesced_version_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.
   std::map<std::string, std::set<std::string>> lists_seen_;  // For `refresh_paths`, by journal.
 };

@@ -1,10 +1,11 @@
-// Lets a restored process go on knowing its open files by their old device and inode numbers.
+// Lets a restored process go on knowing its files by their old device and inode numbers.
 //
 // Libraries remember those: HDF5 and Fortran's runtime to tell whether a file is open already, and
-// SQLite to notice that its database has been moved. But an undo may replace a file by a copy, an
-// unlinked file is made anew, and each host numbers its devices for itself. So the results of stat
-// and its kin are translated (diversion.hpp), one to one: a file that has since been given one of
-// the old numbers goes by another.
+// SQLite to notice that its database has been moved. The dynamic linker knows a library by them.
+// But an undo may replace a file by a copy, an unlinked file or a removed folder is made anew, and
+// each host numbers its devices for itself. So the results of stat and its kin are translated
+// (diversion.hpp), one to one: a file that has since been given one of the old numbers goes by
+// another.
 #pragma once
 
 #include <sys/stat.h>
@@ -12,6 +13,22 @@
 #include "snapshot/image/draft.hpp"
 
 namespace tocsin::image {
+
+// A file or a folder that the undo has made anew.
+struct Renewal {
+  Inode before;
+  Inode after;
+};
+inline constexpr std::size_t renewals_max = 4096;
+
+// A process asks for them as it does with a NameQuery, one piece at a time.
+struct RenewalQuery {
+  static constexpr int address = -0x7c54;
+
+  std::size_t first = 0;
+  std::size_t count = 0;
+  std::array<Renewal, 64> renewals{};
+};
 
 // While a process is being saved, it sees the true numbers.
 void suspend_old_inodes();

@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <atomic>
+#include <utility>
 
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/image.hpp"
@@ -21,6 +22,7 @@ struct Held {
   pid_t target = whole_process;
   bool is_from_outside = false;
   pid_t relative = 0;  // That has sent it, by the id that this process knows it by.
+  pid_t peer = 0;      // Likewise, a process of another rank.
   unsigned restore_count = 0;
   siginfo_t info{};
 };
@@ -76,7 +78,11 @@ void hold_signals(pid_t target, SignalSet signals) {
     const bool is_from_relative = names_sender && held.info.si_pid != ::getpid() &&
                                   std::ranges::count(start.relatives, held.info.si_pid) > 0;
     held.relative = is_from_relative ? pid_aliases().known_id(held.info.si_pid) : 0;
-    held.is_from_outside = !is_from_relative && is_from_outside(held.info);
+    // That is how the tracer names a sender that belongs to another rank (Families::vouch_for).
+    held.peer = 0;
+    if (held.info.si_code == SI_USER && held.info.si_errno < 0)
+      held.peer = -std::exchange(held.info.si_errno, 0);
+    held.is_from_outside = !is_from_relative && held.peer == 0 && is_from_outside(held.info);
     held.restore_count = running_clock::restore_count;
     held.is_used = true;
     ++held_count;
@@ -95,6 +101,7 @@ void requeue_signals(pid_t saved_id) {
     }
     const bool is_restored = held.restore_count != running_clock::restore_count;
     if (is_restored && held.relative != 0) held.info.si_pid = real_pid_of(held.relative);
+    if (is_restored && held.peer != 0) held.info.si_pid = held.peer;
     const bool is_void =
         is_restored && (is_park_request(held.info) || (held.is_from_outside && !disarm(held.info)));
     if (!is_void) {

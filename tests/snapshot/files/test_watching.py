@@ -1,5 +1,6 @@
 """What the tracer sees, what it refuses, and that a program cannot tell that it is there."""
 
+import ctypes
 import os
 import signal
 import subprocess
@@ -130,6 +131,23 @@ def test_only_its_maker_may_attach_shared_memory(new_cluster, folder):
     assert not node.refusals
     node.worker().send(f"libc.shmat({(folder / 'id').read_text()}, None, 0)")
     assert "System V shared memory" in wait_until(lambda: node.refusals)[0]
+
+
+def test_shared_memory_cannot_pass_data_on_to_a_reader(new_cluster, folder):
+    """After a rollback, the reader would find what was written since the checkpoint."""
+    libc, create, read_only = ctypes.CDLL(None), 0o1600, 0o10000
+    keyed, private = (libc.shmget(key, 4096, create) for key in (0x54000000 + os.getpid(), 0))
+    try:
+        (node,) = new_cluster().nodes
+        node.worker()(f"assert libc.shmat({keyed}, None, {read_only}) != -1")
+        node.worker().send(f"libc.shmat({private}, None, {read_only})")
+        wait_until(lambda: node.refusals)
+        libc.shmctl(keyed, 0, None)
+        node.worker().send(f"libc.shmat(libc.shmget({0x54000000 + os.getpid()}, 4096, {create}), None, 0)")
+        wait_until(lambda: len(node.refusals) == 2)
+    finally:
+        for segment in libc.shmget(0x54000000 + os.getpid(), 0, 0), private:
+            libc.shmctl(segment, 0, None)
 
 
 def test_a_change_that_only_a_container_sees_is_refused(new_cluster, folder):

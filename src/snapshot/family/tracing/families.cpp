@@ -102,10 +102,18 @@ bool Families::asks_to_end(pid_t thread, const siginfo_t& info) const {
 void Families::vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const {
   const auto found = processes_.find(status_field(thread, "Tgid:"));
   if (found == processes_.end() || !found->second.family->is_being_saved(found->first) ||
-      info.si_code != SI_USER || processes_.contains(info.si_pid)) {
+      info.si_code != SI_USER) {
     return;
   }
   const Process& process = found->second;
+  // A signal that has waited through a rollback names another rank by the old pid.
+  const pid_t real =
+      find(info.si_pid) != nullptr ? info.si_pid : real_id(*process.family, info.si_pid);
+  if (const Family* sender = find(real)) {
+    if (sender == process.family.get()) return;  // It knows its relatives.
+    info.si_errno = -known_pid(real);
+    return void(write_remote(thread, address, &info, sizeof info));
+  }
   const image::SignalSet signal = image::set_of(info.si_signo) & image::termination_signals;
   if ((process.sent_by_job & signal) == 0) return;
   info.si_pid = found->first;

@@ -33,7 +33,8 @@ class Families {
   // outside.
   [[nodiscard]] bool asks_to_end(pid_t thread, const siginfo_t& info) const;
   // For any other that sigwait has put at `address`. A save takes the waiting signals in that way,
-  // and could not tell one of the job's from an outsider's if its sender has ended.
+  // and could not tell one of the job's from an outsider's if its sender has ended, or
+  // belongs to another rank.
   void vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const;
   // True once for each number, in a process and its later children. See SignalReads.
   [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);

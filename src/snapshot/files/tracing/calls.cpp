@@ -224,12 +224,15 @@ Decoded refuse_setting_semaphore(const Tracee& t) {
   return t.integer(2) == SETVAL || t.integer(2) == SETALL ? refuse_semaphore(t) : Decoded();
 }
 
-// A process may use a segment of its own making, as UCX does when it is loaded. After a rollback it
-// has another pid, so it cannot come back to one that holds changes from after the checkpoint.
+// A process may use a segment of its own making that has no key, as UCX does when it is loaded.
+// After a rollback it has another pid, so it cannot come back to one that holds changes from after
+// the checkpoint. And one with a key may be read, since the job cannot have written to that.
 Decoded refuse_foreign_segment(const Tracee& t) {
   shmid_ds segment{};
-  if ((t.integer(2) & SHM_RDONLY) != 0) return {};
-  if (::shmctl(t.integer(0), IPC_STAT, &segment) == 0 && t.is_thread_of(segment.shm_cpid))
+  const bool only_reads = (t.integer(2) & SHM_RDONLY) != 0;
+  if (only_reads && t.integer(0) < 0) return {};
+  if (::shmctl(t.integer(0), IPC_STAT, &segment) == 0 &&
+      (segment.shm_perm.__key == IPC_PRIVATE ? t.is_thread_of(segment.shm_cpid) : only_reads))
     return {};
   throw Error("it uses System V shared memory, which no checkpoint holds; use MPI instead");
 }

@@ -170,6 +170,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_digest_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::RenewalQuery::address) {
+      answer_renewal_query(thread, r.rsi);
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
@@ -190,6 +194,14 @@ void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
   auto query = family::read_remote<image::DigestQuery>(thread, address);
   if (!query) return;
   query->digest = handlers_.digest_of(Tracee(thread, {}).descriptor(query->descriptor));
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::RenewalQuery>(thread, address);
+  if (!query || query->first >= renewals_.size()) return;
+  query->count = std::min(renewals_.size() - query->first, query->renewals.size());
+  std::copy_n(&renewals_[query->first], query->count, query->renewals.begin());
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

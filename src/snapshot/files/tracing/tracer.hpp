@@ -11,6 +11,7 @@
 #include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/local_file_sample.hpp"
+#include "snapshot/image/old_inodes.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -57,6 +58,9 @@ class Tracer {
   // Looks again at the calls that wait, as for their journal.
   void retry_waiting();
 
+  // What the processes that are about to be restored will ask for.
+  void set_renewals(std::vector<image::Renewal> renewals) { renewals_ = std::move(renewals); }
+
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
@@ -66,6 +70,7 @@ class Tracer {
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
   void answer_digest_query(pid_t thread, std::uint64_t address) const;
+  void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
   void start_change(pid_t thread, const change::Change& change, bool has_locks);
   void release_names(pid_t thread);
@@ -96,6 +101,7 @@ class Tracer {
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;
+  std::vector<image::Renewal> renewals_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
 };

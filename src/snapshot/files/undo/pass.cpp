@@ -67,6 +67,7 @@ void Pass::run() {
     if (step.outcome != History::Outcome::failed) undo(step);
     remainders_[step.log] = step.offset;
   }
+  renewals_.publish(journal_, version_);
   by_path(journal_.folder(), [this] { remove_history(); });
 
   progress_.reset();
@@ -92,6 +93,7 @@ void Pass::undo(const Step& step) {
                  [&](const Created& created) {
                    check_as_audited(created.path);
                    undo_by_path(created);
+                   renewals_.on_removed(created.path);
                  },
                  [&](const Removed& removed) { undo_removal(step, removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
@@ -138,6 +140,7 @@ void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept && is_copy(removed.path)) return;
   check_as_audited(removed.path);
   undo_by_path(removed);
+  renewals_.on_restored(removed.path, removed.seen.inode);
 }
 
 void Pass::undo_rename(const Step& step, Renamed renamed) {
@@ -148,6 +151,7 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
   if (step.leaves_ignored && (has_run || is_at_new_name(renamed)))
     renamed.path = vacancy_near(renamed.path);
   undo_by_path(renamed);
+  renewals_.on_renamed(renamed.to, renamed.path);
   unsynced_.insert(parent_of(renamed.to));
 }
 
@@ -260,6 +264,7 @@ Status Pass::replace(const Step& step, const std::string& path, std::uint64_t si
         return id;
       },
       [&] { return job_may_write || status_through(original.get(), path).stamp == before.stamp; });
+  renewals_.on_replaced(path, before.id.inode);
   return before;
 }
 

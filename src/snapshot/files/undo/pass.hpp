@@ -5,6 +5,7 @@
 
 #include "snapshot/files/undo/history.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/renewals.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -67,6 +68,7 @@ class Pass {
   std::map<std::size_t, std::uint64_t> remainders_;  // By log. Those that are not logged yet.
   std::set<std::string> unsynced_;
   std::set<FileId> copies_;
+  Renewals renewals_;
   std::optional<std::map<std::string, pid_t>> other_writers_;
   std::set<FileId> restoring_;
   Instant restoring_committed_;

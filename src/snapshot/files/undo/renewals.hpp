@@ -1,0 +1,38 @@
+// An undo makes a removed folder anew, and replaces some files by copies. A process may have noted
+// the old inode number just before the checkpoint, to compare it just after: `rm -r` and Python's
+// `rmtree` do, against symbolic links. So it is told of them (image/old_inodes.hpp).
+#pragma once
+
+#include <map>
+
+#include "snapshot/files/journal/journal.hpp"
+#include "snapshot/image/old_inodes.hpp"
+
+namespace tocsin::snapshot::files {
+
+// Follows the steps of one undo.
+class Renewals {
+ public:
+  void on_restored(const std::string& path, std::uint64_t old_inode);
+  void on_replaced(const std::string& path, std::uint64_t old_inode);
+  void on_removed(const std::string& path) { by_path_.erase(path); }
+  void on_renamed(const std::string& from, const std::string& to);
+  // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
+  // may do nothing.
+  void publish(const Journal& journal, std::uint64_t version) const;
+
+ private:
+  struct Renewal {
+    std::uint64_t old_inode = 0;
+    std::uint64_t step = 0;
+  };
+
+  std::map<std::string, Renewal> by_path_;
+  std::uint64_t step_count_ = 0;
+};
+
+// Throws Error.
+[[nodiscard]] std::vector<image::Renewal> read_renewals(const Journal& journal,
+                                                        std::uint64_t version);
+
+}  // namespace tocsin::snapshot::files

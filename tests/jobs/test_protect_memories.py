@@ -1,0 +1,96 @@
+"""What a process knew at the checkpoint of its files, and of its peers' signals, still holds after a rollback."""
+
+import subprocess
+import sys
+
+import pytest
+from harness import BUILD, tool
+from protecting import kill_rank, needs_images, tocsin
+
+pytestmark = needs_images
+
+PRELUDE = f"""import ctypes, os, shutil, signal, time
+mpi = ctypes.CDLL("{BUILD}/lib/libmpi.so.12", ctypes.RTLD_GLOBAL)
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGHUP])
+mpi.MPI_Init(None, None)
+rank, world = int(os.environ["TOCSIN_RANK"]), 0x44000000
+def gate(name):
+    mpi.MPI_Barrier(world)
+    if rank == 0: print("at", name, flush=True)
+    while not os.path.exists(name): time.sleep(0.01)
+"""
+
+
+def start(job, script, ranks=1):
+    job.start(sys.executable, "-c", f"{PRELUDE}{script}\nmpi.MPI_Finalize()", ranks=ranks, flags=["--protect", "--checkpoint-every", "1h"])
+
+
+def save_at(job, gate):
+    job.wait_for_output(f"^at {gate}")
+    assert tocsin(job, "checkpoint").returncode == 0
+
+
+def open_gate(job, gate):
+    (job.folder / gate).touch()
+
+
+def test_a_folder_that_an_undo_makes_anew_keeps_its_inode_number(job):
+    """Other folders take the numbers as they are freed."""
+    start(job, """os.makedirs("tree/branch")
+known = [os.lstat(path) for path in ("tree", "tree/branch")]
+gate("a")
+assert all(map(os.path.samestat, known, map(os.lstat, ("tree", "tree/branch"))))
+os.rename("tree", "old")
+shutil.rmtree("old")
+gate("b")""")
+    save_at(job, "a")
+    open_gate(job, "a")
+    for round in 1, 2:
+        job.wait_for_output("^at b", count=round)
+        for index in range(8):
+            (job.folder / f"other.{round}.{index}").mkdir()
+        if round == 2:
+            (job.folder / "a").unlink()
+        kill_rank(job, 0)
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 0)
+    open_gate(job, "a")
+    open_gate(job, "b")
+    assert job.wait() == 0
+
+
+def test_a_new_file_is_not_taken_for_a_plugin_that_was_removed(job):
+    """It shows on a file system that soon uses an inode again, as ext4 does."""
+    subprocess.run([tool("mpicc"), "-shared", "-fPIC", "-x", "c", "-", "-o", job.folder / "model.so"], input=b"int value;", check=True)
+    start(job, """def load(index):
+    plugin = ctypes.CDLL(shutil.copy("model.so", f"./plugin{index}.so"))
+    value = ctypes.c_int.in_dll(plugin, "value")
+    assert value.value == 0
+    value.value = 1
+for index in range(30): load(index)
+for index in range(30): os.unlink(f"plugin{index}.so")
+gate("a")
+for index in range(30, 130): load(index)""")
+    for _ in range(2):
+        save_at(job, "a")
+        save_at(job, "a")  # The undo log lets go of the files.
+        kill_rank(job, 0)
+    open_gate(job, "a")
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("rollbacks", [1, 2])
+def test_a_signal_from_another_rank_goes_on_waiting(job, rollbacks):
+    start(job, """pids = (ctypes.c_int * 2)()
+mpi.MPI_Allgather(ctypes.byref(ctypes.c_int(os.getpid())), 4, 0x4c00010d, pids, 4, 0x4c00010d, world)
+if rank == 0: os.kill(pids[1], signal.SIGHUP)
+gate("a")
+if rank == 1: assert signal.sigtimedwait([signal.SIGHUP], 0).si_pid == pids[0]
+gate("b")""", ranks=2)
+    for _ in range(rollbacks):
+        save_at(job, "a")
+        kill_rank(job, 0)
+    open_gate(job, "a")
+    save_at(job, "b")
+    open_gate(job, "b")
+    assert job.wait() == 0
