@@ -21,6 +21,7 @@
 | Seed 122 stays stopped | Shown, and [fixed](../bugs/sparse-overlay-misleads-blame.md) |
 | `mix --loss 0.05` loses a healthy node with seed 7085, and with `--degree-limit 4` in 8 runs of 200 | Seed 7085 passes. Of seeds 7001 to 7200 with that limit one still failed, and is [fixed](../bugs/bad-uplink-counts-against-full-port.md). Those 200 now pass, as do 200 without the limit, and 200 without the loss |
 | A stuck link whose tests pass stops the job, or it crawls for ever | The first is [fixed](../bugs/loaded-bad-port-ends-job.md). A job that crawls is going on, and is left to |
+| After a long fault a link sits out its backoff | Shown, and [fixed](../bugs/link-sits-out-outage-timeout.md) |
 | A faulty holder is kept though its version is lost | [Fixed](../bugs/last-resort-loses-fresh-checkpoint.md) |
 | A healthy node was evicted beside a port of 500 kbit/s | Such a port's own node was, which is [fixed](../bugs/slow-full-port-evicts-gather-root.md). No other node went in 20 [earlier jobs](../full-ports.md#results), or in 10 since |
 | Carrier drops of 2.7 s evicted a node | Not in 12 jobs. Such drops [cut the network for up to 3.7 s](../full-ports.md#results), which promise 6 does not cover |

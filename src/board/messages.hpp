@@ -231,11 +231,12 @@ struct StartupInfo {
   bool is_protected = false;
   JobId job{};
   std::int64_t job_start_ns = 0;  // By the wall clock of this host.
+  std::int64_t outage_timeout_ms = 0;
   static auto fields(auto& self) {
     return std::tie(self.self, self.node_count, self.world, self.initial_world, self.parent,
                     self.node_name, self.fabric_host, self.checksums, self.command, self.generation,
                     self.slot_stride, self.slot_offset, self.is_protected, self.job,
-                    self.job_start_ns);
+                    self.job_start_ns, self.outage_timeout_ms);
   }
 };
 

@@ -216,12 +216,13 @@ class NativeLinkManager final : public LinkManager {
       agent_client_.send(board::RecordCorrupted{.node = peer.node});
     };
     const board::StartupInfo& startup_info = agent_client_.startup_info();
-    auto link =
-        std::make_unique<TcpLink>(inbox, poller_,
-                                  TcpLink::Settings{.dials_odd = startup_info.self < peer,
-                                                    .has_checksums = startup_info.checksums,
-                                                    .is_paced_by_caller = fabric_.has_value()},
-                                  TcpLink::Handlers{dial, report_stall, report_corruption});
+    const TcpLink::Settings settings{
+        .dials_odd = startup_info.self < peer,
+        .has_checksums = startup_info.checksums,
+        .is_paced_by_caller = fabric_.has_value(),
+        .outage_timeout = std::chrono::milliseconds(startup_info.outage_timeout_ms)};
+    auto link = std::make_unique<TcpLink>(inbox, poller_, settings,
+                                          TcpLink::Handlers{dial, report_stall, report_corruption});
     tcp_links_.push_back(*link);
     return link;
   }

@@ -243,7 +243,8 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .slot_offset = serials.offset,
       .is_protected = settings.protect.has_value(),
       .job = settings.job,
-      .job_start_ns = wall_clock_ns() - (Clock::now() - context_.started) / 1ns};
+      .job_start_ns = wall_clock_ns() - (Clock::now() - context_.started) / 1ns,
+      .outage_timeout_ms = settings.outage_timeout / 1ms};
   return processes_
       .try_emplace(board::Board::slot_of(id), context_, observer_, board_, id, startup_info, rank,
                    std::move(channel))

@@ -11,6 +11,10 @@ namespace tocsin::transport {
 // path that drops only large packets, so a new connection does not count as progress.
 class StallClock {
  public:
+  // A stall that lasts for `outage_timeout` costs a node or the job.
+  explicit StallClock(Duration outage_timeout = Duration::max())
+      : outage_timeout_(outage_timeout) {}
+
   // The peer's kernel is not acknowledging data on the current connection.
   void on_silence(Instant now) {
     if (!is_stalled(now)) {
@@ -26,7 +30,9 @@ class StallClock {
     redial_interval_ = redial_interval_min;
   }
   // The connection has carried some bytes, which a new one would have to carry again.
-  void postpone_redial(Instant now) { next_redial_ = now + redial_interval_; }
+  void postpone_redial(Instant now) {
+    next_redial_ = now + std::min(redial_interval_, patience(now));
+  }
 
   // How long the stall has lasted, if it is time to report that.
   [[nodiscard]] std::optional<Duration> take_report(Instant now) {
@@ -57,6 +63,14 @@ class StallClock {
     return last_silence_ >= now - silence_gap_max;
   }
 
+  // TCP doubles its wait too, so only a redial finds out in time that a long fault has healed. A
+  // stall that has outlived the timeout was a peer's silence, which does not count towards it.
+  [[nodiscard]] Duration patience(Instant now) const {
+    if (!is_stalled(now) || now - since_ >= outage_timeout_) return redial_interval_max;
+    return std::max(redial_interval_min, (outage_timeout_ - (now - since_)) / 3);
+  }
+
+  Duration outage_timeout_;
   Instant since_;
   Instant last_silence_ = Instant::min();
   Instant next_report_;

@@ -175,7 +175,7 @@ void TcpLink::reconnect() {
   connections_.clear();
   socket_ = -1;
   highest_opened_ = highest_dialled_ = 0;
-  stall_ = refusal_stall_ = {};
+  stall_ = refusal_stall_ = StallClock(settings_.outage_timeout);
   trickle_ = {};
   if (was_dialling || writer_.holds_frames()) dial();
 }

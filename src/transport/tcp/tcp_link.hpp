@@ -35,6 +35,7 @@ class TcpLink final : public Link,
     bool dials_odd = false;           // The two ends must differ in this.
     bool has_checksums = true;        // They must agree in this.
     bool is_paced_by_caller = false;  // The caller has a window of its own for copied frames.
+    Duration outage_timeout = Duration::max();
   };
   struct Handlers {
     std::function<void(std::uint32_t number)> dial;
@@ -119,7 +120,7 @@ class TcpLink final : public Link,
   bool is_held_ = false;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.
   std::uint64_t bytes_acknowledged_ = 0;  // By the peer's kernel, on `socket_`, at the last tick.
-  StallClock stall_;
+  StallClock stall_{settings_.outage_timeout};
   TrickleDetector trickle_;
 
   std::uint32_t received_ = 0;

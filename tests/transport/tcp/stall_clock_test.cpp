@@ -27,6 +27,23 @@ TEST(StallClock, SomeConnectionLastsForARecordThatTakesAMinute) {
   EXPECT_LT(await_redial(clock, now), 5s);
 }
 
+TEST(StallClock, ALinkTriesAgainBeforeTheOutageTimeoutWheneverItsFaultHeals) {
+  for (const Duration timeout : {60s, 120s, 240s, 300s, 3600s}) {
+    StallClock clock(timeout);
+    Instant now = Instant() + 1h;
+    const Instant end = now + timeout;
+    while (now < end - 10s) await_redial(clock, now);
+    EXPECT_LT(now, end - 4s) << "of " << timeout / 1s << " s";
+  }
+}
+
+TEST(StallClock, ConnectionsGetTheirTimeAgainOnceTheOutageTimeoutHasPassed) {
+  StallClock clock(300s);
+  Instant now = Instant() + 1h;
+  for (const Instant end = now + 300s; now <= end + 1s;) await_redial(clock, now);
+  EXPECT_GT(await_redial(clock, now), 1min);
+}
+
 TEST(StallClock, AConnectionThatCarriesBytesNowAndThenIsKept) {
   StallClock clock;
   Instant now = Instant() + 1h;
