@@ -100,4 +100,4 @@ Deaths on other nodes could hold a node's score down until one rank's tenth cras
   some speed.
 - A node that becomes faulty after deaths elsewhere takes up to 8 rounds to be excluded, so up to 8 of `--max-restarts`.
 - If half of the nodes lose a rank in every round, the score is slow: two of four take 10 rounds, and four of eight are found by a rank's limit on crashes.
-  More than half are taken for a bug. To count deaths alone would find them, but the table shows what that costs in a storm.
+  More than half are found [only when the job would otherwise end](bugs/most-nodes-sick-ends-job.md).

@@ -1,6 +1,6 @@
 # A link sat out its backoff until the outage timeout
 
-**Showed.** The whole network dropped large packets for 106 or 110 s of an `--outage-timeout` of 120 s, and then healed. One such job of two did not go on whole.
+**Showed.** The whole network dropped large packets for 106 or 110 s of an `--outage-timeout` of 120 s, and then healed. In one such job of two, a healthy node was evicted.
 
 **Found by** the author of [the fix for shorter faults](healed-network-costs-healthy-node.md), who left it open.
 

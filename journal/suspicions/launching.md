@@ -6,7 +6,7 @@
 | A wrapper that computes its program's path hides a variable | Shown, and [fixed](../bugs/case-behind-module-load-is-called-finished.md) |
 | The wait for a silent launcher's input is unnamed and endless | Shown, and [fixed](../bugs/silent-launcher-holds-input.md) |
 | Deaths on half of the nodes pass for the program's bug | Not for half. Protected jobs got past one sick node of two, two of four and four of eight, five times each. So did jobs that repair themselves (`test_half_of_the_nodes_may_be_sick`). Kills after `MPI_Finalize` were slow to count, which is [fixed](../bugs/late-kills-never-exclude-their-nodes.md) |
-| The same on more than half | Shown, five times of five, and open: most-nodes-sick-ends-job. Each further node that is tried makes a true bug take longer to end, and a storm of kills [herd the ranks](../crashing-nodes.md#when-half-are-excluded-already) |
+| The same on more than half | Shown, five times of five, and [fixed](../bugs/most-nodes-sick-ends-job.md) |
 | A sick node spends up to 8 of `--max-restarts` | True after deaths elsewhere, and 3 otherwise. It is [the price](../crashing-nodes.md#when) of not excluding healthy nodes by chance |
 | A replacement may run any first rank's program | Cured: `test_a_rank_must_run_its_own_program_again` |
 | Files beyond the first 4,096 are not compared | [Cured](../bugs/plugin-relative-path-then-chdir.md): `test_every_file_is_compared_however_many_there_are` |

@@ -331,6 +331,8 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     stopped_alone_.insert(node_at(announcement.key.subject));
   } else if (topic_of(announcement) == Topic::exclusion) {
     host_health_.on_announced(announcement);
+  } else if (topic_of(announcement) == Topic::late_death) {
+    host_health_.on_late_death(announcement);
   } else if (topic_of(announcement) == Topic::loaded_code) {
     program_.code().on_announced(announcement);
     spare_check_.on_code_announced();

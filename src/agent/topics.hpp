@@ -29,6 +29,7 @@ enum class Topic : std::uint8_t {
   unconfirmed_output,  // output/flusher.hpp
   stopped_alone,       // job/shutdown_handshake.hpp
   exclusion,           // job/host_health.hpp
+  late_death,          // job/host_health.hpp
   wait_line,           // waits/wait_arbiter.hpp
   loaded_code,         // code/code_registry.hpp
   rank_programs,       // code/rank_programs.hpp

@@ -64,6 +64,25 @@ def test_half_of_the_nodes_may_be_sick(run):
     assert job.status == 0 and excluded(job) == [1, 3]
 
 
+def test_all_nodes_but_one_may_be_sick(run):
+    job = run(*checkpoints(steps=100, sick="step:5:1,2,3"), ranks=4, nodes=4)
+    assert job.status == 0 and final_nodes(job) == [0] * 4
+
+
+@needs_images
+def test_a_protected_job_goes_on_with_its_only_sound_node(run):
+    job = run("sh", "-c", 'test $TOCSIN_NODE = 0 || exec "$@" kill; exec "$@" return', "sh", program("ends_late"),
+              ranks=4, nodes=4, flags=["--protect"])
+    assert job.status == 0 and set(excluded(job)) == {1, 2, 3}
+
+
+@needs_images
+def test_a_bug_of_most_ranks_ends_the_job_though_one_node_has_none_of_them(run):
+    job = run("sh", "-c", 'test $TOCSIN_RANK = 0 || exec "$@" kill; exec "$@" return', "sh", program("ends_late"),
+              ranks=4, nodes=4, flags=["--protect"])
+    assert job.status == 128 + signal.SIGKILL
+
+
 @needs_images
 def test_kills_after_mpi_finalize_count_against_their_nodes(run):
     job = run("sh", "-c", 'case $TOCSIN_NODE in 1|3) exec "$@" kill;; esac; exec "$@" return', "sh", program("ends_late"),

@@ -60,7 +60,10 @@ void Attempt::on_died(const Death& death) {
   if (death.process.attempt != number_) return;
   post_failure({.death = death});
   crash_loops_.on_death_notice();
-  if (const auto rank = placement_.rank_of(death.process)) dead_ranks_.insert(*rank);
+  if (const auto rank = placement_.rank_of(death.process)) {
+    dead_ranks_.insert(*rank);
+    services_.host_health.on_rank_death(*rank);
+  }
   termination_.on_loss(death.process);
 }
 
@@ -410,6 +413,8 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   // limit soon enough, but kills on two nodes keep each other from being in a row.
   if (record.stage == ExitRecord::Stage::finalized && record.job_status() == 128 + SIGKILL)
     services_.host_health.on_death_here(record.rank, local_processes_.rank_count());
+  if (record.stage == ExitRecord::Stage::finalized && record.rank)
+    services_.host_health.announce_late_death(number_, *record.rank);
   services_.host_health.on_exit_record(record);
   if (context_.settings.protect && record.is_own_exit()) {
     attribution_.abort(
@@ -431,13 +436,15 @@ void Attempt::stop_if_crash_looping(const ExitRecord& record) {
   HostHealth& host_health = services_.host_health;
   const bool was_moved = record.rank && host_health.count_involving(*record.rank) > 0;
   // Deaths on other hosts can keep this one's score low, so the rank may not have been moved yet.
-  if (verdict->follows_one_rank && crash_loops_.pardon(record.rank)) {
+  if (verdict->follows_one_rank) {
     const std::string who =
         record.rank ? fmt::format("rank {}", *record.rank) : "a spawned process";
-    if (host_health.exclude_for(fmt::format("{} keeps dying there; it {}", who, record.cause()),
-                                std::vector(record.rank ? 1 : 0, record.rank.value_or(0)))) {
+    const std::string cause = fmt::format("{} keeps dying there; it {}", who, record.cause());
+    const std::vector ranks(record.rank ? 1 : 0, record.rank.value_or(0));
+    const int pardons = crash_loops_.pardon(record.rank);
+    if (pardons == 1 && host_health.exclude_for(cause, ranks)) return;
+    if (pardons <= CrashLoopDetector::pardons_max && host_health.exclude_beyond_limit(cause, ranks))
       return;
-    }
   }
   attribution_.abort_for_good(
       {.reason = verdict->reason + (was_moved ? " Moving it to another node did not help." : ""),

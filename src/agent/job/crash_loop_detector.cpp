@@ -115,11 +115,10 @@ void CrashLoopDetector::on_survived(std::uint32_t rank) {
   if (record != records_.end()) record->second.kills_in_a_row = 0;
 }
 
-bool CrashLoopDetector::pardon(std::optional<std::uint32_t> rank) {
+int CrashLoopDetector::pardon(std::optional<std::uint32_t> rank) {
   Record& record = records_.at(rank);
-  if (record.was_pardoned) return false;
-  record = {.collectives = record.collectives, .was_pardoned = true};
-  return true;
+  record = {.collectives = record.collectives, .pardons = record.pardons + 1};
+  return record.pardons;
 }
 
 }  // namespace tocsin::agent

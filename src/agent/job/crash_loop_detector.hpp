@@ -36,6 +36,8 @@ class CrashLoopDetector {
   static constexpr int unseen_kills_in_a_row_max = 200;
   // Such a program may be getting on between deaths that come at a steady rate, as from a leak.
   static constexpr int self_saving_deaths_max = 400;
+  // More than there can be halvings of the hosts (see protocol::Exclusions).
+  static constexpr int pardons_max = 20;
 
   // What this node knows of the job's checkpoints.
   struct Checkpoints {
@@ -60,8 +62,9 @@ class CrashLoopDetector {
   void on_recovery(Instant now, const Checkpoints& checkpoints);
   // The rank was alive when the job agreed on the death of another.
   void on_survived(std::uint32_t rank);
-  // Starts the rank's count again, so that it can be tried on another host. False the second time.
-  [[nodiscard]] bool pardon(std::optional<std::uint32_t> rank);
+  // Starts the rank's count again, so that it can be tried on another host. Returns how often that
+  // has been done.
+  [[nodiscard]] int pardon(std::optional<std::uint32_t> rank);
 
  private:
   struct Record {
@@ -69,7 +72,7 @@ class CrashLoopDetector {
     int kills = 0;
     int kills_in_a_row = 0;
     std::uint64_t collectives = 0;  // That the last process had completed.
-    bool was_pardoned = false;
+    int pardons = 0;
     int last_recovery = -1;  // The value of `recoveries_` at the last death.
   };
 

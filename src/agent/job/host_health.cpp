@@ -24,6 +24,13 @@ struct Payload {
   static auto fields(auto& self) { return std::tie(self.sequence_complement, self.exclusion); }
 };
 
+struct LateDeath {
+  BigEndian generation_complement{};
+  std::uint32_t rank = 0;
+
+  static auto fields(auto& self) { return std::tie(self.generation_complement, self.rank); }
+};
+
 }  // namespace
 
 void HostHealth::on_death_here(std::optional<std::uint32_t> rank, std::size_t ranks_here) {
@@ -33,6 +40,7 @@ void HostHealth::on_death_here(std::optional<std::uint32_t> rank, std::size_t ra
 }
 
 void HostHealth::on_death_notice(ProcessId process) {
+  current_victims().hosts.insert(process.node);
   if (process.node == context_.settings.self || is_excluded(process.node)) return;
   const auto [latest, is_first] = latest_notices_.emplace(process.node, process);
   if (is_first || std::exchange(latest->second, process) != process) ++deaths_elsewhere_;
@@ -45,16 +53,29 @@ void HostHealth::on_announced(const protocol::Announcement& announcement) {
     exclusions_.add(std::move(payload->exclusion));
 }
 
+void HostHealth::announce_late_death(Generation generation, std::uint32_t rank) {
+  on_rank_death(rank);
+  context_.node.announce(
+      {{static_cast<std::uint8_t>(Topic::late_death), index_of(context_.settings.self)},
+       wire::encode(LateDeath{big_endian(~std::uint64_t{generation}), rank})});
+}
+
+void HostHealth::on_late_death(const protocol::Announcement& announcement) {
+  const std::optional<LateDeath> death = wire::decode<LateDeath>(announcement.payload);
+  if (!death) return;
+  current_victims().hosts.insert(node_at(announcement.key.subject));
+  on_rank_death(death->rank);
+}
+
 bool HostHealth::exclude_for(const std::string& cause, const std::vector<std::uint32_t>& ranks) {
   if (is_excluded(context_.settings.self)) return true;
   if (exclusions_.count_max() == 0) return false;
   // When no more hosts may be excluded, one move must do: readmitting the last host would not help.
-  const bool is_full = exclusions_.in_force().size() == exclusions_.count_max();
   const auto has_moved_enough = [&](std::uint32_t rank) {
-    return count_involving(rank) >= (is_full ? 1 : exclusions_per_rank_max);
+    return count_involving(rank) >= (is_full() ? 1 : exclusions_per_rank_max);
   };
   if (!ranks.empty() && std::ranges::all_of(ranks, has_moved_enough)) return false;
-  exclude_self(cause, ranks);
+  exclude_self(cause, ranks, exclusions_.halvings());
   return true;
 }
 
@@ -63,6 +84,33 @@ bool HostHealth::exclude_for_failed_start(const std::string& cause,
   if (has_failed_to_start_) return false;
   has_failed_to_start_ = exclude_for(cause, ranks);
   return has_failed_to_start_;
+}
+
+bool HostHealth::exclude_beyond_limit(const std::string& cause,
+                                      const std::vector<std::uint32_t>& ranks) {
+  const bool has_met_limit = is_full() || exclusions_.halvings() > 0;
+  if (!has_met_limit || !may_most_hosts_be_sick()) return false;
+  // Then this rank was started before the exclusion, and will move now.
+  if (is_excluded(context_.settings.self)) return true;
+  exclude_self(cause, ranks, std::max(next_halvings_, exclusions_.halvings()));
+  return true;
+}
+
+// Each sick host would have killed a rank of its own, and a sound one none.
+bool HostHealth::may_most_hosts_be_sick() {
+  const Victims& victims = current_victims();
+  if (victims.ranks.size() <= exclusions_.live_hosts() / 2) return false;
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId host = node_at(index);
+    if (host == context_.settings.self || victims.hosts.contains(host)) continue;
+    if (!context_.node.is_evicted(host) && !is_excluded(host)) return true;
+  }
+  return false;
+}
+
+HostHealth::Victims& HostHealth::current_victims() {
+  if (const std::int64_t newest = checkpoint(); victims_.checkpoint != newest) victims_ = {newest};
+  return victims_;
 }
 
 bool HostHealth::refuses_spawn(std::optional<ContextId> repairs) {
@@ -98,6 +146,7 @@ double HostHealth::other_hosts() const {
 }
 
 void HostHealth::weigh_deaths() {
+  next_halvings_ = exclusions_.halvings() + (is_full() ? 1 : 0);
   if (is_excluded(context_.settings.self)) return deaths_here_.clear();
   if (!deaths_here_.empty()) end_round();
   if (!score_.is_over_threshold()) return;
@@ -123,14 +172,15 @@ void HostHealth::end_round() {
   }
 }
 
-void HostHealth::exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks) {
+void HostHealth::exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks,
+                              std::uint8_t halvings) {
   const NodeId self = context_.settings.self;
-  Exclusion exclusion{self,        exclusions_.next_sequence(), wall_clock_ns(), cause, ranks,
-                      checkpoint()};
+  Exclusion exclusion{
+      self, exclusions_.next_sequence(), wall_clock_ns(), cause, ranks, checkpoint(), halvings};
   LogEvent event{
       "exclusion", "", {{"ranks", std::vector<std::int64_t>(ranks.begin(), ranks.end())}}};
-  if (const auto in_force = exclusions_.in_force(); in_force.size() == exclusions_.count_max()) {
-    const std::size_t readmitted = index_of(in_force.back()->host);
+  if (is_full() && halvings == exclusions_.halvings()) {
+    const std::size_t readmitted = index_of(exclusions_.in_force().back()->host);
     exclusion.cause += fmt::format("; node {} is readmitted in its place", readmitted);
     event.details.push_back({"readmits", static_cast<std::int64_t>(readmitted)});
   }

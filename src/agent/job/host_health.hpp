@@ -34,7 +34,11 @@ class HostHealth {
   void on_exit_record(const ExitRecord& exit_record) { last_cause_ = exit_record.cause(); }
   // Called for a death on any node.
   void on_death_notice(ProcessId process);
+  void on_rank_death(std::uint32_t rank) { current_victims().ranks.insert(rank); }
   void on_announced(const protocol::Announcement& announcement);
+  // A death after MPI_Finalize causes no notice, so its host announces it.
+  void announce_late_death(Generation generation, std::uint32_t rank);
+  void on_late_death(const protocol::Announcement& announcement);
   void on_eviction(NodeId host) { exclusions_.on_eviction(host); }
 
   // This host cannot run `ranks`, which are sorted. True if it is now excluded, so that they will
@@ -43,6 +47,12 @@ class HostHealth {
   // The same for ranks that cannot even start. A second chance would be in vain, so it gives none.
   [[nodiscard]] bool exclude_for_failed_start(const std::string& cause,
                                               const std::vector<std::uint32_t>& ranks);
+  // For a rank whose deaths are about to end the job, once half of the hosts are excluded. True if
+  // this one now is too, for which the hosts in use may be halved. That takes a host on which
+  // nothing has died. Each halving gives it more of the ranks, so a bug of theirs soon shows there
+  // too.
+  [[nodiscard]] bool exclude_beyond_limit(const std::string& cause,
+                                          const std::vector<std::uint32_t>& ranks);
 
   // Call these when a process is about to be placed. They weigh the deaths since the last such
   // call.
@@ -54,20 +64,37 @@ class HostHealth {
   [[nodiscard]] std::size_t count_involving(std::uint32_t rank) const;
 
  private:
+  // Who has died since a checkpoint, and where.
+  struct Victims {
+    std::int64_t checkpoint = 0;
+    std::set<std::uint32_t> ranks;
+    std::set<NodeId> hosts;
+  };
+
   [[nodiscard]] bool is_excluded(NodeId host) const {
     return exclusions_.in_force_for(host) != nullptr;
   }
   [[nodiscard]] std::int64_t checkpoint() const { return checkpoint_server_.newest_label(); }
   [[nodiscard]] double other_hosts() const;
+  [[nodiscard]] bool is_full() const {
+    return exclusions_.in_force().size() == exclusions_.count_max();
+  }
+  [[nodiscard]] bool may_most_hosts_be_sick();
+  [[nodiscard]] Victims& current_victims();
   void weigh_deaths();
   void end_round();
-  void exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks);
+  void exclude_self(const std::string& cause, const std::vector<std::uint32_t>& ranks,
+                    std::uint8_t halvings);
 
   const AgentContext& context_;
   const CheckpointServerHost& checkpoint_server_;
   protocol::Exclusions exclusions_;
   bool has_failed_to_start_ = false;
   bool has_printed_ = false;
+  Victims victims_;
+  // What to ask for beyond the limit. It is fixed when processes are placed, so that hosts whose
+  // ranks die together ask for the same.
+  std::uint8_t next_halvings_ = 0;
 
   // The deaths not yet added to `score_`, which takes them in batches ("rounds").
   std::vector<std::optional<std::uint32_t>> deaths_here_;

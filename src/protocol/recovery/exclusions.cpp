@@ -31,6 +31,18 @@ const Exclusion* Exclusions::in_force_for(NodeId host) const {
   return stated != nullptr && std::ranges::count(in_force(), stated) > 0 ? stated : nullptr;
 }
 
+std::size_t Exclusions::count_max() const {
+  std::size_t in_use = live_hosts_;
+  for (int left = halvings(); left >= 0; --left) in_use -= in_use / 2;
+  return live_hosts_ - in_use;
+}
+
+std::uint8_t Exclusions::halvings() const {
+  std::uint8_t most = 0;
+  for (const auto& [host, exclusion] : stated_) most = std::max(most, exclusion.halvings);
+  return most;
+}
+
 const Exclusion* Exclusions::stated_by(NodeId host) const {
   const auto found = stated_.find(host);
   return found != stated_.end() ? &found->second : nullptr;

@@ -18,10 +18,11 @@ struct Exclusion {
   std::string cause;
   std::vector<std::uint32_t> ranks;  // Those that died there or could not start. Sorted.
   std::int64_t checkpoint = 0;       // The newest confirmed checkpoint at that time.
+  std::uint8_t halvings = 0;         // See Exclusions.
 
   static auto fields(auto& self) {
-    return std::tie(self.host, self.sequence, self.time_ns, self.cause, self.ranks,
-                    self.checkpoint);
+    return std::tie(self.host, self.sequence, self.time_ns, self.cause, self.ranks, self.checkpoint,
+                    self.halvings);
   }
 };
 
@@ -30,6 +31,9 @@ struct Exclusion {
 // An excluded host is not evicted: it votes, and keeps its checkpoint copies and its live ranks. At
 // least half of the live hosts stay in use. Beyond that only the newest statements count, since an
 // old one may have been due to chance. So a wrong exclusion can slow a job, but cannot end it.
+//
+// A host may ask to halve the number that stay in use again. The most that any has asked for
+// counts.
 class Exclusions {
  public:
   explicit Exclusions(std::size_t live_hosts) : live_hosts_(live_hosts) {}
@@ -42,7 +46,8 @@ class Exclusions {
   [[nodiscard]] std::vector<const Exclusion*> in_force() const;
   [[nodiscard]] const Exclusion* in_force_for(NodeId host) const;
   [[nodiscard]] const Exclusion* stated_by(NodeId host) const;
-  [[nodiscard]] std::size_t count_max() const { return live_hosts_ / 2; }
+  [[nodiscard]] std::size_t count_max() const;
+  [[nodiscard]] std::uint8_t halvings() const;
   [[nodiscard]] std::size_t live_hosts() const { return live_hosts_; }
   [[nodiscard]] std::uint64_t next_sequence() const { return latest_sequence_ + 1; }
 

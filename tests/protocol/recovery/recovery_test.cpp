@@ -77,6 +77,16 @@ TEST(Exclusions, OnlyTheNewestCountBeyondHalfOfTheLiveHosts) {
   EXPECT_THAT(exclusions.in_force(), ElementsAre(exclusions.stated_by(node_at(0))));
 }
 
+TEST(Exclusions, EachHalvingKeepsHalfOfTheHostsInUseAndOneAtLeast) {
+  Exclusions exclusions(7);
+  std::uint8_t halvings = 0;
+  for (const std::size_t count_max : {3, 5, 6, 6}) {
+    exclusions.add({.host = node_at(halvings), .sequence = 1, .halvings = halvings});
+    EXPECT_EQ(exclusions.count_max(), count_max);
+    ++halvings;
+  }
+}
+
 // A share of what `tocsin-sim sweep recoveries` runs.
 class Recoveries : public testing::TestWithParam<std::uint64_t> {};
 
