@@ -223,8 +223,9 @@ void Protection::on_out_of_room() {
   const store::Confirmed confirmed = store_.confirmed();
   const store::Stamp newest = std::max(confirmed.in_memory.version, settled_).stamp;
   if (std::exchange(retried_for_room_, newest) != newest) retries_for_room_ = 0;
-  const bool is_flushed = confirmed.on_disk.version.stamp == newest;
-  if (newest == 0 || retries_for_room_ >= (is_flushed ? 1 : retries_max)) return;
+  // Another node may be flushing the first version before this one has heard of it.
+  const bool is_flushed = newest != 0 && confirmed.on_disk.version.stamp == newest;
+  if (retries_for_room_ >= (is_flushed ? 1 : retries_max)) return;
   ++retries_for_room_;
   current_->checkpointer->take_no_more();
   current_->attempt.attribution().interrupt(

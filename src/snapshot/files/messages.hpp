@@ -239,8 +239,8 @@ struct CodeUsed {
   static auto fields(auto& self) { return std::tie(self.path); }
 };
 
-// A call on a file that is rolled back has failed, or fallen short, for lack of room. The process
-// has yet to learn of that.
+// A call has failed, or fallen short, for lack of room, and there is room again. The process has
+// yet to learn of that.
 struct OutOfRoom {
   pid_t thread = 0;
 

@@ -13,6 +13,7 @@ class Recorder {
   // What has to be completed once a call has returned.
   struct Call {
     std::optional<Contents::Writing> written;
+    std::uint64_t unrecorded_size = 0;  // Of a write that is followed only for its result.
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
@@ -41,8 +42,9 @@ class Recorder {
   // There is no result if the process died before its call was seen to return.
   void after(const Call& call, std::optional<long> result);
 
-  // Of a call that is under way, and not empty.
+  // On the disk of a call that is under way.
   [[nodiscard]] Journal& journal_of(const Call& call) const {
+    if (call.is_empty()) return journals_.home();
     return call.written ? contents_.journal_of(*call.written) : *call.journal;
   }
 

@@ -1,6 +1,7 @@
 #include "snapshot/files/tracing/room_waits.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
 #include <sys/syscall.h>
 
 #include <thread>
@@ -35,17 +36,44 @@ bool has_room(Journal& journal) {
 // A write to a regular file is cut short by little else. Calls that copy may just lack input.
 bool has_found_no_room(const Recorder::Call& call, const user_regs_struct& registers) {
   constexpr long write_size_max = 0x7ffff000;
+  if (call.is_empty() && call.unrecorded_size == 0) return false;
   const auto result = static_cast<long>(registers.rax);
   if (result < 0) return result == -ENOSPC || result == -EDQUOT;
   const bool is_write = registers.orig_rax == SYS_write || registers.orig_rax == SYS_pwrite64 ||
                         registers.orig_rax == SYS_writev || registers.orig_rax == SYS_pwritev ||
                         registers.orig_rax == SYS_pwritev2;
-  return is_write && call.written && result < write_size_max &&
-         std::cmp_less(result, call.written->size);
+  return is_write && result < write_size_max &&
+         std::cmp_less(result, call.written ? call.written->size : call.unrecorded_size);
+}
+
+bool is_beside_flushes(const change::Write& write, const Journals& journals) {
+  if (!journals.has_ignored_paths()) return false;
+  const std::optional<Status> file = cached_status_of(write.file);
+  if (!file || !file->is_regular()) return false;
+  const std::optional<Status> home = cached_status_of(journals.home().path());
+  return home && home->id.device == file->id.device;
+}
+
+void check_not_filled_by(const Journal& journal) {
+  std::uint64_t held = 0;
+  for (const std::string& version : journal.versions(0)) {
+    for (const std::string_view kind : {"log.", "kept."}) {
+      for (const std::string& path : Journal::files_in(version, kind)) {
+        const std::optional<Status> status = status_of(path);
+        if (status && status->links == 1) held += status->stamp.size;
+      }
+    }
+  }
+  if (held < probe_size) return;
+  throw Error(
+      fmt::format("its disk is full, and {} holds {} KiB of it for a rollback\n"
+                  "  Leave room for what the job removes or overwrites between checkpoints.",
+                  journal.folder(), held >> 10));
 }
 
 bool RoomWaits::await_room(Journal& journal) {
-  const Instant deadline = Clock::now() + (given_up_.erase(&journal) > 0 ? 0s : patience);
+  const bool waits = given_up_.erase(&journal) == 0 && may_flush_;
+  const Instant deadline = Clock::now() + (waits ? patience : 0s);
   for (; !has_room(journal); std::this_thread::sleep_for(probe_interval)) {
     if (Clock::now() < deadline) continue;
     given_up_.insert(&journal);

@@ -225,7 +225,11 @@ void Tracer::start_change(pid_t thread, const change::Change& change, bool has_l
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);
   }
-  if (call.is_empty() && !has_locks) return resume(thread);
+  const auto* write = std::get_if<change::Write>(&change);
+  if (may_flush_ && write != nullptr && call.is_empty() &&
+      is_beside_flushes(*write, recorder_.journals()))
+    call.unrecorded_size = write->size;
+  if (call.is_empty() && call.unrecorded_size == 0 && !has_locks) return resume(thread);
   calls_.emplace(thread, std::move(call));
   resume_until_return(thread);
 }
@@ -261,14 +265,17 @@ void Tracer::on_call_returned(pid_t thread) {
       })) {
     return;
   }
-  if (const auto call = calls_.find(thread);
-      may_flush_ && registers && call != calls_.end() && !call->second.is_empty() &&
-      has_found_no_room(call->second, *registers) &&
-      room_waits_.await_room(recorder_.journal_of(call->second))) {
-    handlers_.on_out_of_room({thread});
-  }
+  const auto call = calls_.find(thread);
+  const bool may_go_on =
+      !registers || call == calls_.end() || !has_found_no_room(call->second, *registers) ||
+      attempt(thread, [&] { on_no_room(thread, recorder_.journal_of(call->second)); });
   const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
-  if (complete_call(thread, result)) resume(thread);
+  if (complete_call(thread, result) && may_go_on) resume(thread);
+}
+
+void Tracer::on_no_room(pid_t thread, Journal& journal) {
+  if (!room_waits_.await_room(journal)) return check_not_filled_by(journal);
+  if (may_flush_) handlers_.on_out_of_room({thread});
 }
 
 bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
