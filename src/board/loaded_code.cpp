@@ -78,8 +78,18 @@ std::map<std::uintptr_t, std::string> read_mappings() {
   watch_closed_libraries([] { LoadedCode::of_this_process().look(); });
 }
 
+bool is_at_or_under(const fs::path& inner, const fs::path& folder) {
+  std::error_code ignored;
+  for (fs::path path = fs::absolute(inner, ignored); path.has_relative_path();
+       path = path.parent_path()) {
+    if (fs::equivalent(path, folder, ignored)) return true;
+  }
+  return false;
+}
+
 // Those of variables such as LD_LIBRARY_PATH and PYTHONPATH, and of the loaded objects' own paths.
-std::vector<std::string> searched_folders() {
+// An object in `changed` cannot have led there: it was itself found in some other way.
+std::vector<std::string> searched_folders(const fs::path& changed) {
   std::vector<std::string> folders;
   for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
     const std::string_view variable = *entry;
@@ -93,6 +103,7 @@ std::vector<std::string> searched_folders() {
                                                  : fs::read_symlink(own_executable, ignored);
     for (const Elf64_Sxword tag : {DT_RPATH, DT_RUNPATH}) {
       for (const std::string& list : object.names(tag)) {
+        if (is_at_or_under(file, changed)) return;
         for (std::string& folder : split(list, ':')) {
           for (const std::string_view origin : {"$ORIGIN", "${ORIGIN}"}) {
             if (folder.starts_with(origin)) folder.replace(0, origin.size(), file.parent_path());
@@ -107,14 +118,9 @@ std::vector<std::string> searched_folders() {
 
 // Whether a search path names this folder or one in it.
 bool leads_to_searched_folder(const fs::path& folder) {
-  for (const std::string& searched : searched_folders()) {
-    std::error_code ignored;
-    for (fs::path path = fs::absolute(searched, ignored); path.has_relative_path();
-         path = path.parent_path()) {
-      if (fs::equivalent(path, folder, ignored)) return true;
-    }
-  }
-  return false;
+  return std::ranges::any_of(searched_folders(folder), [&](const std::string& searched) {
+    return is_at_or_under(searched, folder);
+  });
 }
 
 // A new entry, such as a log, gives a folder's two times one value, and a rename sets only the

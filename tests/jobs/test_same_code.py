@@ -382,3 +382,16 @@ def test_what_was_made_before_the_checkpoint_still_is(model):
     (job.folder / "go").touch()
     kill(model.wait_until_running()[1])
     assert_runs_again(model)
+
+
+def test_a_plugins_own_search_path_does_not_make_it_pass_for_moved(model):
+    for number, case in enumerate("ab"):
+        model.build_library(10 + number, model.job.folder / case / "plugin.so")
+        subprocess.run(["patchelf", "--set-rpath", "$ORIGIN", model.job.folder / case / "plugin.so"], check=True)
+    name_plugins(model, "a/plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    (model.job.folder / "b/log").touch()
+    name_plugins(model, "b/plugin.so")
+    kill(ranks[1])
+    assert_runs_again(model)
