@@ -474,3 +474,5 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 
 `known_bugs/test_known_bugs.py` took a Python traceback, whose status is 1 too, for the bug showing. It now skips such a case, so that the count of expected failures is true.
 `write_to_a_full_disk` in `test_protect_departures.py` now serves a case whose flush fails too. So it takes `tocsin checkpoint`'s word that the version is in memory, in place of its status. The checks of the program's file are the same.
+
+`test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts` has its set-up in a function, which a new test shares.

@@ -16,7 +16,6 @@
 #include "launch/case_marks.hpp"
 #include "launch/files.hpp"
 #include "launch/named_variables.hpp"
-#include "launch/recorded_input.hpp"
 #include "launch/remote/launch_commands.hpp"
 #include "snapshot/files/journal/names.hpp"
 #include "store/files.hpp"
@@ -220,24 +219,28 @@ void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) 
 
 }  // namespace
 
-void compare_with_recorded_input(const RunOptions& options) {
+agent::InputDigest recorded_input(const RunOptions& options) {
   // Of hosts that are started one by one, only the first is sure to be given the input.
-  if (options.host_index.value_or(0) != 0) return;
+  if (options.host_index.value_or(0) != 0) return {};
   const CheckedFolder folder(options);
-  if (!folder.has(job_record)) return;
+  if (!folder.has(job_record)) return {};
   agent::InputDigest longest;
   for (const std::string& name : store::names_in(folder.get())) {
     const std::optional<agent::InputDigest> digest = agent::InputRecord::digest_in(name);
     if (digest && digest->extends(longest)) longest = *digest;
   }
-  const bool is_finished = folder.has(agent::finished_mark);
   // A run that has failed for want of input, and saved nothing, may be given some.
-  const bool had_none =
-      longest.is_of_empty_input() && (is_finished || !store::flushes_in(folder.get()).empty());
-  if ((longest.length == 0 && !had_none) ||
-      !has_other_input(longest, !is_finished, options.job.outage_timeout))
-    return;
-  throw another_job(options.job.protect->folder, "had another standard input");
+  if (longest.length == 0 && !folder.has(agent::finished_mark) &&
+      store::flushes_in(folder.get()).empty())
+    return {};
+  return longest;
+}
+
+void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorded) {
+  if (!options.input_comparison.is_due(recorded)) return;
+  const bool is_finished = CheckedFolder(options).has(agent::finished_mark);
+  if (options.input_comparison.differs(recorded, !is_finished, options.job.outage_timeout))
+    throw another_job(options.job.protect->folder, "had another standard input");
 }
 
 // A launcher may know the working folder by another name than the hosts, so they judge that.

@@ -24,8 +24,10 @@ namespace tocsin::launch {
 inline constexpr std::string_view how_to_start_afresh =
     "name another folder, or remove `.tocsin-*`, `undo` and `version-*.ranks-*` from that one";
 
-// Throws if an earlier run was given another stream as its input. It may wait for this one.
-void compare_with_recorded_input(const RunOptions& options);
+// The most that this host's folder knows of the input of earlier runs.
+[[nodiscard]] agent::InputDigest recorded_input(const RunOptions& options);
+// Throws if standard input is another. It may wait for it.
+void compare_with_recorded_input(RunOptions& options, agent::InputDigest recorded);
 
 // Changes nothing. Throws if the folder belongs to another job, or others could write to it.
 [[nodiscard]] bool has_finished(const RunOptions& options);

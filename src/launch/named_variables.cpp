@@ -14,6 +14,7 @@
 
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
+#include "base/script_name.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -31,10 +32,11 @@ bool is_in_path(char letter) {
   return is_in_name(letter) || std::string_view("./+-").find(letter) != std::string_view::npos;
 }
 
-// It is what tells the cases of an array apart.
-bool is_array_index(std::string_view name) {
+// Of a scheduler's variables, these are the user's to choose.
+bool is_index_or_name_of_job(std::string_view name) {
   constexpr auto names = std::to_array<std::string_view>(
-      {"LSB_JOBINDEX", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "SGE_TASK_ID", "SLURM_ARRAY_TASK_ID"});
+      {"LSB_JOBINDEX", "LSB_JOBNAME", "PBS_ARRAYID", "PBS_ARRAY_INDEX", "PBS_JOBNAME",
+       "SGE_TASK_ID", "SLURM_ARRAY_TASK_ID", "SLURM_JOB_NAME"});
   return std::ranges::count(names, name) > 0;
 }
 
@@ -50,16 +52,21 @@ bool is_search_path(std::string_view name) {
          std::ranges::any_of(suffixes, [&](std::string_view each) { return name.ends_with(each); });
 }
 
-// Schedulers, shells and libraries set these. They count only if -x names them.
-bool describes_the_run(std::string_view name) {
+// Schedulers, shells and libraries set these. They count only if -x names them. No entry may be one
+// that a user would choose for a case, such as FLUX_SCHEME, JOB_CASE or a temperature in TEMP.
+bool describes_the_run(std::string_view name, std::string_view value) {
+  if (is_index_or_name_of_job(name)) return false;
+  if (name == "TEMP" || name == "TMP") return value.starts_with('/');
+  if (name == "ENVIRONMENT") return value == "BATCH";
   constexpr auto prefixes = std::to_array<std::string_view>(
-      {"_",    "BASH",  "COBALT_", "CUDA_", "FI_",  "FLUX_",   "JOB_",  "LC_",     "LD_",
-       "LSB_", "LSF_",  "OMP_",    "OMPI_", "PBS_", "PMI",     "ROCR_", "SALLOC_", "SBATCH_",
-       "SGE_", "SLURM", "SRUN_",   "SSH_",  "TERM", "TOCSIN_", "UCX_",  "XDG_"});
-  if (is_array_index(name)) return false;
+      {"_",          "BASH_", "COBALT_", "CUDA_",   "FI_CXI_", "FI_PROVIDER", "FLUX_JOB_",
+       "FLUX_TASK_", "LD_",   "LSB_",    "LSF_",    "OMP_",    "OMPI_",       "PBS_",
+       "PMI_",       "PMIX_", "ROCR_",   "SALLOC_", "SBATCH_", "SGE_",        "SLURM",
+       "SRUN_",      "SSH_",  "TOCSIN_", "UCX_",    "XDG_"});
   constexpr auto names = std::to_array<std::string_view>(
-      {"COLUMNS", "ENVIRONMENT", "GPU_DEVICE_ORDINAL", "HOME", "KRB5CCNAME", "LANG", "LINES",
-       "LOGNAME", "NSLOTS", "OLDPWD", "PWD", "SHELL", "SHLVL", "TEMP", "TMP", "USER"});
+      {"FLUX_URI", "GPU_DEVICE_ORDINAL", "HOME", "JOB_ID", "JOB_SCRIPT", "KRB5CCNAME", "LANG",
+       "LC_ALL", "LC_CTYPE", "LC_NUMERIC", "LC_TIME", "LOGNAME", "NSLOTS", "OLDPWD", "PWD", "SHELL",
+       "SHLVL", "TERM", "USER"});
   return std::ranges::count(names, name) > 0 ||
          std::ranges::any_of(prefixes,
                              [&](std::string_view each) { return name.starts_with(each); });
@@ -71,8 +78,7 @@ bool is_users_program(const fs::path& path) {
   const fs::path real = fs::canonical(path, error);
   if (error || !fs::is_regular_file(real, error)) return false;
   if (real.parent_path() == "/bin" || real.parent_path() == "/usr/bin") return false;
-  return ::access(real.c_str(), X_OK) == 0 || real.extension() == ".sh" ||
-         real.extension() == ".py";
+  return ::access(real.c_str(), X_OK) == 0 || is_name_of_script(real.native());
 }
 
 std::string read_start_of(const fs::path& path) {
@@ -120,6 +126,7 @@ class Search {
   void add_code(const fs::path& path) {
     std::error_code ignored;
     if (!programs_.insert(fs::canonical(path, ignored)).second) return;
+    if (fs::is_directory(path, ignored)) return add_package(path);
     const std::string text = read_start_of(path);
     text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
   }
@@ -129,6 +136,16 @@ class Search {
  private:
   void add_program(const fs::path& path) {
     if (is_users_program(path)) add_code(path);
+  }
+
+  void add_package(const fs::path& folder) {
+    std::error_code error;
+    for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end;
+         entry.increment(error)) {
+      if (!is_name_of_script(entry->path().native())) continue;
+      for_each_word(read_start_of(*entry), is_in_name,
+                    [&](std::string_view word) { add_name(word); });
+    }
   }
 
   void add_script(std::string_view text, const fs::path& own_folder) {
@@ -187,7 +204,7 @@ std::set<std::string> lines_of(const std::string& text) {
 bool describes_the_site(std::string_view name) {
   constexpr auto names =
       std::to_array<std::string_view>({"DISPLAY", "HOST", "HOSTNAME", "HOSTTYPE", "TMPDIR"});
-  return is_search_path(name) || (name.starts_with("SLURM_") && !is_array_index(name)) ||
+  return is_search_path(name) || (name.starts_with("SLURM_") && !is_index_or_name_of_job(name)) ||
          std::ranges::count(names, name) > 0;
 }
 
@@ -196,7 +213,9 @@ std::string list_variables(const VariableNames& left_out) {
   for (char** variable = environ; *variable != nullptr; ++variable) {
     const std::string_view text = *variable;
     const std::string_view name = text.substr(0, text.find('='));
-    if (describes_the_site(name) || describes_the_run(name) || left_out.contains(name)) continue;
+    const std::string_view value = text.substr(std::min(name.size() + 1, text.size()));
+    if (describes_the_site(name) || describes_the_run(name, value) || left_out.contains(name))
+      continue;
     lines.insert(fmt::format("{}={:016x}\n", name, checksum(std::as_bytes(std::span(text)))));
   }
   return fmt::format("{}", fmt::join(lines, ""));

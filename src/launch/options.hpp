@@ -10,6 +10,7 @@
 #include "agent/agent.hpp"
 #include "launch/case_marks.hpp"
 #include "launch/flags.hpp"
+#include "launch/recorded_input.hpp"
 #include "launch/slurm.hpp"
 
 namespace tocsin::launch {
@@ -36,6 +37,7 @@ struct RunOptions {
   std::string working_folder;
   std::vector<std::string> passed_variables;  // Those that -x names without a value.
   Inherited inherited;                        // Only with a checkpoint folder.
+  InputComparison input_comparison;
   std::string output_folder;
   Binding binding = default_binding();
   bool libfabric = false;

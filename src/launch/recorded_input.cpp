@@ -1,6 +1,8 @@
 #include "launch/recorded_input.hpp"
 
+#include <fcntl.h>
 #include <poll.h>
+#include <sys/eventfd.h>
 #include <sys/ioctl.h>
 #include <sys/stat.h>
 #include <sys/wait.h>
@@ -48,7 +50,7 @@ void await_input(std::uint64_t size, Duration patience) {
   }
 }
 
-// Copies `source` to standard output until either ends.
+// Copies `source` to standard output until either ends. Throws Error.
 void relay(int source) {
   std::array<char, InputDigest::head_size> block{};
   for (;;) {
@@ -57,16 +59,18 @@ void relay(int source) {
     if (entries[1].revents != 0) return;
     const ssize_t size = ::read(source, block.data(), block.size());
     if (size < 0 && (errno == EAGAIN || errno == EINTR)) continue;
-    if (size <= 0) return;
+    if (checked(size, "read standard input") == 0) return;
     store::append(STDOUT_FILENO, std::as_bytes(std::span(block).first(size)), "pass on input");
   }
 }
 
 // Replaces standard input by a pipe that brings `taken`, and then the rest. The process that feeds
 // it is not a child, which would count as one of the job's, and it ends with the pipe's last
-// reader. It takes no signal, since its end would pass for that of the input.
-void put_back(const Descriptor& taken) {
+// reader. It takes no signal, and stays counted in `feeders` unless it has brought everything.
+void put_back(const Descriptor& taken, const Descriptor& feeders) {
+  constexpr int counter = STDERR_FILENO + 1;
   const Pipe pipe = make_pipe();
+  ::eventfd_write(feeders.get(), 1);
   const pid_t child = checked(::fork(), "pass on standard input");
   if (child == 0) {
     sigset_t all;
@@ -75,14 +79,17 @@ void put_back(const Descriptor& taken) {
     if (const pid_t feeder = ::fork(); feeder != 0) ::_exit(feeder < 0 ? 1 : 0);
     ::dup2(pipe.writing.get(), STDOUT_FILENO);
     ::dup2(taken.get(), STDERR_FILENO);
-    close_descriptors(STDERR_FILENO + 1);
+    ::dup2(feeders.get(), counter);
+    close_descriptors(counter + 1);
     try {
       ::lseek(STDERR_FILENO, 0, SEEK_SET);
       relay(STDERR_FILENO);
       ::close(STDERR_FILENO);
       relay(STDIN_FILENO);
+      eventfd_t ignored = 0;
+      ::eventfd_read(counter, &ignored);
     } catch (const Error&) {
-      // The job has ended.
+      // The job has ended, or will find its input cut.
     }
     ::_exit(0);
   }
@@ -92,13 +99,33 @@ void put_back(const Descriptor& taken) {
   checked(::dup2(pipe.reading.get(), STDIN_FILENO), "pass on standard input");
 }
 
+mode_t mode_of_input() {
+  struct stat status {};
+  return ::fstat(STDIN_FILENO, &status) < 0 ? 0 : status.st_mode;
+}
+
 }  // namespace
 
-bool has_other_input(InputDigest earlier, bool is_needed, Duration patience) {
-  struct stat status {};
-  if (::fstat(STDIN_FILENO, &status) < 0) return false;
-  const bool is_file = S_ISREG(status.st_mode);
-  if (!is_file && !S_ISFIFO(status.st_mode) && !S_ISSOCK(status.st_mode)) return false;
+bool InputComparison::is_due(InputDigest earlier) const {
+  const mode_t mode = mode_of_input();
+  return earlier.extends(compared_) && (S_ISREG(mode) || S_ISFIFO(mode) || S_ISSOCK(mode));
+}
+
+bool InputComparison::is_cut() const {
+  pollfd entry{.fd = feeders_ ? feeders_->get() : -1, .events = POLLIN};
+  return ::poll(&entry, 1, 0) > 0;
+}
+
+Descriptor InputComparison::cut_signal() const {
+  if (!feeders_) return {};
+  return Descriptor(
+      checked(::fcntl(feeders_->get(), F_DUPFD_CLOEXEC, 0), "pass on standard input"));
+}
+
+bool InputComparison::differs(InputDigest earlier, bool is_needed, Duration patience) {
+  if (!is_due(earlier)) return false;
+  compared_ = earlier;
+  const bool is_file = S_ISREG(mode_of_input());
 
   // One byte more shows whether this input ends where the earlier one did.
   const std::uint64_t wanted = earlier.length + (earlier.is_whole ? 1 : 0);
@@ -129,7 +156,12 @@ bool has_other_input(InputDigest earlier, bool is_needed, Duration patience) {
   }
   if (length == 0) return false;
   if (length != earlier.length || hash.value() != earlier.checksum) return true;
-  if (taken) put_back(taken);
+  if (!taken) return false;
+  if (!feeders_) {
+    feeders_ = std::make_shared<Descriptor>(
+        checked(::eventfd(0, EFD_CLOEXEC | EFD_SEMAPHORE), "make an eventfd"));
+  }
+  put_back(taken, *feeders_);
   return false;
 }
 

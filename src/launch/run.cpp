@@ -209,7 +209,7 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
       .is_lazy = !options.job.protect,
       .is_compared = !relay && nodes.size() < options.job.nodes.size(),
       .may_be_other = !relay && first != 0,
-      .cut_signal = relay ? std::move(relay->input_cut) : Descriptor(),
+      .cut_signal = relay ? std::move(relay->input_cut) : options.input_comparison.cut_signal(),
       .silence_signal = relay ? std::move(relay->input_silence) : Descriptor()});
   std::shared_ptr<const agent::InheritedFiles> inherited_files;
   if (options.job.protect || options.job.max_restarts > 0) {

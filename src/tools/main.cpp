@@ -55,7 +55,7 @@ int run(std::string_view command, launch::Words words) {
   if (!options.answer.empty()) return show(options.answer);
   if (has_checkpoint_folder(options.job)) {
     options.inherited = launch::identify_inherited(options);
-    launch::compare_with_recorded_input(options);
+    launch::compare_with_recorded_input(options, launch::recorded_input(options));
   }
   if (launch::has_finished(options)) {
     if (launch::needs_other_hosts(options)) launch::confirm_finish_with_hosts(options, words);

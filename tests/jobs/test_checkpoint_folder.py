@@ -6,6 +6,7 @@ import signal
 import subprocess
 import sys
 import time
+from pathlib import Path
 
 import pytest
 import recovering
@@ -142,7 +143,8 @@ def test_all_of_the_input_tells_cases_apart_however_late_it_comes(job, start):
     ('"$@" <input', '{ sleep 1; echo two; } | "$@"'),
     ('"$@" </dev/null', '{ sleep 1; echo two; } | "$@"'),
     ('"$@" </dev/null', '"$@" <input'),
-], ids=["file then pipe", "none then pipe", "none then file"])
+    (': | "$@"', 'echo two | "$@"'),
+], ids=["file then pipe", "none then pipe", "none then file", "empty pipe then pipe"])
 def test_the_input_of_another_case_may_come_in_another_way(job, first, second):
     (job.folder / "input").write_text("one\n")
     same = '{ sleep 1; cat input; } | "$@"' if "input" in first else ': | "$@"'
@@ -185,6 +187,25 @@ def test_all_input_that_a_checkpoint_stands_on_is_compared_before_a_job_goes_on(
     assert start(next_run(new_job, job), "one").wait() == 0
     assert (job.folder / "first").read_text().endswith("30000\none\n")
     assert (job.folder / "second").read_text().split() == [str(number + 1) for number in range(200000 if rest else 0)]
+
+
+@needs_images
+def test_the_death_of_what_brings_the_input_again_is_not_its_end(job, new_job):
+    def start(job):
+        return job.start(program("file_steps"), "0:head -c 100000 > first", "@a", "0:cat > second", flags=on_disk("saved"),
+                         under=["bash", "-c", 'exec "$@" < <(seq 900000)', "bash"])
+
+    start(job).wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == SAVED
+    later = start(next_run(new_job, job))
+    later.wait_until(lambda: "resuming" in later.stderr, "the resume")
+    pipe = os.readlink(f"/proc/{later.launchers[0].pid}/fd/0")
+    writers = subprocess.run(["find", *Path("/proc").glob("[0-9]*/fd/1"), "-lname", pipe.replace("[", r"\[")],
+                             capture_output=True, text=True).stdout.split()
+    (feeder,) = (int(Path(link).parts[2]) for link in writers)
+    os.kill(feeder, signal.SIGKILL)
+    (job.folder / "a").touch()
+    assert later.wait() == 1 and "standard input" in later.stderr
 
 
 @needs_images
@@ -258,6 +279,41 @@ def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
                           ("int reads(void);\nint main(void) { return reads(); }", ["-L.", "-lmodel", "-Wl,-rpath,$ORIGIN", "-o", "thin"])):
         subprocess.run(["cc", "-x", "c", "-", *flags], input=source, text=True, cwd=job.folder / "bin", check=True)
     command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", script]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
+@pytest.mark.parametrize("name", ["SLURM_JOB_NAME", "TEMP", "JOB_CASE", "FLUX_SCHEME", "TERMS", "LINES"])
+def test_a_variable_of_the_case_may_be_named_like_one_of_the_site(job, name):
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", f": ${name} $TMP $JOB_ID"]
+    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", f"TMP=/scratch/{run}", f"JOB_ID={run}", *command))
+                for run, case in enumerate((300, 350, 300))]
+    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
+
+
+PACKAGES = "env/lib/python3.11/site-packages"
+
+
+@needs_images
+@pytest.mark.parametrize("module", ["own/settings.py", f"{PACKAGES}/settings.py", f"{PACKAGES}/settings/__init__.py"])
+def test_a_module_that_python_has_cached_names_the_variables_of_its_case(job, module):
+    (job.folder / module).parent.mkdir(parents=True)
+    (job.folder / module).write_text('import os\nos.environ["STORM"]')
+    subprocess.run([sys.executable, "-m", "compileall", "-q", job.folder / module], check=True)
+    command = [f"PYTHONPATH=own:{PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import settings"]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"UNNAMED={run}", *command))
+                for run, case in enumerate((1, 2, 1))]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
+@pytest.mark.parametrize("folder", [f"{PACKAGES}/flood/bin", pytest.param("/usr/src", marks=needs_root)])
+def test_the_users_program_may_be_installed_among_the_systems(job, folder):
+    (job.folder / PACKAGES / "flood/bin").mkdir(parents=True)
+    subprocess.run(["cc", "-x", "c", "-", "-o", f"{PACKAGES}/flood/bin/model"], input=READS_STORM, text=True, cwd=job.folder, check=True)
+    mounted = ["unshare", "--mount", "sh", "-c", f'mount --bind {PACKAGES}/flood/bin /usr/src && exec "$@"', "sh"]
+    command = [*mounted * (folder == "/usr/src"), tool("mpiexec"), *on_disk("saved"), "sh", "-c", f"PATH={folder}; exec model"]
     statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
     assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
 

@@ -157,15 +157,40 @@ def test_the_launchers_output_outlasts_the_power_once_the_job_has_finished(new_s
         assert processes.text_of(disk.view / "results") == "42"
 
 
-@needs_images
-def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job):
-    site = new_site(3).start_sshd()
+def give_each_host_a_disk(job):
+    """It is at `own`, for whatever logs in by ./login, or runs under the command that this returns."""
     for name in "own", "disk-h0", "disk-h1", "disk-h2":
         (job.folder / name).mkdir()
     own_disk = f"unshare --mount sh -c 'mount --bind {job.folder}/disk-$(hostname) {job.folder}/own && exec \"$@\"' sh"
     (job.folder / "login").write_text('#!/bin/sh\nwhile [ "$1" != -- ]; do shift; done; host=$2; shift 3\n'
                                       f'exec ssh "$host" exec "$(cat {job.folder}/own_disk)" "$@"\n')
     (job.folder / "own_disk").write_text(own_disk)
+    return own_disk
+
+
+@needs_images
+def test_the_input_is_compared_with_a_record_that_only_the_hosts_have(new_site, job):
+    site = new_site(2).start_sshd()
+    give_each_host_a_disk(job)
+
+    def start(case):
+        return site.launch(job, "bash", "-c", 'exec "$@" < <(seq 30000; echo $0; seq 200000)', case, "mpiexec", "--hosts", "h0,h1",
+                           "--ssh", "sh ./login", "-n", 2, "--protect", "--checkpoint-dir", "own/saved",
+                           program("file_steps"), "0:head -c 168898 > first", "@a", "0:wc -l > second")
+
+    launcher = start("one")
+    job.wait_for_output("^at a")
+    launcher.terminate()
+    assert job.wait_for_exit(launcher) == 85
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(start("two")) == 1 and "had another standard input" in job.stderr
+    assert job.wait_for_exit(start("one")) == 0 and (job.folder / "second").read_text() == "200000\n"
+
+
+@needs_images
+def test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts(new_site, job):
+    site = new_site(3).start_sshd()
+    own_disk = give_each_host_a_disk(job)
 
     def run_on(first, hosts):
         return job.wait_for_exit(site.launch(

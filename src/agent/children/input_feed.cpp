@@ -192,8 +192,7 @@ void InputFeed::on_end() {
     check_bait();
     if (std::exchange(has_bait_, false)) discard_unread(writing_.get());
     if (spool_.is_compared() && hashed_ == size) handlers_.on_given({size, true, hash_.value()});
-    if (handlers_.record && size > 0 && hashed_ == size)
-      handlers_.record({size, true, hash_.value()});
+    if (handlers_.record && hashed_ == size) handlers_.record({size, true, hash_.value()});
     return writing_.reset();
   }
   writing_.set_events(0);

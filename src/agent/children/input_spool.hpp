@@ -34,7 +34,7 @@ class InputSpool {
     bool is_compared = false;
     // And this is not the first, so an empty input may only mean that it was given none.
     bool may_be_other = false;
-    // Becomes readable before the stream is closed, if that is not the end of the job's input.
+    // Is readable once the stream is closed, if that is not the end of the job's input.
     Descriptor cut_signal;
     // Readable while the launcher, from which the stream comes, is silent.
     Descriptor silence_signal;

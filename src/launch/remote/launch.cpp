@@ -110,7 +110,13 @@ void wait_for_job(ProxySet& proxies, const RunOptions& options) {
   std::optional<Instant> stopped;
   while (!proxies.is_gone() || proxies.is_printing()) {
     proxies.run_once();
-    if (input.has_ended() && !std::exchange(input_ended, true)) proxies.send_input("", is_all_kept);
+    if (input.has_ended() && !std::exchange(input_ended, true)) {
+      if (options.input_comparison.is_cut()) {
+        proxies.send(StdinData{.is_cut = true});
+      } else {
+        proxies.send_input("", is_all_kept);
+      }
+    }
     input.pause(!proxies.awaits_input());
 
     // The terminal has closed. The launcher exits, and the job keeps running.
@@ -187,6 +193,15 @@ std::optional<Instant> end_of_allocation(const RunOptions& options) {
   return std::nullopt;
 }
 
+agent::InputDigest longest_recorded_input(const ProxySet& proxies) {
+  agent::InputDigest longest;
+  for (const ProxySet::Host& host : proxies.hosts()) {
+    if (host.ready && host.ready->recorded_input.extends(longest))
+      longest = host.ready->recorded_input;
+  }
+  return longest;
+}
+
 // Every host is ready.
 int run_to_end(ProxySet& proxies, const RunOptions& options, const JobSpec& job_spec,
                std::optional<Instant> time_limit) {
@@ -230,13 +245,26 @@ int launch_job(RunOptions options, Words given) {
   std::vector<std::string> words(given.begin(), given.end());
   leave_out(hosts_lost_from_allocation(options), options, words);
   const std::optional<Instant> time_limit = end_of_allocation(options);
-  // A host's index is on its command line, so all log in again if one is left out.
+  sigset_t first_mask;
+  ::sigprocmask(SIG_BLOCK, nullptr, &first_mask);
+  agent::InputDigest hosts_input;
+  // A host's index is on its command line, so all log in again if one is left out. So they do if
+  // only they have a record of the input, since the comparison may take longer than they wait.
   while (true) {
+    if (options.input_comparison.is_due(hosts_input)) {
+      ::sigprocmask(SIG_SETMASK, &first_mask, nullptr);
+      compare_with_recorded_input(options, hosts_input);
+    }
     const JobSpec job_spec = make_job_spec(options);
     ProxySet proxies(plan_launch_commands(options, words), job_spec);
     auto [problems, unreachable] = run_preflight(proxies, options, PreflightMode::launch);
-    if (!proxies.signal() && problems.empty())
-      return run_to_end(proxies, options, job_spec, time_limit);
+    if (!proxies.signal() && problems.empty()) {
+      hosts_input = longest_recorded_input(proxies);
+      if (!options.input_comparison.is_due(hosts_input))
+        return run_to_end(proxies, options, job_spec, time_limit);
+      proxies.terminate();
+      if (!proxies.signal()) continue;
+    }
 
     problems.resize(std::min(problems.size(), problems_shown_max));
     for (const std::string& problem : problems) proxies.print_message(problem);

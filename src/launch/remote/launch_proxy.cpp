@@ -60,6 +60,7 @@ class LaunchProxy {
     if (is_check_only) {
       ready.check_results = run_host_checks(options_);
     } else {
+      if (has_checkpoint_folder(options_.job)) ready.recorded_input = recorded_input(options_);
       prepare_to_run(options_, first_);
       // No node has written to the log yet, so every host may truncate it, even if it is shared.
       if (!options_.job.events_path.empty()) prepare_event_log(options_.job.events_path, false);

@@ -97,9 +97,10 @@ struct Ready {
   std::vector<ListenAddress> nodes;
   std::vector<CheckResult> check_results;
   image::Processor processor;
+  agent::InputDigest recorded_input;  // In a checkpoint folder that the launcher may not see.
 
   static auto fields(auto& self) {
-    return std::tie(self.nodes, self.check_results, self.processor);
+    return std::tie(self.nodes, self.check_results, self.processor, self.recorded_input);
   }
 };
 

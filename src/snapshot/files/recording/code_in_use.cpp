@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 
+#include "base/script_name.hpp"
 #include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
@@ -13,11 +14,32 @@ namespace {
 
 constexpr std::size_t reported_max = 1024;  // A job may write a script for each of its tasks.
 
+// Sites keep their users' files elsewhere below /usr.
 bool belongs_to_system(const std::string& path) {
-  constexpr std::array folders{"/bin", "/etc", "/lib", "/lib64", "/proc", "/sbin", "/usr"};
-  const auto holds_it = [&](const char* folder) { return is_at_or_under(path, folder); };
-  return (std::ranges::any_of(folders, holds_it) && !holds_it("/usr/local")) ||
-         path.find("/lib/python") != std::string::npos;
+  constexpr std::array folders{"/bin",       "/etc",         "/lib",      "/lib64",
+                               "/proc",      "/sbin",        "/usr/bin",  "/usr/lib",
+                               "/usr/lib64", "/usr/libexec", "/usr/sbin", "/usr/share"};
+  return std::ranges::any_of(folders,
+                             [&](const char* folder) { return is_at_or_under(path, folder); });
+}
+
+// What to record for an opened file. Python reads byte code in place of a module's source. An
+// installed package may have thousands of modules, so its folder stands for them all, and the
+// standard library makes no case.
+std::optional<std::string> source_of(const std::string& path) {
+  for (const std::string_view packages : {"/site-packages/", "/dist-packages/"}) {
+    const std::size_t start = path.find(packages);
+    const std::size_t end = start == path.npos ? start : path.find('/', start + packages.size());
+    if (end != path.npos && !path.substr(0, end).ends_with("/__pycache__"))
+      return path.substr(0, end);
+  }
+  if (path.find("/lib/python") != path.npos && path.find("-packages/") == path.npos)
+    return std::nullopt;
+  constexpr std::string_view cache = "/__pycache__/";
+  const std::size_t folder = path.rfind(cache);
+  if (folder == path.npos) return path;
+  const std::string name = path.substr(folder + cache.size());
+  return fmt::format("{}/{}.py", path.substr(0, folder), name.substr(0, name.find('.')));
 }
 
 bool is_code(std::string_view name, const Attributes& attributes) {
@@ -25,7 +47,7 @@ bool is_code(std::string_view name, const Attributes& attributes) {
     return attributes.owner == ::geteuid() && !name.starts_with("libmpi") &&
            !name.starts_with("libtocsin");
   }
-  return (attributes.mode & S_IXUSR) != 0 || name.ends_with(".sh") || name.ends_with(".py");
+  return (attributes.mode & S_IXUSR) != 0 || is_name_of_script(name) || name.ends_with(".pyc");
 }
 
 }  // namespace
@@ -39,9 +61,11 @@ void CodeInUse::on_executed(pid_t process) {
 
 void CodeInUse::on_opened(const std::string& path) {
   if (!is_wanted_ || !is_news(path)) return;
+  const std::optional<std::string> source = source_of(path);
+  if (!source || !is_news(*source)) return;
   const std::optional<Status> status = cached_status_of(path);
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
-  if (status && status->is_regular() && is_code(name, status->attributes)) report(path);
+  if (status && status->is_regular() && is_code(name, status->attributes)) report(*source);
 }
 
 bool CodeInUse::is_news(const std::string& path) const {

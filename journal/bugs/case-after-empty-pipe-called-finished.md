@@ -1,0 +1,15 @@
+# A case was called finished after one whose pipe had brought nothing
+
+**Showed.** After `grep x list | mpiexec …` had found no line, a case with any input exited with 0 and never ran.
+
+**Found by.** A tester of the latest fixes.
+
+**Cause.** An empty file or device was recorded as the input, but a stream only once it had brought a byte.
+
+**Fix.** The end of a stream is always recorded.
+
+**Test.** `test_the_input_of_another_case_may_come_in_another_way`, for an empty pipe.
+
+**Cost.** A later run waits for its own pipe to bring something or end, as it does after `</dev/null`.
+
+Reproducers: case-after-empty-pipe-called-finished
