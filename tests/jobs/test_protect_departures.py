@@ -97,6 +97,13 @@ def test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked(
     assert "is repeated" not in job.stdout
 
 
+def test_a_drain_prints_half_a_line_only_once(job):
+    job.start("sh", "-c", 'printf "depth 12"; "$@" >/dev/null; echo 345', "sh", ORDINARY, "files", ranks=3, nodes=3, flags=ON_DEMAND)
+    assert tocsin(job, "checkpoint").returncode == 0 and tocsin(job, "drain", 0).returncode == 0
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and job.stdout == "depth 12345\n" * 3
+
+
 def test_spares_take_turns_too(job):
     start(job, "--spare-nodes", 4, ranks=5, nodes=9)
     assert drain_at_once(job, 2, 5, 8) == [0, 0, 0]

@@ -23,6 +23,12 @@ void ChildOutput::save_unfinished_lines(std::span<char> room) const {
   }
 }
 
+void ChildOutput::withhold_unfinished_lines(bool withholds) const {
+  for (const auto& source : {output.lock(), errors.lock()}) {
+    if (source) source->withhold_unfinished(withholds);
+  }
+}
+
 void ChildOutput::restore_unfinished_lines(std::span<const char> saved) const {
   for (const auto& source : {output.lock(), errors.lock()}) {
     Size size = 0;

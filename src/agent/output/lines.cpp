@@ -78,7 +78,7 @@ void LineSource::pass_on(bool with_unfinished) {
   {
     const std::scoped_lock lock(mutex_);
     if (!read() || sink_->broken()) pipe_.reset();
-    if (with_unfinished || !pipe_) ready_size_ = text_.size();
+    if ((with_unfinished || !pipe_) && !withholds_) ready_size_ = text_.size();
     ready = text_.substr(0, ready_size_);
     text_.erase(0, std::exchange(ready_size_, 0));
   }
@@ -104,6 +104,11 @@ std::string LineSource::unfinished_line(std::size_t size_max) {
   read();
   if (text_.size() - ready_size_ > size_max) ready_size_ = text_.size();
   return text_.substr(ready_size_);
+}
+
+void LineSource::withhold_unfinished(bool withholds) {
+  const std::scoped_lock lock(mutex_);
+  withholds_ = withholds;
 }
 
 void LineSource::continue_line(std::string_view beginning) {

@@ -38,7 +38,7 @@ class LineSink {
   bool broken_ = false;
 };
 
-// One thread forwards. Another may call the two functions that are meant for checkpoints.
+// One thread forwards. Another may call the functions that are meant for checkpoints.
 class LineSource {
  public:
   // A longer line is passed on in pieces, so that binary output needs no more memory than this.
@@ -58,6 +58,8 @@ class LineSource {
   // For a checkpoint: the last line that the child has begun, which only the checkpoint then keeps.
   // If that is longer than `size_max`, it is passed on with the whole lines instead.
   [[nodiscard]] std::string unfinished_line(std::size_t size_max);
+  // While the child stays parked at a confirmed checkpoint, not even its end passes that line on.
+  void withhold_unfinished(bool withholds);
   // For a restore, before the child prints the rest.
   void continue_line(std::string_view beginning);
 
@@ -73,6 +75,7 @@ class LineSource {
   std::mutex mutex_;  // For the pipe and the members below. Never held while writing.
   std::string text_;
   std::size_t ready_size_ = 0;  // Of the part of `text_` that is to be passed on.
+  bool withholds_ = false;
 };
 
 }  // namespace tocsin::agent

@@ -288,6 +288,7 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
   interval_.on_taken(parked_at_ + pause_);
   if (halts_) {
     halted_at_ = version;
+    snapshot_->halt();
   } else {
     is_resting_ = true;
     timer_.start(interval_.next_due(parked_at_ + pause_));

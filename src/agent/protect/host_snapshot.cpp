@@ -126,7 +126,13 @@ void HostSnapshot::on_parking_timeout() {
   }
 }
 
+void HostSnapshot::withhold_unfinished_lines(bool withholds) {
+  for (const auto& [slot, process] : services_.attempt.local_processes().processes())
+    process.output.withhold_unfinished_lines(withholds);
+}
+
 void HostSnapshot::resume() {
+  withhold_unfinished_lines(false);
   has_resumed_ = true;
   parking_timeout_.stop();
   for (auto& [id, part] : parts_) {

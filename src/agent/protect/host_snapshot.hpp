@@ -25,6 +25,8 @@ class HostSnapshot {
   void park(Duration patience, Handler done);
   // Once every host has parked: has the processes write their images, and cuts the files.
   void save(const snapshot::files::Cut& cut, Handler done);
+  // The processes stay parked, and the job will go on from this checkpoint with nothing repeated.
+  void halt() { withhold_unfinished_lines(true); }
   void resume();
   // Once every host has saved: hands the images to the store. Rank 0's host adds the roster.
   void publish(const store::Version& version, const Roster& roster, Handler done);
@@ -54,6 +56,7 @@ class HostSnapshot {
 
   void on_parking_timeout();
   void flush_output();
+  void withhold_unfinished_lines(bool withholds);
   void publish_images(const store::Version& version, const Roster& roster);
   void publish_roster(const store::Version& version, const Roster& roster);
   void begin_step(std::size_t unfinished, Handler done);
