@@ -79,6 +79,25 @@ for index in range(30, 130): load(index)""")
     assert job.wait() == 0
 
 
+def test_a_reader_still_sees_the_stores_to_a_mapped_file_that_has_another_name_now(job):
+    (job.folder / "table.new").write_bytes(bytes(4096))
+    start(job, """libc = ctypes.CDLL(None)
+libc.mmap.restype = ctypes.POINTER(ctypes.c_int)
+file = os.open("table.new", os.O_RDONLY if rank else os.O_RDWR)
+table = libc.mmap(None, 4096, 1 if rank else 3, 1, file, 0)
+os.close(file)
+mpi.MPI_Barrier(world)
+if rank == 0: os.link("table.new", "table"), os.unlink("table.new")
+gate("a")
+if rank == 0: table[0] = 2
+mpi.MPI_Barrier(world)
+assert table[0] == 2""", ranks=2)
+    save_at(job, "a")
+    kill_rank(job, 0)
+    open_gate(job, "a")
+    assert job.wait() == 0
+
+
 @pytest.mark.parametrize("rollbacks", [1, 2])
 def test_a_signal_from_another_rank_goes_on_waiting(job, rollbacks):
     start(job, """pids = (ctypes.c_int * 2)()

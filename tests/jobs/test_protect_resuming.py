@@ -546,6 +546,54 @@ def test_an_input_that_is_read_directly_is_compared_too(job, is_copy):
     assert (job.wait() == 0) == is_copy and ("is another file" in job.stderr) != is_copy
 
 
+MAPS_IT_SHARED = MAPS_IT.replace("1, 2, file", "1, 1, file").replace("O_RDONLY", "O_RDWR")
+
+
+@needs_root
+@pytest.mark.parametrize("mounting", ["mount --bind disk$0 own", "touch own/part; mount --bind disk$0/part own/part"], ids=["folder", "file"])
+@pytest.mark.parametrize("opens", ["exec 7<own/part", MAPS_IT_SHARED], ids=["open", "mapped"])
+def test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device(job, opens, mounting):
+    if "touch" in mounting and tuple(map(int, os.uname().release.split(".")[:2])) < (5, 8):
+        pytest.skip("needs Linux 5.8")
+    for node in range(3):
+        (job.folder / f"disk{node}").mkdir()
+        (job.folder / f"disk{node}/part").write_text(str(node))
+    (job.folder / "own").mkdir()
+    job.plan("sh", "-c", f'{opens}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=["unshare", "--mount", "sh", "-ec", f'{mounting}; exec "$@"', str(node)])
+    save_at(job, "a")
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and "own/part here is another file" in job.stderr
+
+
+@needs_root
+def test_hosts_of_different_names_that_share_a_disk_do_not_compare_its_files(job):
+    """Stores to a page that is already dirty change none of the file's times, so a checksum of it goes stale."""
+    (job.folder / "data").write_bytes(bytes(1 << 20))
+    job.plan("sh", "-c", 'exec 7<data; exec "$@"', "sh", STEPS, "0*data", "0!", "@a", "0!", "@b", ranks=3, nodes=3, flags=ON_DEMAND)
+    for node in range(3):
+        job.start_node(node, prefix=["unshare", "--uts", "sh", "-c", 'echo host$0 >/proc/sys/kernel/hostname; exec "$@"', str(node)])
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    save_at(job, "b")
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
+@needs_root
+def test_a_drain_looks_at_all_of_many_open_files(job):
+    opens = 'set -- bash -c \'for i in {10..600}; do eval "exec $i>>shared$i"; done; exec 601<own/part; exec "$@"\' bash "$@"'
+    start_on_own_inputs(job, opens)
+    assert "is another file" in tocsin(job, "drain", 2).stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+
+
 @needs_root
 def test_a_scratch_disk_below_a_folder_of_the_system_holds_inputs(job):
     job.plan("sh", "-c", 'exec 7</usr/src/part; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)

@@ -262,6 +262,64 @@ def test_a_program_whose_wrapper_has_exited_is_saved(job, script):
     check_log(text(job, "log"))
 
 
+def compile_c(output, source, *flags):
+    subprocess.run(["cc", "-x", "c", "-", "-x", "none", "-o", output, *flags], input=source, text=True, check=True)
+
+
+def test_a_wrapper_that_has_been_saved_can_still_load_a_libgcc_of_its_own(job):
+    """As Conda's Python does for a module. One that is loaded already would be used in its place."""
+    compile_c(job.folder / "libgcc_s.so.1", "int newer;", "-shared", "-fPIC", "-Wl,-soname,libgcc_s.so.1")
+    compile_c(job.folder / "module.so", "extern int newer; int* used = &newer;", "-shared", "-fPIC",
+              job.folder / "libgcc_s.so.1", "-Wl,-rpath,$ORIGIN")
+    compile_c(job.folder / "wrapper", """#include <dlfcn.h>
+#include <stdlib.h>
+int main(int count, char** words) { return system(words[1]) != 0 || !dlopen("./module.so", RTLD_NOW); }""", "-ldl")
+    job.start("./wrapper", f"{ORDINARY} counts_aloud", flags=ON_DEMAND)
+    job.wait_for_output("^running")
+    save(job)
+    finish(job, 1)
+
+
+INTERRUPTED_IN_MALLOC = """#include <signal.h>
+#include <stdlib.h>
+#include <sys/wait.h>
+#include <unistd.h>
+void* __libc_malloc(size_t size);
+static volatile int is_slow, is_inside, is_handled;
+void* malloc(size_t size) {
+  if (is_inside) abort();
+  is_inside = is_slow;
+  if (is_slow) ualarm(10000, 0);
+  while (is_slow && !is_handled) continue;
+  is_inside = is_slow = 0;
+  return __libc_malloc(size);
+}
+static void on_alarm(int signal) {
+  write(1, "handling\\n", 9);
+  sleep(2);
+  is_handled = 1;
+}
+int main(int count, char** words) {
+  if (fork() == 0) execv(words[1], &words[1]);
+  signal(SIGALRM, on_alarm);
+  while (access("go", F_OK) != 0) usleep(1000);
+  is_slow = 1;
+  free(malloc(1));
+  return wait(&count) < 0 || count != 0;
+}"""
+
+
+def test_a_wrapper_loads_nothing_in_a_handler_that_has_interrupted_malloc(job):
+    compile_c(job.folder / "wrapper", INTERRUPTED_IN_MALLOC, "-fno-builtin")
+    job.start("./wrapper", *PROGRAM, flags=ON_DEMAND)
+    job.wait_for_output("^running")
+    (job.folder / "go").touch()
+    job.wait_for_output("^handling")
+    save(job)
+    finish(job, 1)
+    assert generation(job) == 0
+
+
 def test_only_the_run_of_a_program_that_was_saved_is_restored(job):
     """The first loads the MPI library and exits, as `model --version` does."""
     start(job, f'''{sys.executable} -c 'import ctypes; ctypes.CDLL("{LIBRARY}"); print("tried")' >>steps; "$@" >log''')

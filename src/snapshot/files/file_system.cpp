@@ -265,11 +265,29 @@ void sync_file(int file, std::string_view path) {
   }
 }
 
+void sync_file_system_of(std::string path) {
+  Descriptor folder;
+  while (!folder && path != "/") {
+    path = parent_of(path);
+    folder.reset(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  }
+  checked(::syncfs(folder.get()), "sync the file system of " + path);
+}
+
 void sync_path(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
-  if (!status || !(status->is_regular() || status->is_folder())) return;
-  const Descriptor file(::open(ShortPath(path).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
-  if (file) sync_file(file.get(), path);
+  if (status ? !(status->is_regular() || status->is_folder()) : is_lasting(errno)) return;
+  const ShortPath way(path);
+  const auto open = [&](int access) {
+    return with_retries([&] { return ::open(way.c_str(), access | O_NONBLOCK | O_CLOEXEC); });
+  };
+  Descriptor file(open(O_RDONLY));
+  if (!file && errno == EACCES && status && status->is_regular()) file.reset(open(O_WRONLY));
+  if (file) return sync_file(file.get(), path);
+  if (is_absence(errno)) return;
+  // Its mode or a lease may forbid that, but it still has to reach the disk.
+  if (!is_lasting(errno) && errno != EWOULDBLOCK) throw_system_error("sync " + shown(path));
+  sync_file_system_of(shown(path));
 }
 
 }  // namespace tocsin::snapshot::files

@@ -128,5 +128,7 @@ void write_at(int file, std::uint64_t offset, ByteView bytes, std::string_view p
 void sync_file(int file, std::string_view path);
 // Syncs the regular file or the folder at `path`, if there is one that can be read.
 void sync_path(const std::string& path);
+// Through the nearest folder above `path` that can be opened.
+void sync_file_system_of(std::string path);
 
 }  // namespace tocsin::snapshot::files

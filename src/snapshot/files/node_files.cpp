@@ -69,7 +69,7 @@ bool is_agents(const std::string& path) {
 // through an agreement, so there is a limit. Standard input is the new agent's to give, unless the
 // job has redirected it.
 std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests) {
-  constexpr std::size_t count_max = 256;
+  constexpr std::size_t count_max = 8192;
   std::set<std::string> paths;
   const auto add = [&](const std::string& path) {
     if (!path.starts_with('/') || is_kernel_interface(path) || paths.size() == count_max) return;
@@ -91,7 +91,7 @@ std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests
   for (const std::string& path : paths) {
     const Descriptor file = open_to_sample(path);
     image::LocalFileSample sample = image::LocalFileSample::of(file.get());
-    if (sample.disk != 0) sample.digest = digests.of(path_through(file.get()));
+    if (sample.place != 0) sample.digest = digests.of(path_through(file.get()));
     held.push_back({path, sample});
   }
   return held;

@@ -63,7 +63,7 @@ void FatalDeliveries::on_signal_stop(pid_t thread, int signal) {
   siginfo_t info{};
   if (::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0 || !is_park_request(info)) return;
   const Delivery& delivery = found->second;
-  if (!has_frame(thread, registers.rsp, delivery)) return on_gone(thread);
+  if (!delivery.has_frame(thread, registers.rsp)) return on_gone(thread);
   const FatalHandler handler{delivery.signal,
                              static_cast<std::int32_t>((now - delivery.time) / 1s)};
   ::ptrace(PTRACE_POKEDATA, thread,
@@ -72,19 +72,18 @@ void FatalDeliveries::on_signal_stop(pid_t thread, int signal) {
 }
 
 // A frame holds the two pointers side by side. The kernel steps back over a call that it restarts.
-bool FatalDeliveries::has_frame(pid_t thread, std::uint64_t stack_pointer,
-                                const Delivery& delivery) {
-  const std::uint64_t end = stack_pointer + handler_stack_max;
+bool Delivery::has_frame(pid_t thread, std::uint64_t present) const {
+  const std::uint64_t end = present + handler_stack_max;
   std::array<std::uint64_t, page_size / 8> words;
   std::uint64_t previous = 0;
-  for (std::uint64_t address = stack_pointer & ~7UL; address < end;) {
+  for (std::uint64_t address = present & ~7UL; address < end;) {
     const std::size_t size = page_size - address % page_size;
     const iovec local{words.data(), size};
     const iovec remote{reinterpret_cast<void*>(address), size};
     if (::process_vm_readv(thread, &local, 1, &remote, 1, 0) < 0) break;
     for (const std::uint64_t word : std::span(words).first(size / 8)) {
-      if (std::exchange(previous, word) == delivery.stack_pointer &&
-          (word == delivery.instruction || word == delivery.instruction - 2)) {
+      if (std::exchange(previous, word) == stack_pointer &&
+          (word == instruction || word == instruction - 2)) {
         return true;
       }
     }

@@ -45,6 +45,17 @@ struct FatalHandler {
   [[nodiscard]] bool is_running(SignalSet blocked) const;
 };
 
+// A signal that a thread was given, and what the thread was doing.
+struct Delivery {
+  int signal = 0;
+  std::uint64_t stack_pointer = 0;
+  std::uint64_t instruction = 0;
+  std::chrono::steady_clock::time_point time;
+
+  // For a tracer. `present` is the thread's stack pointer now.
+  [[nodiscard]] bool has_frame(pid_t thread, std::uint64_t present) const;
+};
+
 // The tracer's record of the newest fatal signal that each thread was given.
 class FatalDeliveries {
  public:
@@ -53,16 +64,6 @@ class FatalDeliveries {
   void on_gone(pid_t thread) { deliveries_.erase(thread); }
 
  private:
-  struct Delivery {
-    int signal = 0;
-    std::uint64_t stack_pointer = 0;
-    std::uint64_t instruction = 0;
-    std::chrono::steady_clock::time_point time;
-  };
-
-  [[nodiscard]] static bool has_frame(pid_t thread, std::uint64_t stack_pointer,
-                                      const Delivery& delivery);
-
   std::map<pid_t, Delivery> deliveries_;
 };
 

@@ -103,7 +103,7 @@ FileIdentity identify(int file, std::string_view path, const struct stat& status
   FileIdentity identity = identify_cheaply(file, status);
   if (identity.fingerprint != 0) return identity;
   identity.fingerprint = large_fingerprint(file, path, status, identity);
-  identity.disk = LocalFileSample::of(file).disk;
+  identity.place = LocalFileSample::of(file).place;
   return identity;
 }
 
@@ -116,7 +116,7 @@ bool is_same_file(const FileIdentity& saved, int file) {
   if (saved.fingerprint == 0) return has_same_time;
   if (found.fingerprint != 0) return saved.fingerprint == found.fingerprint;
   // The parts of an input that were unpacked on several hosts may well have one time.
-  return (has_same_time && (saved.disk == 0 || saved.disk == LocalFileSample::of(file).disk)) ||
+  return (has_same_time && (saved.place == 0 || saved.place == LocalFileSample::of(file).place)) ||
          saved.fingerprint == Fingerprint().extend(file, status.st_size, status.st_size);
 }
 

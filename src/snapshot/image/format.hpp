@@ -30,7 +30,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '5'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '6'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -85,13 +85,14 @@ struct FileIdentity {
   std::uint64_t size = 0;
   std::uint64_t modified_ns = 0;
   std::uint64_t fingerprint = 0;  // Zero if there is none.
-  std::uint64_t disk = 0;         // Of a large file. See LocalFileSample.
+  std::uint64_t place = 0;        // Of a large file. See LocalFileSample.
 };
 
 struct MappedFile {
   Slice path;
   FileIdentity identity;
   std::uint64_t owner = 0;
+  LocalFileSample sample;  // If it may be written through the mapping, and is not open too.
 };
 
 // One descriptor. They are in order of number.

@@ -1,11 +1,13 @@
 #include "snapshot/image/local_file_sample.hpp"
 
+#include <fcntl.h>
 #include <linux/magic.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
 #include <algorithm>
 #include <array>
+#include <climits>
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
@@ -17,6 +19,7 @@
 #include "snapshot/image/host_services.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
 namespace {
@@ -30,11 +33,35 @@ constexpr auto local_types =
 constexpr std::size_t piece_size = 4096;
 constexpr std::size_t piece_count = 8;
 
-// A restored process is shown its old host's name by uname, but not here.
-std::uint64_t disk_of(const struct stat& status) {
-  LineReader lines("/proc/sys/kernel/hostname");
-  const std::string_view host = lines.next().value_or("");
-  return (checksum(std::as_bytes(std::span(host))) + status.st_dev) << 1 | 1;
+constexpr std::uint64_t is_mount_root = 0x2000;  // STATX_ATTR_MOUNT_ROOT, since Linux 5.8.
+
+// A restored process is shown its old host's name by uname, but not in /proc.
+std::uint64_t hash_of(const char* setting, const std::array<std::uint64_t, 3>& numbers) {
+  LineReader lines(setting);
+  const std::string_view text = lines.next().value_or("");
+  return (checksum(std::as_bytes(std::span(text))) + checksum(std::as_bytes(std::span(numbers)))) |
+         1;
+}
+
+// Hosts may have one name and one device number, as clones do, or one kernel and one disk of which
+// each has mounted another folder, as containers do.
+LocalFileSample locate(int file, const struct stat& status) {
+  struct statx more {};
+  system_call(SYS_statx, file, "", AT_EMPTY_PATH, STATX_BTIME, &more);
+  std::array<char, PATH_MAX> buffer{};
+  const std::string_view path = read_link(ShortText("/proc/self/fd/{}", file).c_str(), buffer);
+  struct stat folder = status;
+  if (path.starts_with('/') && (more.stx_attributes & is_mount_root) == 0) {
+    buffer[std::max<std::size_t>(path.rfind('/'), 1)] = '\0';
+    system_call(SYS_stat, buffer.data(), &folder);
+  }
+  return {
+      .place =
+          hash_of("/proc/sys/kernel/random/boot_id", {status.st_dev, folder.st_dev, folder.st_ino}),
+      // Without a time of birth, only the device tells two fresh disks apart.
+      .identity = hash_of("/proc/sys/kernel/hostname",
+                          {status.st_ino, (more.stx_mask & STATX_BTIME) != 0 ? 0 : status.st_dev,
+                           more.stx_btime.tv_sec * 1'000'000'000ULL + more.stx_btime.tv_nsec})};
 }
 
 // Empty if the file is shorter, or cannot be read.
@@ -79,20 +106,26 @@ LocalFileSample LocalFileSample::of(int file) {
     return {};
   const auto length = static_cast<std::uint64_t>(status.st_size);
   const std::optional<std::uint64_t> sum = checksum_of(file, length);
-  return sum ? LocalFileSample{disk_of(status), length, *sum} : LocalFileSample{};
+  if (!sum) return {};
+  LocalFileSample sample = locate(file, status);
+  sample.size = length;
+  sample.checksum = *sum;
+  return sample;
 }
 
 LocalFileSample LocalFileSample::with_digest(int file) {
   LocalFileSample sample = of(file);
   DigestQuery query{.descriptor = file};
-  if (sample.disk != 0) std::ignore = raw::write(DigestQuery::address, &query, sizeof query);
+  if (sample.place != 0) std::ignore = raw::write(DigestQuery::address, &query, sizeof query);
   sample.digest = query.digest;
   return sample;
 }
 
 bool LocalFileSample::is_namesake(int file) const {
   struct stat status {};
-  if (disk == 0 || raw::fstat(file, &status) < 0 || disk_of(status) == disk) return false;
+  if (place == 0 || raw::fstat(file, &status) < 0) return false;
+  const LocalFileSample found = locate(file, status);
+  if (found.place == place || found.identity == identity) return false;
   if (checksum_of(file, size) != checksum) return true;
   if (digest.covered == 0) return false;
   // Through a file server it may be the very same file, and have grown.

@@ -26,7 +26,11 @@ struct DigestQuery {
 };
 
 struct LocalFileSample {
-  std::uint64_t disk = 0;  // A hash of the host's name and the device. Zero if there is no sample.
+  // Two hashes, either of which shows that a path leads where it did. The first is of the running
+  // kernel and the folder, and holds if the file is replaced. The second is of the host's name and
+  // the file, and holds if the host is rebooted. Zero if there is no sample.
+  std::uint64_t place = 0;
+  std::uint64_t identity = 0;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of a few pieces. An output has no more than this.
   InputDigest digest;
@@ -36,11 +40,11 @@ struct LocalFileSample {
   [[nodiscard]] static LocalFileSample of(int file);
   // With it, in a process that is traced.
   [[nodiscard]] static LocalFileSample with_digest(int file);
-  // Whether `file` is on another disk, and is not known to have the same contents.
+  // Whether `file` is in another place, and is not known to have the same contents.
   [[nodiscard]] bool is_namesake(int file) const;
 
   static auto fields(auto& self) {
-    return std::tie(self.disk, self.size, self.checksum, self.digest);
+    return std::tie(self.place, self.identity, self.size, self.checksum, self.digest);
   }
 };
 

@@ -61,6 +61,7 @@ std::vector<int> open_mapped_files(const Description& image, DescriptorTable& ta
         access == O_RDWR ? Descriptor(checked(open_again(path, O_RDWR | O_CLOEXEC, file.owner),
                                               fmt::format("open {} again", path)))
                          : open_unchanged(path, file.identity);
+    check_for_namesake(file.sample, path, opened.get());
     const bool can_wait = !table.has_room() && leads_to(path, access, opened.get());
     files.push_back(can_wait ? -1 : table.keep(opened.get()));
   }

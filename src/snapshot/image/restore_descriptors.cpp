@@ -88,6 +88,13 @@ bool has_access_for(int inherited, const OpenFile& file) {
   return access == wanted || (inherited > STDERR_FILENO && access == O_RDWR && wanted == O_WRONLY);
 }
 
+void check_for_namesake(const LocalFileSample& saved, const std::string& path, int file) {
+  if (saved.place == 0 || is_system_file(path) || is_ignored(path) || !saved.is_namesake(file))
+    return;
+  throw HostMismatch(fmt::format(
+      "{} here is another file than the one that it was reading (see --protect-ignore)", path));
+}
+
 DescriptorTable::DescriptorTable(const Description& image, int image_file,
                                  std::span<const NewPid> relatives)
     : image_(image), image_file_(image_file), relatives_(relatives) {}
@@ -216,10 +223,7 @@ void DescriptorTable::open_named(const OpenFile& file) {
                              ? ::dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
-  if (!is_shared && !is_system_file(path) && !is_ignored(path) &&
-      file.sample.is_namesake(held_[file.number]))
-    throw HostMismatch(fmt::format(
-        "{} here is another file than the one that it was reading (see --protect-ignore)", path));
+  if (!is_shared) check_for_namesake(file.sample, path, held_[file.number]);
   if (!is_shared || must_go_back(held_[file.number], file))
     ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);

@@ -157,8 +157,9 @@ class MemoryLister {
       return device_obstacle(name);
     }
     if (!is_known) {
-      if (status.st_ino != mapping_.inode && region.writes_to_file() &&
-          find_name_of_mapped(mapping_.inode, name, query_)) {
+      // Even if this process only reads, another may write through a mapping of its own.
+      if (status.st_ino != mapping_.inode && is_shared && !name.starts_with("/memfd:") &&
+          !name.starts_with("/SYSV") && find_name_of_mapped(mapping_.inode, name, query_)) {
         raw::stat(name.data(), &status);
       }
       // A file that has been unlinked or replaced cannot be mapped again.
@@ -180,6 +181,8 @@ class MemoryLister {
                  {draft_.add_text(name), identify_mapped_file(status), status.st_uid});
       last_inode_ = mapping_.inode;
     }
+    LocalFileSample& sample = draft_.mapped_files.back().sample;
+    if (region.writes_to_file() && sample.place == 0) sample = sample_of_mapped(name.data());
     region.file = draft_.mapped_files.size() - 1;
     return add_region(region, is_shared ? Pages::none : Pages::written);
   }
@@ -190,7 +193,7 @@ class MemoryLister {
   }
 
   FileIdentity identify_mapped_file(const struct stat& status) {
-    if (mapping_.region.writes_to_file()) return {};  // It is never compared.
+    if (mapping_.region.writes_to_file()) return {};  // Only its sample is compared.
     // Closing any descriptor of a file would release the program's locks on it.
     const auto open = std::ranges::find(draft_.open_inodes, Inode{status.st_dev, status.st_ino});
     if (open != draft_.open_inodes.end()) {
@@ -199,6 +202,12 @@ class MemoryLister {
     }
     return identify(raw::File(raw::open(name_.data(), O_RDONLY | O_CLOEXEC)).get(), mapping_.name,
                     status);
+  }
+
+  // A file that is open has the sample of its descriptor, and locks that a close would release.
+  [[nodiscard]] LocalFileSample sample_of_mapped(const char* path) const {
+    if (std::ranges::count(draft_.open_inodes, mapping_.inode, &Inode::number) > 0) return {};
+    return LocalFileSample::with_digest(raw::File(raw::open(path, O_RDONLY | O_CLOEXEC)).get());
   }
 
   [[nodiscard]] bool is_open_for_writing() const {

@@ -185,6 +185,15 @@ def test_a_file_that_is_held_for_its_sync_does_not_keep_its_folder(cluster, serv
     wait_until(lambda: not list((server / "scratch").iterdir()))
 
 
+@pytest.mark.parametrize("cluster", [{"by_paths": True}], indirect=True, ids=["bindfs"])
+def test_nor_does_one_that_another_node_on_the_same_mount_holds(cluster, server, folder, new_node):
+    neighbor = new_node(folder, 2, enter=cluster[0].mount.enter(folder))
+    remover = cluster[0].worker()
+    neighbor.shell("mkdir scratch; echo data > scratch/part")
+    remover("os.unlink('scratch/part'); assert not os.listdir('scratch'); os.rmdir('scratch')")
+    assert not (server / "scratch").exists()
+
+
 @pytest.mark.parametrize("write, move", [
     ("seq 9999 > new/part", "mv new frame"),
     ("seq 9999 > new/part", "mv new frame; mkdir new; : > new/part"),

@@ -154,10 +154,12 @@ std::optional<int> Family::on_signal(pid_t pid, int signal) {
     step = process.injection->advance();
   } else if (signal != image::park_signal || !is_our_park_signal(pid) ||
              std::exchange(process.is_armed, false)) {
+    if (auto interruption = Injection::interruption_by(pid, signal))
+      process.interruption = interruption;
     return signal;
   } else if (process.injection) {
     return 0;
-  } else if (rank_ == 0 || !Injection::is_safe(pid)) {
+  } else if (rank_ == 0 || !Injection::is_safe(pid, process.interruption)) {
     process.stage = Process::Stage::running;
     process.was_busy = rank_ != 0;
     return 0;

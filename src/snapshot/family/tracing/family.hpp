@@ -65,6 +65,7 @@ class Family {
     bool was_busy = false;
     bool is_armed = false;  // And has yet to get the signal.
     std::optional<Injection> injection;
+    std::optional<image::Delivery> interruption;  // The newest that may have come inside malloc.
     std::optional<Caller> caller;
     std::optional<RequestToEnd> request_to_end;
   };

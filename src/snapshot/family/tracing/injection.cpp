@@ -47,6 +47,9 @@ constexpr auto waiting_calls = std::to_array<long>({SYS_wait4,
                                                     SYS_open,
                                                     SYS_openat});
 
+constexpr auto calls_of_malloc =
+    std::to_array<long>({SYS_brk, SYS_mmap, SYS_munmap, SYS_mremap, SYS_mprotect, SYS_madvise});
+
 // The kernel's results for a call that a signal has interrupted, from ERESTART_RESTARTBLOCK on.
 bool is_interrupted(long result) { return result == -EINTR || (result >= -516 && result <= -512); }
 
@@ -98,11 +101,33 @@ std::optional<Doorplate> read_doorplate(pid_t process) {
   return plate && plate->magic == Doorplate::valid ? plate : std::nullopt;
 }
 
+// A frame may be left over, and a shell blocks SIGCHLD while it waits, so this holds only for a
+// time.
+bool may_be_handling(pid_t thread, const image::Delivery& delivery, std::uint64_t stack_pointer) {
+  constexpr auto handler_time_max = std::chrono::seconds(10);
+  const auto blocked =
+      image::read_field(image::ShortText("/proc/{}/status", thread).c_str(), "SigBlk:", 16);
+  return std::chrono::steady_clock::now() - delivery.time < handler_time_max &&
+         (blocked.value_or(0) & image::set_of(delivery.signal)) != 0 &&
+         delivery.has_frame(thread, stack_pointer);
+}
+
 }  // namespace
 
-bool Injection::is_safe(pid_t thread) {
+std::optional<image::Delivery> Injection::interruption_by(pid_t thread, int signal) {
+  user_regs_struct registers{};
+  if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return std::nullopt;
+  const auto number = static_cast<long>(registers.orig_rax);
+  if (number >= 0 && std::ranges::count(calls_of_malloc, number) == 0) return std::nullopt;
+  return image::Delivery{signal, registers.rsp, registers.rip, std::chrono::steady_clock::now()};
+}
+
+bool Injection::is_safe(pid_t thread, const std::optional<image::Delivery>& interruption) {
   user_regs_struct registers{};
   if (::ptrace(PTRACE_GETREGS, thread, nullptr, &registers) < 0) return false;
+  if (interruption && !read_doorplate(thread) &&
+      may_be_handling(thread, *interruption, registers.rsp))
+    return false;
   const auto number = static_cast<long>(registers.orig_rax);
   // A write to a full pipe returns what it has done so far, and the handler does the rest.
   return number == SYS_write || (std::ranges::count(waiting_calls, number) > 0 &&

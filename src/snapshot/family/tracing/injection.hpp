@@ -8,6 +8,8 @@
 #include <optional>
 #include <vector>
 
+#include "snapshot/image/fatal_signals.hpp"
+
 namespace tocsin::snapshot::family {
 
 // Readies a process for the park signal that its main thread is stopped for. As a debugger would,
@@ -26,8 +28,13 @@ class Injection {
     failed,
   };
 
-  // Whether the thread waits in a system call, and so is inside neither malloc nor the linker.
-  [[nodiscard]] static bool is_safe(pid_t thread);
+  // Whether the thread waits in a system call, and so is inside neither malloc nor the linker,
+  // unless it waits in the handler of a signal that had interrupted those.
+  [[nodiscard]] static bool is_safe(pid_t thread,
+                                    const std::optional<image::Delivery>& interruption);
+  // For a thread that is about to get `signal`. Empty if that comes in a system call that malloc
+  // does not make.
+  [[nodiscard]] static std::optional<image::Delivery> interruption_by(pid_t thread, int signal);
 
   explicit Injection(pid_t thread) : thread_(thread) {}
 

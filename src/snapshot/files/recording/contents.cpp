@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <ranges>
+#include <thread>
 
 #include "snapshot/files/recording/moved_files.hpp"
 
@@ -169,6 +170,17 @@ void Contents::let_go_of(FileId id, const std::string& path) {
     if (!file.opened || (each != id && file.path != path)) continue;
     flush(file);
     file.opened.reset();
+  }
+}
+
+// The program may have such a file open itself, and then its call is to fail.
+void Contents::await_hidden_files(const std::string& path) {
+  constexpr Duration patience = 10 * idle_time;
+  if (!holds_only_hidden_files(path)) return;
+  end_idle_bursts(Instant::max());  // Another node may be waiting for this one likewise.
+  for (const Instant deadline = Clock::now() + patience;
+       Clock::now() < deadline && holds_only_hidden_files(path);) {
+    std::this_thread::sleep_for(20ms);
   }
 }
 

@@ -52,6 +52,8 @@ class Contents {
   void identify(const std::string& file);
   // For a name that is about to be removed. FUSE would only hide it while the file is open here.
   void let_go_of(FileId id, const std::string& path);
+  // Before a folder is removed, this waits for other nodes to let go of its files.
+  void await_hidden_files(const std::string& path);
   void on_created(const std::string& file);
 
   // A name of a file that `before_write` has given, for a message.

@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/vfs.h>
 
+#include <algorithm>
+
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 
@@ -114,6 +116,13 @@ std::optional<Descriptor> open_to_sync(const Target& target) {
   const std::optional<Status> status = file ? cached_status_of(file.get()) : std::nullopt;
   if (!status || status->id != target.status.id) return std::nullopt;
   return file;
+}
+
+bool holds_only_hidden_files(const std::string& path) {
+  const std::optional<Status> status = is_on_fuse(path) ? status_of(path) : std::nullopt;
+  if (!status || !status->is_folder() || ::access(path.c_str(), R_OK) != 0) return false;
+  const std::vector<std::string> names = list_folder(path);
+  return !names.empty() && std::ranges::all_of(names, is_hidden_by_fuse);
 }
 
 }  // namespace tocsin::snapshot::files

@@ -21,4 +21,8 @@ namespace tocsin::snapshot::files {
 // failed.
 [[nodiscard]] std::optional<Descriptor> open_to_sync(const Target& target);
 
+// Such a descriptor makes the server hide a file that another node on this mount removes. Whether
+// `path` is a folder that holds nothing but files that are hidden so.
+[[nodiscard]] bool holds_only_hidden_files(const std::string& path);
+
 }  // namespace tocsin::snapshot::files

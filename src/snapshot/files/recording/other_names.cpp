@@ -92,18 +92,19 @@ std::uint64_t count_kept(FileId id, Journals& journals) {
   return count;
 }
 
+bool is_numbered(std::string_view name, std::string_view prefix) {
+  constexpr std::size_t digits_min = 16;
+  return name.starts_with(prefix) && name.size() >= prefix.size() + digits_min &&
+         name.find_first_not_of("0123456789abcdef", prefix.size()) == name.npos;
+}
+
 }  // namespace
 
+bool is_hidden_by_fuse(std::string_view name) { return is_numbered(name, ".fuse_hidden"); }
+
 bool is_hidden_until_closed(const std::string& path) {
-  constexpr std::size_t digits_min = 16;
-  std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
-  for (const std::string_view prefix : {".nfs", ".fuse_hidden"}) {
-    if (!name.starts_with(prefix)) continue;
-    name.remove_prefix(prefix.size());
-    return name.size() >= digits_min && name.find_first_not_of("0123456789abcdef") == name.npos &&
-           is_networked(parent_of(path));
-  }
-  return false;
+  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
+  return (is_numbered(name, ".nfs") || is_hidden_by_fuse(name)) && is_networked(parent_of(path));
 }
 
 bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path, Journals& journals) {

@@ -8,6 +8,8 @@ namespace tocsin::snapshot::files {
 
 // NFS and FUSE remove a file that is open by giving it such a name, until it is closed.
 [[nodiscard]] bool is_hidden_until_closed(const std::string& path);
+// The same by the name alone, for FUSE.
+[[nodiscard]] bool is_hidden_by_fuse(std::string_view name);
 
 // Whether any of the file's `links` is the program's: not in a journal, and not a hidden
 // `old_path`. Throws Error.

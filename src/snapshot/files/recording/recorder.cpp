@@ -254,6 +254,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (status.is_regular() && removed.kept) contents_.identify(path);
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
+  if (status.is_folder()) contents_.await_hidden_files(path);
   if (!removed.kept && !is_new) {
     for (const std::string& name : extended_attribute_names(path)) {
       call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},

@@ -22,15 +22,6 @@ std::optional<FileId> sync_and_identify(const std::string& path) {
   return status->id;
 }
 
-void sync_file_system_of(std::string path) {
-  Descriptor folder;
-  while (!folder && path != "/") {
-    path = parent_of(path);
-    folder.reset(::open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  }
-  checked(::syncfs(folder.get()), "sync the file system of " + path);
-}
-
 }  // namespace
 
 void Unsynced::add(const std::string& path) {

@@ -7,6 +7,7 @@
 #include <cstring>
 
 #include "snapshot/files/journal/names.hpp"
+#include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 
 namespace tocsin::snapshot::files {
@@ -26,7 +27,9 @@ std::optional<std::string> as_shown(std::string_view entries,
     if (size <= name_offset || size > entries.size()) return std::nullopt;
     const std::string_view name = entries.substr(name_offset, size - name_offset);
     if (!pids) {
-      if (!name.starts_with(journal_prefix)) shown += entries.substr(0, size);
+      // FUSE may be keeping a removed file for another node's tracer.
+      if (!name.starts_with(journal_prefix) && !is_hidden_by_fuse(name.substr(0, name.find('\0'))))
+        shown += entries.substr(0, size);
     } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
       std::string entry = std::string(entries.substr(0, name_offset)) + *other;
       const decltype(size) new_size =
