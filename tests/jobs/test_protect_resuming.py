@@ -87,6 +87,17 @@ def test_so_do_those_that_it_has_written_at_an_ignored_path(job, disk, ending, r
     assert processes.text_of(disk.view / result).split() == [str(number) for number in range(1, 10001)]
 
 
+def test_so_does_one_there_that_has_been_mapped_since_before_a_checkpoint(job, disk):
+    result = disk.folder / "a result"
+    job.start(STEPS, f"0:head -c 4096 /dev/zero > '{result}'", f"0*{result}", "@a", "0!",
+              flags=[*ON_DISK, "--protect-ignore", disk.folder], under=disk.enter(job.folder))
+    save_at(job, "a")
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+    disk.cut_power()
+    assert (disk.view / result.name).read_bytes()[0] == 1
+
+
 def test_a_host_that_missed_a_new_run_does_not_call_the_job_finished(next_run):
     def start(*disks):
         """Each host finds its own disk at `saved`."""

@@ -21,16 +21,18 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-std::set<std::uint64_t> inodes_mapped_shared(pid_t process) {
-  std::set<std::uint64_t> inodes;
+// By inode, each with its path.
+std::multimap<std::uint64_t, std::string> files_mapped_shared(pid_t process) {
+  std::multimap<std::uint64_t, std::string> files;
   std::ifstream maps(fmt::format("/proc/{}/maps", process));
   for (std::string line; std::getline(maps, line);) {
-    std::string range, permissions, offset, device;
+    std::string range, permissions, offset, device, path;
     std::uint64_t inode = 0;
-    std::istringstream(line) >> range >> permissions >> offset >> device >> inode;
-    if (permissions.ends_with('s')) inodes.insert(inode);
+    std::istringstream fields(line);
+    std::getline(fields >> range >> permissions >> offset >> device >> inode >> std::ws, path);
+    if (permissions.ends_with('s')) files.emplace(inode, path);
   }
-  return inodes;
+  return files;
 }
 
 // Code is left out, since it has a check of its own, and so are the system's own files.
@@ -216,10 +218,12 @@ void NodeFiles::carry_over(pid_t process,
         status->is_pipe() ? HeldLock::exclusive : lock_held_by(process, descriptor);
     if (held != HeldLock::none) recorder_.record_lock({descriptor, held == HeldLock::shared});
   }
-  if (mapped.empty()) return;
-  const std::set<std::uint64_t> inodes = inodes_mapped_shared(process);
+  if (mapped.empty() && !outputs_.is_durable()) return;
+  const std::multimap<std::uint64_t, std::string> shared = files_mapped_shared(process);
+  // A mapping that is read-only now may be made writable.
+  for (const std::string& path : shared | std::views::values) outputs_.sync_if_ignored(path);
   for (const auto& [inode, file] : mapped) {
-    if (!inodes.contains(inode)) continue;
+    if (!shared.contains(inode)) continue;
     contents().before_mapping({path_through(file.handle.get()), file.is_writable});
   }
 }
