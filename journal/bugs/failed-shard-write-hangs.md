@@ -11,6 +11,6 @@ they waited for ever for that version.
 
 **Test.** `test_a_rank_that_cannot_write_its_shard_is_replaced`, in `tests/jobs/test_checkpoint_usage.py`.
 
-**Cost.** None.
+**Cost.** That rank's work since the last checkpoint. A fault that all ranks had [ended the job](brief-spill-fault-kills-all-ranks.md).
 
 Reproducers: none

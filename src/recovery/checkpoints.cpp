@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <utility>
 
 #include "protocol/checkpoints/root.hpp"
 #include "recovery/errors.hpp"
@@ -16,9 +17,30 @@ using store::StorageLevel;
 using store::Version;
 using store::VersionState;
 
+namespace {
+
 // One failure may be transient. But failed versions stay in memory until a later one is confirmed,
 // so their number must be bounded.
 constexpr std::uint64_t replication_failures_max = 3;
+
+// At least one rank must have a `problem`.
+[[noreturn]] void fail_at_all_ranks(Communicator& comm, std::int64_t label,
+                                    const std::string& problem) {
+  const std::vector<std::string> mine(problem.empty() ? 0 : 1, problem);
+  throw RecoveryError(TOCSIN_ERR_SYSTEM,
+                      fmt::format("checkpoint {} cannot be saved, and the last good one stays: {}",
+                                  label, allgather_items(comm, mine).front()));
+}
+
+// To replace a few ranks cures a fault of their hosts' disks. One that most have is of a disk that
+// they share, and if they all left, nobody would remain to replace them.
+void check_most_have_written(Communicator& comm, std::int64_t label, const std::string& problem) {
+  std::array<std::uint64_t, 1> failed{problem.empty() ? 0U : 1U};
+  allreduce(comm, messaging::Operator::sum, failed);
+  if (std::cmp_greater(2 * failed[0], comm.size())) fail_at_all_ranks(comm, label, problem);
+}
+
+}  // namespace
 
 std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   const Instant began = Clock::now();
@@ -87,16 +109,20 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   const std::vector<BlockRange> ids = writer.summary();
   auto [reservation, file] = server_.call(store::Reserve{writer.size()});
   try {
-    const store::Stamp rollback =
-        check_with_all_ranks(comm, label, ids, before, reservation.failure_text);
+    const auto [rollback, has_spilled] = check_with_all_ranks(
+        comm, label, ids, before, reservation.failure_text, file && !is_in_memory(file.get()));
     // An earlier rollback may have been stamped by a clock that was ahead, and would abandon this
     // version.
     if (rollback > history_.next_stamp) history_.next_stamp = rollback + 1;
+    std::string problem;
     try {
       writer.write_to(file.get());
     } catch (const Error& error) {
-      throw ShardNotWritten(error.what());
+      problem = error.what();
     }
+    // In memory no rank waits for the slowest one's copy.
+    if (has_spilled) check_most_have_written(comm, label, problem);
+    if (!problem.empty()) throw ShardNotWritten(problem);
   } catch (...) {
     server_.send(store::Release{reservation.ticket});
     throw;
@@ -117,19 +143,20 @@ void Checkpoints::save(Communicator& comm, std::int64_t label) {
   if (comm.rank() == 0) warn_of_disk(before, false);
 }
 
-// Throws at all ranks, or at none. Returns the stamp of the newest rollback that any has heard of.
-store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t label,
-                                               const std::vector<BlockRange>& ids,
-                                               const store::Watermarks& watermarks,
-                                               const std::string& no_room) {
+// Throws at all ranks, or at none.
+Checkpoints::Findings Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t label,
+                                                        const std::vector<BlockRange>& ids,
+                                                        const store::Watermarks& watermarks,
+                                                        const std::string& no_room, bool spills) {
   const auto number = static_cast<std::uint64_t>(label);
-  std::array<std::uint64_t, 7> maxima{number,
+  std::array<std::uint64_t, 8> maxima{number,
                                       ~number,
                                       replication_failures_,
                                       blocks_.size(),
                                       watermarks.rollback.next,
                                       no_room.size(),
-                                      shared_.needs_survey(ids)};
+                                      shared_.needs_survey(ids),
+                                      spills};
   allreduce(comm, messaging::Operator::maximum, maxima);
   if (label < 0 || maxima[0] != ~maxima[1]) {
     throw RecoveryError(TOCSIN_ERR_USAGE,
@@ -139,13 +166,7 @@ store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t 
     throw RecoveryError(TOCSIN_ERR_USAGE,
                         "no rank has anything to save: call tocsin_protect first");
   }
-  if (maxima[5] != 0) {
-    std::vector<std::string> mine(no_room.empty() ? 0 : 1, no_room);
-    throw RecoveryError(
-        TOCSIN_ERR_SYSTEM,
-        fmt::format("checkpoint {} cannot be saved, and the last good one stays: {}", label,
-                    allgather_items(comm, mine).front()));
-  }
+  if (maxima[5] != 0) fail_at_all_ranks(comm, label, no_room);
   if (maxima[2] >= replication_failures_max) {
     throw RecoveryError(TOCSIN_ERR_SYSTEM,
                         fmt::format("the last {} checkpoints could not be copied: {}",
@@ -153,7 +174,7 @@ store::Stamp Checkpoints::check_with_all_ranks(Communicator& comm, std::int64_t 
   }
   if (maxima[6] != 0) shared_.survey(comm, blocks_, ids);
   shared_.compare(comm, blocks_);
-  return maxima[4];
+  return {maxima[4], maxima[7] != 0};
 }
 
 void Checkpoints::wait(Communicator& comm, StorageLevel level) {

@@ -39,8 +39,7 @@ std::vector<Extent> find_extents(ByteView block) {
 // reader of its entries in /proc. But only a mapping can write beyond `ulimit -f`.
 bool is_best_mapped(int file, std::uint64_t size) {
   rlimit limit{};
-  return ::fcntl(file, F_GET_SEALS) >= 0 ||
-         (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size);
+  return is_in_memory(file) || (::getrlimit(RLIMIT_FSIZE, &limit) == 0 && limit.rlim_cur < size);
 }
 
 // Writes through a mapping where it can, which is faster than write(2). Only a window is mapped at
@@ -82,6 +81,8 @@ class FileWriter {
 };
 
 }  // namespace
+
+bool is_in_memory(int file) { return ::fcntl(file, F_GET_SEALS) >= 0; }
 
 ShardWriter::ShardWriter(const BlockMap& blocks) : blocks_(blocks) {
   for (const auto& [id, bytes] : blocks) {

@@ -63,6 +63,11 @@ def test_a_rank_that_cannot_write_its_shard_is_replaced(run, tmp_path):
     assert job.status == 0 and "cannot write a checkpoint" in job.stderr
 
 
+def test_a_spill_folder_that_fails_all_ranks_costs_only_that_checkpoint(run, tmp_path):
+    job = run(USAGE, "none_can_write", "", ranks=4, nodes=2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path])
+    assert job.status == 0 and len(job.events("start")) == 4
+
+
 def test_spawned_processes_keep_the_series_or_share_it_but_never_take_it(run):
     refused = run(USAGE, "spawns", "", "parents,children", ranks=2, nodes=2)
     assert refused.status == 3 and "on another communicator" in refused.stderr and restored(refused) == [-1]

@@ -170,6 +170,16 @@ static void cannot_write_a_shard(void) {
   check(error);
 }
 
+/* No rank can write its second shard, as if all had one spill folder. The program does without. */
+static void shares_a_failing_disk(void) {
+  saves_once(1 << 20);
+  is_disk_failing = 1;
+  if (tocsin_checkpoint(comm, 8) != TOCSIN_ERR_SYSTEM) MPI_Abort(comm, 4);
+  is_disk_failing = 0;
+  check(tocsin_checkpoint(comm, 9));
+  check(tocsin_wait(comm, TOCSIN_IN_MEMORY));
+}
+
 /* The last version has no room for its copies. Then a rank dies, and nobody restores. */
 static void finishes_after_a_death(void) {
   int all = 1;
@@ -246,6 +256,7 @@ int main(int argc, char** argv) {
   if (strstr(argv[1], "asks_again")) asks_again_after_a_death(atoi(argv[3]));
   if (strcmp(argv[1], "asks_first") == 0) asks_first_after_a_restart();
   if (strcmp(argv[1], "cannot_write") == 0) cannot_write_a_shard();
+  if (strcmp(argv[1], "none_can_write") == 0) shares_a_failing_disk();
   if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
