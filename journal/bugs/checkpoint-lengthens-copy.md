@@ -7,7 +7,7 @@
 **Cause.** The call had stopped at the file's end, just as the park signal came. The handler [went on with it](checkpoint-shortens-writev.md), and by then the
 first part had moved that end.
 
-**Fix.** A copy within one file is left as it has returned.
+**Fix.** A copy within one file is left as it has returned. That [cut others short](checkpoint-cuts-copy-within-one-file.md), so it now goes on as far as the old end.
 
 **Test.** `ShortTransfer.ACopyThatHasReachedTheEndOfItsOwnFileDoesNotGoOn`.
 

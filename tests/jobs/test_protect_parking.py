@@ -193,6 +193,14 @@ def test_a_rank_that_only_looks_for_a_pending_sigterm_is_shielded_too(job):
     finish(job, 1)
 
 
+def test_a_checkpoint_makes_a_copy_within_one_file_neither_shorter_nor_longer(job):
+    job.start(PARKING, "copies_within_file", flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    for _ in range(10):
+        checkpoint(job)
+    finish(job, 1)
+
+
 def lends_descriptors():
     pidfd_getfd = 438
     libc = ctypes.CDLL(None, use_errno=True)

@@ -328,6 +328,23 @@ void polls_signalfd() {
   }
 }
 
+// Doubles a file again and again. Every other time it asks for more than the file has, and leaves a
+// hole.
+void copies_within_file() {
+  constexpr off_t size = 16 << 20;
+  const int file = memfd_create("data", 0);
+  const std::string bytes(size, 'x');
+  CHECK(write(file, bytes.data(), size) == size);
+  say("ready");
+  for (int round = 0; !exists("stop"); ++round) {
+    const off_t asked = size + round % 2 * 4096;
+    off_t from = 0;
+    off_t to = asked;
+    CHECK(copy_file_range(file, &from, file, &to, asked, 0) == size);
+    CHECK(ftruncate(file, size) == 0);
+  }
+}
+
 // Looks for SIGTERM, which the job's command has blocked, without asking who has sent it.
 void polls_for_sigterm() {
   sigset_t signals;
@@ -491,6 +508,7 @@ int main(int argc, char** argv) {
                        SCENARIO(reads_sigterm),
                        SCENARIO(small_stack),
                        SCENARIO(forking),
+                       SCENARIO(copies_within_file),
                        SCENARIO(polls_signalfd),
                        SCENARIO(peeks_at_sigterm),
                        SCENARIO(ignored_signals_in_transfers),

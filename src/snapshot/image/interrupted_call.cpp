@@ -33,7 +33,8 @@ InterruptedCall::InterruptedCall(const siginfo_t& info, ucontext_t& context,
     : interruption_(std::bit_cast<Interruption>(info.si_errno)),
       context_(context),
       program_stack_(program_stack),
-      call_(call_in(context, interruption_)) {
+      call_(call_in(context, interruption_)),
+      copy_size_(info.si_pid) {
   if (has_failed(interruption_))
     timeout_ = CallTimeout(call_, std::chrono::milliseconds(info.si_pid));
 }
@@ -80,7 +81,7 @@ long InterruptedCall::wait() {
 
 long InterruptedCall::transfer_rest() {
   long done = context_.uc_mcontext.gregs[REG_RAX];
-  while (const auto rest = done > 0 ? rest_of_transfer(call_, done) : std::nullopt) {
+  while (const auto rest = done > 0 ? rest_of_transfer(call_, done, copy_size_) : std::nullopt) {
     const auto result = call_unblocked(*rest, blocked_in(context_), program_stack_);
     if (result && *result <= 0) break;
     done += result.value_or(0);

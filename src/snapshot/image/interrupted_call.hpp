@@ -23,7 +23,8 @@
 namespace tocsin::image {
 
 // What the tracer saw of the thread, which it passes on in the signal's `si_errno`. In `si_pid` it
-// passes the milliseconds that the call had waited, if it has noted its start.
+// passes the milliseconds that the call had waited, if it has noted its start, or the size of a
+// copy (short_transfer.hpp).
 struct Interruption {
   enum class Kind : std::int16_t {
     none,       // The thread was in no call.
@@ -57,6 +58,7 @@ class InterruptedCall {
   ucontext_t& context_;
   std::uint64_t program_stack_;
   SystemCall call_;
+  std::uint64_t copy_size_;
   CallTimeout timeout_;
 };
 

@@ -11,8 +11,6 @@
 namespace tocsin::image {
 namespace {
 
-constexpr std::uint64_t transfer_size_max = 0x7fff'f000;  // Of any one call.
-
 struct stat status_of(std::uint64_t file) {
   struct stat status {};
   system_call(SYS_fstat, file, &status);
@@ -26,11 +24,11 @@ bool is_stream_socket(std::uint64_t socket) {
          type == SOCK_STREAM;
 }
 
-bool copies_to_other_file(const SystemCall& call) {
-  const struct stat first = status_of(call.arguments[0]);
-  const struct stat second = status_of(call.arguments[call.number == SYS_sendfile ? 1 : 2]);
-  return !S_ISFIFO(first.st_mode) &&
-         (first.st_dev != second.st_dev || first.st_ino != second.st_ino);
+bool copies_within_file(const SystemCall& call) {
+  if (call.number != SYS_copy_file_range) return false;
+  const struct stat source = status_of(call.arguments[0]);
+  const struct stat target = status_of(call.arguments[2]);
+  return source.st_dev == target.st_dev && source.st_ino == target.st_ino;
 }
 
 WholeOn whole_with_flags(std::uint64_t flags) {
@@ -85,7 +83,7 @@ WholeOn whole_on(const SystemCall& call) {
       return whole_with_flags(call.arguments[2]);
     case SYS_sendfile:
     case SYS_copy_file_range:
-      return WholeOn::other_file;
+      return WholeOn::all_but_pipes;
     default:
       return WholeOn::none;
   }
@@ -131,13 +129,19 @@ std::optional<SystemCall> rest_of_call(const SystemCall& call, std::uint64_t don
   }
 }
 
-std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t done) {
+std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t done,
+                                           std::uint64_t copy_size) {
+  if (copies_within_file(call)) {
+    SystemCall clipped = call;
+    clipped.arguments[4] = copy_size;
+    return rest_of_call(clipped, done);
+  }
   const std::uint64_t file = call.arguments[0];
   const WholeOn files = whole_on(call);
   const bool is_whole = files == WholeOn::any ||
                         (files == WholeOn::endless_device && is_endless(status_of(file))) ||
                         (files == WholeOn::stream_socket && is_stream_socket(file)) ||
-                        (files == WholeOn::other_file && copies_to_other_file(call));
+                        (files == WholeOn::all_but_pipes && !S_ISFIFO(status_of(file).st_mode));
   return is_whole ? rest_of_call(call, done) : std::nullopt;
 }
 

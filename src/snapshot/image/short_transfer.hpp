@@ -10,6 +10,8 @@
 
 namespace tocsin::image {
 
+inline constexpr std::uint64_t transfer_size_max = 0x7fff'f000;  // Of any one call.
+
 // The files on which a transfer returns early only for a signal. Others, as a read of a pipe, do so
 // anyway, and one more call could block for good.
 enum class WholeOn : std::uint8_t {
@@ -17,8 +19,7 @@ enum class WholeOn : std::uint8_t {
   any,
   endless_device,  // /dev/urandom, /dev/zero and their like.
   stream_socket,
-  // Not a pipe, and not the source itself, whose end the first part has moved.
-  other_file,
+  all_but_pipes,
 };
 [[nodiscard]] WholeOn whole_on(const SystemCall& call);
 [[nodiscard]] bool is_endless(const struct stat& status);
@@ -26,7 +27,9 @@ enum class WholeOn : std::uint8_t {
 // A call that goes on with `call` after its first `done` bytes. Empty if none are left.
 [[nodiscard]] std::optional<SystemCall> rest_of_call(const SystemCall& call, std::uint64_t done);
 // The same for a call of this process, and empty too unless it is whole on its file.
-[[nodiscard]] std::optional<SystemCall> rest_of_transfer(const SystemCall& call,
-                                                         std::uint64_t done);
+// A copy_file_range within one file ends where that file ended when the call began, which its first
+// part may have moved. `copy_size` is how much that left it to do, or zero if that is not known.
+[[nodiscard]] std::optional<SystemCall> rest_of_transfer(const SystemCall& call, std::uint64_t done,
+                                                         std::uint64_t copy_size = 0);
 
 }  // namespace tocsin::image

@@ -85,13 +85,14 @@ void switch_stack(pid_t thread, std::uint64_t stack) {
 
 }  // namespace
 
-void on_signal_stop(pid_t thread, int signal, Duration waited) {
+void on_signal_stop(pid_t thread, int signal, Duration waited, std::uint64_t copy_size) {
   const Interruption interruption = interruption_of(thread);
   siginfo_t info{};
   if (signal == 0 || ::ptrace(PTRACE_GETSIGINFO, thread, nullptr, &info) < 0) return;
   if (is_park_request(info)) {
     info.si_errno = std::bit_cast<int>(interruption);
     info.si_pid = static_cast<pid_t>(std::min<long>(waited / 1ms, INT32_MAX));
+    if (interruption.number == SYS_copy_file_range) info.si_pid = static_cast<pid_t>(copy_size);
     switch_stack(thread, as_argument(info.si_value.sival_ptr));
   } else if (signal == SIGCHLD) {
     const std::optional<PidAliases> aliases = pid_aliases_of(thread);

@@ -17,7 +17,8 @@ namespace tocsin::image {
 
 // Call it when `thread` is about to be given `signal`, and with 0 when it joins a group stop.
 // `waited` is how long ago its call began, for one whose timeout the kernel does not count down.
-void on_signal_stop(pid_t thread, int signal, Duration waited = {});
+// `copy_size` is that of its last copy_file_range, as short_transfer.hpp has it.
+void on_signal_stop(pid_t thread, int signal, Duration waited = {}, std::uint64_t copy_size = 0);
 
 // Empty unless `thread` is of a process that has been restored, and not of a fork of one.
 [[nodiscard]] std::optional<PidAliases> pid_aliases_of(pid_t thread);

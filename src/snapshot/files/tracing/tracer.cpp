@@ -177,6 +177,7 @@ void Tracer::on_trap(pid_t thread) {
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
+      if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
       on_watched_call(thread, [&] { return watched->decode(tracee); });
     } catch (const LookupError& error) {
       fail_call(thread, r, error.number());
@@ -312,7 +313,8 @@ void Tracer::on_signal(pid_t thread, int received) {
     const bool has_no_effect =
         is_dropped || (signal != image::park_signal && is_ignored(thread, signal));
     const Duration waited = timed_waits_.on_signal(thread, has_no_effect);
-    image::on_signal_stop(thread, is_dropped ? 0 : signal, waited);
+    image::on_signal_stop(thread, is_dropped ? 0 : signal, waited,
+                          cut_transfers_.copy_size_of(thread));
     if (has_no_effect) restart_interrupted_call(thread);
     if (has_no_effect && signal != SIGPIPE) cut_transfers_.on_ignored_signal(thread);
     resume(thread, is_dropped ? 0 : signal);

@@ -220,6 +220,29 @@ bool CutTransfers::on_call(pid_t thread) const {
   return found != calls_.end();
 }
 
+void CutTransfers::on_copy(pid_t thread, const Tracee& call) {
+  copy_sizes_.erase(thread);
+  const std::optional<Status> source = cached_status_of(call.descriptor(call.integer(0)));
+  const std::optional<Status> target = cached_status_of(call.descriptor(call.integer(2)));
+  if (!source || !target || source->id != target->id) return;
+  const std::optional<std::uint64_t> offset = call.argument(1) == 0
+                                                  ? call.position_of(call.integer(0)).offset
+                                                  : call.read<std::uint64_t>(call.argument(1));
+  if (!offset || *offset >= source->stamp.size) return;
+  copy_sizes_[thread] =
+      std::min({call.argument(4), source->stamp.size - *offset, image::transfer_size_max});
+}
+
+std::uint64_t CutTransfers::copy_size_of(pid_t thread) const {
+  const auto found = copy_sizes_.find(thread);
+  return found == copy_sizes_.end() ? 0 : found->second;
+}
+
+void CutTransfers::on_gone(pid_t thread) {
+  calls_.erase(thread);
+  copy_sizes_.erase(thread);
+}
+
 void CutTransfers::go_on(pid_t thread, const user_regs_struct& call) {
   const std::optional<image::SystemCall> rest = rest_of(thread, call);
   if (rest && begin_detour(thread, call)) calls_[thread] = {call, *rest};

@@ -13,6 +13,7 @@
 #include <optional>
 
 #include "base/time.hpp"
+#include "snapshot/files/tracing/tracee.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::snapshot::files {
@@ -58,7 +59,10 @@ class CutTransfers {
   void on_ignored_signal(pid_t thread);
   // For any trapped call. True if it is such a rest, which must then stop again as it returns.
   [[nodiscard]] bool on_call(pid_t thread) const;
-  void on_gone(pid_t thread) { calls_.erase(thread); }
+  // For a trapped copy_file_range, whose rest the park signal's handler does (short_transfer.hpp).
+  void on_copy(pid_t thread, const Tracee& call);
+  [[nodiscard]] std::uint64_t copy_size_of(pid_t thread) const;
+  void on_gone(pid_t thread);
 
  private:
   struct Transfer {
@@ -69,6 +73,7 @@ class CutTransfers {
   void go_on(pid_t thread, const user_regs_struct& call);
 
   std::map<pid_t, Transfer> calls_;
+  std::map<pid_t, std::uint64_t> copy_sizes_;  // Of each thread's last, if it was within one file.
 };
 
 }  // namespace tocsin::snapshot::files
