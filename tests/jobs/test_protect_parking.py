@@ -229,6 +229,27 @@ def test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signa
     assert "flagged" not in job.stdout
 
 
+@pytest.mark.parametrize("then, rollbacks", [(1, 0), (1, 1), (2, 0)], ids=["closes", "closes a restored one", "unblocks"])
+def test_nor_does_one_that_leaves_no_trace_of_having_seen_it(job, then, rollbacks):
+    job.start(*BLOCKING_SIGTERM, PARKING, "polls_signalfd", then, flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], env=OLD_KERNEL)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    if rollbacks:
+        kill_rank(job, 0)
+        checkpoint(job)
+    os.kill(pid_of(job, 0), signal.SIGTERM)
+    finish(job, 1)
+    assert "flagged" not in job.stdout
+
+
+def test_a_duplicate_of_a_signalfd_that_is_made_after_a_rollback_names_the_old_pid(job):
+    job.start(PARKING, "duplicates_signalfd", flags=ON_DEMAND)
+    job.wait_for_output("^ready")
+    checkpoint(job)
+    kill_rank(job, 0)
+    finish(job, 1)
+
+
 def test_a_rank_that_outlasts_a_request_to_end_goes_back_to_before_it(job):
     job.start(PARKING, "deferred_death", flags=[*PROTECT, "--stall-timeout", "4s"])
     job.wait_for_output("^ready")

@@ -316,6 +316,8 @@ void reads_request_to_end() {
 }
 
 // Takes a signalfd that can be read for a request to end, and then stops short with no error.
+// First it closes the descriptor if the scenario's number is 1, and unblocks the signal if that
+// is 2.
 void polls_signalfd() {
   sigset_t signals;
   sigemptyset(&signals);
@@ -324,8 +326,27 @@ void polls_signalfd() {
   say("ready");
   for (bool is_last = false; !is_last;) {
     is_last = exists("stop");
-    if (poll(&requests, 1, 1) > 0) return say("flagged");
+    if (poll(&requests, 1, 1) <= 0) continue;
+    if (numbers.at(0) == 1) close(requests.fd);
+    if (numbers.at(0) == 2) sigprocmask(SIG_UNBLOCK, &signals, nullptr);
+    return say("flagged");
   }
+}
+
+// Reads a signal of its own from the last of a chain of duplicates, which it makes only at its end.
+void duplicates_signalfd() {
+  sigset_t signals;
+  sigemptyset(&signals);
+  sigaddset(&signals, SIGUSR2);
+  sigprocmask(SIG_BLOCK, &signals, nullptr);
+  const int made = signalfd(-1, &signals, SFD_NONBLOCK);
+  say("ready");
+  idle();
+  const int last = fcntl(fcntl(dup3(dup2(dup(made), 100), 101, 0), F_DUPFD, 0), F_DUPFD_CLOEXEC, 0);
+  std::raise(SIGUSR2);
+  signalfd_siginfo info{};
+  CHECK(read(last, &info, sizeof info) > 0);
+  CHECK_EQ(static_cast<pid_t>(info.ssi_pid), getpid());
 }
 
 // Doubles a file again and again. Every other time it asks for more than the file has, and leaves a
@@ -510,6 +531,7 @@ int main(int argc, char** argv) {
                        SCENARIO(forking),
                        SCENARIO(copies_within_file),
                        SCENARIO(polls_signalfd),
+                       SCENARIO(duplicates_signalfd),
                        SCENARIO(peeks_at_sigterm),
                        SCENARIO(ignored_signals_in_transfers),
                        SCENARIO(reads_request_to_end),

@@ -1,5 +1,6 @@
 #include "snapshot/image/diversion.hpp"
 
+#include <fcntl.h>
 #include <linux/futex.h>
 #include <sys/mman.h>
 #include <sys/wait.h>
@@ -47,6 +48,7 @@ enum class Use : std::uint8_t {
   returns_status,
   lists_folder,
   makes_signalfd,
+  copies_signalfd,
   reads_signalfd,
 };
 
@@ -117,6 +119,11 @@ constexpr auto rules = std::to_array<Rule>({
     {Use::lists_folder, 1, {SYS_getdents64}},
     {Use::lists_folder, 1, {SYS_getdents}},
     {Use::makes_signalfd, 0, {SYS_signalfd4}},
+    {Use::copies_signalfd, 0, {SYS_dup}},
+    {Use::copies_signalfd, 0, {SYS_dup2}},
+    {Use::copies_signalfd, 0, {SYS_dup3}},
+    {Use::copies_signalfd, 0, {SYS_fcntl, {{{}, {1, UINT32_MAX, F_DUPFD}}}}},
+    {Use::copies_signalfd, 0, {SYS_fcntl, {{{}, {1, UINT32_MAX, F_DUPFD_CLOEXEC}}}}},
     {Use::reads_signalfd, 0, {SYS_read}},
 });
 
@@ -135,6 +142,11 @@ bool needs_shifted_clocks(const Rule& rule) {
 
 bool is_about_relatives(const Rule& rule) {
   return rule.use == Use::takes_two_pids || rule.use == Use::waits_for_child;
+}
+
+// These calls are diverted only for the numbers that a signalfd has had.
+bool uses_signalfd(const Rule& rule) {
+  return rule.use == Use::copies_signalfd || rule.use == Use::reads_signalfd;
 }
 
 Mailbox* mailbox = nullptr;
@@ -241,17 +253,24 @@ long wait_for_child(SystemCall call, std::size_t index, Caller caller) {
   }
 }
 
-void divert_reads(std::uint32_t descriptor) {
-  const CallPattern pattern{SYS_read, {{{0, UINT32_MAX, descriptor}}}};
-  install_call_filter({&pattern, 1}, divert_flag);
+void divert_uses_of(std::uint32_t descriptor) {
+  std::array<CallPattern, rules.size()> patterns;
+  std::size_t count = 0;
+  for (const Rule& rule : rules) {
+    if (!uses_signalfd(rule)) continue;
+    patterns[count] = rule.pattern;
+    patterns[count++].conditions[0] = {0, UINT32_MAX, descriptor};
+  }
+  install_call_filter({patterns.data(), count}, divert_flag);
 }
 
 long make_signalfd(const SystemCall& call) {
   const long result = tocsin_system_call(&call);
   SignalDescriptors& numbers = signal_descriptors();
-  if (static_cast<std::size_t>(result) < numbers.size() && !numbers[result]) {
+  if (static_cast<std::size_t>(result) < numbers.size() && !numbers[result] &&
+      is_signalfd(static_cast<int>(result))) {
     numbers.set(result);
-    divert_reads(result);
+    divert_uses_of(result);
   }
   return result;
 }
@@ -320,6 +339,7 @@ long translate(SystemCall call, const Rule& rule, Caller caller) {
     case Use::returns_status:
       return get_status(call, rule.index);
     case Use::makes_signalfd:
+    case Use::copies_signalfd:
       return make_signalfd(call);
     case Use::reads_signalfd:
       return read_signalfd(call, caller);
@@ -365,7 +385,7 @@ void divert_calls() {
   std::array<CallPattern, rules.size()> patterns;
   std::size_t count = 0;
   for (const Rule& rule : rules) {
-    if (rule.use == Use::reads_signalfd) continue;
+    if (uses_signalfd(rule)) continue;
     if (is_about_relatives(rule) && !has_relatives()) continue;
     if (rule.use == Use::returns_status && !has_old_inodes()) continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
@@ -373,7 +393,7 @@ void divert_calls() {
   }
   install_call_filter({patterns.data(), count}, divert_flag);
   for (std::uint32_t number = 0; number < signal_descriptors().size(); ++number) {
-    if (signal_descriptors()[number]) divert_reads(number);
+    if (signal_descriptors()[number]) divert_uses_of(number);
   }
 }
 

@@ -26,13 +26,14 @@ void note_signal_descriptors(const Draft& draft) {
   }
 }
 
-void show_old_senders(int descriptor, std::span<std::byte> bytes) {
+bool is_signalfd(int descriptor) {
   std::array<char, 32> name;
-  if (bytes.size() % sizeof(signalfd_siginfo) != 0 ||
-      read_link(ShortText("/proc/self/fd/{}", descriptor).c_str(), name) !=
-          "anon_inode:[signalfd]") {
-    return;
-  }
+  return read_link(ShortText("/proc/self/fd/{}", descriptor).c_str(), name) ==
+         "anon_inode:[signalfd]";
+}
+
+void show_old_senders(int descriptor, std::span<std::byte> bytes) {
+  if (bytes.size() % sizeof(signalfd_siginfo) != 0 || !is_signalfd(descriptor)) return;
   for (signalfd_siginfo info{}; !bytes.empty(); bytes = bytes.subspan(sizeof info)) {
     std::memcpy(&info, bytes.data(), sizeof info);
     if (info.ssi_signo != SIGCHLD && info.ssi_code != SI_USER && info.ssi_code != SI_TKILL)

@@ -9,12 +9,14 @@
 
 namespace tocsin::image {
 
-// The numbers whose reads are diverted. Each takes a filter of its own.
+// The numbers whose reads and duplications are diverted. Each takes a filter of its own.
 using SignalDescriptors = std::bitset<1024>;
 [[nodiscard]] SignalDescriptors& signal_descriptors();
 
 // Once a save has listed the open files.
 void note_signal_descriptors(const Draft& draft);
+
+[[nodiscard]] bool is_signalfd(int descriptor);
 
 // For what a read has just given. It does nothing unless `descriptor` is still a signalfd.
 void show_old_senders(int descriptor, std::span<std::byte> bytes);

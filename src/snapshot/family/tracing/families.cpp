@@ -55,6 +55,7 @@ void Families::add(pid_t process, pid_t parent) {
   const auto found = processes_.find(parent);
   if (found == processes_.end()) return;
   processes_[process] = {.family = found->second.family,
+                         .has_been_unshielded = found->second.has_been_unshielded,
                          .watched_descriptors = found->second.watched_descriptors};
   found->second.family->add(process);
   for (const auto& family : restored_) family->known_ids()->on_reused(process);
@@ -140,10 +141,19 @@ void Families::on_signal_from_outside(pid_t thread, int signal) {
     found->second.family->on_asked_to_end(found->first, signal);
 }
 
-void Families::shield_signal_descriptor(pid_t thread, int descriptor) const {
+void Families::shield_signal_descriptor(pid_t thread, int descriptor) {
   const auto found = processes_.find(status_field(thread, "Tgid:"));
-  if (found != processes_.end() && !found->second.expects_sigterm)
+  if (found == processes_.end()) return;
+  if (!can_hide_sigterm()) {
+    found->second.has_been_unshielded |= shows_sigterm(found->first, descriptor);
+  } else if (!found->second.expects_sigterm) {
     hide_sigterm(found->first, descriptor);
+  }
+}
+
+bool Families::has_been_unshielded(pid_t thread) const {
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  return found != processes_.end() && found->second.has_been_unshielded;
 }
 
 // The mask is shared, so this waits for the last relative that is to hear from the job.

@@ -39,7 +39,10 @@ class Families {
   // True once for each number, in a process and its later children. See SignalReads.
   [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);
   // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.
-  void shield_signal_descriptor(pid_t thread, int descriptor) const;
+  void shield_signal_descriptor(pid_t thread, int descriptor);
+  // Whether the process has ever had one that could not be shielded. To close it is no trapped
+  // call.
+  [[nodiscard]] bool has_been_unshielded(pid_t thread) const;
   // For one that has died of SIGKILL, before it is reaped.
   void on_killed(pid_t process);
   struct Ending {
@@ -82,6 +85,7 @@ class Families {
     int death_signal = 0;          // See PR_SET_PDEATHSIG.
     bool expects_sigterm = false;  // From the job. See signal_descriptors.hpp.
     bool has_revealed_sigterm = false;
+    bool has_been_unshielded = false;
     std::set<int> watched_descriptors;
 
     void expect_sigterm(pid_t pid);

@@ -56,12 +56,8 @@ bool can_hide_sigterm() {
   return can;
 }
 
-bool shows_sigterm(pid_t process) {
-  image::NumberReader descriptors(image::ShortText("/proc/{}/fd", process).c_str());
-  while (const std::optional<int> descriptor = descriptors.next()) {
-    if ((mask_of(process, *descriptor) & sigterm) != 0) return true;
-  }
-  return false;
+bool shows_sigterm(pid_t process, int descriptor) {
+  return (mask_of(process, descriptor) & sigterm) != 0;
 }
 
 void hide_sigterm(pid_t process, int descriptor) {

@@ -10,8 +10,7 @@
 namespace tocsin::snapshot::family {
 
 [[nodiscard]] bool can_hide_sigterm();
-// Whether any of the process's descriptors would show it.
-[[nodiscard]] bool shows_sigterm(pid_t process);
+[[nodiscard]] bool shows_sigterm(pid_t process, int descriptor);
 
 void hide_sigterm(pid_t process, int descriptor);
 // On all of the process's descriptors, but those that another program has merely left open in it.

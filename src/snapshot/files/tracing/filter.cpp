@@ -122,11 +122,15 @@ Code compile() {
   for (const long number : {SYS_tgkill, SYS_rt_tgsigqueueinfo}) trap_if_ending(number, 2);
   code.insert(code.end(), {if_equal(SYS_prctl, 0, 4), load_argument(0),
                            if_equal(PR_SET_PDEATHSIG, 0, 1), trap, allow});
+  // See Tracer::may_have_seen_sigterm, which has to know of a restored signalfd too.
+  if (!family::can_hide_sigterm()) {
+    for (const long number : {SYS_signalfd4, SYS_exit_group})
+      code.insert(code.end(), {if_equal(number, 0, 1), trap});
+  }
   for (const long number : {SYS_signalfd4, SYS_rt_sigpending}) {
     code.push_back(if_equal(number, 0, unless_marked.size()));
     code.insert(code.end(), unless_marked.begin(), unless_marked.end());
   }
-  if (!family::can_hide_sigterm()) code.insert(code.end(), {if_equal(SYS_exit_group, 0, 1), trap});
   code.push_back(allow);
   return code;
 }

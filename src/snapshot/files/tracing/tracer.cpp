@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "base/interrupted_call.hpp"
+#include "base/unwatched.hpp"
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/files/tracing/calls.hpp"
@@ -307,6 +308,9 @@ void Tracer::on_signal(pid_t thread, int received) {
   const bool is_foreign = families_.is_from_outside(thread, signal);
   const bool is_dropped = signal == 0 || (signal == SIGTERM && is_foreign && drops_sigterm_) ||
                           image::is_disarmed(thread);
+  // The program may have seen it by `poll`, and then unblocked it.
+  if (signal == SIGTERM && is_foreign && drops_sigterm_ && families_.has_been_unshielded(thread))
+    return void(::kill(thread, SIGKILL));
   if (is_foreign && !is_dropped) families_.on_signal_from_outside(thread, signal);
   if (!is_dropped) fatal_deliveries_.on_signal_stop(thread, signal);
   attempt(thread, [&] {
@@ -337,7 +341,8 @@ bool Tracer::may_have_seen_sigterm(pid_t thread) const {
   const auto is_it = [&](const siginfo_t& info) {
     return info.si_signo == SIGTERM && families_.asks_to_end(thread, info);
   };
-  return std::ranges::any_of(waiting_for_process(thread), is_it) && family::shows_sigterm(thread);
+  return std::ranges::any_of(waiting_for_process(thread), is_it) &&
+         families_.has_been_unshielded(thread);
 }
 
 // A program may keep a request to end blocked, and only look whether one has come.
@@ -364,7 +369,10 @@ void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& cal
   if (const int made = SignalReads::made_by(thread, call); made >= 0) {
     if (drops_sigterm_ && call.orig_rax == SYS_signalfd4)
       families_.shield_signal_descriptor(thread, made);
-    if (!image::translates_its_calls(thread) && families_.begins_to_watch(thread, made))
+    const bool is_restoring = call.orig_rax == SYS_signalfd4 && call.r9 == unwatched_mark &&
+                              static_cast<int>(call.r8) == -1;
+    if (!is_restoring && !image::translates_its_calls(thread) &&
+        families_.begins_to_watch(thread, made))
       signal_reads_.watch(thread, call, made);
   }
   for (const siginfo_t& info : SignalReads::taken_by(thread, call)) {
