@@ -514,6 +514,21 @@ os.close(file)
 sys.exit(os.spawnv(os.P_WAIT, sys.argv[1], sys.argv[1:]))' "$@"; exit"""
 
 
+@needs_root
+@pytest.mark.parametrize("flags", [ON_DEMAND, ON_DISK], ids=["in memory", "on disk"])
+def test_an_input_that_is_opened_as_fortran_does_is_an_output_only_once_it_is_written(job, flags):
+    """The shell's <> has O_RDWR and O_CREAT too."""
+    start_hosts(job, "2:cat <>own/part", "3:cat <>own/part", "@a", "1:echo two 1<>own/part", "@b", count=5, flags=flags,
+                prefix=OWN_DISK + ["sh", "-c", 'echo one >own/part; exec "$@"', "sh"])
+    for node in (2, 3):
+        save_at(job, "a")
+        await_rollback(job, lambda: job.kill_nodes(node))
+    go_on(job, "a", "b")
+    save_at(job, "b")
+    job.kill_nodes(1)
+    assert job.wait() == 1 and f"only copy of {job.folder}/own/part" in job.stderr
+
+
 def start_on_large_inputs(job, script, making):
     job.plan("sh", "-c", f'{script}; exec "$@"', "sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND)
     for node in range(3):

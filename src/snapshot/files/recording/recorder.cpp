@@ -54,6 +54,11 @@ std::optional<std::string> keep_copy(const Target& target, Journal& journal) {
   return journal.name_of(copy.name());
 }
 
+// Fortran opens its inputs with O_RDWR and O_CREAT. Such a file is no output until it is written.
+bool may_only_read(const change::Open& open) {
+  return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_APPEND | O_TRUNC)) == 0;
+}
+
 // Its names are still locked, so they show whether the call ran.
 bool has_happened(const Recorder::Call& call) {
   if (!call.takes) return !call.may_create || look_up(*call.may_create);
@@ -212,7 +217,12 @@ void Recorder::record(const change::Open& open, Call& call) {
     if (found) journals_.check_fence_at(open.file);
     return;
   }
-  if (call.journal == nullptr && !start_call(open.file, call)) return;
+  if (call.journal == nullptr) {
+    Journal* journal = journals_.journal_for(open.file);
+    if (journal == nullptr) return;
+    start_call(*journal, open.file, call);
+    if (!found || !may_only_read(open)) on_change_(*journal, open.file);
+  }
   call.may_create = open.file;
   call.opens = true;
   if (found) {
