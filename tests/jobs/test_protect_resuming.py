@@ -258,6 +258,26 @@ def test_a_changed_output_is_in_doubt_on_every_node_until_the_job_replaces_it(ne
     assert result.read_text() == ("one\nthree\n" if status == 0 else "1.0\n")
 
 
+def test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files_back(next_run, disk):
+    def start(folder):
+        job = next_run()
+        return job.start(STEPS, "0:echo one > state; chmod 640 state; ln -s state latest", "@a", "0:cp -a state latest found",
+                         "0:echo two >> state; echo three > new; mv new state; rm latest", "@b",
+                         flags=[*ON_DEMAND, "--checkpoint-dir", folder], under=disk.enter(job.folder))
+
+    found = next_run().folder / "found"
+    found.mkdir()
+    job = start("saved")
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    subprocess.run(["mv", job.folder / "saved", disk.view], check=True)
+    (job.folder / "b").touch()
+    assert start(disk.folder / "saved").wait() == 0
+    assert (found / "latest").is_symlink() and (found / "latest").read_text() == "one\n"
+    assert (found / "state").stat().st_mode & 0o777 == 0o640
+
+
 def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "0:echo 1 > day; echo 1 > latest", "@a", "0=two", "0:echo 2 > latest",

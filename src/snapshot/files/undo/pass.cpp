@@ -139,8 +139,28 @@ void Pass::undo_removal(const Step& step, Removed removed) {
   // The file was never removed, and the link that was kept is to the original.
   if (removed.kept && is_copy(removed.path)) return;
   check_as_audited(removed.path);
-  undo_by_path(removed);
+  try {
+    undo_by_path(removed);
+  } catch (const KeptElsewhere&) {
+    // Writes are undone through any one name, which would leave a copy at another as it is.
+    if (removed.seen.has_other_names) throw;
+    copy_back(removed);
+  }
   renewals_.on_restored(removed.path, removed.seen.inode);
+}
+
+void Pass::copy_back(Removed removed) {
+  const Descriptor kept = Place(*removed.kept).handle();
+  removed.kept.reset();
+  if (S_ISREG(removed.attributes.mode)) {
+    const auto make = [&](const Place& copy) {
+      const FileId id = make_copy(kept.get(), copy, UINT64_MAX).id;
+      log_restoring(id);
+      return id;
+    };
+    put_in_place(removed.path, make, [] { return true; });
+  }
+  undo_by_path(removed);  // It makes any other kind of file anew.
 }
 
 void Pass::undo_rename(const Step& step, Renamed renamed) {

@@ -32,6 +32,7 @@ class Pass {
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_bytes(const History::Step& step);
   void undo_removal(const History::Step& step, Removed removed);
+  void copy_back(Removed removed);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const Kind& record);

@@ -8,8 +8,6 @@
 #include <cstdio>
 #include <cstring>
 
-#include "base/error.hpp"
-
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -148,7 +146,12 @@ void reverse(const Removed& record) {
     throw_changed_by_others(record.path);
   // The call never ran, and an undo that was interrupted has put a copy there.
   if (present) checked(::unlink(place.c_str()), "restore " + record.path);
-  checked(::link(source.c_str(), place.c_str()), "restore " + record.path);
+  if (::link(source.c_str(), place.c_str()) == 0) return;
+  if (errno != EXDEV) throw_system_error("restore " + record.path);
+  throw KeptElsewhere(
+      fmt::format("cannot restore {}, which had other names, from another file system\n"
+                  "  Move the checkpoint folder back to the one that has the file.",
+                  record.path));
 }
 
 void reverse(const Renamed& record) {

@@ -2,10 +2,17 @@
 // been undone, so the step at which an undo was interrupted can be repeated. They throw Error.
 #pragma once
 
+#include "base/error.hpp"
 #include "snapshot/files/journal/records.hpp"
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
+
+// The journal has been moved to another file system, so what it has kept cannot be linked back.
+class KeptElsewhere : public Error {
+ public:
+  using Error::Error;
+};
 
 // Opens the regular file behind `handle` for writing, even if its mode forbids that. Empty if it is
 // a program that is running. `path` is for the error.
