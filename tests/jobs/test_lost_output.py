@@ -1,5 +1,6 @@
 """Status 0 means that all output has arrived, and a checkpoint stands only on output that has."""
 
+import os
 import signal
 import subprocess
 import sys
@@ -7,6 +8,7 @@ import time
 
 import pytest
 from harness import SANITIZED, program, tool
+from recovering import checkpoints, finish, latest_restore, wait_for_checkpoint
 
 PRINTER = program("printer")
 PROTECT = ["--protect", "--checkpoint-every", "100ms", "--protect-ignore", "marks"]
@@ -189,6 +191,17 @@ def test_a_step_that_never_ends_is_killed_and_fails_the_job(run):
 def test_a_monitor_that_has_to_be_killed_is_named_and_fails_the_job(run, monitor):
     job = run("sh", "-c", f'{monitor} & "$@"', "wrapper", *QUICK, flags=["--outage-timeout", "5s"])
     assert job.status == 1 and job.stderr.count("left running, was killed") == 1
+
+
+@pytest.mark.parametrize("apart", ["timeout 1h", "setsid"])
+def test_the_monitor_of_a_script_that_was_killed_is_no_failure(job, apart):
+    script = f'{apart} tail -f /dev/null & echo $$ >script.$TOCSIN_RANK; "$@"; status=$?; kill $!; exit $status'
+    job.start("sh", "-c", script, "wrapper", *checkpoints(), ranks=2, flags=["--outage-timeout", "8s"])
+    wait_for_checkpoint(job)
+    pid = latest_restore(job)[1]["pid"]
+    os.kill(int((job.folder / "script.1").read_text()), signal.SIGKILL)
+    job.wait_until(lambda: latest_restore(job)[1]["pid"] != pid, "the repair")
+    assert finish(job, 2) and job.status == 0
 
 
 def test_a_monitor_that_its_script_ends_is_no_failure(run):

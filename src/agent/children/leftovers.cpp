@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <csignal>
 
+#include "board/channel_broker.hpp"
+
 namespace tocsin::agent {
 namespace {
 
@@ -65,12 +67,20 @@ void Leftovers::abandon() {
   groups_.clear();
 }
 
+// Its script could not end it, and the script of the rank's replacement has begun it anew.
+bool Leftovers::is_stray(pid_t pid) const {
+  if (dead_inits_.empty()) return false;
+  const auto dead = dead_inits_.find(variable_of(pid, board::channel_variable));
+  return dead != dead_inits_.end() && start_time_of(pid) <= dead->second;
+}
+
 Leftovers::Kind Leftovers::kind_of(pid_t pid) const {
   const auto is_jobs_own = [&](ino_t pipe) {
     return std::ranges::count(given_pipes_, pipe) + std::ranges::count(ended_pipes_, pipe) == 0;
   };
   if (std::ranges::any_of(pipes_read_by(pid), is_jobs_own)) return Kind::filter;
   if (command_of(pid) == "sleep") return Kind::sleeper;
+  if (is_stray(pid)) return Kind::stray;
   const bool is_daemon = ::getsid(pid) != ::getsid(0);
   const auto own = inits_.find(::getpgid(pid));
   const Instant init = own != inits_.end() ? own->second : last_init_;
@@ -85,7 +95,7 @@ bool Leftovers::has_written_much(const Offspring& offspring, Activity& activity)
 
 bool Leftovers::spares(pid_t pid, const Offspring& offspring) {
   const Kind kind = kind_of(pid);
-  if (kind == Kind::sleeper) return false;
+  if (kind == Kind::sleeper || kind == Kind::stray) return false;
   Activity& activity = activities_[pid];
   // The first test keeps the others from waiting for a process that is stuck in execve.
   const bool is_busy = offspring.is_busy || has_written_much(offspring, activity);

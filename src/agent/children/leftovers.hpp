@@ -20,6 +20,7 @@ namespace tocsin::agent {
 //   A leftover that                             is a       and is killed
 //   reads a pipe that the job has made          filter     once idle for the outage timeout
 //   is sleep(1), with nobody waiting for it     sleeper    at once, which alone is no failure
+//   a dead rank had begun before MPI_Init       stray      at once, like the rest of its group
 //   began before MPI_Init, or is a daemon       companion  after the outage timeout, busy or not
 //   is anything else, such as `cp a b &`        step       once idle for the outage timeout
 class Leftovers {
@@ -34,6 +35,9 @@ class Leftovers {
   [[nodiscard]] bool has_groups();
   // A process that has ended had led that group, and had called MPI_Init at that time.
   void note_init(pid_t group, Instant time);
+  // A process has died. All that it began has inherited `locator`, the value of its channel's
+  // variable.
+  void note_death(const std::string& locator, Instant init) { dead_inits_[locator] = init; }
   // The ranks are in MPI_Finalize. A pipe that has no writer even now is a here-document or the
   // like.
   void on_finalizing();
@@ -50,7 +54,7 @@ class Leftovers {
   [[nodiscard]] bool is_stuck() const { return stuck_for_ >= context_.settings.outage_timeout; }
 
  private:
-  enum class Kind : std::uint8_t { filter, sleeper, companion, step };
+  enum class Kind : std::uint8_t { filter, sleeper, stray, companion, step };
   struct Activity {
     Duration idle_for{};
     bool was_busy = false;  // At the last sweep.
@@ -62,6 +66,7 @@ class Leftovers {
   // Whether to wait for it any longer.
   [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
   [[nodiscard]] static bool has_written_much(const Offspring& offspring, Activity& activity);
+  [[nodiscard]] bool is_stray(pid_t pid) const;
   [[nodiscard]] Kind kind_of(pid_t pid) const;
 
   const AgentContext& context_;
@@ -74,6 +79,7 @@ class Leftovers {
   bool is_abandoned_ = false;
   std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
   Instant last_init_;               // For a leftover that has left its group.
+  std::map<std::string, Instant> dead_inits_;
   // Sums of intervals, so that a pause of the agent adds nothing.
   Duration waited_for_{};
   Duration stuck_for_{};

@@ -251,8 +251,7 @@ Process& LocalProcesses::add(ProcessId id, Descriptor channel, std::optional<std
       .first->second;
 }
 
-std::vector<std::string> LocalProcesses::variables_of(const Start& start,
-                                                      const AsyncExec::Streams& streams) const {
+std::vector<std::string> LocalProcesses::variables_of(const Start& start) const {
   const Process& process = *start.process;
   const std::optional<std::uint32_t> rank = process.rank();
   // A replacement takes over whatever the dead rank had chosen by this number, such as a GPU.
@@ -260,7 +259,7 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start,
   const std::uint32_t local_rank =
       block != nullptr ? *rank - block->first_rank : process.id().serial;
   std::vector<std::string> variables{
-      fmt::format("{}={}", board::channel_variable, channel_broker_.locator_for(streams.channel)),
+      fmt::format("{}={}", board::channel_variable, process.channel_locator),
       fmt::format("TOCSIN_SIZE={}", context_.settings.rank_count),
       fmt::format("TOCSIN_NODE={}", index_of(context_.settings.self)),
       fmt::format("TOCSIN_LOCAL_RANK={}", local_rank),
@@ -318,8 +317,9 @@ void LocalProcesses::execute(Start& start) {
                                    .output = output.writing.get(),
                                    .errors = errors.writing.get(),
                                    .channel = start.channel.get()};
+  process.channel_locator = channel_broker_.locator_for(streams.channel);
   AsyncExec::Request request =
-      program_.make_request(*start.plan, std::move(start.command), variables_of(start, streams));
+      program_.make_request(*start.plan, std::move(start.command), variables_of(start));
   if (process.is_restoring()) {
     request.executable = "/proc/self/exe";
     request.arguments = {"tocsin", snapshot::family::restorer_command};
@@ -547,6 +547,11 @@ void LocalProcesses::remove_exited() {
       if (process.stage() != ExitRecord::Stage::finalized) input_feed_.reset();
     }
     if (process.is_gone()) leftovers_.note_init(process.group(), process.attached_at());
+    if (process.is_gone() && process.is_dead_wrapper()) {
+      const bool has_init = process.stage() != ExitRecord::Stage::started;
+      leftovers_.note_death(process.channel_locator,
+                            has_init ? process.attached_at() : Clock::now());
+    }
     if (process.is_gone() && process.stage() != ExitRecord::Stage::attached && !terminated_) {
       leftovers_.add_group(process.take_group());
     }

@@ -129,8 +129,7 @@ class LocalProcesses {
   void update_input_wait();
   void tick();
   void fail(Start& start, const std::string& error);
-  [[nodiscard]] std::vector<std::string> variables_of(const Start& start,
-                                                      const AsyncExec::Streams& streams) const;
+  [[nodiscard]] std::vector<std::string> variables_of(const Start& start) const;
   [[nodiscard]] int channel_of_descendant(pid_t pid) const;
   [[nodiscard]] const cpu_set_t* take_share(ProcessId process);
   void update_oversubscribed();

@@ -127,6 +127,11 @@ class Process {
     return is_disconnected_ && stage() == ExitRecord::Stage::finalizing && !has_ended() &&
            !terminated_;
   }
+  // It, or the program in it, has died, and it may be a script.
+  [[nodiscard]] bool is_dead_wrapper() const {
+    return exit_record_.kind() == ExitRecord::Kind::died &&
+           (exit_record_.wrapped || stage() == ExitRecord::Stage::started);
+  }
   [[nodiscard]] bool has_departed() const { return exit_record_.has_departed; }
   // Its wrapper has exited, and something that it left running may yet call MPI_Init.
   [[nodiscard]] bool is_orphaned() const {
@@ -139,6 +144,7 @@ class Process {
   // Destroying the result kills the rest of its process group.
   [[nodiscard]] KillGuard take_group() { return std::move(group_); }
 
+  std::string channel_locator;
   ChildOutput output;
   BuildSet builds;  // What it has loaded, unless it is a first rank.
 

@@ -248,6 +248,14 @@ std::string command_of(pid_t pid) {
   return name;
 }
 
+std::string variable_of(pid_t pid, const std::string& name) {
+  std::ifstream file(fmt::format("/proc/{}/environ", pid));
+  for (std::string entry; std::getline(file, entry, '\0');) {
+    if (entry.starts_with(name + "=")) return entry.substr(name.size() + 1);
+  }
+  return "";
+}
+
 std::string name_of_process(pid_t pid) { return fmt::format("{} (pid {})", command_of(pid), pid); }
 
 std::vector<pid_t> threads_of(pid_t process) {

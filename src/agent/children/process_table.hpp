@@ -70,6 +70,8 @@ struct Offspring {
 // Up to a tick of the kernel's clock too early.
 [[nodiscard]] Instant start_time_of(pid_t pid);
 [[nodiscard]] std::string command_of(pid_t pid);
+// In the environment with which its program began. Empty if it is not there.
+[[nodiscard]] std::string variable_of(pid_t pid, const std::string& name);
 struct Activity {
   bool is_busy = false;  // Some thread is running, or waiting for a core or a disk.
   Duration processor_time{};

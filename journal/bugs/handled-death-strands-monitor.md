@@ -1,0 +1,17 @@
+# A repaired job failed for the monitor of a killed script
+
+**Showed.** A script ran `timeout 24h vmstat 10 &`, and ended that after its program. The script was killed, and the job repaired itself and got the right answer.
+It then waited for `--outage-timeout`, and exited with 1.
+
+**Found by** an attack on [the fix for looping steps](looping-step-taken-for-monitor.md), which had caused it.
+
+**Cause.** A dead rank's process group is killed, but `timeout` makes a group of its own. At the end it passed for the work of a rank that had finished.
+
+**Fix.** A leftover shows by its environment which process began it. If that one died, and began it before `MPI_Init`, it is killed at the job's end with no failure:
+the replacement's script has done the same again. A filter, and what was begun later, are still waited for.
+
+**Test.** `test_the_monitor_of_a_script_that_was_killed_is_no_failure` in `tests/jobs/test_lost_output.py`.
+
+**Cost.** An agent keeps about 150 bytes for each dead script. A monitor that has left its group and also cleared its environment is not recognized.
+
+Reproducers: handled-death-strands-monitor
