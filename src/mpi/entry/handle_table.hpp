@@ -12,13 +12,19 @@ namespace tocsin::mpi {
 // Maps integer handles to objects. `Owner` is a smart pointer.
 //
 // A handle keeps the type bits of its null value, so a datatype passed as a communicator is caught.
-// Its top two bits are set, which no predefined handle's are, and the rest is an index.
+// Its top two bits are a mark that no predefined handle of that type has, and the rest is an index.
 template <typename Owner>
 class HandleTable {
  public:
   // `noun` is for messages: "a communicator".
-  constexpr HandleTable(int null_handle, int error_class, std::string_view noun)
-      : null_(null_handle), error_class_(error_class), noun_(noun), slots_(), vacant_() {}
+  constexpr HandleTable(int null_handle, int error_class, std::string_view noun,
+                        std::uint32_t mark = 0xc000'0000U)
+      : null_(null_handle),
+        first_(static_cast<std::uint32_t>(null_handle) | mark),
+        error_class_(error_class),
+        noun_(noun),
+        slots_(),
+        vacant_() {}
   // Tables are global and outlast the process's exit handlers, which may still call MPI.
   ~HandleTable() {}
 
@@ -69,15 +75,13 @@ class HandleTable {
  private:
   static constexpr std::size_t slots_max = std::size_t{1} << 26;
 
-  [[nodiscard]] std::uint32_t first() const {
-    return static_cast<std::uint32_t>(null_) | 0xc000'0000U;
-  }
-  [[nodiscard]] int handle_at(std::size_t index) const { return static_cast<int>(first() + index); }
+  [[nodiscard]] int handle_at(std::size_t index) const { return static_cast<int>(first_ + index); }
   [[nodiscard]] std::uint32_t index_at(int handle) const {
-    return static_cast<std::uint32_t>(handle) - first();
+    return static_cast<std::uint32_t>(handle) - first_;
   }
 
   int null_;
+  std::uint32_t first_;
   int error_class_;
   std::string_view noun_;
   union {

@@ -19,7 +19,9 @@
 namespace tocsin::mpi {
 namespace {
 
-constinit HandleTable<std::unique_ptr<File>> files(null_file_handle, MPI_ERR_FILE, "a file");
+// Fortran's file handles are positive in MPICH and in Open MPI, and CP2K relies on that.
+constinit HandleTable<std::unique_ptr<File>> files(null_file_handle, MPI_ERR_FILE, "a file",
+                                                   0x4000'0000U);
 
 std::set<File*>& open_files() {
   static auto& all = *new std::set<File*>;  // Never destroyed, like the table.
