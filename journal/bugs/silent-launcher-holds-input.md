@@ -10,4 +10,4 @@
 
 **Test.** `test_the_wait_for_a_silent_launchers_input_is_named_and_ends` in `tests/jobs/test_lost_input.py`.
 
-**Cost.** A launcher that is stopped for longer than that, as by Ctrl-Z, can give no more input afterwards.
+**Cost.** A launcher that was stopped for longer than that could give no more input afterwards, until [a later fix](paused-launcher-cuts-unneeded-input.md).

@@ -125,6 +125,23 @@ def test_the_wait_for_a_silent_launchers_input_is_named_and_ends(new_site, job):
     assert any("the launcher" in str(event) for event in job.events("wait"))
 
 
+def test_a_launcher_that_was_stopped_while_no_input_was_needed_gives_the_rest(new_site, job):
+    launcher = new_site(2).start_sshd().launch(
+        job, "mpiexec", "--hosts", "h0,h1", "--events", "events.jsonl", "--outage-timeout", "8s", SUMS, stdin=subprocess.PIPE)
+    launcher.stdin.write(numbers(100).read())
+    launcher.stdin.flush()
+    job.wait_for_output("^waiting")
+    launcher.send_signal(signal.SIGSTOP)
+    job.wait_until(lambda: job.events("wait"), "the silence to be noticed")
+    time.sleep(11)
+    launcher.send_signal(signal.SIGCONT)
+    launcher.stdin.write(b"7\n")
+    launcher.stdin.close()
+    time.sleep(5)  # Nothing shows that the host has heard from it again.
+    go_on(job)
+    assert job.wait() == 0 and "sum 5057" in job.stdout
+
+
 @pytest.mark.parametrize("flags", [["--max-restarts", 1], pytest.param(PROTECT, marks=protected)], ids=["restart", "rollback"])
 @pytest.mark.parametrize("kind", ["file", "pipe"])
 @pytest.mark.parametrize("number", [100_000, 100_001], ids=["same", "other"])

@@ -70,7 +70,7 @@ void InputFeed::seek(std::uint64_t position) {
                                       O_RDWR | O_NONBLOCK | O_CLOEXEC),
                                "open rank 0's standard input"));
   discard_unread(both_ends.get());
-  has_bait_ = false;
+  has_bait_ = is_overdue_ = false;
   bait_timer_.stop();
   fed_ = position;
   writing_ = {loop_, std::move(both_ends), EPOLLOUT, [this](std::uint32_t) { feed(); }};
@@ -78,6 +78,7 @@ void InputFeed::seek(std::uint64_t position) {
 
 // One block at a time, so that endless input neither holds up the loop nor is read far ahead.
 void InputFeed::feed() {
+  withdraw_bait();
   if (lacks_input_ || spool_.kind() != InputSpool::Kind::stream) return on_end();
   if (is_comparing_) return compare();
   if (spool_.is_untouched() && unread_size(reading_end()) == fed_) return offer();
@@ -181,6 +182,22 @@ void InputFeed::await_source() {
     return offer_timer_.start(poll_interval);
   }
   if (!source_) source_ = {loop_, spool_.source(), EPOLLIN, [this](std::uint32_t) { feed(); }};
+}
+
+void InputFeed::set_overdue(bool is_overdue) {
+  if (!is_overdue) return withdraw_bait();
+  check_bait();
+  if (source_ && !has_bait_ && unread_size(reading_end()) == 0)
+    has_bait_ = is_overdue_ = ::write(writing_.get(), "\n", 1) == 1;
+}
+
+// Either this read gets the bait, or the rank has got it.
+void InputFeed::withdraw_bait() {
+  if (!std::exchange(is_overdue_, false)) return;
+  char bait = 0;
+  has_bait_ = ::read(writing_.get(), &bait, 1) != 1;
+  lacks_input_ |= has_bait_;
+  check_bait();
 }
 
 void InputFeed::on_end() {

@@ -39,6 +39,8 @@ class InputFeed {
   [[nodiscard]] bool is_starved() const;
   // Calls `on_missing` now if that is due. Nothing that the rank has done may count before this.
   void check_bait();
+  // While the rest is overdue, the pipe gets bait as if that were missing. Call it each second.
+  void set_overdue(bool is_overdue);
 
   // For a checkpoint, which stands on all that has been given so far.
   void record_given() const;
@@ -57,6 +59,7 @@ class InputFeed {
   void announce();
   void record_head();
   void await_source();
+  void withdraw_bait();
   void on_end();
 
   EventLoop& loop_;
@@ -73,6 +76,7 @@ class InputFeed {
   RunningChecksum hash_;
   std::uint64_t recorded_ = 0;
   bool has_bait_ = false;
+  bool is_overdue_ = false;  // The bait is there only until the source has more.
   Duration offer_interval_ = 1ms;
   Timer offer_timer_;     // Runs until the rank has read some of the first bytes.
   Timer announce_timer_;  // Runs for a while after each announcement.

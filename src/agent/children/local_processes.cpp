@@ -371,8 +371,11 @@ bool LocalProcesses::may_await_input(const Process& process) const {
 }
 
 void LocalProcesses::update_input_wait() {
-  if (!input_feed_ || !input_feed_->is_starved() || !resources_.input_spool->is_launcher_silent())
-    return input_wait_.reset();
+  if (!input_feed_) return input_wait_.reset();
+  const bool is_silent = resources_.input_spool->is_launcher_silent();
+  launcher_silent_for_ = is_silent ? launcher_silent_for_ + tick_interval : Duration::zero();
+  input_feed_->set_overdue(launcher_silent_for_ >= context_.settings.outage_timeout);
+  if (!is_silent || !input_feed_->is_starved()) return input_wait_.reset();
   if (input_wait_) return;
   input_wait_ = context_.waits.add(WaitKind::link, "the launcher, to send the rest of the input",
                                    Clock::now() - WaitRegistry::long_wait);

@@ -155,6 +155,7 @@ class LocalProcesses {
   std::map<std::uint32_t, ProcessId> share_owners_;  // By index into the settings' shares.
   std::unique_ptr<InputFeed> input_feed_;
   WaitRegistry::Registration input_wait_;
+  Duration launcher_silent_for_{};  // A sum of intervals, so that a pause adds nothing.
   ProcessId input_reader_;
   std::uint32_t next_serial_ = 0;
   std::map<NodeId, ProcessId> last_spawned_;

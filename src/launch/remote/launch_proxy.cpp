@@ -83,8 +83,7 @@ class LaunchProxy {
     const RelaySettings settings{.host_name = host_name(),
                                  .output_patience = options_.output_folder.empty()
                                                         ? options_.job.outage_timeout
-                                                        : Duration(),
-                                 .input_patience = options_.job.outage_timeout};
+                                                        : Duration()};
     return relay_stdio(
         loop_, control_, settings,
         [this](RelayEnds relay) {

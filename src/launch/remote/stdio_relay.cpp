@@ -119,10 +119,8 @@ class StdioRelay {
     (input->text.empty() ? input_has_ended_ : must_ack_input_) = true;
   }
 
-  // The silence is a sum of intervals, so that a suspension of the whole job adds nothing to it.
   void tick() {
     const bool is_silent = control_.is_launcher_gone() && !input_has_ended_ && !input_.is_closed();
-    silent_for_ = is_silent ? silent_for_ + tick_interval : Duration::zero();
     eventfd_t unused = 0;
     is_silent ? ::eventfd_write(input_silence_.get(), 1)
               : ::eventfd_read(input_silence_.get(), &unused);
@@ -132,8 +130,7 @@ class StdioRelay {
   void forward_input() {
     if (!input_.is_drained() || input_.is_closed()) return;
     if (std::exchange(must_ack_input_, false)) control_.send(StdinAck{});
-    if (!input_has_ended_ && !control_.has_ended() && silent_for_ < settings_.input_patience)
-      return;
+    if (!input_has_ended_ && !control_.has_ended()) return;
     if (is_input_cut_ || !input_has_ended_) ::eventfd_write(input_cut_.get(), 1);
     input_.close();
   }
@@ -193,7 +190,6 @@ class StdioRelay {
   IoWatcher flush_watch_;
   IoWatcher signals_;
   Timer ticker_;
-  Duration silent_for_{};
 
   // These count pieces of output.
   std::uint64_t sent_count_ = 0;

@@ -12,7 +12,6 @@ struct RelaySettings {
   std::string host_name;
   // How long output that has not arrived waits, at the end, for a launcher that is silent.
   Duration output_patience{};
-  Duration input_patience{};  // After so long a silence, no more input is expected.
 };
 
 using RelayedBody = std::function<agent::NodeExit(RelayEnds)>;
