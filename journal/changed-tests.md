@@ -476,3 +476,8 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 `write_to_a_full_disk` in `test_protect_departures.py` now serves a case whose flush fails too. So it takes `tocsin checkpoint`'s word that the version is in memory, in place of its status. The checks of the program's file are the same.
 
 `test_an_old_disk_of_the_launchers_does_not_speak_for_the_hosts` has its set-up in a function, which a new test shares.
+
+## A run that follows an interrupted one marks its output
+
+Three tests in `test_checkpoint_folder.py` compare the whole output of such a run, and now expect [the mark](bugs/resume-repeats-lines-without-a-mark.md) in it too:
+`test_a_run_that_failed_for_want_of_input_may_be_given_some`, `test_an_abort_with_code_0_keeps_the_checkpoints` and `test_a_slow_input_is_compared_before_a_job_goes_on`.

@@ -168,6 +168,8 @@ void NodeAgent::close_watcher() {
              input_record_.sync() && code_record_.sync() && leave_mark(folder, finished_mark)) {
     // Until that mark is on disk, a later job could resume, and would need the records.
     watcher_->request(Finish{}, [](const Answer&) {});
+  } else if (shutdown_ && shutdown_->job_result().status == saved_status) {
+    run_briefly(cleanup_limit(), [folder] { std::ignore = leave_mark(folder, stopped_mark); });
   }
   watcher_->close(cleanup_limit());
 }

@@ -14,6 +14,9 @@ namespace tocsin::agent {
 inline constexpr int saved_status = 85;
 // This file in the checkpoint folder says that the job has succeeded.
 inline constexpr const char* finished_mark = ".tocsin-finished";
+// This one says that the latest run has stopped at its last checkpoint, and so printed nothing
+// after it.
+inline constexpr const char* stopped_mark = ".tocsin-stopped";
 
 // How `mpiexec --protect` checkpoints a job.
 struct ProtectSettings {
@@ -26,6 +29,7 @@ struct ProtectSettings {
   std::string variables_prefix;         // Likewise, a note of what the launcher has inherited.
   std::string variables;
   std::set<std::string> markers_at_launch;
+  bool was_stopped = false;            // The folder had `stopped_mark` at the launch.
   std::optional<Duration> time_limit;  // What is left of the allocation when the agent starts.
 };
 

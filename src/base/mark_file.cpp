@@ -37,6 +37,12 @@ bool leave_mark(const std::string& folder, const std::string& name) {
   return leave_file(folder, name, "");
 }
 
+bool remove_mark(const std::string& folder, const std::string& name) {
+  const Descriptor parent(::open(folder.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return (::unlinkat(parent.get(), name.c_str(), 0) == 0 || errno == ENOENT) &&
+         ::fsync(parent.get()) == 0;
+}
+
 bool leave_note(const std::string& folder, std::string_view prefix, const std::string& text) {
   const std::string name = std::string(prefix) + suffix_for(text);
   const bool is_there = !text.empty() && text_of(folder + '/' + name) == text;

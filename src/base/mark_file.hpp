@@ -9,8 +9,10 @@ namespace tocsin {
 
 // Makes an empty file in `folder`, unless it exists. Returns whether it will outlast a power loss.
 [[nodiscard]] bool leave_mark(const std::string& folder, const std::string& name);
+// Returns whether its absence will.
+[[nodiscard]] bool remove_mark(const std::string& folder, const std::string& name);
 
-// The same for a file that holds `text`. Its name is `prefix` and the text's checksum.
+// Like `leave_mark`, for a file that holds `text`. Its name is `prefix` and the text's checksum.
 [[nodiscard]] bool leave_note(const std::string& folder, std::string_view prefix,
                               const std::string& text);
 // The texts of those whose names begin with `prefix`, but for any that a crash has left unfinished.

@@ -288,6 +288,7 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
   const auto stale_locks = store::await_vacancy(folder.get(), std::nullopt);
   if (!stale_locks)
     throw Error(fmt::format("the --checkpoint-dir {} is held by a job that is running", name));
+  options.job.protect->was_stopped = folder.has(agent::stopped_mark);
   options.job.protect->markers_at_launch = agent::list_markers(folder.route());
   if (const std::string difference = folder.difference(); !difference.empty())
     throw another_job(name, difference);

@@ -16,6 +16,7 @@ from recovering import checkpoints, confirmed, wait_for_checkpoint
 
 SAVED = 85
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+MARK = "mpiexec: rollback to {}; output from there on is repeated\n"
 STRANGER = 61002
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="it takes root to act as another user")
 
@@ -157,7 +158,7 @@ def test_the_input_of_another_case_may_come_in_another_way(job, first, second):
 def test_a_run_that_failed_for_want_of_input_may_be_given_some(job):
     statuses = [job.wait_for_exit(job.launch("sh", "-c", start, "sh", tool("mpiexec"), *on_disk("saved"), "grep", "one"))
                 for start in ('"$@" </dev/null', 'echo one | "$@"')]
-    assert statuses == [1, 0] and job.stdout == "one\n"
+    assert statuses == [1, 0] and job.stdout == MARK.format("the start") + "one\n"
 
 
 @needs_images
@@ -168,7 +169,7 @@ def test_a_slow_input_is_compared_before_a_job_goes_on(job):
 
     (job.folder / "end").write_text("sleep 1; exit $STATUS")
     assert [run_case("one", 3), run_case("two", 0), run_case("one", 0)] == [3, 1, 0]
-    assert job.stdout.split() == ["one", "one"]
+    assert job.stdout == "one\n" + MARK.format("the start") + "one\n"
 
 
 @needs_images
@@ -370,7 +371,7 @@ def test_an_abort_with_code_0_keeps_the_checkpoints(job, new_job):
     assert job.wait() == 0
     (job.folder / "input").touch()
     later = next_run(new_job, job).start("./aborts", flags=on_disk("saved"))
-    assert later.wait() == 0 and later.stdout == "done\n"
+    assert later.wait() == 0 and later.stdout == MARK.format("checkpoint 1") + "done\n"
 
 
 @pytest.mark.parametrize("flag", ["--protect-ignore", "--checkpoint-dir", "--wdir", "--output-dir"])

@@ -1,5 +1,6 @@
 """A protected job stops and goes on in another run, and gives up a node with no work lost."""
 
+import re
 import signal
 
 import pytest
@@ -37,6 +38,19 @@ def await_steps(job):
 
 def contents(folder):
     return {path: path.stat().st_mtime_ns for path in folder.rglob("*")}
+
+
+def test_a_run_marks_its_output_as_a_repeat_only_if_the_last_was_cut_short(next_run):
+    def marks_until(number):
+        job = next_run().start(ORDINARY, "files", ranks=2, nodes=2, flags=[*ON_DEMAND, *ON_DISK])
+        job.wait_until(lambda: len(job.events("start")) == 2, "the ranks")
+        await_steps(job)
+        processes.send([job.launchers[0].pid], number)
+        job.wait()
+        return re.findall("^mpiexec: rollback to (the start|checkpoint)", job.stdout, re.MULTILINE)
+
+    ends = [signal.SIGINT, signal.SIGTERM, signal.SIGINT, signal.SIGINT]
+    assert [marks_until(number) for number in ends] == [[], ["the start"], [], ["checkpoint"]]
 
 
 def test_a_job_stops_twice_goes_on_and_then_says_that_it_has_finished(next_run):

@@ -99,6 +99,9 @@ void Job::enter(Phase phase) {
     case Phase::restore:
       return rollback_ != nullptr ? begin_rollback_phase(phase) : processes.start_ranks();
     case Phase::run:
+      if (rollback_ != nullptr && attempt_->number() == 0)
+        mark_rollback_of_earlier_run(context_, services_.resources,
+                                     label_of(recovery_.plan().version));
       if (rollback_ != nullptr) rollback_->resume(recovery_.plan(), *attempt_);
       return serve_early_spawns();
     case Phase::finalize:

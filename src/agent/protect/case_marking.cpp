@@ -38,6 +38,8 @@ std::string mark_case(const ProtectSettings& settings, JobId job) {
       return "was held by a job that started at the same time";
   }
   const std::set<std::string> present = names_in(folder);
+  if (present.contains(stopped_mark) && !remove_mark(folder, stopped_mark))
+    throw_system_error("write there");
   const auto is_present = [&](const std::string& mark) { return present.contains(mark); };
   const auto leave = [&](const std::string& mark) { return leave_mark(folder, mark); };
   const bool has_all =
