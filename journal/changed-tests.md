@@ -481,3 +481,4 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 
 Three tests in `test_checkpoint_folder.py` compare the whole output of such a run, and now expect [the mark](bugs/resume-repeats-lines-without-a-mark.md) in it too:
 `test_a_run_that_failed_for_want_of_input_may_be_given_some`, `test_an_abort_with_code_0_keeps_the_checkpoints` and `test_a_slow_input_is_compared_before_a_job_goes_on`.
+`tree(times=True)` in `tests/snapshot/files/nodes.py` now has the times of folders, links and pipes too, which makes every test that uses it stricter.

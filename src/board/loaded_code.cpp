@@ -4,6 +4,8 @@
 #include <pthread.h>
 #include <sys/auxv.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -17,9 +19,11 @@
 #include "base/checksum.hpp"
 #include "base/descriptor.hpp"
 #include "base/redirection.hpp"
+#include "board/checkpoint_channel.hpp"
 #include "board/closed_libraries.hpp"
 #include "board/loaded_object.hpp"
 #include "board/process_life.hpp"
+#include "board/undo_query.hpp"
 
 namespace tocsin::board {
 namespace {
@@ -123,13 +127,21 @@ bool leads_to_searched_folder(const fs::path& folder) {
   });
 }
 
+bool was_last_changed_by_undo(const struct stat& status) {
+  UndoQuery query{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
+  if (std::getenv(protect_variable) != nullptr)
+    ::syscall(SYS_write, UndoQuery::address, &query, sizeof query);
+  return query.is_by_undo;
+}
+
 // A new entry, such as a log, gives a folder's two times one value, and a rename sets only the
 // change time. An entry may hide an earlier rename, which matters where libraries are searched for.
 bool may_have_been_moved(const fs::path& changed) {
   struct stat status {};
   if (::lstat(changed.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return true;
-  return status.st_ctim.tv_sec != status.st_mtim.tv_sec ||
-         status.st_ctim.tv_nsec != status.st_mtim.tv_nsec || leads_to_searched_folder(changed);
+  const bool has_one_time = status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
+                            status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
+  return !(has_one_time || was_last_changed_by_undo(status)) || leads_to_searched_folder(changed);
 }
 
 }  // namespace

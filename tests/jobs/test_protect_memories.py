@@ -113,3 +113,37 @@ gate("b")""", ranks=2)
     save_at(job, "b")
     open_gate(job, "b")
     assert job.wait() == 0
+
+
+@pytest.mark.parametrize("saves_again", [False, True])
+def test_files_keep_their_times_through_rollbacks(job, saves_again):
+    """Programs go on from their newest file or folder, by either time."""
+    start(job, """paths = ["removed", "renamed", "rewritten", "private", "tree/leaf", "grown/old", "tree", "grown", "link"]
+for folder in "tree", "grown": os.mkdir(folder)
+for path in paths[:6]: open(path, "w").close()
+os.symlink("removed", "link")
+times = lambda: [(status.st_mtime_ns, status.st_ctime_ns) for status in map(os.lstat, paths)]
+known = times()
+time.sleep(0.02)
+gate("a")
+assert times() == known
+os.remove("removed")
+os.remove("link")
+os.rename("renamed", "aside")
+with open("rewritten", "w") as file: file.write("new")
+os.chmod("private", 0o600)
+shutil.rmtree("tree")
+os.mkdir("grown/new")
+assert os.stat("grown").st_ctime_ns > known[-2][1]
+gate("b")""")
+    save_at(job, "a")
+    for round in 1, 2:
+        open_gate(job, "a")
+        job.wait_for_output("^at b", count=round)
+        (job.folder / "a").unlink()
+        kill_rank(job, 0)
+        if saves_again:
+            assert tocsin(job, "checkpoint").returncode == 0
+    open_gate(job, "a")
+    open_gate(job, "b")
+    assert job.wait() == 0

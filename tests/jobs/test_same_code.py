@@ -4,12 +4,13 @@ import os
 import shutil
 import signal
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import pytest
-from harness import SANITIZED, processes, tool
-from protecting import tocsin
+from harness import BUILD, SANITIZED, processes, tool
+from protecting import kill_rank, tocsin
 from rebuilding import RANKS, SOURCES, Model
 
 RESTART = ["--max-restarts", 1]
@@ -180,6 +181,31 @@ def test_a_log_beside_a_plugin_does_not_make_it_pass_for_moved(model):
     name_plugins(model, "case/plugin.so")
     kill(ranks[1])
     assert_runs_again(model)
+
+
+@protected
+def test_a_rollback_of_such_a_log_does_not_either(job):
+    """It sets the folder's time of modification back, which leaves its times as a rename does."""
+    for case in 0, 1:
+        (job.folder / f"case{case}").mkdir()
+        subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", job.folder / f"case{case}" / "plugin.so"],
+                       input=f"int value = {case + 1};".encode(), check=True)
+    job.start(sys.executable, "-c", f"""import ctypes, os, time
+mpi = ctypes.CDLL("{BUILD}/lib/libmpi.so.12", ctypes.RTLD_GLOBAL)
+mpi.MPI_Init(None, None)
+case = int(os.path.exists("stop"))
+ctypes.CDLL(f"./case{{case}}/plugin.so")
+for _ in range(2):
+    time.sleep(0.05)
+    mpi.MPI_Barrier(0x44000000)
+open("case1/log", "w").close()
+print("logged", flush=True)
+while not case: time.sleep(0.01)
+mpi.MPI_Finalize()""", ranks=1, flags=["--protect", "--checkpoint-every", "1h"])
+    job.wait_for_output("^logged")
+    (job.folder / "stop").touch()
+    kill_rank(job, 0)
+    assert job.wait() == 0
 
 
 def test_every_file_is_compared_however_many_there_are(model):

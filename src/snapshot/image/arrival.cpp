@@ -5,6 +5,7 @@
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/futex.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/old_change_times.hpp"
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
@@ -64,6 +65,7 @@ void arrive(const Arrival* arrival) {
   renew_pids({saved_pid, start.pid}, {arrival->pids.data(), arrival->pids.size()});
   reset_old_ids();
   renew_old_inodes();
+  renew_old_change_times();
   renew_old_listings();
   if (can_divert()) divert_calls();
 

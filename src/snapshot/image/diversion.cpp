@@ -10,6 +10,7 @@
 #include "snapshot/image/call_filter.hpp"
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/old_change_times.hpp"
 #include "snapshot/image/old_ids.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
@@ -198,13 +199,18 @@ long wait_until(SystemCall call, std::size_t index, Caller caller) {
   return -EINTR;
 }
 
+void show_old_status(auto* status) {
+  show_old_change_time(*status);
+  show_old_inode(*status);
+}
+
 long get_status(const SystemCall& call, std::size_t index) {
   const long result = tocsin_system_call(&call);
   if (result < 0) return result;
   if (call.number == SYS_statx) {
-    show_old_inode(*reinterpret_cast<struct statx*>(call.arguments[index]));
+    show_old_status(reinterpret_cast<struct statx*>(call.arguments[index]));
   } else {
-    show_old_inode(*reinterpret_cast<struct stat*>(call.arguments[index]));
+    show_old_status(reinterpret_cast<struct stat*>(call.arguments[index]));
   }
   return result;
 }
@@ -387,7 +393,7 @@ void divert_calls() {
   for (const Rule& rule : rules) {
     if (uses_signalfd(rule)) continue;
     if (is_about_relatives(rule) && !has_relatives()) continue;
-    if (rule.use == Use::returns_status && !has_old_inodes()) continue;
+    if (rule.use == Use::returns_status && !has_old_inodes() && !has_old_change_times()) continue;
     if (rule.use == Use::lists_folder && !has_old_listings()) continue;
     if (!needs_shifted_clocks(rule) || are_clocks_shifted()) patterns[count++] = rule.pattern;
   }

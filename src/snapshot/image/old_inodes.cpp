@@ -9,7 +9,7 @@
 
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
-#include "snapshot/image/raw.hpp"
+#include "snapshot/image/renewals.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -119,16 +119,6 @@ void add_code(NewAliases& renewed) {
   }
 }
 
-void add_renewals(NewAliases& renewed) {
-  static RenewalQuery query;
-  for (std::size_t first = 0; first == 0 || query.count > 0; first += query.renewals.size()) {
-    query = {.first = first};
-    std::ignore = raw::write(RenewalQuery::address, &query, sizeof query);
-    for (const auto& [before, after] : std::span(query.renewals).first(query.count))
-      renewed.add({known_as(before), after});
-  }
-}
-
 }  // namespace
 
 void suspend_old_inodes() {
@@ -152,7 +142,9 @@ void renew_old_inodes() {
       renewed.add_distinct({note.known, {status.st_dev, status.st_ino}});
   }
   add_code(renewed);
-  add_renewals(renewed);
+  for_each_renewal([&](const Renewal& renewal) {
+    if (renewal.has_new_inode()) renewed.add({known_as(renewal.before), renewal.after});
+  });
   std::size_t closed_count = 0;
   for (const Alias& alias : aliases) {
     if (alias.real == reservation_of(alias.known).real || closed_count++ < closed_count_max)

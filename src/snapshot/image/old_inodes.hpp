@@ -14,22 +14,6 @@
 
 namespace tocsin::image {
 
-// A file or a folder that the undo has made anew.
-struct Renewal {
-  Inode before;
-  Inode after;
-};
-inline constexpr std::size_t renewals_max = 4096;
-
-// A process asks for them as it does with a NameQuery, one piece at a time.
-struct RenewalQuery {
-  static constexpr int address = -0x7c54;
-
-  std::size_t first = 0;
-  std::size_t count = 0;
-  std::array<Renewal, 64> renewals{};
-};
-
 // While a process is being saved, it sees the true numbers.
 void suspend_old_inodes();
 void note_inode(int descriptor, Inode real);

@@ -40,6 +40,8 @@ def tree(folder, times=False):
             continue
         status = path.lstat()
         found[name] = {"mode": oct(status.st_mode), "group": status.st_gid}
+        if times and not stat.S_ISREG(status.st_mode):
+            found[name]["modified"] = status.st_mtime_ns
         if stat.S_ISLNK(status.st_mode):
             found[name]["target"] = os.readlink(path)
         elif stat.S_ISREG(status.st_mode):

@@ -296,3 +296,16 @@ def test_a_link_from_nowhere_fails_as_it_would_unwatched(new_cluster, folder):
     (folder / "loop").symlink_to("loop")
     (folder / "taken").touch()
     assert new_cluster()[0].worker()("os.link('loop/file', 'taken')") == f"errno {errno.ELOOP}"
+
+
+@pytest.mark.parametrize("change", ["touch d/new", "rm d/old", "mv d/old e", "rm -r d e", "touch -h d d/link", "echo more >> d/old"])
+def test_the_times_of_folders_and_links_go_back(new_cluster, folder, change):
+    """The node may wake, so a file that it was writing is replaced by a copy."""
+    subprocess.run("mkdir d e; touch d/old; ln -s old d/link; touch -hd 2001-01-01 d/* d e", shell=True, cwd=folder, check=True)
+    before = tree(folder, times=True)
+    cluster = new_cluster(2)
+    cluster[1].shell(change)
+    cluster[1].kill()
+    cluster.evict(cluster[1], may_wake=True)
+    cluster.roll_back(0)
+    assert tree(folder, times=True) == before

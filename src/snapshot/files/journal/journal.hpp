@@ -29,7 +29,7 @@ namespace tocsin::snapshot::files {
 //   VERSION/kept.INODE       A hard link to a file that was removed.
 //   VERSION/kept.WRITER.N    A copy of one that still had another name.
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
-//   VERSION/renewed          Those of them that have a new inode (undo/renewals.hpp).
+//   VERSION/renewed          Those of them with a new inode or ctime (undo/renewals.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.
 //   progress.WRITER.ROUND    How far an undo has come.

@@ -22,6 +22,7 @@ struct Sighting {
   Stamp stamp;
   bool has_other_names = false;
   std::int64_t born_ns = 0;
+  std::int64_t changed_ns = 0;
 
   [[nodiscard]] std::uint32_t type() const { return mode & S_IFMT; }
   // Then they are different files, even if they have one inode number.
@@ -30,7 +31,7 @@ struct Sighting {
   }
   static auto fields(auto& self) {
     return std::tie(self.inode, self.mode, self.owner, self.stamp, self.has_other_names,
-                    self.born_ns);
+                    self.born_ns, self.changed_ns);
   }
 };
 
@@ -40,7 +41,8 @@ struct Sighting {
           status.attributes.owner,
           status.stamp,
           !status.is_folder() && status.links > 1,
-          status.born_ns};
+          status.born_ns,
+          status.changed_ns};
 }
 
 // All that a local inode says of itself. Unlike the time of modification, no program can set
@@ -78,7 +80,7 @@ struct BurstStart {
   std::int64_t born_ns = 0;
 
   [[nodiscard]] Sighting seen() const {
-    return {inode, S_IFREG, owner, before, has_other_names, born_ns};
+    return {inode, S_IFREG, owner, before, has_other_names, born_ns, found.changed_ns};
   }
   static auto fields(auto& self) {
     return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner,
@@ -161,6 +163,14 @@ struct OldAttributes {
   static auto fields(auto& self) { return std::tie(self.path, self.attributes, self.seen); }
 };
 
+// Of a folder or a symbolic link. The time of a regular file goes back with a burst.
+struct OldTime {
+  std::string path;
+  Sighting seen;
+
+  static auto fields(auto& self) { return std::tie(self.path, self.seen); }
+};
+
 struct OldExtendedAttribute {
   std::string path;
   std::string name;
@@ -179,10 +189,12 @@ struct Locked {
   static auto fields(auto& self) { return std::tie(self.path, self.inode, self.is_shared); }
 };
 
+// This and the next two have the folders whose time their call moves, unless those are ignored.
 struct Created {
   std::string path;
+  std::optional<Sighting> folder;
 
-  static auto fields(auto& self) { return std::tie(self.path); }
+  static auto fields(auto& self) { return std::tie(self.path, self.folder); }
 };
 
 struct Removed {
@@ -195,9 +207,11 @@ struct Removed {
   Sighting seen;
   // A copy in the journal, if `kept` is another name. Its owner may remove or change that one.
   std::optional<std::string> spare;
+  std::optional<Sighting> folder;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.attributes, self.kept, self.target, self.seen, self.spare);
+    return std::tie(self.path, self.attributes, self.kept, self.target, self.seen, self.spare,
+                    self.folder);
   }
 };
 
@@ -209,9 +223,12 @@ struct Renamed {
   // In an exchange both names exist before and after, so only the inode tells if it has happened.
   bool ends_exchange = false;
   bool crosses_edge = false;  // Its call had one name that was ignored, and one that was not.
+  std::optional<Sighting> folder;
+  std::optional<Sighting> to_folder;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.to, self.seen, self.ends_exchange, self.crosses_edge);
+    return std::tie(self.path, self.to, self.seen, self.ends_exchange, self.crosses_edge,
+                    self.folder, self.to_folder);
   }
 };
 
@@ -249,8 +266,9 @@ struct Progress {
 // An undo is about to make a temporary file. Only an undo's own log has these.
 struct Copying {
   std::string path;
+  std::optional<Sighting> folder;
 
-  static auto fields(auto& self) { return std::tie(self.path); }
+  static auto fields(auto& self) { return std::tie(self.path, self.folder); }
 };
 
 // An undo is changing this file's contents, which may be left in between states.
@@ -260,9 +278,9 @@ struct Restoring {
   static auto fields(auto& self) { return std::tie(self.inode); }
 };
 
-using Entry =
-    std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute, Created,
-                 Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying, Restoring>;
+using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
+                           Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
+                           Restoring, OldTime>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

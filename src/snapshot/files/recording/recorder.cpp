@@ -139,6 +139,13 @@ bool Recorder::is_unwatched(const std::string& path) const {
   return !path.starts_with("/proc/") && journals_.is_ignored(path);
 }
 
+std::optional<Sighting> Recorder::folder_of(const std::string& path) const {
+  const std::string folder = parent_of(path);
+  const std::optional<Status> status =
+      journals_.is_ignored(folder) ? std::nullopt : status_of(folder);
+  return status ? std::optional(sighting_of(*status)) : std::nullopt;
+}
+
 bool Recorder::start_call(const std::string& path, Call& call) {
   Journal* journal = journals_.journal_for(path);
   if (journal == nullptr) return false;
@@ -228,7 +235,7 @@ void Recorder::record(const change::Open& open, Call& call) {
   if (found) {
     call.found = found->id;
   } else {
-    call.journal->append(Created{open.file}, call.number);
+    call.journal->append(Created{open.file, folder_of(open.file)}, call.number);
   }
 }
 
@@ -240,7 +247,7 @@ void Recorder::record(const change::Create& create, Call& call) {
   }
   if (is_unwatched(create.path) || look_up(create.path) || !start_call(create.path, call)) return;
   call.may_create = create.path;
-  call.journal->append(Created{create.path}, call.number);
+  call.journal->append(Created{create.path, folder_of(create.path)}, call.number);
 }
 
 void Recorder::record(const change::Remove& remove, Call& call) {
@@ -252,7 +259,10 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   const std::optional<Target> target = find_target(path, journals_);
   if (!target || target->is_removed) return;
   const Status& status = target->status;
-  Removed removed{.path = path, .attributes = status.attributes, .seen = sighting_of(status)};
+  Removed removed{.path = path,
+                  .attributes = status.attributes,
+                  .seen = sighting_of(status),
+                  .folder = folder_of(path)};
   call.takes = {path, status.id};
   if (status.is_symbolic_link()) {
     const std::optional<std::string> text = read_link(path);
@@ -317,7 +327,7 @@ void Recorder::record(const change::Rename& rename, Call& call) {
     if (journals_.is_ignored(rename.path)) {
       if (replaced) record_removal(rename.to, call, Keep::a_link);
       call.may_create = rename.to;
-      return call.journal->append(Created{rename.to}, call.number);
+      return call.journal->append(Created{rename.to, folder_of(rename.to)}, call.number);
     }
   }
   on_change_(*call.journal, rename.path);
@@ -326,7 +336,8 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   call.folders = {parent_of(rename.path), parent_of(rename.to)};
   const auto append = [&](const std::string& from, const std::string& to, const Status& file,
                           bool ends_exchange = false) {
-    call.journal->append(Renamed{from, to, sighting_of(file), ends_exchange, source != destination},
+    call.journal->append(Renamed{from, to, sighting_of(file), ends_exchange, source != destination,
+                                 folder_of(from), folder_of(to)},
                          call.number);
   };
   if (rename.exchanges) {
@@ -362,6 +373,16 @@ void Recorder::record(const change::SetAttributes& set, Call& call) {
 }
 
 void Recorder::record(const change::SetTimes& set, Call& call) {
+  const std::optional<Status> found =
+      set.file.starts_with("/proc/") ? examine(set.file) : status_of(set.file);
+  if (found && (found->is_folder() || found->is_symbolic_link())) {
+    // Only its owner could set the time back.
+    const std::optional<Target> target =
+        found->attributes.owner == ::geteuid() ? find_target(set.file, journals_) : std::nullopt;
+    if (!target) return;
+    start_call(*target->journal, target->path, call);
+    return call.journal->append(OldTime{target->path, sighting_of(target->status)}, call.number);
+  }
   call.written = contents_.before_write({set.file, [] { return change::to_the_end; }});
   if (call.written) start_call_if_by_path(set.file, call);
 }

@@ -72,6 +72,7 @@ class Recorder {
   void record(const change::SetExtendedAttribute& set, Call& call);
 
   [[nodiscard]] bool is_unwatched(const std::string& path) const;
+  [[nodiscard]] std::optional<Sighting> folder_of(const std::string& path) const;
   bool start_call(const std::string& path, Call& call);
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);

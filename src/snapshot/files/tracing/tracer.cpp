@@ -8,6 +8,7 @@
 
 #include "base/interrupted_call.hpp"
 #include "base/unwatched.hpp"
+#include "board/undo_query.hpp"
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/files/tracing/calls.hpp"
@@ -175,6 +176,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_renewal_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == board::UndoQuery::address) {
+      answer_undo_query(thread, r.rsi);
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
@@ -204,6 +209,15 @@ void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
   if (!query || query->first >= renewals_.size()) return;
   query->count = std::min(renewals_.size() - query->first, query->renewals.size());
   std::copy_n(&renewals_[query->first], query->count, query->renewals.begin());
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_undo_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<board::UndoQuery>(thread, address);
+  if (!query) return;
+  query->is_by_undo = std::ranges::any_of(renewals_, [&](const image::Renewal& renewal) {
+    return renewal.after.number == query->inode && renewal.changed_after_ns == query->changed_ns;
+  });
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

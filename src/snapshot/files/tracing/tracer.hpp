@@ -11,7 +11,7 @@
 #include "snapshot/files/tracing/woken_calls.hpp"
 #include "snapshot/image/fatal_signals.hpp"
 #include "snapshot/image/local_file_sample.hpp"
-#include "snapshot/image/old_inodes.hpp"
+#include "snapshot/image/renewals.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -71,6 +71,7 @@ class Tracer {
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
   void answer_digest_query(pid_t thread, std::uint64_t address) const;
+  void answer_undo_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
   void start_change(pid_t thread, const change::Change& change, bool has_locks);

@@ -34,7 +34,7 @@ Remainders read_progress(const Journal& journal, std::uint64_t version, History&
     History::Interruption interruption{.log = log};
     LogReader(log).for_each([&](const Record& record, std::uint64_t) {
       if (const auto* call = std::get_if<CallStart>(&record.entry)) interruption.path = call->path;
-      if (const auto* copy = std::get_if<Copying>(&record.entry)) interruption.copy = copy->path;
+      if (const auto* copy = std::get_if<Copying>(&record.entry)) interruption.copy = *copy;
       if (const auto* file = std::get_if<Restoring>(&record.entry)) {
         interruption.restoring.insert(file->inode);
       }

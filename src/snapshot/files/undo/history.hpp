@@ -38,7 +38,7 @@ struct History {
   struct Interruption {
     std::string log;
     std::optional<std::string> path;    // If it was in the midst of a call by path.
-    std::optional<std::string> copy;    // A temporary file that it may have left.
+    std::optional<Copying> copy;        // A temporary file that it may have left.
     std::set<std::uint64_t> restoring;  // The inodes of the files whose contents it has changed.
     std::int64_t ended_ns = 0;          // When it last logged anything.
   };

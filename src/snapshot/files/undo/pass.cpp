@@ -61,7 +61,8 @@ void Pass::run() {
   progress_->append(0, 0, Progress{version_});
   journal_.commit(*progress_);
   for (const History::Interruption& interruption : history_.interruptions) {
-    if (interruption.copy) ::unlink(Place(*interruption.copy).c_str());
+    const std::optional<Copying>& copy = interruption.copy;
+    if (copy && ::unlink(Place(copy->path).c_str()) == 0) restore_folder(copy->path, copy->folder);
   }
   for (const Step& step : history_.steps | std::views::reverse) {
     if (step.outcome != History::Outcome::failed) undo(step);
@@ -80,9 +81,19 @@ void Pass::run() {
 
 template <typename Kind>
 void Pass::undo_by_path(const Kind& record) {
-  by_path(record.path, [&] { reverse(record); });
+  by_path(record.path, [&] {
+    reverse(record);
+    if constexpr (requires { record.folder; }) restore_folder(record.path, record.folder);
+    if constexpr (requires { record.to_folder; }) restore_folder(record.to, record.to_folder);
+  });
   unsynced_.insert({record.path, parent_of(record.path)});
   predecessors_.clear();
+}
+
+void Pass::restore_folder(const std::string& path, const std::optional<Sighting>& folder) {
+  if (!folder) return;
+  reverse(OldTime{parent_of(path), *folder});
+  renewals_.on_touched(parent_of(path), *folder);
 }
 
 void Pass::undo(const Step& step) {
@@ -99,6 +110,8 @@ void Pass::undo(const Step& step) {
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
                    if constexpr (requires { reverse(record); }) undo_by_path(record);
+                   if constexpr (requires { record.seen; })
+                     renewals_.on_touched(record.path, record.seen);
                  },
              },
              step.entry);
@@ -107,6 +120,7 @@ void Pass::undo(const Step& step) {
 void Pass::undo_burst(const Step& step, const BurstStart& burst) {
   undo_contents(step, journal_.reach(burst.path), burst.before.size,
                 [&](int file) { reverse(burst, file); });
+  renewals_.on_touched(burst.path, burst.seen());
 }
 
 void Pass::undo_bytes(const Step& step) {
@@ -147,6 +161,7 @@ void Pass::undo_removal(const Step& step, Removed removed) {
     copy_back(removed);
   }
   renewals_.on_restored(removed.path, removed.seen.inode);
+  renewals_.on_touched(removed.path, removed.seen);
 }
 
 void Pass::copy_back(Removed removed) {
@@ -172,6 +187,7 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
     renamed.path = vacancy_near(renamed.path);
   undo_by_path(renamed);
   renewals_.on_renamed(renamed.to, renamed.path);
+  renewals_.on_touched(renamed.path, renamed.seen);
   unsynced_.insert(parent_of(renamed.to));
 }
 
@@ -285,6 +301,7 @@ Status Pass::replace(const Step& step, const std::string& path, std::uint64_t si
       },
       [&] { return job_may_write || status_through(original.get(), path).stamp == before.stamp; });
   renewals_.on_replaced(path, before.id.inode);
+  renewals_.on_touched(path, sighting_of(before));
   return before;
 }
 
@@ -305,12 +322,15 @@ void Pass::put_in_place(const std::string& path, const std::function<FileId(cons
                         const std::function<bool()>& is_up_to_date) {
   const Place place(path);
   const Place copy(temporary_beside(path));
-  progress_->append(0, 0, Copying{copy.name()});
+  const std::optional<Status> found = status_of(parent_of(path));
+  const std::optional<Sighting> folder = found ? std::optional(sighting_of(*found)) : std::nullopt;
+  progress_->append(0, 0, Copying{copy.name(), folder});
   journal_.commit(*progress_);
   try {
     const FileId id = make(copy);
     by_path(path, [&] {
       if (is_up_to_date()) checked(::rename(copy.c_str(), place.c_str()), "replace " + path);
+      restore_folder(path, folder);
     });
     if (copy.status()) throw_changed_by_others(path);
     copies_.insert(id);

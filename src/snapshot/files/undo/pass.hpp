@@ -36,6 +36,7 @@ class Pass {
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
   void undo_by_path(const Kind& record);
+  void restore_folder(const std::string& path, const std::optional<Sighting>& folder);
   void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
                      const std::function<void(int file)>& restore);
   void replace_if_exposed(const History::Step& step, const std::string& path,

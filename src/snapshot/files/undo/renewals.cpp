@@ -11,12 +11,13 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// A path, and the inode that it had at the version.
+// A path, and what it led to at the version.
 struct Listed {
   std::string path;
-  std::uint64_t inode = 0;
+  std::optional<std::uint64_t> inode;  // If it has been made anew.
+  std::optional<Sighting> seen;
 
-  static auto fields(auto& self) { return std::tie(self.path, self.inode); }
+  static auto fields(auto& self) { return std::tie(self.path, self.inode, self.seen); }
 };
 
 std::string list_of(const Journal& journal, std::uint64_t version) {
@@ -32,13 +33,26 @@ std::vector<Listed> read_list(const std::string& list) {
 
 }  // namespace
 
+Renewals::Renewal& Renewals::at(const std::string& path) {
+  Renewal& renewal = by_path_[path];
+  renewal.step = ++step_count_;
+  return renewal;
+}
+
 void Renewals::on_restored(const std::string& path, std::uint64_t old_inode) {
   const std::optional<Status> status = Place(path).status();
-  if (status && status->id.inode != old_inode) by_path_[path] = {old_inode, ++step_count_};
+  if (status && status->id.inode != old_inode) at(path).old_inode = old_inode;
 }
 
 void Renewals::on_replaced(const std::string& path, std::uint64_t old_inode) {
-  by_path_.try_emplace(path, Renewal{old_inode, ++step_count_});
+  Renewal& renewal = at(path);
+  renewal.old_inode = renewal.old_inode.value_or(old_inode);
+}
+
+// The order of the records does not tell: a removal's last one was read before its link was kept.
+void Renewals::on_touched(const std::string& path, const Sighting& seen) {
+  std::optional<Sighting>& earliest = at(path).seen;
+  if (!earliest || seen.changed_ns <= earliest->changed_ns) earliest = seen;
 }
 
 void Renewals::on_renamed(const std::string& from, const std::string& to) {
@@ -58,13 +72,25 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
   const std::string draft = fmt::format("{}.{}", list, journal.writer());
   try {
     std::vector<Listed> listed = read_list(list);
-    std::map<std::string, Renewal> news = by_path_;
-    for (const Listed& earlier : listed) news.erase(earlier.path);
-    std::map<std::uint64_t, Listed, std::greater<>> by_step;
-    for (const auto& [path, renewal] : news) by_step[renewal.step] = {path, renewal.old_inode};
-    for (const auto& [step, each] : by_step) {
-      if (listed.size() < image::renewals_max) listed.push_back(each);
-    }
+    std::map<std::string, std::size_t> indexes;
+    for (const Listed& earlier : listed) indexes.emplace(earlier.path, indexes.size());
+    std::map<std::uint64_t, std::string, std::greater<>> by_step;
+    for (const auto& [path, renewal] : by_path_) by_step[renewal.step] = path;
+    const auto add = [&](auto Listed::*field, auto Renewal::*source) {
+      std::size_t count =
+          std::ranges::count_if(listed, [&](const Listed& each) { return bool(each.*field); });
+      for (const auto& [step, path] : by_step) {
+        const auto& value = by_path_.at(path).*source;
+        if (!value || count >= image::renewals_max) continue;
+        const auto [index, is_new] = indexes.try_emplace(path, listed.size());
+        if (is_new) listed.push_back({path});
+        if (listed[index->second].*field) continue;
+        listed[index->second].*field = value;
+        ++count;
+      }
+    };
+    add(&Listed::inode, &Renewal::old_inode);
+    add(&Listed::seen, &Renewal::seen);
     write_at(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC).get(), 0, wire::encode(listed), draft);
     ::rename(draft.c_str(), list.c_str());
   } catch (const Error&) {
@@ -74,10 +100,17 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
 
 std::vector<image::Renewal> read_renewals(const Journal& journal, std::uint64_t version) {
   std::vector<image::Renewal> renewals;
-  for (const auto& [path, inode] : read_list(list_of(journal, version))) {
+  for (const auto& [path, inode, seen] : read_list(list_of(journal, version))) {
     const std::optional<Status> status = status_of(path);
-    if (!status || status->id.inode == inode) continue;
-    renewals.push_back({{status->id.device, inode}, {status->id.device, status->id.inode}});
+    if (!status) continue;
+    const auto [device, number] = status->id;
+    // Somebody else may have written to it since an earlier undo.
+    const bool is_as_seen = seen && seen->stamp.modified_ns == status->stamp.modified_ns;
+    const image::Renewal renewal{{device, inode.value_or(number)},
+                                 {device, number},
+                                 is_as_seen ? seen->changed_ns : status->changed_ns,
+                                 status->changed_ns};
+    if (renewal.has_new_inode() || renewal.has_new_change_time()) renewals.push_back(renewal);
   }
   return renewals;
 }

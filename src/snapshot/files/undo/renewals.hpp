@@ -1,12 +1,13 @@
 // An undo makes a removed folder anew, and replaces some files by copies. A process may have noted
 // the old inode number just before the checkpoint, to compare it just after: `rm -r` and Python's
-// `rmtree` do, against symbolic links. So it is told of them (image/old_inodes.hpp).
+// `rmtree` do, against symbolic links. So it is told of them (image/old_inodes.hpp). The undo also
+// moves the ctime of all that it touches, which cannot be set back (image/old_change_times.hpp).
 #pragma once
 
 #include <map>
 
 #include "snapshot/files/journal/journal.hpp"
-#include "snapshot/image/old_inodes.hpp"
+#include "snapshot/image/renewals.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -15,6 +16,7 @@ class Renewals {
  public:
   void on_restored(const std::string& path, std::uint64_t old_inode);
   void on_replaced(const std::string& path, std::uint64_t old_inode);
+  void on_touched(const std::string& path, const Sighting& seen);
   void on_removed(const std::string& path) { by_path_.erase(path); }
   void on_renamed(const std::string& from, const std::string& to);
   // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
@@ -23,9 +25,12 @@ class Renewals {
 
  private:
   struct Renewal {
-    std::uint64_t old_inode = 0;
+    std::optional<std::uint64_t> old_inode;
+    std::optional<Sighting> seen;  // The earliest.
     std::uint64_t step = 0;
   };
+
+  Renewal& at(const std::string& path);
 
   std::map<std::string, Renewal> by_path_;
   std::uint64_t step_count_ = 0;

@@ -14,12 +14,24 @@ namespace {
 constexpr mode_t permission_bits = 07777;
 constexpr std::size_t copy_block_size = 1 << 20;
 
+std::array<timespec, 2> times_for(std::int64_t modified_ns) {
+  constexpr std::int64_t second = 1'000'000'000;
+  return {timespec{.tv_nsec = UTIME_NOW}, timespec{modified_ns / second, modified_ns % second}};
+}
+
 // Only a file's owner may set its time. For anybody else the time stays that of the undo.
 void set_modified(int file, std::int64_t modified_ns) {
-  constexpr std::int64_t second = 1'000'000'000;
-  const std::array times{timespec{.tv_nsec = UTIME_NOW},
-                         timespec{modified_ns / second, modified_ns % second}};
-  ::futimens(file, times.data());
+  ::futimens(file, times_for(modified_ns).data());
+}
+
+void set_modified(const Place& place, const Sighting& seen) {
+  const std::optional<Status> status = place.status();
+  if (!status || sighting_of(*status).type() != seen.type() ||
+      status->stamp.modified_ns == seen.stamp.modified_ns) {
+    return;
+  }
+  ::utimensat(AT_FDCWD, place.c_str(), times_for(seen.stamp.modified_ns).data(),
+              AT_SYMLINK_NOFOLLOW);
 }
 
 // The owner is set where we may: a process that could change it can also change it back.
@@ -108,6 +120,8 @@ void reverse(const OldAttributes& record) {
   }
 }
 
+void reverse(const OldTime& record) { set_modified(Place(record.path), record.seen); }
+
 // If this is refused then so was the call, or it was on an attribute that the kernel maintains.
 void reverse(const OldExtendedAttribute& record) {
   const Place place(record.path);
@@ -135,6 +149,7 @@ void reverse(const Removed& record) {
   const std::optional<Status> present = place.status();
   if (!record.kept) {
     if (!present) make_anew(place, record);
+    if (!S_ISREG(record.seen.mode)) set_modified(place, record.seen);
     return set_attributes(place.handle().get(), record.attributes, record.path);
   }
   if (present && record.spare && present->id.inode == record.seen.inode) return;

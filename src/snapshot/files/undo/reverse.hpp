@@ -23,6 +23,7 @@ void reverse(const BurstStart& record, int file);
 void reverse(const OldBytes& record, int file);
 
 void reverse(const OldAttributes& record);
+void reverse(const OldTime& record);
 void reverse(const OldExtendedAttribute& record);
 void reverse(const Created& record);
 void reverse(const Removed& record);

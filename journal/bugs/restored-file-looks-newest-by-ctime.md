@@ -1,0 +1,20 @@
+# A file that a rollback had brought back looked the newest, by its ctime
+
+**Showed.** A program picked its restart file by `max(files, key=os.path.getctime)`. After one kill it took the oldest, and exited with 0 and a wrong sum.
+
+**Found by.** A check of the promises.
+
+**Cause.** Whatever an undo does to a file moves its ctime, and no call sets that back.
+
+**Fix.** Records have the ctime that they found. The undo lists the earliest for each file and folder that it touches, and a restored process is shown that one
+until the file next changes (`image/old_change_times.hpp`).
+
+**Test.** `test_files_keep_their_times_through_rollbacks`.
+
+**Cost.** After a rollback that has touched any file, `stat` and its kin stop at the tracer, as `open` does. Format: records are 8 bytes longer.
+
+**Left.** A program that starts after the rollback has no translator, and sees the true ctimes. That includes the ranks of a job that goes back to its start
+([test](../../tests/known_bugs/undo/restarted-program-sees-undos-ctime)). To touch the files in their old order would serve it, but only if every newer file that it might compare were
+touched too, and those may be other people's. A restored process also sees the true ctime beyond 4,096 files, of a file that was given a hard link, and of one that an interrupted undo had dealt with.
+
+Reproducers: restored-file-looks-newest-by-ctime

@@ -1,0 +1,20 @@
+# A folder that a rollback had touched looked the newest
+
+**Showed.** A program went on from its newest restart folder, and kept the last three. After one kill it took an old one, removed a newer, and exited with 0 and a wrong sum.
+
+**Found by.** A check of the promises.
+
+**Cause.** No record had a folder's time. Each name that the undo made or removed gave its folder the present one, and so did a copy that took a file's place.
+
+**Fix.** Each record of a name has its folder as it was before the call, and undoing it sets that time. The oldest record is undone last, and was read before any node changed
+the folder. A folder or a symbolic link that is made anew gets its old time, and `utimensat` on either is recorded.
+
+A time that is set back leaves the ctime later, as a rename does. So a plugin's folder would have [passed for moved](log-beside-plugin-ends-job.md). The process now asks its tracer whether the ctime is an undo's.
+
+**Test.** `test_the_times_of_folders_and_links_go_back` and `test_a_rollback_of_such_a_log_does_not_either`. The random and the racing tests of the undo now compare the times of folders and links too.
+
+**Cost.** Format: records of names are about 50 bytes longer for each folder. Each such call looks at its folder, which on a file server is one more round trip, and its undo sets a time.
+
+**Left.** Only a folder's owner can set its time.
+
+Reproducers: restored-folder-looks-newest
