@@ -482,3 +482,7 @@ Each script, or the reproducer that it was copied from, was also run once on d53
 Three tests in `test_checkpoint_folder.py` compare the whole output of such a run, and now expect [the mark](bugs/resume-repeats-lines-without-a-mark.md) in it too:
 `test_a_run_that_failed_for_want_of_input_may_be_given_some`, `test_an_abort_with_code_0_keeps_the_checkpoints` and `test_a_slow_input_is_compared_before_a_job_goes_on`.
 `tree(times=True)` in `tests/snapshot/files/nodes.py` now has the times of folders, links and pipes too, which makes every test that uses it stricter.
+## A folder that has missed a run is refused
+
+Seven tests in `test_protect_resuming.py` resume from a backup, from a copy made after a crash, or without `undo`. Each now first meets [a refusal](bugs/resume-over-a-lost-run.md), and answers it with `insist`.
+All that they checked before is checked after that, so they are stricter by that refusal.

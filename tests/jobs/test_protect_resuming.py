@@ -60,6 +60,12 @@ def kill_all(job):
     job.close()
 
 
+def insist(refused, under=()):
+    """Gives the user's word that the files are as the checkpoint left them."""
+    assert refused.wait() == 1 and "has no records of that" in refused.stderr
+    subprocess.run([*under, *re.search("`(.*)`", refused.stderr)[1].split()], check=True)
+
+
 def start_hosts(job, *steps, count=3, flags=ON_DISK, own_flags=lambda node: [], prefix=()):
     job.plan(STEPS, *steps, ranks=count, nodes=count, flags=flags)
     for node in range(count):
@@ -273,6 +279,7 @@ def test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files
     kill_all(job)
     subprocess.run(["mv", job.folder / "saved", disk.view], check=True)
     (job.folder / "b").touch()
+    insist(start(disk.folder / "saved"), disk.enter("/"))
     assert start(disk.folder / "saved").wait() == 0
     assert (found / "latest").is_symlink() and (found / "latest").read_text() == "one\n"
     assert (found / "state").stat().st_mode & 0o777 == 0o640
@@ -308,6 +315,7 @@ def test_a_backup_does_not_repeat_what_a_later_run_has_appended(next_run, copy, 
     assert job.launch("sh", "-c", "cp -a saved backup").wait() == 0
     stop_at(start(), "b")
     assert job.launch("sh", "-c", f"rm -r saved; sleep 0.1; {copy} backup saved").wait() == 0
+    insist(start())
     refused = start()
     assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "is a copy" in refused.stderr
     os.truncate(job.folder / "log", len(right))
@@ -328,7 +336,10 @@ def test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_append
     right = processes.text_of(job.folder / "log")
     assert job.launch("sh", "-c", "mv saved original; cp -a original saved").wait() == 0
     end(start())
+    has_finished = (job.folder / "saved/.tocsin-finished").exists()
     assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv original saved; touch b").wait() == 0
+    if first or not has_finished:
+        insist(start())
     for _ in range(2):
         refused = start()
         assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "a later run" in refused.stderr
@@ -389,6 +400,7 @@ def test_one_more_stop_does_not_make_a_job_forget_that_it_came_from_a_backup(nex
     assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
     stop_at(start(), "c")
     assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
+    insist(start())
     stop_at(start(), "b")
     refused = start()
     assert refused.wait() == 1 and "is a copy" in refused.stderr
@@ -404,6 +416,7 @@ def test_a_file_that_is_open_across_that_stop_is_checked_at_its_first_write(next
     assert job.launch("sh", "-c", "cp -a saved backup; touch b").wait() == 0
     stop_at(start(), "c")
     assert job.launch("sh", "-c", "rm -r saved b; sleep 0.1; cp -a backup saved").wait() == 0
+    insist(start())
     stop_at(start(), "b")
     refused = start()
     assert refused.wait() == 1 and f"{job.folder}/log has been written" in refused.stderr
@@ -424,6 +437,7 @@ def test_without_its_undo_records_a_job_does_not_update_a_file_twice(next_run, u
     shutil.rmtree(folder / "saved" / "undo")
     (folder / "b").unlink()
     (folder / "c").touch()
+    insist(start())
     stop_at(start(), "b")
     refused = start()
     assert refused.wait() == 1 and f"{folder}/count has been written" in refused.stderr
@@ -442,6 +456,7 @@ def test_a_job_whose_undo_records_are_gone_does_not_repeat_what_it_has_appended(
     refused = start()
     assert refused.wait() != 0 and "chmod" in refused.stderr
     assert job.launch("rm", "-r", "saved/undo").wait() == 0
+    insist(start())
     refused = start()
     assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr
     assert (job.folder / "log").read_text() == "one\n"

@@ -192,9 +192,9 @@ Bytes NodeFiles::save_outputs() {
       const std::optional<std::string> path = read_link(descriptor);
       if (!path || !outputs_.states().knows(*path)) continue;
       const int flags = flags_of(process, descriptor);
-      // It counts as appended to only if it is through every descriptor.
-      if ((flags & O_ACCMODE) != O_RDONLY)
-        open_files.try_emplace(*path, flags).first->second &= flags;
+      // It counts as appended to only if it is through every descriptor that writes.
+      const int use = (flags & O_ACCMODE) == O_RDONLY ? O_APPEND : flags;
+      open_files.try_emplace(*path, use).first->second &= use;
     }
   }
   return outputs_.states().save(open_files);
@@ -253,14 +253,17 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   if (!std::exchange(has_quiesced_, true) && outputs_.is_durable() && !journals_.is_home_shared()) {
     work.answer.entries = journals_.listing().entries();
   }
+  if (quiesce.version == 0) outputs_.states().on_run_begun();
   inputs_.start_version(quiesce.version);
   name_locks_.suspend(true);
   return work;
 }
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
-  if (!request.outputs.empty())
+  if (!request.outputs.empty()) {
+    outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));
+  }
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {

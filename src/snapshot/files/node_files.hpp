@@ -31,6 +31,8 @@ class NodeFiles {
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 
+  void mark_end() const { journals_.mark_end(); }
+
  private:
   Work on(const Cut& cut);
   Work on(const CheckDeparture& check);

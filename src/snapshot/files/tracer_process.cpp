@@ -64,6 +64,7 @@ class TracerProcess {
       }
       schedule_contention();
     }
+    if (files_) files_->mark_end();
   }
 
  private:

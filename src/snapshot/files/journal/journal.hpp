@@ -21,8 +21,10 @@ namespace tocsin::snapshot::files {
 //   place.WRITER             If durable, the name that this folder had for that node.
 //   run.FOLDERS.JOB          That job has used this journal, and has yet to finish (names.hpp).
 //   home.WRITER              This is that node's home journal.
+//   ended.WRITER             In a durable home journal: that node's tracer has ended in good order.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
 //   register.KEY             In a home journal, leads to a register of runs (run_register.hpp).
+//   accepted.KEY             In a home journal that may be incomplete: the job is to resume anyway.
 //   VERSION/log.WRITER.N     What that node changed after that version.
 //   VERSION/marks.WRITER.N   How far its bursts of writes have come (marks.hpp).
 //   VERSION/size.WRITER.N    How much of its log has been synced.

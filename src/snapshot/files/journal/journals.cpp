@@ -15,6 +15,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view home_prefix = "home.";
+constexpr std::string_view end_prefix = "ended.";
 constexpr std::uint32_t naming_attempts_max = 16;
 
 // LLVM's and Intel's OpenMP make this as they start, to notice a second copy of themselves in the
@@ -75,6 +76,21 @@ Journals::Journals(const Settings& settings, std::function<void(const NewJournal
       home_(&open_home(settings)) {
   std::ranges::transform(settings.ignored, std::back_inserter(ignored_), resolve);
   open_file(home_->path(std::string(home_prefix) + writer_), O_RDONLY | O_CREAT).reset();
+  if (durable_) sync_path(home_->path());
+}
+
+// If a loss of power takes the mark, a copy of the folder is only doubted.
+void Journals::mark_end() const {
+  if (!durable_ || is_removed_) return;
+  const std::string mark = home_->path(std::string(end_prefix) + writer_);
+  const Descriptor made(::open(mark.c_str(), O_RDONLY | O_CREAT | O_CLOEXEC, S_IRUSR));
+}
+
+bool Journals::have_earlier_runs_ended() const {
+  return std::ranges::all_of(home_->writers(), [this](const std::string& writer) {
+    return writer.starts_with(job_name(job_)) || home_->is_fenced(writer) ||
+           status_of(home_->path(std::string(end_prefix) + writer));
+  });
 }
 
 bool Journals::is_home_shared() const {
@@ -267,6 +283,7 @@ void Journals::leave() {
 
 void Journals::remove_all() {
   start_logs(version_);  // NFS cannot remove a file that is open.
+  is_removed_ = true;
   RunRegister::remove_all(*home_);
   for (const std::string& folder : listing().journals()) {
     if (by_folder_.contains(folder) || !status_of(folder)) continue;

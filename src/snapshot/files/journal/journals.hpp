@@ -52,6 +52,10 @@ class Journals {
   // Fences this node. The last to leave removes the journals, unless they are durable.
   void leave();
   void remove_all();
+  // The tracer is about to exit, and takes all processes with it.
+  void mark_end() const;
+  // False for a copy of the home journal that was made while a run went on, or after its crash.
+  [[nodiscard]] bool have_earlier_runs_ended() const;
 
  private:
   // Where hosts have folders of their own, one mount of a device may be shared and another not.
@@ -79,6 +83,7 @@ class Journals {
   Bytes naming_key_;
   std::string writer_;
   bool durable_;
+  bool is_removed_ = false;
   std::string run_mark_;  // Empty unless the journals are durable.
   std::vector<std::string> ignored_;
   std::uint64_t version_ = 0;

@@ -12,6 +12,7 @@ namespace {
 
 constexpr std::string_view note_prefix = "register.";
 constexpr std::string_view lister_prefix = "writer.";
+constexpr std::string_view suffix = ".runs";
 constexpr std::uint32_t naming_attempt = UINT32_MAX;  // No journal has this one.
 
 // Of a run's mark, or of a writer's file in a journal.
@@ -30,10 +31,12 @@ RunRegister::RunRegister(const Journals& journals, const Settings& settings)
     : journals_(journals), home_(journals.home()), receipt_{.signature = journals.run_mark()} {
   const std::string beside_checkpoints = parent_of(parent_of(home_.folder()));
   for (const std::string& parent : {read_link("/proc/self/cwd").value_or("/"), beside_checkpoints})
-    places_.push_back(journal_in(parent, settings.job, settings.naming_key, naming_attempt));
+    places_.push_back(
+        journal_in(parent, settings.job, settings.naming_key, naming_attempt).append(suffix));
 }
 
 const RunRegister::Receipt& RunRegister::sign(const std::string& inherited) {
+  if (!inherited.empty() && !status_of(receipt_.folder)) receipt_.folder.clear();  // See make_way.
   if (!receipt_.folder.empty() || (!inherited.empty() && sign_at(inherited))) return receipt_;
   for (const std::string& place : places_) {
     if (sign_at(place)) break;
@@ -41,11 +44,31 @@ const RunRegister::Receipt& RunRegister::sign(const std::string& inherited) {
   return receipt_;
 }
 
+void RunRegister::sign_others() const {
+  const std::string& signature = receipt_.signature;
+  const std::string of_these_folders = signature.substr(0, signature.rfind('.') + 1);
+  try {
+    for (const std::string& place : places_) {
+      for (const std::string& name : Journal::files_in(parent_of(place), journal_prefix)) {
+        const auto folder = name.ends_with(suffix) ? open_register(name) : std::nullopt;
+        if (!folder || Journal::files_in(folder->path(), of_these_folders).empty()) continue;
+        std::ignore = leave_mark(folder->path(), signature) && leave_note(name);
+      }
+    }
+  } catch (const Error&) {
+    // A folder that cannot be listed may still be worked in.
+  }
+}
+
+bool RunRegister::leave_note(const std::string& name) const {
+  const std::string note = fmt::format("{}{:016x}", note_prefix, checksum(wire::encode(name)));
+  return ::symlink(name.c_str(), home_.path(note).c_str()) == 0 || errno == EEXIST;
+}
+
 // A job that cannot sign is only doubted later, so it goes on.
 bool RunRegister::sign_at(const std::string& name) {
   try {
-    const std::string note = fmt::format("{}{:016x}", note_prefix, checksum(wire::encode(name)));
-    if (::symlink(name.c_str(), home_.path(note).c_str()) != 0 && errno != EEXIST) return false;
+    if (!leave_note(name)) return false;
     const std::optional<JournalFolder> folder = JournalFolder::make(name);
     if (!folder || !leave_mark(folder->path(), receipt_.signature)) return false;
     if (!journals_.is_home_shared())
@@ -68,10 +91,24 @@ std::uint64_t RunRegister::count_strangers(const JournalFolder& folder) const {
       [&](const std::string& mark) { return !known.contains(job_in(mark)); });
 }
 
-bool RunRegister::vouches_for(const Receipt& receipt) const {
+std::optional<std::uint64_t> RunRegister::strangers_since(const Receipt& receipt) const {
   const std::optional<JournalFolder> folder = open_register(receipt.folder);
-  return folder && status_of(folder->path(receipt.signature)) &&
-         count_strangers(*folder) <= receipt.stranger_count;
+  if (!folder || !status_of(folder->path(receipt.signature))) return std::nullopt;
+  return std::max(count_strangers(*folder), receipt.stranger_count) - receipt.stranger_count;
+}
+
+// Listings hide it from the program. Without it, later runs are only doubted.
+void RunRegister::make_way(const std::string& folder, bool is_moved) const {
+  if (!is_at_or_under(parent_of(places_.front()), folder) &&
+      !is_at_or_under(parent_of(places_.back()), folder))
+    return;
+  const auto is_hidden = [](const std::string& name) { return name.starts_with(journal_prefix); };
+  if (!is_moved && !std::ranges::all_of(list_folder(folder), is_hidden)) return;
+  for (const std::string& note : Journal::files_in(home_.path(), note_prefix)) {
+    const std::string name = read_link(note).value_or("");
+    const auto found = is_at_or_under(name, folder) ? open_register(name) : std::nullopt;
+    if (found) found->remove();
+  }
 }
 
 // As for a signature, the job goes on without. The marks can be removed even on a full disk.

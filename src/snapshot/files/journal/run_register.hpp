@@ -7,7 +7,8 @@
 //   has a new stranger                              incomplete
 //   lacks that run, or has gone                     in doubt: a run that finishes removes it
 //
-// A *stranger* is a run that the home journal does not know.
+// A *stranger* is a run that the home journal does not know. One that began afresh has a register
+// of its own, and signs those of the same two folders too.
 //
 // A host that the job has lost hears of no journal that is made afterwards, and yet its disk may be
 // the only one that a later run has. So hosts that share no home journal also list theirs here, as
@@ -35,8 +36,12 @@ class RunRegister {
 
   // Signs once: at `inherited`, from the checkpoint that the run resumes, or in a new register.
   const Receipt& sign(const std::string& inherited = "");
-  // Whether the home journal knows every run since that one. Throws Error.
-  [[nodiscard]] bool vouches_for(const Receipt& receipt) const;
+  // Those that earlier runs have left behind. They are then removed when this job finishes.
+  void sign_others() const;
+  // How many strangers have signed since that run. Empty if the register lacks it. Throws Error.
+  [[nodiscard]] std::optional<std::uint64_t> strangers_since(const Receipt& receipt) const;
+  // Removes the register if it would keep the job from removing or moving that folder.
+  void make_way(const std::string& folder, bool is_moved) const;
   // Before the first record in a new journal.
   void list(const std::vector<ListEntry>& entries) const;
   // These two throw Error.
@@ -46,6 +51,7 @@ class RunRegister {
   static void remove_all(const Journal& home);
 
  private:
+  [[nodiscard]] bool leave_note(const std::string& name) const;
   [[nodiscard]] bool sign_at(const std::string& name);
   [[nodiscard]] std::uint64_t count_strangers(const JournalFolder& folder) const;
 

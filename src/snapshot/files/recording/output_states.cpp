@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "base/checksum.hpp"
+#include "base/mark_file.hpp"
 #include "base/time.hpp"
 
 namespace tocsin::snapshot::files {
@@ -92,10 +93,14 @@ struct HostOutputs {
   std::vector<TimeRange> unrecorded;
   std::vector<std::string> doubtful_inputs;
   RunRegister::Receipt receipt;
+  std::int64_t mark_changed_ns = 0;  // Of its mark in the home journal, by that disk's clock.
+
+  // A mark that has changed later is a copy, even if a file server's clock is ahead.
+  [[nodiscard]] std::int64_t last_ns() const { return std::max(cut_ns, mark_changed_ns); }
 
   static auto fields(auto& self) {
     return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded, self.doubtful_inputs,
-                    self.receipt);
+                    self.receipt, self.mark_changed_ns);
   }
 };
 
@@ -123,7 +128,9 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       writer_(writer_name(settings.job, settings.host)),
       open_max_(std::max(open_per_job / settings.host_count, open_per_host_min)),
       closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
-                             closed_per_host_max)) {}
+                             closed_per_host_max)),
+      mark_changed_ns_(status_of(join(home_, "home." + writer_)).value_or(Status{}).changed_ns),
+      signs_other_registers_(settings.durable && index_of(settings.host) == 0) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
   known_[path] = {{path, journal.folder(), writer_}, ++change_count_};
@@ -193,6 +200,15 @@ void OutputStates::before_replacing(const std::string& file) const {
       path, since_doubted_checkpoint, gap->first_ns / 1'000'000'000 - 1));
 }
 
+// It may be a later run's, and would take the place of the right one.
+void OutputStates::before_naming(const std::string& path) const {
+  const auto doubt = unrecorded_.empty() ? doubts_.end() : doubts_.find(path);
+  if (doubt == doubts_.end() || !doubt->second.found || !doubt->second.is_about(status_of(path)))
+    return;
+  const Difference difference = compare(doubt->second.state, unrecorded_);
+  if (difference != Difference::none) refuse(doubt->second.state, difference);
+}
+
 void OutputStates::before_open(const change::Open& open) {
   if ((open.flags & O_TRUNC) != 0) {
     before_replacing(open.file);
@@ -255,11 +271,46 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
   std::vector<std::string> inputs(doubtful_inputs_.begin(), doubtful_inputs_.end());
   inputs.resize(std::min(inputs.size(), open_max_));
   return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_,
-                                  std::move(inputs), register_.sign()});
+                                  std::move(inputs), register_.sign(), mark_changed_ns_});
 }
 
 std::vector<ListEntry> OutputStates::journals_since(const Bytes& saved) {
   return RunRegister::entries_of(decode_host(saved).receipt);
+}
+
+// Where hosts share no home journal, the records lie beside the files, and do not go with the
+// folder.
+void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) {
+  if (std::exchange(has_checked_runs_, true) || !journals_.is_home_shared()) return;
+  const Journal& home = journals_.home();
+  const HostOutputs host = decode_host(saved);
+  const std::optional<std::uint64_t> strangers = register_.strangers_since(host.receipt);
+  const bool is_copy = Journal::is_copy(home_, host.writer, host.last_ns());
+  // A run that finishes removes the register. A site that empties the folder takes the outputs too.
+  const std::string& listed_in = host.receipt.folder;
+  const bool may_have_finished =
+      !strangers && !listed_in.empty() &&
+      std::ranges::any_of(host.states, [&](const OutputState& state) {
+        return is_at_or_under(state.path, parent_of(listed_in)) && status_of(state.path);
+      });
+  if (!is_copy && !may_have_finished && strangers.value_or(0) == 0) return;
+
+  // The answer holds for this copy of the folder, and for the runs that there have been so far.
+  std::int64_t copied_ns = 0;
+  for (const std::string& label : Journal::files_in(home.path(), "name."))
+    copied_ns = status_of(label).value_or(Status{}).changed_ns;
+  const std::string consent =
+      fmt::format("accepted.{:x}.{:x}.{}", version, copied_ns, strangers.value_or(0));
+  if (strangers == 0 && journals_.have_earlier_runs_ended()) {
+    std::ignore = leave_mark(home.path(), consent);
+  } else if (!status_of(home.path(consent))) {
+    has_checked_runs_ = false;
+    throw Error(fmt::format(
+        "the job {} since this checkpoint, and {} has no records of that\n"
+        "  Use the folder that it last ran with. Or put its files back as they were at the "
+        "checkpoint, and then run `touch {}`.",
+        strangers > 0 ? "has run on" : "may have run on", parent_of(home_), join(home_, consent)));
+  }
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
@@ -303,8 +354,9 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
       continue;
     const bool differs = needs_look && !is_as_left(state.path);
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
-    // An empty file is only a mark, which the user may well remove.
-    if (differs && !is_open && state.stamp.size > 0) {
+    // An empty file may be only a mark, which the user may well remove.
+    if (differs && !is_open &&
+        (state.stamp.size > 0 || compare(state, unrecorded_) == Difference::perhaps_ahead)) {
       Doubt& doubt = doubts_[state.path] = {state, status_of(state.path), is_own};
       doubt.state.use = Use::changed;
       has_doubted_inode_ |= doubt.found.has_value();
@@ -313,7 +365,12 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     }
   }
   if (refresh.has_outputs()) register_.sign(decode_host(refresh.first_outputs()).receipt.folder);
+  if (refresh.resumes) on_run_begun();
   return warnings;
+}
+
+void OutputStates::on_run_begun() {
+  if (std::exchange(signs_other_registers_, false)) register_.sign_others();
 }
 
 void OutputStates::add_unrecorded_time(const TimeRange& gap) {
@@ -329,8 +386,8 @@ void OutputStates::note_unrecorded_time(const Refresh& refresh) {
     for (const Bytes& part : *parts) {
       const HostOutputs host = decode_host(part);
       if (parts == &refresh.outputs && has_all_records) {
-        has_all_records = !Journal::is_copy(home_, host.writer, host.cut_ns) &&
-                          register_.vouches_for(host.receipt);
+        has_all_records = !Journal::is_copy(home_, host.writer, host.last_ns()) &&
+                          register_.strangers_since(host.receipt) == 0;
       }
       // A host whose disk is missing may have gone on, and made a journal that only it knows of.
       if (refresh.lacks_disks && has_all_records) {

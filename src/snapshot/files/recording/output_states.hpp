@@ -46,6 +46,10 @@ struct OutputState {
 // All that takes the undo records for complete. They are, if the checkpoint folder is no copy and
 // the register of runs vouches for it. Otherwise the time since the checkpoint is *unrecorded*, and
 // the job builds on nothing that was written then, since that may be its own work.
+//
+// But a program also learns from which files there are, and no call of that kind is trapped. So it
+// takes the user's word to resume at all if a run is known to be missing from the records, or if
+// they were copied from a run that had not ended.
 class OutputStates {
   struct Known {
     OutputState state;
@@ -74,15 +78,22 @@ class OutputStates {
   void before_write(const std::string& descriptor) const;
   // The same for one that truncates, renames or removes the file.
   void before_replacing(const std::string& file) const;
+  // The same for one that gives the file another name, or one more.
+  void before_naming(const std::string& path) const;
+  [[nodiscard]] const RunRegister& run_register() const { return register_; }
 
   [[nodiscard]] auto all() const {
     return known_ | std::views::values | std::views::transform(&Known::state);
   }
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
-  // For a checkpoint. `open_files` has the flags of each file that is open for writing.
+  // For a checkpoint. `open_files` has the flags of each file that is open.
   [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files);
   // The entries of the journals that the job has begun to use since `save` gave this. Throws Error.
   [[nodiscard]] static std::vector<ListEntry> journals_since(const Bytes& saved);
+  // The job is about to run, afresh or from a checkpoint that it has accepted.
+  void on_run_begun();
+  // Before the job resumes from `version`, which holds this. Throws Error, as told above.
+  void check_no_lost_run(const Bytes& saved, std::uint64_t version);
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 
@@ -101,6 +112,9 @@ class OutputStates {
   std::string writer_;
   std::size_t open_max_;
   std::size_t closed_max_;
+  std::int64_t mark_changed_ns_;
+  bool signs_other_registers_;
+  bool has_checked_runs_ = false;
   std::uint64_t change_count_ = 0;
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.

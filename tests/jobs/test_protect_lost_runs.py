@@ -1,0 +1,103 @@
+"""A job resumes from a checkpoint folder that has missed a later run."""
+
+import subprocess
+
+import pytest
+from protecting import needs_images
+from test_protect_resuming import ON_DISK, STEPS, go_on, insist, kill_all, save_at, stop_at
+from test_protect_resuming import next_run  # noqa: F401
+
+pytestmark = needs_images
+
+TAKE_FIRST_FREE_NAME = "0:if test -e part-1; then echo 1 > part-2; else echo 1 > part-1; fi"
+
+
+@pytest.fixture
+def start(next_run):
+    return lambda *steps: next_run().start(STEPS, *steps, ranks=2, nodes=2, flags=ON_DISK)
+
+
+def shell(job, script):
+    subprocess.run(script, shell=True, cwd=job.folder, check=True)
+
+
+def lose_a_run(start, *steps):
+    """It has gone from gate a to gate b. Returns the job before it."""
+    job = start(*steps)
+    stop_at(job, "a")
+    shell(job, "cp -a saved backup")
+    stop_at(start(*steps), "b")
+    shell(job, "rm -r saved; sleep 0.1; cp -a backup saved")
+    return job
+
+
+def test_it_takes_the_users_word_and_that_only_once(start):
+    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
+    job = lose_a_run(start, *steps)
+    insist(start(*steps))
+    shell(job, "rm part-1 b; cp -a saved accepted")
+    stop_at(start(*steps), "b")
+    shell(job, "rm -r saved; mv accepted saved")
+    insist(start(*steps))
+    shell(job, "rm part-1")
+    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+
+
+def test_so_does_a_backup_that_was_made_while_the_job_ran(start):
+    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
+    job = start(*steps)
+    save_at(job, "a")
+    shell(job, "sleep 0.1; cp -a saved backup")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    shell(job, "rm -r saved; mv backup saved; touch b")
+    insist(start(*steps))
+
+
+@pytest.mark.parametrize("finishes", [False, True])
+def test_and_a_folder_that_was_away_while_the_job_began_afresh(start, finishes):
+    steps = "0:echo 1 > log", "@a", "0:echo 2 >> log", "@b"
+    job = start(*steps)
+    stop_at(job, "a")
+    shell(job, "mv saved away")
+    stop_at(start(*steps), "b")
+    assert not finishes or start(*steps).wait() == 0
+    shell(job, "rm -r saved; mv away saved")
+    insist(start(*steps))
+    shell(job, "echo 1 > log")
+    assert start(*steps).wait() == 0 and (job.folder / "log").read_text() == "1\n2\n"
+    assert not list(job.folder.glob(".tocsin-*"))
+
+
+@pytest.mark.parametrize("first, later, result", [
+    ("echo 1 > out", "mv out day; echo 22 > out", "day"),
+    ("echo 1 > out", "ln -f out day; rm out; echo 22 > out", "day"),
+    (": > out", "echo 1 >> out", "out"),
+], ids=["renamed", "linked", "empty"])
+def test_even_then_it_does_not_build_on_an_output_of_that_run(start, first, later, result):
+    steps = f"0:{first}", "@a", f"0:{later}", "@b"
+    job = lose_a_run(start, *steps)
+    insist(start(*steps))
+    refused = start(*steps)
+    assert refused.wait() == 1 and f"{job.folder}/out has" in refused.stderr
+    assert (job.folder / result).read_text() == "1\n"
+
+
+def test_an_output_that_is_open_for_reading_must_not_change_either(next_run):
+    def start():
+        return next_run().start("sh", "-c", f'echo 1 > out; exec {STEPS} @a 3< out', flags=ON_DISK)
+
+    job = start()
+    stop_at(job, "a")
+    shell(job, "echo 2 > out")
+    refused = start()
+    assert refused.wait() == 1 and f"{job.folder}/out has been changed" in refused.stderr
+
+
+@pytest.mark.parametrize("ending", ["rm -r work", "mv work done"])
+def test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_folder(job, ending):
+    (job.folder / "work").mkdir()
+    job.start(STEPS, "0:echo 1 > out", "@../a", f"0:cd ..; {ending}", flags=[*ON_DISK, "--wdir", "work"])
+    save_at(job, "../a")
+    (job.folder / "a").touch()
+    assert job.wait() == 0 and not list(job.folder.rglob(".tocsin-undo-*"))
