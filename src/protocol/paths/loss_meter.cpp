@@ -41,14 +41,22 @@ LossRate LossMeter::rate(Instant now) const {
 LossMeter::TailDrop LossMeter::tail_drop(Instant now) const {
   const Instant end = now - thresholds::train_spread_max;
   TailDrop sum;
+  double expected = 0;
+  double head_squares = 0;
   for (const auto& [round, train] : trains_) {
-    if (train.first_arrival < end - window_ / 3 || train.first_arrival >= end) continue;
+    if (train.first_arrival < end - window_ || train.first_arrival >= end) continue;
     const auto arrived = static_cast<int>(train.arrived.count());
     if (arrived == train.length || train.length % 2 != 0) continue;
-    const auto in_tail = static_cast<int>((train.arrived >> train.length / 2).count());
-    // The number in one half is hypergeometric.
-    sum.add({arrived - 2 * in_tail, arrived * (train.length - arrived) / (train.length - 1.0)});
+    const int excess = arrived - 2 * static_cast<int>((train.arrived >> train.length / 2).count());
+    // The number in one half is hypergeometric, if each probe is lost by itself.
+    const double variance = arrived * (train.length - arrived) / (train.length - 1.0);
+    if (train.first_arrival >= end - window_ / 3) sum.add({excess, variance});
+    expected += variance;
+    if (excess < 0) head_squares += excess * excess;
   }
+  // Losses in bursts vary more. Half of that shows in trains that lost their heads, as none does
+  // to a queue.
+  if (2 * head_squares > expected) sum.variance *= 2 * head_squares / expected;
   return sum;
 }
 
