@@ -707,3 +707,32 @@ def test_a_host_whose_ranks_hold_a_named_pipe_on_its_own_disk_is_not_drained(job
     assert refused.returncode != 0 and f"{job.folder}/own/pipe, which another node lacks" in refused.stderr
     (job.folder / "a").touch()
     assert job.wait() == 0
+
+
+READS_ON = ["sh", "-c", 'exec 5<forcing; read first <&5; "$@"; echo $first $(cat <&5) >result', "sh", STEPS, "@a"]
+
+
+def replace_forcing(job, text):
+    (job.folder / "new").write_text(text)
+    (job.folder / "new").rename(job.folder / "forcing")
+
+
+def test_a_resumed_rank_reads_on_only_in_the_edition_that_it_had_open(next_run):
+    job = next_run()
+    replace_forcing(job, "10\n11\n")
+    stop_at(job.start(*READS_ON, flags=ON_DISK), "a")
+    (job.folder / "forcing").rename(job.folder / "old")  # Or its inode could be used again.
+    replace_forcing(job, "20\n21\n")
+    refused = next_run().start(*READS_ON, flags=ON_DISK)
+    assert refused.wait() != 0 and f"has replaced {job.folder}/forcing" in refused.stderr
+    replace_forcing(job, "10\n11\n")
+    assert next_run().start(*READS_ON, flags=ON_DISK).wait() == 0 and (job.folder / "result").read_text() == "10 11\n"
+
+
+def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
+    replace_forcing(job, "10\n11\n")
+    save_at(job.start(*READS_ON, flags=ON_DEMAND), "a")
+    replace_forcing(job, "20\n21\n")
+    os.kill(job.events("start")[0]["pid"], signal.SIGKILL)
+    (job.folder / "a").touch()
+    assert job.wait() != 0 and f"has replaced {job.folder}/forcing" in job.stderr

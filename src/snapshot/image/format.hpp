@@ -15,6 +15,7 @@
 
 #include "snapshot/image/clocks.hpp"
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/input_edition.hpp"
 #include "snapshot/image/local_file_sample.hpp"
 #include "snapshot/image/range.hpp"
 
@@ -30,7 +31,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '6'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '7'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -140,6 +141,7 @@ struct OpenFile {
   // For a named file, 1 if it is open for writing and the offset is at its end.
   std::uint64_t mode = 0;
   LocalFileSample sample;  // Of a named file that can be read.
+  InputEdition edition;    // Likewise.
   Slice path;
   Slice details;
 

@@ -11,7 +11,6 @@
 #include <cstdlib>
 #include <filesystem>
 #include <memory>
-#include <optional>
 #include <sstream>
 #include <utility>
 
@@ -64,20 +63,6 @@ LocalFileSample locate(int file, const struct stat& status) {
                            more.stx_btime.tv_sec * 1'000'000'000ULL + more.stx_btime.tv_nsec})};
 }
 
-// Empty if the file is shorter, or cannot be read.
-std::optional<std::uint64_t> checksum_of(int file, std::uint64_t size) {
-  alignas(piece_size) std::array<std::byte, piece_size> piece;
-  std::uint64_t sum = 0;
-  for (std::size_t index = 0; size > 0 && index < piece_count; ++index) {
-    const std::uint64_t offset = (size - 1) / piece_size * index / (piece_count - 1) * piece_size;
-    const std::uint64_t length = std::min<std::uint64_t>(size - offset, piece_size);
-    if (std::cmp_less(raw::pread(file, piece.data(), piece_size, offset), length))
-      return std::nullopt;
-    sum = 31 * sum + checksum(std::span(piece).first(length));
-  }
-  return sum;
-}
-
 bool is_on_local_disk(int file) {
   struct statfs system {};
   return raw::fstatfs(file, &system) == 0 && std::ranges::count(local_types, system.f_type) > 0;
@@ -100,12 +85,25 @@ bool starts_with(int file, const InputDigest& digest) {
 
 }  // namespace
 
+std::optional<std::uint64_t> checksum_of_pieces(int file, std::uint64_t size) {
+  alignas(piece_size) std::array<std::byte, piece_size> piece;
+  std::uint64_t sum = 0;
+  for (std::size_t index = 0; size > 0 && index < piece_count; ++index) {
+    const std::uint64_t offset = (size - 1) / piece_size * index / (piece_count - 1) * piece_size;
+    const std::uint64_t length = std::min<std::uint64_t>(size - offset, piece_size);
+    if (std::cmp_less(raw::pread(file, piece.data(), piece_size, offset), length))
+      return std::nullopt;
+    sum = 31 * sum + checksum(std::span(piece).first(length));
+  }
+  return sum;
+}
+
 LocalFileSample LocalFileSample::of(int file) {
   struct stat status {};
   if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) || !is_on_local_disk(file))
     return {};
   const auto length = static_cast<std::uint64_t>(status.st_size);
-  const std::optional<std::uint64_t> sum = checksum_of(file, length);
+  const std::optional<std::uint64_t> sum = checksum_of_pieces(file, length);
   if (!sum) return {};
   LocalFileSample sample = locate(file, status);
   sample.size = length;
@@ -126,7 +124,7 @@ bool LocalFileSample::is_namesake(int file) const {
   if (place == 0 || raw::fstat(file, &status) < 0) return false;
   const LocalFileSample found = locate(file, status);
   if (found.place == place || found.identity == identity) return false;
-  if (checksum_of(file, size) != checksum) return true;
+  if (checksum_of_pieces(file, size) != checksum) return true;
   if (digest.covered == 0) return false;
   // Through a file server it may be the very same file, and have grown.
   if (std::cmp_not_equal(status.st_size, size) && is_on_local_disk(file)) return true;

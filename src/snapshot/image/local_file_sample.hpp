@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 #include <string>
 #include <tuple>
 
@@ -47,6 +48,9 @@ struct LocalFileSample {
     return std::tie(self.place, self.identity, self.size, self.checksum, self.digest);
   }
 };
+
+// Of a few pieces of the first `size` bytes. Empty if the file is shorter, or cannot be read.
+[[nodiscard]] std::optional<std::uint64_t> checksum_of_pieces(int file, std::uint64_t size);
 
 // The agent lists the absolute paths of --protect-ignore in this variable, one on each line.
 inline constexpr const char* ignored_variable = "TOCSIN_PROTECT_IGNORE";

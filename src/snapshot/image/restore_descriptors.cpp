@@ -55,6 +55,14 @@ bool must_go_back(int inherited, const OpenFile& file) {
   return offset != saved && !has_grown;
 }
 
+void check_edition(const InputEdition& saved, const std::string& path, int file) {
+  if (!saved.is_replaced_by(file) || is_system_file(path) || is_ignored(path)) return;
+  throw Error(fmt::format(
+      "somebody else has replaced {}, which it was reading; put the old one back, or name it with "
+      "--protect-ignore to read on in the new",
+      path));
+}
+
 // For reading and writing, which never waits for another end. An empty path stands for a new pipe.
 Descriptor open_pipe(const std::string& path) {
   const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
@@ -223,7 +231,10 @@ void DescriptorTable::open_named(const OpenFile& file) {
                              ? ::dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
-  if (!is_shared) check_for_namesake(file.sample, path, held_[file.number]);
+  if (!is_shared) {
+    check_for_namesake(file.sample, path, held_[file.number]);
+    check_edition(file.edition, path, held_[file.number]);
+  }
   if (!is_shared || must_go_back(held_[file.number], file))
     ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
   take_locks(image_, file, held_[file.number]);

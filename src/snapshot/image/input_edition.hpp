@@ -1,0 +1,25 @@
+// A process reads on in the file that it has opened, even if somebody renames another over it. A
+// restore has only the name, and must not splice the new edition onto the old.
+#pragma once
+
+#include <sys/stat.h>
+
+#include <cstdint>
+
+#include "snapshot/image/local_file_sample.hpp"
+
+namespace tocsin::image {
+
+struct InputEdition {
+  std::uint64_t inode = 0;  // Zero if nothing is known.
+  std::uint64_t size = 0;
+  std::uint64_t checksum = 0;  // Of a few pieces.
+
+  // `local` is the sample of that file. Allocates nothing.
+  [[nodiscard]] static InputEdition of(int file, const struct stat& status,
+                                       const LocalFileSample& local);
+  // A copy will do, as from an undo or a backup, and so will an edition that has only grown.
+  [[nodiscard]] bool is_replaced_by(int file) const;
+};
+
+}  // namespace tocsin::image
