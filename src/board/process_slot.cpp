@@ -11,6 +11,7 @@ void ProcessSlot::reset() {
   priority_boosted = false;
   may_stop_itself = false;
   has_stopped_itself = false;
+  is_initialized = false;
   never_restores = false;
   liveness_lock.reset();
   wait.erase();

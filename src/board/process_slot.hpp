@@ -33,6 +33,8 @@ class ProcessSlot {
   std::atomic<bool> may_stop_itself;
   std::atomic<bool> has_stopped_itself;
   std::atomic<pid_t> supervisor;  // It is set before `may_stop_itself`.
+  // Set as MPI_Init returns. Only then can the program choose how it handles errors.
+  std::atomic<bool> is_initialized;
   // Set by tocsin_start, if the program has no call of tocsin_restore.
   std::atomic<bool> never_restores;
 

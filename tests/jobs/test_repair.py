@@ -9,7 +9,7 @@ import subprocess
 import time
 
 import pytest
-from harness import FENCED_STATUS, processes, program
+from harness import FENCED_STATUS, processes, program, tool
 from recovering import (
     checkpoints, confirmed, finish, latest_restore, restored, wait_for_checkpoint,
     wait_until_running_without)
@@ -46,6 +46,34 @@ def test_deaths_at_awkward_moments(job, deaths):
     assert job.wait() == 0
     assert finish(job, 8)["step"] == 100
     assert len(list(job.folder.glob("died.*"))) == len(deaths.split(","))
+
+
+SLOW_THREADS = """
+#include <dlfcn.h>
+#include <mpi.h>
+#include <signal.h>
+#include <stdlib.h>
+#include <tocsin/recovery.h>
+#include <unistd.h>
+int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*body)(void*), void* argument) {
+  sleep(2);
+  return ((__typeof__(pthread_create)*)dlsym(RTLD_NEXT, "pthread_create"))(thread, attributes, body, argument);
+}
+int main(void) {
+  if (atoi(getenv("TOCSIN_RANK")) == 1) raise(SIGKILL);
+  MPI_Comm comm;
+  MPI_Init(NULL, NULL);
+  tocsin_start(TOCSIN_SHRINK, NULL, &comm);
+  while (tocsin_recover(&comm, MPI_Barrier(comm)) == TOCSIN_AGAIN) {}
+  return MPI_Finalize();
+}"""
+
+
+def test_a_slow_init_is_not_taken_for_a_program_that_handles_no_errors(job):
+    """MPI_Init starts a thread after it has reached the agent."""
+    subprocess.run([tool("mpicc"), "-D_GNU_SOURCE", "-xc", "-", "-o", "slow", "-rdynamic", "-ldl"], input=SLOW_THREADS, text=True,
+                   cwd=job.folder, check=True)
+    assert job.start("./slow", ranks=2, nodes=2).wait() == 0
 
 
 def test_a_version_that_lacks_a_shard_is_skipped(run):

@@ -638,11 +638,12 @@ bool LocalProcesses::is_stuck() const {
          std::ranges::any_of(processes_ | std::views::values, &Process::is_stuck);
 }
 
-bool LocalProcesses::any_working_since(Instant time) const {
+bool LocalProcesses::is_any_working() const {
   return std::ranges::any_of(processes_, [&](const auto& entry) {
     const Process& process = entry.second;
+    // A restored process called MPI_Init in an earlier life.
     return !process.has_ended() && process.stage() == ExitRecord::Stage::attached &&
-           process.attached_at() <= time;
+           (process.slot().is_initialized || context_.settings.protect);
   });
 }
 

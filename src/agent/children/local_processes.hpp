@@ -96,8 +96,8 @@ class LocalProcesses {
   [[nodiscard]] bool is_gone() const;
   // Something that was killed has not exited within the outage timeout.
   [[nodiscard]] bool is_stuck() const;
-  // Whether some process has been between MPI_Init and MPI_Finalize ever since that time.
-  [[nodiscard]] bool any_working_since(Instant time) const;
+  // Whether some process has returned from MPI_Init, and has yet to call MPI_Finalize.
+  [[nodiscard]] bool is_any_working() const;
 
  private:
   // A process that has yet to execute the program.

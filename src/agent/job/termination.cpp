@@ -7,8 +7,10 @@ namespace {
 
 // How long a job that has failed for good waits for a silent node, or for a late failure report.
 constexpr Duration explanation_timeout = 1s;
-// How long a program has, after a death and after MPI_Init, to show that it handles errors.
-constexpr Duration backstop_delay = 1s;
+// How long a program has, after a death and after MPI_Init, to show that it handles errors. It is
+// counted in ticks, so that it stands still while the agent itself gets no core.
+constexpr Duration backstop_tick = 100ms;
+constexpr int backstop_ticks = 10;
 // If no rank has completed MPI_Init this long after a death, the user is told of the death.
 constexpr Duration notice_delay = 10s;
 
@@ -62,7 +64,7 @@ void Termination::conclude() {
 void Termination::on_loss(ProcessId victim) {
   if (first_victim_) return;
   first_victim_ = victim;
-  backstop_.start(backstop_delay);
+  backstop_.start(backstop_tick);
   notice_timer_.start(notice_delay);
 }
 
@@ -71,10 +73,8 @@ void Termination::on_loss(ProcessId victim) {
 void Termination::check_backstop() {
   const StatusFlags flags = attribution_.status_flags();
   if (flags.has(StatusFlag::handles_errors) || flags.cut_short()) return;
-  if (!local_processes_.any_working_since(Clock::now() - backstop_delay)) {
-    backstop_.start(backstop_delay / 4);
-    return;
-  }
+  working_ticks_ = local_processes_.is_any_working() ? working_ticks_ + 1 : 0;
+  if (working_ticks_ <= backstop_ticks) return backstop_.start(backstop_tick);
   attribution_.abort({.reason = "its error handler is MPI_ERRORS_ARE_FATAL.\n" +
                                 std::string(board::how_to_survive),
                       .victim = first_victim_});

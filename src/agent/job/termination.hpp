@@ -53,6 +53,7 @@ class Termination {
 
   std::optional<ProcessId> first_victim_;
   Timer backstop_;
+  int working_ticks_ = 0;
   Timer notice_timer_;
   std::optional<std::string> notice_;
 };

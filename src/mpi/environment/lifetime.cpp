@@ -102,6 +102,7 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
   } else if (agent_client.startup_info().node_count > 1) {
     messaging::Resender::start_thread(engine());
   }
+  agent_client.slot().is_initialized = true;
 }
 
 Result finalize() {
