@@ -2,18 +2,20 @@
 
 **Showed.** While a job was stopped, somebody renamed a new edition over an input that a rank had open, as `rsync` does. The resumed rank read on in it at the old offset, and the job exited with 0
 without a word. A rollback did the same, with a warning. A job without faults reads on in the old edition.
+So did a wrapper in its script, where it skipped a command.
 
 **Found by.** A tester of the operator's tools.
 
 **Cause.** A restore opens a file by its name.
 
 **Fix.** An image notes the inode of each file that is open for reading, and a checksum of eight pieces (`snapshot/image/input_edition.hpp`). If both differ, the old edition is gone, and the job ends, naming the file. A copy
-of the old one will do, and `--protect-ignore` accepts the new.
+of the old one will do, and `--protect-ignore` accepts the new. For a script the checksum alone decides.
 
-**Test.** `test_a_resumed_rank_reads_on_only_in_the_edition_that_it_had_open` and `test_a_rollback_does_not_splice_two_editions_of_an_input`, in `tests/jobs/test_protect_resuming.py`.
+**Test.** `test_a_resumed_rank_reads_on_only_in_the_edition_that_it_had_open`, `test_a_rollback_does_not_splice_two_editions_of_an_input` and
+`test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place`, in `tests/jobs/test_protect_resuming.py`.
 
 **Cost.** Each checkpoint reads up to 32 KiB of each such file on a file server. A rollback ends a job that used to get a warning. The format of images has changed.
 
 **Left.** An edition is missed if it differs only between the pieces, or has the old inode's number. So is one on a file server if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
 
-Reproducers: replaced-input-mixed-on-resume
+Reproducers: replaced-input-mixed-on-resume, edited-script-resumed-at-old-offset

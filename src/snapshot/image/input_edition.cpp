@@ -1,7 +1,11 @@
 #include "snapshot/image/input_edition.hpp"
 
+#include <fcntl.h>
+
+#include <array>
 #include <ctime>
 
+#include "base/script_name.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/system_call.hpp"
 
@@ -18,14 +22,26 @@ bool has_settled(const struct stat& status) {
   return now.tv_sec - status.st_mtim.tv_sec > settling_time;
 }
 
+bool is_script(int file, std::string_view path, const struct stat& status) {
+  if ((raw::fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY) return false;
+  std::array<char, 2> start{};
+  if ((status.st_mode & S_IXUSR) != 0) raw::pread(file, start.data(), start.size(), 0);
+  return start == std::array{'#', '!'} || is_name_of_script(path);
+}
+
 }  // namespace
 
-InputEdition InputEdition::of(int file, const struct stat& status, const LocalFileSample& local) {
-  if (local.size > 0) return {status.st_ino, local.size, local.checksum};
+InputEdition InputEdition::of(int file, std::string_view path, const struct stat& status,
+                              const LocalFileSample& local) {
   const auto size = static_cast<std::uint64_t>(status.st_size);
-  if (!S_ISREG(status.st_mode) || size == 0 || !has_settled(status)) return {};
+  if (!S_ISREG(status.st_mode) || size == 0 || path.starts_with("/proc/") ||
+      path.starts_with("/sys/"))
+    return {};
+  const std::uint64_t inode = is_script(file, path, status) ? no_inode : status.st_ino;
+  if (local.size > 0) return {inode, local.size, local.checksum};
+  if (inode != no_inode && !has_settled(status)) return {};
   const std::optional<std::uint64_t> checksum = checksum_of_pieces(file, size);
-  return checksum ? InputEdition{status.st_ino, size, *checksum} : InputEdition{};
+  return checksum ? InputEdition{inode, size, *checksum} : InputEdition{};
 }
 
 bool InputEdition::is_replaced_by(int file) const {

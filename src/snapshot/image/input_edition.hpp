@@ -5,18 +5,22 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <string_view>
 
 #include "snapshot/image/local_file_sample.hpp"
 
 namespace tocsin::image {
 
 struct InputEdition {
+  // For a script, which must not be edited in place either.
+  static constexpr std::uint64_t no_inode = UINT64_MAX;
+
   std::uint64_t inode = 0;  // Zero if nothing is known.
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of a few pieces.
 
   // `local` is the sample of that file. Allocates nothing.
-  [[nodiscard]] static InputEdition of(int file, const struct stat& status,
+  [[nodiscard]] static InputEdition of(int file, std::string_view path, const struct stat& status,
                                        const LocalFileSample& local);
   // A copy will do, as from an undo or a backup, and so will an edition that has only grown.
   [[nodiscard]] bool is_replaced_by(int file) const;
