@@ -12,6 +12,6 @@ on the program's stack.
 
 **Test.** `test_a_checkpoint_takes_nothing_of_a_coroutines_stack` in `tests/jobs/test_protect_parking.py`, which now opens a file after its rollback.
 
-**Cost.** 64 KiB of address space for each thread that is in such a call at once, and for each call that a handler jumps out of or that is cancelled.
+**Cost.** 64 KiB of address space for each thread that is in such a call at once, and for each [place at which a call is left](jump-out-of-call-leaks-stack.md) by a jump or cancelled.
 
 Reproducers: diverted-call-overruns-small-stack

@@ -1,5 +1,7 @@
 """What a process knew at the checkpoint of its files, and of its peers' signals, still holds after a rollback."""
 
+import os
+import signal
 import subprocess
 import sys
 
@@ -146,4 +148,47 @@ gate("b")""")
             assert tocsin(job, "checkpoint").returncode == 0
     open_gate(job, "a")
     open_gate(job, "b")
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("taken_by", ["sigwait", "signalfd"])
+def test_a_signal_from_the_job_does_not_vouch_for_the_schedulers(job, taken_by):
+    job.start(sys.executable, "-c", f"""import signal
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+{PRELUDE}
+os.kill(os.getpid(), signal.SIGTERM)
+if "{taken_by}" == "sigwait": signal.sigwait([signal.SIGTERM])
+else: os.read(ctypes.CDLL(None).signalfd(-1, (1 << signal.SIGTERM - 1).to_bytes(128, "little"), 0), 128)
+gate("a")
+assert signal.sigtimedwait([signal.SIGTERM], 0) is None
+mpi.MPI_Finalize()""", ranks=1, flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"])
+    job.wait_for_output("^at a")
+    os.kill(job.events("start")[-1]["pid"], signal.SIGTERM)
+    open_gate(job, "a")
+    assert job.wait() == 0
+
+
+def test_calls_that_a_handler_jumps_out_of_cost_no_memory(job):
+    """After a rollback, `open` runs on a stack from a pool."""
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", job.folder / "jump.so"], check=True, input=b"""
+#include <fcntl.h>
+#include <setjmp.h>
+#include <signal.h>
+#include <unistd.h>
+static sigjmp_buf back;
+static void jump(int signal) { siglongjmp(back, 1); }
+void time_out(void) {
+  signal(SIGALRM, jump);
+  if (sigsetjmp(back, 1) == 0) ualarm(2000, 0), open("pipe", O_RDONLY);
+}""")
+    start(job, """time_out = ctypes.CDLL("./jump.so").time_out
+size = lambda: int(open("/proc/self/statm").read().split()[0]) * 4096
+os.mkfifo("pipe")
+gate("a")
+before = size()
+for _ in range(400): time_out()
+assert size() - before < 4 << 20""")
+    save_at(job, "a")
+    kill_rank(job, 0)
+    open_gate(job, "a")
     assert job.wait() == 0

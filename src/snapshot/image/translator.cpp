@@ -1,7 +1,8 @@
 #include "snapshot/image/translator.hpp"
 
-// The stacks form a list, which only grows. At the top of each are the address of the next, and a
-// word that says whether it is in use. One stays so if a handler jumps out of the call.
+// The stacks form a list, which only grows. At the top of each are the address of the next, and
+// that of the SystemCall that is using it, or zero. That stays if a handler jumps out of the call,
+// or its thread is cancelled. A later call at the same address shows so, and takes the stack over.
 asm(R"(
     .local translator_stacks
     .comm translator_stacks, 8, 8
@@ -36,8 +37,11 @@ tocsin_translator:
 .Lnext_stack:
     mov (%rcx), %rcx
     jrcxz .Lnew_stack
-    lock btsq $0, 8(%rcx)
-    jc .Lnext_stack
+    cmp %rbp, 8(%rcx)
+    je .Lhas_stack
+    xor %eax, %eax
+    lock cmpxchg %rbp, 8(%rcx)
+    jne .Lnext_stack
     jmp .Lhas_stack
 .Lnew_stack:
     mov $9, %eax                        # mmap
@@ -51,7 +55,7 @@ tocsin_translator:
     test %rax, %rax
     js .Lno_memory
     lea translator_stack_size - 16(%rax), %rcx
-    movq $1, 8(%rcx)
+    mov %rbp, 8(%rcx)
     mov translator_stacks(%rip), %rax
 .Ladd_stack:
     mov %rax, (%rcx)

@@ -121,6 +121,14 @@ void Families::vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) co
   write_remote(thread, address, &info, sizeof info);
 }
 
+// A save puts back what it takes.
+void Families::on_signal_taken(pid_t thread, const siginfo_t& info) {
+  if (info.si_code != SI_USER) return;
+  const auto found = processes_.find(status_field(thread, "Tgid:"));
+  if (found == processes_.end() || found->second.family->is_being_saved(found->first)) return;
+  found->second.sent_by_job &= ~image::set_of(std::clamp(info.si_signo, 1, image::signal_count));
+}
+
 bool Families::begins_to_watch(pid_t thread, int descriptor) {
   const auto found = processes_.find(status_field(thread, "Tgid:"));
   return found != processes_.end() && found->second.watched_descriptors.insert(descriptor).second;

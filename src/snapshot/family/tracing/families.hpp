@@ -36,6 +36,8 @@ class Families {
   // and could not tell one of the job's from an outsider's if its sender has ended, or
   // belongs to another rank.
   void vouch_for(pid_t thread, std::uint64_t address, siginfo_t info) const;
+  // Call it last for each signal that sigwait or a signalfd has given.
+  void on_signal_taken(pid_t thread, const siginfo_t& info);
   // True once for each number, in a process and its later children. See SignalReads.
   [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);
   // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.

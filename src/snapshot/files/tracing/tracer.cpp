@@ -342,7 +342,10 @@ void Tracer::on_signal(pid_t thread, int received) {
 // sigwait takes a signal without a stop for it. One that is to be dropped has the call made again.
 void Tracer::on_signal_taken(pid_t thread, const user_regs_struct& registers,
                              const siginfo_t& info) {
-  if (!families_.asks_to_end(thread, info)) return families_.vouch_for(thread, registers.rsi, info);
+  if (!families_.asks_to_end(thread, info)) {
+    families_.vouch_for(thread, registers.rsi, info);
+    return families_.on_signal_taken(thread, info);
+  }
   if (info.si_signo != SIGTERM || !drops_sigterm_)
     return families_.on_signal_from_outside(thread, info.si_signo);
   timed_waits_.repeat(thread, registers);
@@ -390,7 +393,9 @@ void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& cal
       signal_reads_.watch(thread, call, made);
   }
   for (const siginfo_t& info : SignalReads::taken_by(thread, call)) {
-    if (!families_.asks_to_end(thread, info)) continue;
+    const bool asks_to_end = families_.asks_to_end(thread, info);
+    families_.on_signal_taken(thread, info);
+    if (!asks_to_end) continue;
     families_.on_signal_from_outside(thread, info.si_signo);
     // The shield has failed. The read cannot be made again, since `poll` may have promised a
     // signal.
