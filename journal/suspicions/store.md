@@ -10,6 +10,8 @@
 | A stale `.tocsin-finished` on a host's own disk | [It called a new run finished](../bugs/stale-finished-mark.md) |
 | A second part first asks after a restart | [It got the first one's state](../bugs/claim-changes-hands-after-repair.md) |
 | A rank fails to write or map its own shard | [It failed alone](../bugs/failed-shard-write-hangs.md). A failed mapping falls back on `pwrite` |
+| Two restores in a row give different versions | [They did](../bugs/two-restores-give-two-versions.md) |
+| Undo records guard a job that resumes on a stale disk | [Not those that it had never heard of](../bugs/stale-disk-misses-journal.md) |
 
 ## Shown, and still open in part
 
@@ -30,6 +32,7 @@
 | A fenced node deletes the next job's flushes; two jobs enter where `flock` is missing | [Fixed by leases](../folder-locks.md). `test_a_node_whose_lock_was_taken_touches_no_checkpoint`, `test_a_lease_holds_the_folder_where_flock_does_not_reach` |
 | A file that is unlinked between the cut and the sync keeps a link that is not synced | [Fixed](../bugs/renamed-output-not-synced.md): its file system is synced |
 | A later run opens a second journal on one file system | Hosts exchange their lists before the first undo, and `Journals::find_or_make` takes a listed journal on that disk before it makes one |
+| Folders that the job makes under `--protect-ignore` are not synced before it is marked as finished | Each is, with its parent. `test_so_do_those_that_it_has_written_at_an_ignored_path` cuts the power after that |
 | A rename is not undone if a folder has its old name | [Fixed](../bugs/rename-stays-in-place.md) |
 | `tocsin checkpoint --stop` exits with 0 when it loses contact | [Fixed](../bugs/stop-on-full-disk-loses-job.md). `test_a_stop_that_loses_contact_does_not_claim_success` |
 | Different bytes under one id | [Fixed](../bugs/different-bytes-under-one-id.md) |

@@ -44,11 +44,12 @@ void check_most_have_written(Communicator& comm, std::int64_t label, const std::
 
 std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   const Instant began = Clock::now();
+  const bool repeats = restored_on_ == comm.context_id() && !saved_since_restore_;
   restored_on_.reset();
   savers_.reset();
   shared_.forget();
-  prepare_restore(comm);
-  history_ = recovery::restore(comm, server_, blocks_, scope, history_);
+  const bool all_repeat = prepare_restore(comm, repeats);
+  history_ = recovery::restore(comm, server_, blocks_, scope, history_, all_repeat);
   restored_on_ = comm.context_id();
   savers_ = comm.group();
   has_recovered_since_ = false;
@@ -65,12 +66,15 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
 
 // Also a barrier, after which every server has all the shards that these ranks have saved: it
 // answers a rank's requests in order.
-void Checkpoints::prepare_restore(Communicator& comm) {
+bool Checkpoints::prepare_restore(Communicator& comm, bool repeats) {
   const store::Reply reply = server_.call(store::GetStatus{});
   const std::string problem = check_folder(comm, reply.response.folder);
-  std::array<std::uint64_t, 1> longest{problem.size()};
-  allreduce(comm, messaging::Operator::maximum, longest);
-  if (longest[0] == 0) return series_.take(comm, server_, reply.response.status);
+  std::array<std::uint64_t, 2> maxima{problem.size(), !repeats};
+  allreduce(comm, messaging::Operator::maximum, maxima);
+  if (maxima[0] == 0) {
+    series_.take(comm, server_, reply.response.status);
+    return maxima[1] == 0;
+  }
   const std::vector<std::string> mine(problem.empty() ? 0 : 1, problem);
   throw RecoveryError(TOCSIN_ERR_USAGE, allgather_items(comm, mine).front());
 }

@@ -44,7 +44,8 @@ class Checkpoints {
     bool has_spilled = false;   // Some rank's shard is to be on disk.
   };
 
-  void prepare_restore(Communicator& comm);
+  // Returns whether `repeats` is true at every rank.
+  [[nodiscard]] bool prepare_restore(Communicator& comm, bool repeats);
   // Returns what is wrong, or nothing.
   [[nodiscard]] std::string check_folder(Communicator& comm, const std::string& of_node) const;
   [[nodiscard]] Findings check_with_all_ranks(Communicator& comm, std::int64_t label,

@@ -212,11 +212,16 @@ RestoreCheck ShardFetcher::check_all_ranks() const {
 }  // namespace
 
 RankHistory restore(Communicator& comm, CheckpointClient& server, const BlockMap& blocks,
-                    RestoreScope scope, const RankHistory& history) {
+                    RestoreScope scope, const RankHistory& history, bool repeats) {
   std::string failure = "its shards keep disappearing";
   for (int round = 0; round < rounds_max; ++round) {
     VersionDiscovery discovery(comm, server, history);
     const auto version = discovery.find_newest(scope);
+    // The program may be restoring in steps, as sizes and then blocks, so it has to begin again.
+    if (repeats && version.value_or(store::Version{}) != history.restored) {
+      comm.revoke();
+      throw Interrupted{messaging::Status::revocation()};
+    }
     if (!version) return {comm.group()->nodes(), {}, {}, discovery.fresh_stamp()};
 
     ShardFetcher fetcher(comm, server, blocks);

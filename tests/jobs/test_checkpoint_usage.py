@@ -31,6 +31,15 @@ def test_it_is_reported_after_a_recovery_with_no_restore_too(run):
     assert job.status == 0 and job.stderr.count("checkpoint 7 did not reach the disk") == 1
 
 
+def test_two_restores_in_a_row_give_one_version_or_the_job_recovers(job):
+    job.start(USAGE, "shrinks_in_two_steps", "", ranks=4, nodes=4, flags=["--checkpoint-memory", "5M", "--checkpoint-spill", "none"])
+    job.wait_for_output("^restored version=7")
+    job.kill_nodes(3)
+    job.wait_until(lambda: job.events("eviction"), "the eviction")
+    (job.folder / "go").touch()
+    assert job.wait() == 0 and restored(job) == [-1, 7, -1]
+
+
 def test_one_part_of_the_job_may_save_and_a_second_is_refused(run, tmp_path):
     refused = run(USAGE, "two_halves", tmp_path / "saved", ranks=4, nodes=2)
     assert refused.status == 3 and "on another communicator" in refused.stderr

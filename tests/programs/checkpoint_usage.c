@@ -189,6 +189,24 @@ static void finishes_after_a_death(void) {
   if (tocsin_recover(&comm, MPIX_ERR_PROC_FAILED) != TOCSIN_AGAIN) MPI_Abort(comm, 5);
 }
 
+/* The version has no room for its copies, so the last rank's shard is only on its node. That rank
+ * dies, and its node is lost between two restores, as of sizes and then of blocks. */
+static void restores_in_two_steps(void) {
+  int all = 1, error = MPI_SUCCESS;
+  saves_once(3 << 20);
+  check(tocsin_restore(comm, &version)); /* By now the store has every shard. */
+  MPIX_Comm_agree(comm, &all);
+  if (rank == size - 1) raise(SIGKILL);
+  for (error = MPIX_ERR_PROC_FAILED; (error = tocsin_recover(&comm, error)) == TOCSIN_AGAIN;) {
+    int64_t first = 0;
+    if ((error = tocsin_restore(comm, &first))) continue;
+    if (rank == 0) printf("restored version=%d\n", (int)first), fflush(stdout);
+    while (access("go", F_OK) != 0) usleep(10000);
+    if (!(error = tocsin_restore(comm, &version)) && version != first) MPI_Abort(comm, 4);
+  }
+  check(error);
+}
+
 /* Only the first of these is flushed unasked. The communicator lacks rank 0. */
 static void saves_on_derived(void) {
   MPI_Comm part = MPI_COMM_NULL;
@@ -258,6 +276,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "cannot_write") == 0) cannot_write_a_shard();
   if (strcmp(argv[1], "none_can_write") == 0) shares_a_failing_disk();
   if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
+  if (strcmp(argv[1], "shrinks_in_two_steps") == 0) restores_in_two_steps();
   if (strcmp(argv[1], "spawns") == 0) spawns(argv, argv[3]);
   check(tocsin_recover(&comm, MPI_SUCCESS));
   return MPI_Finalize();
