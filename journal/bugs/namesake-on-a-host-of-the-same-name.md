@@ -9,7 +9,7 @@ part shared from a descriptor that could write. Between containers of different 
 **Cause.** Contents were compared if the host's name or the device differed, and only then. A mapping that could be made writable had no sample. A checksum goes stale
 when another node stores to a dirty page.
 
-**Fix.** A file is believed if it is in the same folder under the same running kernel, or has the same inode and time of birth on a host of the same name
+**Fix.** A file is believed if it is in the same folder under the same running kernel, or has the same inode and time of birth on a lasting disk of a host of the same name
 (`snapshot/image/local_file_sample.cpp`). Such a mapping has a sample too. A drain looks at 8,192 files.
 
 **Test.** `test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device` and the two after it, in `tests/jobs/test_protect_resuming.py`. The second fails on the

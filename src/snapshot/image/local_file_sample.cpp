@@ -54,13 +54,16 @@ LocalFileSample locate(int file, const struct stat& status) {
     buffer[std::max<std::size_t>(path.rfind('/'), 1)] = '\0';
     system_call(SYS_stat, buffer.data(), &folder);
   }
+  const std::uint64_t place =
+      hash_of("/proc/sys/kernel/random/boot_id", {status.st_dev, folder.st_dev, folder.st_ino});
+  // Hosts that start together make their first files in memory under one number, in one tick.
+  struct statfs system {};
+  raw::fstatfs(file, &system);
+  if (system.f_type == TMPFS_MAGIC) return {.place = place, .identity = place};
+  const std::uint64_t born_ns = more.stx_btime.tv_sec * 1'000'000'000ULL + more.stx_btime.tv_nsec;
   return {
-      .place =
-          hash_of("/proc/sys/kernel/random/boot_id", {status.st_dev, folder.st_dev, folder.st_ino}),
-      // Without a time of birth, only the device tells two fresh disks apart.
-      .identity = hash_of("/proc/sys/kernel/hostname",
-                          {status.st_ino, (more.stx_mask & STATX_BTIME) != 0 ? 0 : status.st_dev,
-                           more.stx_btime.tv_sec * 1'000'000'000ULL + more.stx_btime.tv_nsec})};
+      .place = place,
+      .identity = hash_of("/proc/sys/kernel/hostname", {status.st_dev, status.st_ino, born_ns})};
 }
 
 bool is_on_local_disk(int file) {
