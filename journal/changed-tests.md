@@ -486,3 +486,5 @@ Three tests in `test_checkpoint_folder.py` compare the whole output of such a ru
 
 Seven tests in `test_protect_resuming.py` resume from a backup, from a copy made after a crash, or without `undo`. Each now first meets [a refusal](bugs/resume-over-a-lost-run.md), and answers it with `insist`.
 All that they checked before is checked after that, so they are stricter by that refusal.
+
+The tests of an old kernel in `test_protect_parking.py`, **after they failed**: a sanitized agent refused to start behind their preloaded library. They now tell the sanitizer to allow that.

@@ -7,6 +7,10 @@
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 
+#ifdef __SANITIZE_ADDRESS__
+#include <sanitizer/common_interface_defs.h>
+#endif
+
 namespace tocsin::tools {
 namespace {
 
@@ -15,6 +19,19 @@ constexpr std::size_t stack_size_min = 1 << 20;
 // makecontext passes only integers.
 const std::function<int()>* pending_body = nullptr;
 int result = 0;
+
+void run_body() {
+#ifdef __SANITIZE_ADDRESS__
+  // It has to know the stack, to clean up after an exception.
+  const void* outer_bottom = nullptr;
+  std::size_t outer_size = 0;
+  __sanitizer_finish_switch_fiber(nullptr, &outer_bottom, &outer_size);
+#endif
+  result = (*pending_body)();
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_start_switch_fiber(nullptr, outer_bottom, outer_size);
+#endif
+}
 
 }  // namespace
 
@@ -37,9 +54,15 @@ int run_with_enough_stack(const std::function<int()>& body) {
   inner.uc_stack = {.ss_sp = stack.bytes().data(), .ss_size = stack.bytes().size()};
   inner.uc_link = &outer;
   pending_body = &body;
-  ::makecontext(
-      &inner, [] { result = (*pending_body)(); }, 0);
+  ::makecontext(&inner, run_body, 0);
+#ifdef __SANITIZE_ADDRESS__
+  void* fake_stack = nullptr;
+  __sanitizer_start_switch_fiber(&fake_stack, inner.uc_stack.ss_sp, inner.uc_stack.ss_size);
+#endif
   ::swapcontext(&outer, &inner);
+#ifdef __SANITIZE_ADDRESS__
+  __sanitizer_finish_switch_fiber(fake_stack, nullptr, nullptr);
+#endif
   return result;
 }
 
