@@ -12,4 +12,7 @@
 
 **Cost.** A later run waits for its own pipe to bring something or end, as it does after `</dev/null`.
 
-Reproducers: case-after-empty-pipe-called-finished
+**Left.** A tester found that this wait ends a resume whose pipe stays open and silent, as under `ssh host mpiexec …`, though the program reads nothing. Nothing shows that a rank has
+read the end of a pipe, and a silent pipe may yet bring another case. Going on after a while would bring the wrong answer back, which is the worse bug. So it is a known issue.
+
+Reproducers: case-after-empty-pipe-called-finished, silent-pipe-blocks-resume

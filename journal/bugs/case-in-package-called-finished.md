@@ -8,13 +8,16 @@ or if a Python module read it, and had its byte code cached.
 **Cause.** [The record of what a job has run](case-behind-module-load-is-called-finished.md) took all of `/usr` and of Python's folders for the system's, and knew only two kinds of script. Python does not open
 the source of a cached module.
 
-**Fix.** Only the folders that a distribution fills are the system's. Byte code stands for its source, and an installed package is recorded as one folder, which is searched only if a variable has changed.
+**Fix.** Only the folders that a distribution fills are the system's. Byte code stands for its source. An installed module is recorded if it looks at the environment, and only a name in quotes counts there.
 The scripts of the usual interpreters are known by their names (`base/script_name.hpp`).
 
-**Test.** `test_a_module_that_python_has_cached_names_the_variables_of_its_case` and `test_the_users_program_may_be_installed_among_the_systems`, in `tests/jobs/test_checkpoint_folder.py`.
+**Then.** The first fix recorded a package as one folder. A tester found that this missed its compiled parts, and refused a resume for a word in any of its files, such as `COLORTERM`.
 
-**Cost.** A file in the checkpoint folder for each package. A changed variable that only some package names now gets a run refused, with the way to go on.
+**Test.** `test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts`,
+`test_a_module_that_python_has_cached_names_the_variables_of_its_case` and `test_the_users_program_may_be_installed_among_the_systems`, in `tests/jobs/test_checkpoint_folder.py`.
+
+**Cost.** Each node reads the source of each installed module once. A changed variable that only some library reads now gets a run refused, with the way to go on.
 
 **Left.** A variable is missed if only a data file names it, or code in `/usr/bin` or `/usr/lib`, or if its name is computed. `-x NAME` makes any count.
 
-Reproducers: case-below-usr-called-finished, case-in-cached-python-module-called-finished
+Reproducers: case-below-usr-called-finished, case-in-cached-python-module-called-finished, case-in-compiled-python-extension-called-finished, resume-from-another-terminal-refused

@@ -62,11 +62,15 @@ bool describes_the_run(std::string_view name, std::string_view value) {
       {"_",          "BASH_", "COBALT_", "CUDA_",   "FI_CXI_", "FI_PROVIDER", "FLUX_JOB_",
        "FLUX_TASK_", "LD_",   "LSB_",    "LSF_",    "OMP_",    "OMPI_",       "PBS_",
        "PMI_",       "PMIX_", "ROCR_",   "SALLOC_", "SBATCH_", "SGE_",        "SLURM",
-       "SRUN_",      "SSH_",  "TOCSIN_", "UCX_",    "XDG_"});
-  constexpr auto names = std::to_array<std::string_view>(
-      {"FLUX_URI", "GPU_DEVICE_ORDINAL", "HOME", "JOB_ID", "JOB_SCRIPT", "KRB5CCNAME", "LANG",
-       "LC_ALL", "LC_CTYPE", "LC_NUMERIC", "LC_TIME", "LOGNAME", "NSLOTS", "OLDPWD", "PWD", "SHELL",
-       "SHLVL", "TERM", "USER"});
+       "SRUN_",      "SSH_",  "TERM_",   "TMUX",    "TOCSIN_", "UCX_",        "XDG_"});
+  constexpr auto names =
+      std::to_array<std::string_view>({"COLORTERM", "EDITOR",  "FLUX_URI",   "GPU_DEVICE_ORDINAL",
+                                       "HOME",      "JOB_ID",  "JOB_SCRIPT", "KRB5CCNAME",
+                                       "LANG",      "LC_ALL",  "LC_CTYPE",   "LC_NUMERIC",
+                                       "LC_TIME",   "LOGNAME", "MAIL",       "NSLOTS",
+                                       "OLDPWD",    "PWD",     "SHELL",      "SHLVL",
+                                       "STY",       "TERM",    "TERMCAP",    "TERMINFO",
+                                       "USER",      "WINDOWID"});
   return std::ranges::count(names, name) > 0 ||
          std::ranges::any_of(prefixes,
                              [&](std::string_view each) { return name.starts_with(each); });
@@ -126,8 +130,8 @@ class Search {
   void add_code(const fs::path& path) {
     std::error_code ignored;
     if (!programs_.insert(fs::canonical(path, ignored)).second) return;
-    if (fs::is_directory(path, ignored)) return add_package(path);
     const std::string text = read_start_of(path);
+    if (is_installed_module(path.native())) return add_module(text);
     text.starts_with('\x7f') ? add_binary(text) : add_script(text, path.parent_path());
   }
 
@@ -138,13 +142,10 @@ class Search {
     if (is_users_program(path)) add_code(path);
   }
 
-  void add_package(const fs::path& folder) {
-    std::error_code error;
-    for (fs::recursive_directory_iterator entry(folder, error), end; !error && entry != end;
-         entry.increment(error)) {
-      if (!is_name_of_script(entry->path().native())) continue;
-      for_each_word(read_start_of(*entry), is_in_name,
-                    [&](std::string_view word) { add_name(word); });
+  // Its comments and constants may be named anything.
+  void add_module(std::string_view text) {
+    for (const std::string& name : wanted_) {
+      if (has(text, '"' + name + '"') || has(text, '\'' + name + '\'')) found_.insert(name);
     }
   }
 

@@ -22,7 +22,7 @@ using VariableNames = std::set<std::string, std::less<>>;
 // Those that two such lists do not have alike.
 [[nodiscard]] VariableNames changed_variables(const std::string& one, const std::string& other);
 
-// One of `names` that stands in `code`, which are paths of files or packages, or else in `command`
+// One of `names` that stands in `code`, which are paths, or else in `command`
 // or in the files that it plainly names. Those may have yet to run. Relative paths start at
 // `folder`.
 [[nodiscard]] std::optional<std::string> find_named(const VariableNames& names,

@@ -43,9 +43,10 @@ void await_input(std::uint64_t size, Duration patience) {
           "more.");
     }
     if (Clock::now() - since > WaitRegistry::long_wait && !std::exchange(has_told, true)) {
-      std::fputs(
-          as_message("waiting for standard input, to compare it with an earlier run's").c_str(),
-          stderr);
+      std::fputs(as_message("waiting for standard input, to compare it with an earlier run's\n  If "
+                            "the job needs none, give it `</dev/null`.")
+                     .c_str(),
+                 stderr);
     }
   }
 }

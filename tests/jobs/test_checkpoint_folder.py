@@ -309,6 +309,19 @@ def test_a_module_that_python_has_cached_names_the_variables_of_its_case(job, mo
 
 
 @needs_images
+def test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts(job):
+    package = job.folder / PACKAGES / "river"
+    package.mkdir(parents=True)
+    subprocess.run(["cc", "-shared", "-fPIC", "-x", "c", "-", "-o", package / "core.so"], input=READS_STORM, text=True, check=True)
+    (package / "unused.py").write_text('import os\nos.environ["OTHER"]')
+    (package / "__init__.py").write_text('import ctypes, os\nos.environ.get("COLORTERM")  # Not the OTHER.\nctypes.CDLL(__path__[0] + "/core.so")')
+    command = [f"PYTHONPATH={PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import river"]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"OTHER={run}", f"COLORTERM={run}", *command))
+                for run, case in enumerate((1, 2, 1))]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
 @pytest.mark.parametrize("folder", [f"{PACKAGES}/flood/bin", pytest.param("/usr/src", marks=needs_root)])
 def test_the_users_program_may_be_installed_among_the_systems(job, folder):
     (job.folder / PACKAGES / "flood/bin").mkdir(parents=True)

@@ -13,6 +13,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::size_t reported_max = 1024;  // A job may write a script for each of its tasks.
+constexpr std::size_t modules_max = 32768;  // One import may bring a thousand.
 
 // Sites keep their users' files elsewhere below /usr.
 bool belongs_to_system(const std::string& path) {
@@ -23,16 +24,9 @@ bool belongs_to_system(const std::string& path) {
                              [&](const char* folder) { return is_at_or_under(path, folder); });
 }
 
-// What to record for an opened file. Python reads byte code in place of a module's source. An
-// installed package may have thousands of modules, so its folder stands for them all, and the
+// What to record for an opened file. Python reads byte code in place of a module's source, and its
 // standard library makes no case.
 std::optional<std::string> source_of(const std::string& path) {
-  for (const std::string_view packages : {"/site-packages/", "/dist-packages/"}) {
-    const std::size_t start = path.find(packages);
-    const std::size_t end = start == path.npos ? start : path.find('/', start + packages.size());
-    if (end != path.npos && !path.substr(0, end).ends_with("/__pycache__"))
-      return path.substr(0, end);
-  }
   if (path.find("/lib/python") != path.npos && path.find("-packages/") == path.npos)
     return std::nullopt;
   constexpr std::string_view cache = "/__pycache__/";
@@ -69,11 +63,14 @@ void CodeInUse::on_opened(const std::string& path) {
 }
 
 bool CodeInUse::is_news(const std::string& path) const {
-  return reported_.size() < reported_max && !belongs_to_system(path) && !reported_.contains(path);
+  const bool has_room = is_installed_module(path) ? module_count_ < modules_max
+                                                  : reported_.size() - module_count_ < reported_max;
+  return has_room && !belongs_to_system(path) && !reported_.contains(path);
 }
 
 void CodeInUse::report(const std::string& path) {
   reported_.insert(path);
+  if (is_installed_module(path)) ++module_count_;
   on_used_({path});
 }
 

@@ -28,6 +28,7 @@ class CodeInUse {
   bool is_wanted_;  // Only if a later job may take over.
   Handler on_used_;
   std::set<std::string> reported_;
+  std::size_t module_count_ = 0;  // Of those.
 };
 
 }  // namespace tocsin::snapshot::files
