@@ -285,6 +285,35 @@ def test_a_checkpoint_folder_that_has_moved_to_another_disk_brings_removed_files
     assert (found / "state").stat().st_mode & 0o777 == 0o640
 
 
+@pytest.mark.parametrize("later_checkpoints", [0, 2])
+def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has_gone_on(next_run, disk, later_checkpoints):
+    def start():
+        job = next_run()
+        return job.start(STEPS, f"0:echo one > {log}", "@a", f"0:echo two >> {log}", "@b", flags=ON_DISK, under=disk.enter(job.folder))
+
+    log = disk.folder / "log"
+    job = start()
+    stop_at(job, "a")
+    subprocess.run(["sh", "-ec", f"mkdir backup; cp -a saved .tocsin-undo-* {disk.view}/log backup"], cwd=job.folder, check=True)
+    job = start()
+    job.wait_for_output("^at b")
+    for _ in range(later_checkpoints):
+        save_at(job, "b")
+    job.wait_until(lambda: not later_checkpoints or list(disk.view.glob(".tocsin-undo-*/oldest.*")), "the old records to go")
+    kill_all(job)
+    shutil.move(job.folder / "backup/log", disk.view / "new").replace(disk.view / "log")  # So that it has a new inode.
+    subprocess.run(["sh", "-ec", "rm -r saved .tocsin-undo-*; cp -a backup/. ."], cwd=job.folder, check=True)
+    refused = start()
+    assert refused.wait() == 1
+    (disk.view / os.path.relpath(re.search("`touch (.*)`", refused.stderr)[1], disk.folder)).touch()
+    job = start()
+    job.wait_for_output("^at b")
+    kill_rank(job, 0)
+    (job.folder / "b").touch()
+    assert job.wait() == 0 and (disk.view / "log").read_text() == "one\ntwo\n"
+    assert not list(disk.view.glob(".tocsin-*"))
+
+
 def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "0:echo 1 > day; echo 1 > latest", "@a", "0=two", "0:echo 2 > latest",

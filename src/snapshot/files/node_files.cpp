@@ -267,7 +267,8 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {
-    undo(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_));
+    undo(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_),
+         !request.outputs.empty() && journal.has_run_unknown_to(journals_.home()));
   }
   return {};
 }

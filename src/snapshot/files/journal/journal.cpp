@@ -232,6 +232,23 @@ bool Journal::has_forgotten(std::uint64_t version) const {
   });
 }
 
+void Journal::begin_again_at(std::uint64_t version) const {
+  open_file(folder_.path(fmt::format("{}{}", oldest_prefix, version)), O_WRONLY | O_CREAT).reset();
+  for (const std::string& name : list_folder(path())) {
+    if (number_after(oldest_prefix, name) > version)
+      checked(::unlink(folder_.path(name).c_str()), "remove " + join(folder(), name));
+  }
+  sync_path(path());
+}
+
+bool Journal::has_run_unknown_to(const Journal& home) const {
+  const auto job_of = [](const std::string& writer) { return writer.substr(0, writer.find('-')); };
+  std::set<std::string> known;
+  for (const std::string& writer : home.writers()) known.insert(job_of(writer));
+  return std::ranges::any_of(
+      writers(), [&](const std::string& writer) { return !known.contains(job_of(writer)); });
+}
+
 std::vector<std::string> Journal::files_in(const std::string& folder, std::string_view prefix) {
   std::vector<std::string> paths;
   for (const std::string& name : list_folder(folder)) {

@@ -33,6 +33,7 @@ namespace tocsin::snapshot::files {
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   VERSION/renewed          Those of them with a new inode or ctime (undo/renewals.hpp).
 //   oldest.VERSION           The records before that version are gone.
+//   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.
 //   progress.WRITER.ROUND    How far an undo has come.
 //   locks.JOB/               See recording/name_locks.hpp.
@@ -89,8 +90,11 @@ class Journal {
   // run on another thread, beside anything but an undo.
   void forget_before(std::uint64_t version, std::uint64_t time) const;
   [[nodiscard]] bool has_forgotten(std::uint64_t version) const;
+  // For a journal that has no records since `version`, to which the files have been put back.
+  void begin_again_at(std::uint64_t version) const;
 
   [[nodiscard]] std::vector<std::string> writers() const;
+  [[nodiscard]] bool has_run_unknown_to(const Journal& home) const;
   [[nodiscard]] std::string make_version_folder(std::uint64_t version) const;
   // The folders of the versions from `first` on.
   [[nodiscard]] std::vector<std::string> versions(std::uint64_t first) const;

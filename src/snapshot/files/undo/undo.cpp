@@ -12,6 +12,8 @@
 namespace tocsin::snapshot::files {
 namespace {
 
+constexpr std::string_view waiver_prefix = "waived.";
+
 bool claim(const Journal& journal, JobId job, std::uint64_t round) {
   const std::string path = journal.path(fmt::format("claim.{}.{}", job_name(job), round));
   const Descriptor claimed(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
@@ -65,17 +67,45 @@ std::set<FileId> find_kept_by_others(const Journal& journal, const Lineage& line
   return kept;
 }
 
+std::string describe_cure(const std::string& waiver) {
+  return fmt::format(
+      "\n  The job has run with another checkpoint folder: use that. Or put back all that it has "
+      "changed on that file system since this checkpoint, and then run `touch {}`.",
+      waiver);
+}
+
+void drop_records(const Journal& journal, History history, const Undo& request) {
+  history.steps.clear();
+  Pass(journal, history, request.version, request.round, {}, {}, {}).run();
+  journal.begin_again_at(request.version);
+}
+
+// The user's word holds only until the job runs again.
+void remove_waivers(const Journal& journal) {
+  const std::vector<std::string> waivers = Journal::files_in(journal.path(), waiver_prefix);
+  for (const std::string& path : waivers) checked(::unlink(path.c_str()), "remove " + shown(path));
+  if (!waivers.empty()) sync_path(journal.path());
+}
+
 }  // namespace
 
-void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored) {
+void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+          bool has_strangers) {
   journal.check_fence();
-  if (journal.has_forgotten(request.version)) {
-    throw Error(fmt::format("{} no longer has the records of that checkpoint", journal.folder()));
+  const std::string waiver = journal.path(fmt::format("{}{}", waiver_prefix, request.version));
+  const std::string cure = has_strangers ? describe_cure(journal.name_of(waiver)) : "";
+  // In this order, since another node may be dropping the records.
+  const bool is_waived = has_strangers && status_of(waiver);
+  if (!is_waived && journal.has_forgotten(request.version)) {
+    throw Error(
+        fmt::format("{} no longer has the records of that checkpoint{}", journal.folder(), cure));
   }
   if (request.only_checks || !claim(journal, job, request.round)) return;
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
   History history = read_history(journal, request.version);
+  if (is_waived) drop_records(journal, std::exchange(history, {}), request);
+  if (has_strangers) remove_waivers(journal);
   if (history.logs.empty() && history.interruptions.empty()) return;
 
   if (const std::optional<std::string> path = find_call_under_way(history, may_wake)) {
@@ -85,7 +115,10 @@ void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_
   const Lineage lineage(history, is_ignored);
   std::map<FileId, Stamp> stamps;
   while (const auto path = find_foreign_change(journal, history, lineage, stamps)) {
-    if (!drop_changed_marks(history)) throw_changed_by_others(*path);
+    if (drop_changed_marks(history)) continue;
+    if (has_strangers)
+      throw Error(fmt::format("{} is not as the job's last run left it{}", *path, cure));
+    throw_changed_by_others(*path);
   }
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);

@@ -9,6 +9,11 @@ namespace tocsin::snapshot::files {
 // Undoes what any node has recorded in `journal` since the request's version, newest first, and
 // removes those records. Of the nodes that share the journal, the first to arrive does it all, and
 // the others return at once. Throws Error.
-void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored);
+//
+// A backup of the job's folders leaves out the journals that lie elsewhere, which then tell of runs
+// that its checkpoint folder does not know. Only the user can say whether the files of those runs
+// have all been put back. So if the journal `has_strangers`, its records are dropped on that word.
+void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+          bool has_strangers = false);
 
 }  // namespace tocsin::snapshot::files
