@@ -10,8 +10,10 @@ exited with 0 and a short file. There was no fault.
 **Fix.** If a call finds the disk full, and the journal there holds 64 KiB or more, the job ends and says so, as it does when a record finds no room. The disk cannot hold both
 the new file and the way back to the old. A checkpoint would free the room, but needs some of its own, and the call that has failed would be in it.
 
-**Test.** `test_a_job_whose_undo_records_fill_the_disk_does_not_succeed`, in `tests/jobs/test_protect_full_disks.py`.
+A second tester found writes to ignored files left out. They are now followed to their result too.
 
-**Cost.** Such a job ends even if its program would have dealt with the error.
+**Test.** `test_a_job_whose_undo_records_fill_the_disk_does_not_succeed` and the next, in `tests/jobs/test_protect_full_disks.py`.
 
-Reproducers: removed-file-holds-room-loses-records
+**Cost.** Such a job ends even if its program would have dealt with the error. A write to an ignored file stops once more in the tracer.
+
+Reproducers: removed-file-holds-room-loses-records, ignored-file-cut-short-by-undo-records

@@ -4,7 +4,7 @@ import os
 
 import pytest
 from harness import program
-from protecting import needs_images, tocsin
+from protecting import generation, needs_images, tocsin
 
 pytestmark = [needs_images, pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")]
 
@@ -41,3 +41,17 @@ def test_a_job_whose_undo_records_fill_the_disk_does_not_succeed(job):
     assert tocsin(job, "checkpoint").returncode == 0
     (job.folder / "a").touch()
     assert job.wait() == 1 and "KiB of it for a rollback" in job.stderr
+
+
+def test_nor_does_one_whose_ignored_file_they_have_cut_short(job):
+    start(job, "0:head -c 20M /dev/zero > disk/old", "@a", "0:rm disk/old; head -c 20M /dev/zero > disk/result; true",
+          flags=["--protect-ignore", "disk/result"])
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 1 and "KiB of it for a rollback" in job.stderr
+
+
+def test_a_reservation_that_is_too_large_causes_no_rollback(job):
+    start(job, "0:! fallocate -l 1G disk/result", flags=["--checkpoint-dir", "saved"])
+    assert job.wait() == 0 and generation(job) == 0

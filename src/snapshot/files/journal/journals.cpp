@@ -260,6 +260,23 @@ void Journals::open_listed() {
   for (const std::string& folder : listing().journals()) open_afresh(folder);
 }
 
+bool Journals::is_home_on(std::uint64_t device) const {
+  const std::optional<Status> status = cached_status_of(home_->path());
+  return status && status->id.device == device;
+}
+
+Journal* Journals::find_on(std::uint64_t device) {
+  open_listed();
+  Journal* found = nullptr;
+  for (Journal& journal : by_folder_ | std::views::values) {
+    const std::optional<Status> status = cached_status_of(journal.path());
+    // A home journal that hosts do not share has no records, if there is another on its disk.
+    if (status && status->id.device == device && (found == nullptr || found == home_))
+      found = &journal;
+  }
+  return found;
+}
+
 void Journals::open_for_undo(JobId saver, std::uint64_t version) {
   for (const std::string& folder : listing().journals())
     open_unless_removed(folder, saver, version);

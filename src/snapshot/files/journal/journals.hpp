@@ -34,6 +34,7 @@ class Journals {
   void check_fence_at(const std::string& path) const;
   [[nodiscard]] bool is_ignored(const std::string& path) const;
   [[nodiscard]] bool has_ignored_paths() const { return !ignored_.empty(); }
+  [[nodiscard]] bool is_home_on(std::uint64_t device) const;
   [[nodiscard]] Journal& home() { return *home_; }
   [[nodiscard]] const Journal& home() const { return *home_; }
   [[nodiscard]] const std::string& run_mark() const { return run_mark_; }
@@ -46,7 +47,10 @@ class Journals {
   Journal* open(const std::string& folder);
   // Opens those in the home journal's list that this host can see.
   void open_listed();
-  // The same, but throws if one that matters to `version`, which `saver` saved, has been removed.
+  // The same, and returns the one on that device, or null.
+  [[nodiscard]] Journal* find_on(std::uint64_t device);
+  // Opens them too, but throws if one that matters to `version`, which `saver` saved, has been
+  // removed.
   void open_for_undo(JobId saver, std::uint64_t version);
   void start_logs(std::uint64_t version);
   // Fences this node. The last to leave removes the journals, unless they are durable.

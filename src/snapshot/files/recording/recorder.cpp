@@ -166,6 +166,9 @@ void Recorder::start_call_if_by_path(const std::string& file, Call& call) {
 
 void Recorder::record(const change::Write& write, Call& call) {
   call.written = contents_.before_write(write);
+  if (call.written || !journals_.has_ignored_paths()) return;
+  const std::optional<Status> file = cached_status_of(write.file);
+  if (file && file->is_regular()) call.unrecorded = {file->id.device, write.size};
 }
 
 void Recorder::record(const change::Truncate& truncate, Call& call) {

@@ -10,10 +10,16 @@ namespace tocsin::snapshot::files {
 // change must not happen. After a LookupError its call may be failed, and the job go on.
 class Recorder {
  public:
+  // To an ignored file. It is followed only for its result.
+  struct UnrecordedWrite {
+    std::uint64_t device = 0;
+    std::uint64_t size = 0;
+  };
+
   // What has to be completed once a call has returned.
   struct Call {
     std::optional<Contents::Writing> written;
-    std::uint64_t unrecorded_size = 0;  // Of a write that is followed only for its result.
+    std::optional<UnrecordedWrite> unrecorded;
     // The rest is for calls by path.
     Journal* journal = nullptr;
     std::uint64_t number = 0;
@@ -42,10 +48,10 @@ class Recorder {
   // There is no result if the process died before its call was seen to return.
   void after(const Call& call, std::optional<long> result);
 
-  // On the disk of a call that is under way.
-  [[nodiscard]] Journal& journal_of(const Call& call) const {
-    if (call.is_empty()) return journals_.home();
-    return call.written ? contents_.journal_of(*call.written) : *call.journal;
+  // On the disk of a call that is under way. Null if the job has none there.
+  [[nodiscard]] Journal* journal_of(const Call& call) const {
+    if (call.unrecorded) return journals_.find_on(call.unrecorded->device);
+    return call.written ? &contents_.journal_of(*call.written) : call.journal;
   }
 
   // Returns the files that have been locked since the last call.

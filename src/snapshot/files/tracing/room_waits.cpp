@@ -4,6 +4,8 @@
 #include <fmt/format.h>
 #include <sys/syscall.h>
 
+#include <algorithm>
+#include <array>
 #include <thread>
 #include <utility>
 
@@ -36,22 +38,16 @@ bool has_room(Journal& journal) {
 // A write to a regular file is cut short by little else. Calls that copy may just lack input.
 bool has_found_no_room(const Recorder::Call& call, const user_regs_struct& registers) {
   constexpr long write_size_max = 0x7ffff000;
-  if (call.is_empty() && call.unrecorded_size == 0) return false;
+  if (call.is_empty() && !call.unrecorded) return false;
   const auto result = static_cast<long>(registers.rax);
   if (result < 0) return result == -ENOSPC || result == -EDQUOT;
   const bool is_write = registers.orig_rax == SYS_write || registers.orig_rax == SYS_pwrite64 ||
                         registers.orig_rax == SYS_writev || registers.orig_rax == SYS_pwritev ||
                         registers.orig_rax == SYS_pwritev2;
-  return is_write && result < write_size_max &&
-         std::cmp_less(result, call.written ? call.written->size : call.unrecorded_size);
-}
-
-bool is_beside_flushes(const change::Write& write, const Journals& journals) {
-  if (!journals.has_ignored_paths()) return false;
-  const std::optional<Status> file = cached_status_of(write.file);
-  if (!file || !file->is_regular()) return false;
-  const std::optional<Status> home = cached_status_of(journals.home().path());
-  return home && home->id.device == file->id.device;
+  const std::uint64_t size = call.written      ? call.written->size
+                             : call.unrecorded ? call.unrecorded->size
+                                               : 0;
+  return is_write && result < write_size_max && std::cmp_less(result, size);
 }
 
 void check_not_filled_by(const Journal& journal) {
@@ -71,15 +67,22 @@ void check_not_filled_by(const Journal& journal) {
                   journal.folder(), held >> 10));
 }
 
-bool RoomWaits::await_room(Journal& journal) {
-  const bool waits = given_up_.erase(&journal) == 0 && may_flush_;
-  const Instant deadline = Clock::now() + (waits ? patience : 0s);
-  for (; !has_room(journal); std::this_thread::sleep_for(probe_interval)) {
-    if (Clock::now() < deadline) continue;
-    given_up_.insert(&journal);
-    return false;
+RoomWaits::Outcome RoomWaits::await_room(Journal& journal, bool may_be_flush) {
+  if (!may_be_flush) return has_room(journal) ? Outcome::was_there : Outcome::full;
+  const Instant deadline = Clock::now() + (given_up_.erase(&journal) > 0 ? 0s : patience);
+  if (has_room(journal)) return Outcome::was_there;
+  while (Clock::now() < deadline) {
+    std::this_thread::sleep_for(probe_interval);
+    if (has_room(journal)) return Outcome::came_back;
   }
-  return true;
+  given_up_.insert(&journal);
+  return Outcome::full;
+}
+
+bool may_ask_too_much(const user_regs_struct& registers) {
+  constexpr auto calls = std::to_array<unsigned long long>(
+      {SYS_fallocate, SYS_setxattr, SYS_lsetxattr, SYS_fsetxattr});
+  return std::ranges::count(calls, registers.orig_rax) > 0;
 }
 
 }  // namespace tocsin::snapshot::files

@@ -13,8 +13,8 @@ namespace tocsin::snapshot::files {
 // Whether a call that has returned so has failed, or fallen short, for lack of room.
 [[nodiscard]] bool has_found_no_room(const Recorder::Call& call, const user_regs_struct& registers);
 
-// Whether that write is to an ignored file on the disk that flushes go to.
-[[nodiscard]] bool is_beside_flushes(const change::Write& write, const Journals& journals);
+// Whether that call is one that a disk with room refuses too, and that programs then do without.
+[[nodiscard]] bool may_ask_too_much(const user_regs_struct& registers);
 
 // For a disk that stays full. Throws Error if undo records take up some of it, since the program
 // might have fitted without them, and need not notice that it does not.
@@ -22,14 +22,13 @@ void check_not_filled_by(const Journal& journal);
 
 class RoomWaits {
  public:
-  explicit RoomWaits(bool may_flush) : may_flush_(may_flush) {}
+  enum class Outcome : std::uint8_t { was_there, came_back, full };
 
-  // Returns whether that journal's disk has room again. If the job may flush it blocks, but once
+  // Looks for room on that journal's disk. If a flush may have taken it, this blocks, but once
   // for each time that the disk fills up.
-  [[nodiscard]] bool await_room(Journal& journal);
+  [[nodiscard]] Outcome await_room(Journal& journal, bool may_be_flush);
 
  private:
-  bool may_flush_;
   std::set<const Journal*> given_up_;
 };
 

@@ -241,11 +241,7 @@ void Tracer::start_change(pid_t thread, const change::Change& change, bool has_l
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);
   }
-  const auto* write = std::get_if<change::Write>(&change);
-  if (may_flush_ && write != nullptr && call.is_empty() &&
-      is_beside_flushes(*write, recorder_.journals()))
-    call.unrecorded_size = write->size;
-  if (call.is_empty() && call.unrecorded_size == 0 && !has_locks) return resume(thread);
+  if (call.is_empty() && !call.unrecorded && !has_locks) return resume(thread);
   calls_.emplace(thread, std::move(call));
   resume_until_return(thread);
 }
@@ -282,16 +278,25 @@ void Tracer::on_call_returned(pid_t thread) {
     return;
   }
   const auto call = calls_.find(thread);
-  const bool may_go_on =
-      !registers || call == calls_.end() || !has_found_no_room(call->second, *registers) ||
-      attempt(thread, [&] { on_no_room(thread, recorder_.journal_of(call->second)); });
+  const bool may_go_on = !registers || call == calls_.end() ||
+                         !has_found_no_room(call->second, *registers) ||
+                         attempt(thread, [&] { on_no_room(thread, call->second, *registers); });
   const auto result = registers ? std::optional<long>(registers->rax) : std::nullopt;
   if (complete_call(thread, result) && may_go_on) resume(thread);
 }
 
-void Tracer::on_no_room(pid_t thread, Journal& journal) {
-  if (!room_waits_.await_room(journal)) return check_not_filled_by(journal);
-  if (may_flush_) handlers_.on_out_of_room({thread});
+void Tracer::on_no_room(pid_t thread, const Recorder::Call& call,
+                        const user_regs_struct& registers) {
+  using enum RoomWaits::Outcome;
+  Journal* journal = recorder_.journal_of(call);
+  if (journal == nullptr) return;
+  // A rollback repeats what goes to an ignored file, so that takes a disk that flushes go to.
+  const bool may_be_flush =
+      may_flush_ && (!call.unrecorded || recorder_.journals().is_home_on(call.unrecorded->device));
+  const RoomWaits::Outcome room = room_waits_.await_room(*journal, may_be_flush);
+  if (room == full) return check_not_filled_by(*journal);
+  if (may_be_flush && (room == came_back || !may_ask_too_much(registers)))
+    handlers_.on_out_of_room({thread});
 }
 
 bool Tracer::complete_call(pid_t thread, std::optional<long> result) {

@@ -44,7 +44,6 @@ class Tracer {
         drops_sigterm_(settings.drops_sigterm),
         may_flush_(settings.durable),
         handlers_(std::move(handlers)),
-        room_waits_(may_flush_),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()) {}
 
@@ -77,7 +76,7 @@ class Tracer {
   void start_change(pid_t thread, const change::Change& change, bool has_locks);
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
-  void on_no_room(pid_t thread, Journal& journal);
+  void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
   [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
