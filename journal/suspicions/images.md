@@ -27,5 +27,6 @@
 | A false "somebody else" in random file operations, and for a shared output | Two causes were [found](../bugs/reused-inode-blames-somebody-else.md) and [cured](../bugs/torn-time-blames-somebody-else.md), and the job's own `chattr` was a third. The campaigns were not run again |
 | Equal names and device numbers skip the check for a namesake. A drain checks only 256 files | Both shown, and [fixed](../bugs/namesake-on-a-host-of-the-same-name.md) |
 | A wrapper is made to load `libgcc_s`, or to load inside a signal's handler | Both shown, and [fixed](../bugs/saving-a-wrapper-harms-it.md) |
+| The removal of a hard link is undone wrongly on FUSE | Not shown: 12 orders of link, write and removal went back rightly, on bindfs and on the caching file system of the tests |
 | `sync_path` ignores a failed `open` | Shown with no descriptor left (`tests/snapshot/files/sync_test.cpp`). It now fails, or syncs the whole file system if it may not open the file |
 | The times of folders do not go back | True, and [said](../../docs/protected-files.md#limits) |

@@ -4,6 +4,7 @@
 
 #include <array>
 #include <ctime>
+#include <utility>
 
 #include "base/script_name.hpp"
 #include "snapshot/image/raw.hpp"
@@ -22,6 +23,13 @@ bool has_settled(const struct stat& status) {
   return now.tv_sec - status.st_mtim.tv_sec > settling_time;
 }
 
+std::uint64_t birth_of(int file) {
+  struct statx status {};
+  system_call(SYS_statx, file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status);
+  if ((status.stx_mask & STATX_BTIME) == 0) return 0;
+  return status.stx_btime.tv_sec * 1'000'000'000ULL + status.stx_btime.tv_nsec;
+}
+
 bool is_script(int file, std::string_view path, const struct stat& status) {
   if ((raw::fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY) return false;
   std::array<char, 2> start{};
@@ -38,16 +46,30 @@ InputEdition InputEdition::of(int file, std::string_view path, const struct stat
       path.starts_with("/sys/"))
     return {};
   const std::uint64_t inode = is_script(file, path, status) ? no_inode : status.st_ino;
-  if (local.size > 0) return {inode, local.size, local.checksum};
+  if (local.size > 0)
+    return {inode, birth_of(file), status.st_mtim.tv_sec, local.size, local.checksum};
   if (inode != no_inode && !has_settled(status)) return {};
   const std::optional<std::uint64_t> checksum = checksum_of_pieces(file, size);
-  return checksum ? InputEdition{inode, size, *checksum} : InputEdition{};
+  return checksum ? InputEdition{inode, birth_of(file), status.st_mtim.tv_sec, size, *checksum}
+                  : InputEdition{};
 }
 
-bool InputEdition::is_replaced_by(int file) const {
+bool InputEdition::is_replaced_by(int file, const LocalFileSample& local) const {
   struct stat status {};
-  return inode != 0 && raw::fstat(file, &status) == 0 && status.st_ino != inode &&
-         checksum_of_pieces(file, size) != checksum;
+  if (inode == 0 || raw::fstat(file, &status) < 0) return false;
+  const std::uint64_t born_now_ns = birth_of(file);
+  if (status.st_ino == inode && (born_ns == 0 || born_now_ns == 0 || born_now_ns == born_ns))
+    return false;
+  if (checksum_of_pieces(file, size) != checksum) return true;
+  // A copy with the old time is believed. An undo makes such, of files whose digest may be stale.
+  const InputDigest& digest = local.digest;
+  const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  if (digest.covered > 0 && modified_ns != digest.modified_ns && !starts_with(file, digest))
+    return true;
+  // Where nothing vouches for the bytes between the pieces, the time has to.
+  const bool is_own_output = local.size > 0 && digest.covered == 0;
+  return digest.covered < size && !is_own_output && inode != no_inode &&
+         std::cmp_equal(status.st_size, size) && status.st_mtim.tv_sec != modified_s;
 }
 
 }  // namespace tocsin::image

@@ -15,7 +15,9 @@ struct InputEdition {
   // For a script, which must not be edited in place either.
   static constexpr std::uint64_t no_inode = UINT64_MAX;
 
-  std::uint64_t inode = 0;  // Zero if nothing is known.
+  std::uint64_t inode = 0;    // Zero if nothing is known.
+  std::uint64_t born_ns = 0;  // Zero if it is not known. An inode's number is soon used again.
+  std::int64_t modified_s = 0;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of a few pieces.
 
@@ -23,7 +25,7 @@ struct InputEdition {
   [[nodiscard]] static InputEdition of(int file, std::string_view path, const struct stat& status,
                                        const LocalFileSample& local);
   // A copy will do, as from an undo or a backup, and so will an edition that has only grown.
-  [[nodiscard]] bool is_replaced_by(int file) const;
+  [[nodiscard]] bool is_replaced_by(int file, const LocalFileSample& local) const;
 };
 
 }  // namespace tocsin::image

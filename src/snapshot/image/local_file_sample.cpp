@@ -71,6 +71,8 @@ bool is_on_local_disk(int file) {
   return raw::fstatfs(file, &system) == 0 && std::ranges::count(local_types, system.f_type) > 0;
 }
 
+}  // namespace
+
 bool starts_with(int file, const InputDigest& digest) {
   struct alignas(piece_size) Block {
     std::array<std::byte, 64 * piece_size> bytes;
@@ -85,8 +87,6 @@ bool starts_with(int file, const InputDigest& digest) {
   }
   return sum.finish() == digest.checksum;
 }
-
-}  // namespace
 
 std::optional<std::uint64_t> checksum_of_pieces(int file, std::uint64_t size) {
   alignas(piece_size) std::array<std::byte, piece_size> piece;

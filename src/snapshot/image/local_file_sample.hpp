@@ -18,6 +18,8 @@ struct InputDigest {
   static auto fields(auto& self) { return std::tie(self.covered, self.checksum, self.modified_ns); }
 };
 
+[[nodiscard]] bool starts_with(int file, const InputDigest& digest);
+
 // A process asks for one as it does with a NameQuery.
 struct DigestQuery {
   static constexpr int address = -0x7c53;

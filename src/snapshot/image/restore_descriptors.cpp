@@ -55,8 +55,9 @@ bool must_go_back(int inherited, const OpenFile& file) {
   return offset != saved && !has_grown;
 }
 
-void check_edition(const InputEdition& saved, const std::string& path, int file) {
-  if (!saved.is_replaced_by(file) || is_system_file(path) || is_ignored(path)) return;
+void check_edition(const OpenFile& saved, const std::string& path, int file) {
+  if (!saved.edition.is_replaced_by(file, saved.sample) || is_system_file(path) || is_ignored(path))
+    return;
   throw Error(fmt::format(
       "somebody else has replaced {}, which it was reading; put the old one back, or name it with "
       "--protect-ignore to read on in the new",
@@ -233,7 +234,7 @@ void DescriptorTable::open_named(const OpenFile& file) {
   hold(file.number, descriptor, fmt::format("open {} again", path));
   if (!is_shared) {
     check_for_namesake(file.sample, path, held_[file.number]);
-    check_edition(file.edition, path, held_[file.number]);
+    check_edition(file, path, held_[file.number]);
   }
   if (!is_shared || must_go_back(held_[file.number], file))
     ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
