@@ -16,9 +16,25 @@ the job rolls back: up to ten times for a version that is not on disk, since a f
 **Cost.** On a disk with room for fewer than four versions: one more file for each node in a flush, a few listings, and more calls of `statvfs`. A protected
 job with `--checkpoint-dir` whose disk is full for good waits 10 s for its first error.
 
-**Left.** A limit that nothing shows can be found only by reaching it, and nothing watches the writes of a program that uses `recovery.h`
-(`tests/known_bugs/store/flush-reaches-hidden-quota`). Nor does the tracer see an error that a file server gives only at `close`. To repeat
-the write was rejected: NFS reports there that *earlier* bytes were lost, and a success would hide that. `quotactl` would show the quotas of local disks, though
-not of NFS or Lustre. It has not been tried, for lack of a kernel with quotas. A version that fits keeps its room, like any other file.
+**Left.** Nothing watches the writes of a program that uses `recovery.h` (`tests/known_bugs/store/flush-reaches-hidden-quota`). Its write gets a true error, and no checkpoint is harmed.
+
+No way of writing a flush avoids that. Take a limit that shows only by a refusal, and a flush that fits if the limit is high. It takes the room in some order, and does the same
+under a lower limit until it is refused. Let that limit be just what it has taken after one of its steps: the disk is then full until the flush has heard of it, and a write of the
+program's at that moment fails. So the program must be watched, as `--protect` does, or be stopped for each flush, with its threads and children. The latter ends the background flush that
+`recovery.h` promises, and a stalled disk would stall the job.
+
+The moment can only be made shorter. To reserve each part first with `fallocate` was tried, with that case's program. These are the records lost of 2,000, in five jobs each:
+
+| Limit | As it is | With `fallocate` |
+|---|---|---|
+| A real quota of Btrfs | 2, 0, 0, 0, 0 | 0, 0, 0, 0, 0 |
+| A small ext4, hidden from `statvfs` | 2, 1, 1, 1, 8 | 1, 4, 1, 5, 12 |
+| A small tmpfs, likewise | 8, 16, 6, 9, 11 | 4, 8, 4, 10, 7 |
+
+The last two take all that there is before they refuse, and NFS 3 has no such call. So it was dropped. `quotactl` would show the quotas of local disks, though
+not of NFS or Lustre. It has not been tried, for lack of a kernel with quota formats.
+
+Nor does the tracer see an error that a file server gives only to the program's `close`. It does sync each such file through a descriptor of its own, and ends the job if that fails. To repeat
+the write was rejected: NFS reports there that *earlier* bytes were lost, and a success would hide that. A version that fits keeps its room, like any other file.
 
 Reproducers: flushes-of-several-nodes-fill-disk, protected-job-loses-records-under-quota, refused-reservation-rolls-back-ten-times-per-node
