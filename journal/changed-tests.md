@@ -488,3 +488,5 @@ Seven tests in `test_protect_resuming.py` resume from a backup, from a copy made
 All that they checked before is checked after that, so they are stricter by that refusal.
 
 The tests of an old kernel in `test_protect_parking.py`, **after they failed**: a sanitized agent refused to start behind their preloaded library. They now tell the sanitizer to allow that.
+
+`known_bugs/undo/passing-link-taken-for-an-edit` holds, and is replaced by `idle-chmod-of-large-file-taken-for-an-edit`, which shows what is left. `test_a_checksum_tells_an_idle_chmod_from_an_edit` has the old case.

@@ -309,6 +309,7 @@ NodeFiles::Work NodeFiles::on(const Forget& forget) {
 }
 
 NodeFiles::Work NodeFiles::on(const Leave&) {
+  contents().add_checksums_to_marks();
   journals_.leave();
   return {};
 }

@@ -31,7 +31,10 @@ class NodeFiles {
   // Throws Error.
   [[nodiscard]] Work serve(const Request& request);
 
-  void mark_end() const { journals_.mark_end(); }
+  void mark_end() {
+    journals_.mark_end();
+    contents().add_checksums_to_marks();
+  }
 
  private:
   Work on(const Cut& cut);

@@ -338,6 +338,34 @@ def test_a_later_ctime_alone_is_no_edit(new_cluster, folder, ours, theirs):
     assert (folder / "out").read_text() == "old\n"
 
 
+def move_only_the_ctime(path):
+    before = path.stat()
+    while path.stat().st_ctime_ns <= before.st_ctime_ns + 2 * 10**7:
+        path.chmod(before.st_mode)
+        os.link(path, path.with_name("backup"))
+        path.with_name("backup").unlink()
+
+
+@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_and_keep_the_time])
+@pytest.mark.parametrize("when", ["after a rename", "between writes", "between jobs"])
+def test_a_checksum_tells_an_idle_chmod_from_an_edit(new_node, folder, theirs, when):
+    (folder / "out").write_text("old\n")
+    node = new_node(folder, 0, durable=True)
+    node.shell("echo ours >> out")
+    if when == "between jobs":
+        node.close()
+        node = new_node(folder, 0, job=2, durable=True)
+    else:
+        node.shell("mv out aside; mv aside out")  # That ends the burst.
+    theirs(folder / "out")
+    if when == "between writes":
+        node.shell("echo more >> out")
+    if theirs is overwrite_and_keep_the_time:
+        return check_named(Cluster([node]), folder, "out")
+    Cluster([node]).roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
 def test_an_edit_just_after_a_crash(new_node, folder):
     (folder / "out").write_text("old\n")
     first = new_node(folder, 0, durable=True)

@@ -62,6 +62,7 @@ class Journal {
   void append(Entry entry, std::uint64_t call = 0);
   // Of the last record.
   [[nodiscard]] std::uint64_t time() const { return time_; }
+  [[nodiscard]] bool has_log() const { return log_.has_value(); }
   // For the bursts in the current log, which must have a record.
   [[nodiscard]] MarkWriter& marks();
   // After this the recorded changes may go ahead. It fails if this node is fenced.

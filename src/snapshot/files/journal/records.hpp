@@ -78,13 +78,14 @@ struct BurstStart {
   std::uint32_t owner = 0;
   InodeState found;
   std::int64_t born_ns = 0;
+  std::optional<std::uint64_t> checksum;  // Only if `found` may hide an edit.
 
   [[nodiscard]] Sighting seen() const {
     return {inode, S_IFREG, owner, before, has_other_names, born_ns, found.changed_ns};
   }
   static auto fields(auto& self) {
     return std::tie(self.path, self.inode, self.before, self.has_other_names, self.owner,
-                    self.found, self.born_ns);
+                    self.found, self.born_ns, self.checksum);
   }
 };
 
@@ -136,11 +137,12 @@ struct BurstEnd {
   std::optional<InodeState> left;  // By its last write. Empty if the file is mapped or networked.
   bool has_written = false;        // By a call.
   bool has_seen_write = false;     // While the file was mapped, by a call that was not this node's.
+  std::optional<std::uint64_t> checksum;  // Of the file as `left` has it. See file_checksum.hpp.
 
   friend bool operator==(const BurstEnd&, const BurstEnd&) = default;
   static auto fields(auto& self) {
     return std::tie(self.inode, self.after, self.is_exact, self.own_size, self.times, self.growth,
-                    self.left, self.has_written, self.has_seen_write);
+                    self.left, self.has_written, self.has_seen_write, self.checksum);
   }
 };
 

@@ -32,6 +32,7 @@ BurstEnd Contents::File::so_far(FileId id) const {
   BurstEnd end{id.inode, left.stamp, is_exact(), left.stamp.size, times, growth};
   if (!is_mapped && !journal->is_networked()) end.left = left;
   end.has_written = has_written;
+  if (has_written) end.checksum = checksum;
   end.has_seen_write = has_seen_write;
   end.growth.add(growth_under_way);
   return end;
@@ -71,6 +72,7 @@ std::optional<Contents::Writing> Contents::before_truncation(const change::Trunc
 Contents::Writing Contents::start_writing(File& file, Writing writing) {
   if (file.is_mapped) note_others_writes();
   file.has_written = true;
+  file.checksum.reset();
   file.growth_under_way.add(writing.growth);
   ++file.writes_under_way;
   try {
@@ -235,13 +237,20 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
     state.descriptors.insert(file);
     return &state;
   }
+  const InodeState found = inode_state_of(status);
+  const auto known = files_.find(id);
+  const bool may_hide_edit = known != files_.end() && known->second.checksum &&
+                             found.hides_change_since(known->second.left);
+  const std::optional<std::uint64_t> checksum =
+      may_hide_edit ? checksums_.checksum_of(target->handle.get(), found) : std::nullopt;
   target->journal->append(BurstStart{.path = target->path,
                                      .inode = id.inode,
                                      .before = status.stamp,
                                      .has_other_names = !target->is_removed && status.links > 1,
                                      .owner = status.attributes.owner,
-                                     .found = inode_state_of(status),
-                                     .born_ns = status.born_ns});
+                                     .found = found,
+                                     .born_ns = status.born_ns,
+                                     .checksum = checksum});
   const std::uint64_t start_time = target->journal->time();
   target->journal->commit();
   if (!target->is_removed) on_burst_(*target->journal, target->path);
@@ -258,7 +267,7 @@ Contents::File* Contents::start_burst(const std::string& file, FileId& id) {
   follow(state, *target);
   state.opened = std::move(*opened);
   state.descriptors = {file};
-  state.left = inode_state_of(status);
+  state.left = found;
   state.has_written = state.has_seen_write = false;
   state.times = {status.stamp.modified_ns, status.stamp.modified_ns};
   state.last_write = Clock::now();
@@ -301,9 +310,29 @@ void Contents::save(FileId id, Extent extent) {
   file.journal->commit();
 }
 
+void Contents::take_checksum(File& file) {
+  if (file.has_written && file.is_exact() && file.writes_under_way == 0)
+    file.checksum = checksums_.checksum_of(file.handle.get(), file.left);
+}
+
+void Contents::add_checksums_to_marks() {
+  try {
+    for (const FileId id : bursting_) {
+      File& file = files_.at(id);
+      if (!file.journal->has_log()) continue;
+      take_checksum(file);
+      if (file.has_written && file.checksum) update_mark(file, id);
+    }
+  } catch (const Error&) {
+    // The marks are true without them.
+  }
+}
+
 void Contents::end_burst_if_idle(FileId id) {
-  const File& file = files_.at(id);
-  if (file.writes_under_way == 0 && !file.is_mapped) end_burst(id);
+  File& file = files_.at(id);
+  if (file.writes_under_way > 0 || file.is_mapped) return;
+  take_checksum(file);
+  end_burst(id);
 }
 
 // Each name of a file may have a cache of its own.

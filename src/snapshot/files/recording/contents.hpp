@@ -5,6 +5,7 @@
 #include <set>
 
 #include "base/time.hpp"
+#include "snapshot/files/journal/file_checksum.hpp"
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/extents.hpp"
 #include "snapshot/files/recording/target.hpp"
@@ -61,6 +62,8 @@ class Contents {
   [[nodiscard]] bool is_new(const Target& target) const;
   [[nodiscard]] bool has_bursts() const { return !bursting_.empty(); }
   void end_idle_bursts(Instant now);
+  // For a node that is about to leave or exit, whose bursts then have no end. It does not throw.
+  void add_checksums_to_marks();
   // Writes back what a file server lacks of the bursts that are not idle, such as of mapped files.
   void flush_open_bursts();
   // Call `note_others_writes` when this descriptor is readable. It is negative until it is needed.
@@ -76,6 +79,7 @@ class Contents {
     std::uint64_t generation = 0;
     std::uint64_t first_size = 0;
     bool is_new = false;
+    std::optional<std::uint64_t> checksum;  // Since this node's last write.
     Extents saved;
 
     // These are about the burst, which lasts for as long as `handle` is open.
@@ -109,6 +113,7 @@ class Contents {
   void follow(File& file, Target& target);
   void save(FileId id, Extent extent);
   static void flush(const File& file);
+  void take_checksum(File& file);
   void end_burst_if_idle(FileId id);
   void end_burst(FileId id);
 
@@ -120,6 +125,7 @@ class Contents {
   std::map<FileId, Descriptor> mapped_read_only_;
   // Such a file shares its cached size with whatever has its old name. See Target::is_moved.
   bool has_met_moved_file_ = false;
+  ChecksumBudget checksums_;
   WriteWatch write_watch_;  // Of the files that are mapped for writing.
 };
 

@@ -4,6 +4,7 @@
 #include <ranges>
 #include <span>
 
+#include "snapshot/files/journal/file_checksum.hpp"
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
@@ -69,7 +70,7 @@ class Audit {
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;
       return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status) &&
-             !has_hidden_edit(*name.file, *status);
+             !has_hidden_edit(*name.file, *status, path);
     }
     // The name may lead to what it did before the last call, or to a file that an undo has made.
     if (!status || !status->is_regular() || status->stamp.size == 0) return true;
@@ -126,9 +127,11 @@ class Audit {
   }
 
   // An edit after which the size and the time were put back, once the job had written to the file.
-  [[nodiscard]] bool has_hidden_edit(const File& file, const Status& status) const {
+  [[nodiscard]] bool has_hidden_edit(const File& file, const Status& status,
+                                     const std::string& path) const {
     if (file.is_untracked || history_.is_networked) return false;
     std::optional<InodeState> latest;
+    std::optional<std::uint64_t> checksum;  // After the last write.
     bool is_written = false;
     for (const Step* step : file.steps) {
       // An undo to a later version has moved the ctime too.
@@ -139,15 +142,23 @@ class Audit {
         continue;
       }
       const auto* burst = std::get_if<BurstStart>(&step->entry);
-      if (burst != nullptr && is_written && burst->found.hides_change_since(*latest)) return true;
+      if (burst != nullptr && is_written && burst->found.hides_change_since(*latest) &&
+          !(checksum && burst->checksum == checksum)) {
+        return true;
+      }
       const BurstEnd* end = burst != nullptr ? end_of(*step) : nullptr;
       const std::optional<InodeState>& left = end != nullptr ? end->left : step->left;
       // The job may have used another name that is not rolled back.
       if (!left || left->links > 1) return false;
       if (!latest || left->changed_ns >= latest->changed_ns) latest = left;
-      is_written = is_written || (end != nullptr && end->has_written);
+      if (end == nullptr || !end->has_written) continue;
+      is_written = true;
+      checksum = end->checksum;
     }
-    return is_written && inode_state_of(status).hides_change_since(*latest);
+    const InodeState now = inode_state_of(status);
+    return is_written && now.hides_change_since(*latest) &&
+           !(checksum &&
+             checksum_of_file(Place(journal_.reach(path)).handle().get(), now) == checksum);
   }
 
   // Nodes on one host see each other's writes.

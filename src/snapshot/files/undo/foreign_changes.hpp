@@ -11,7 +11,8 @@ namespace tocsin::snapshot::files {
 //   Each stamp   that a burst found, or that a file has now, has to be one that a burst left, or
 //                from a time when another node's burst was under way.
 //   Each size    has to be within what all of the file's bursts can have added.
-//   Each ctime   has to be one that the job left, unless a new mode, owner or link accounts for it.
+//   Each ctime   has to be one that the job left, unless a new mode, owner or link accounts for it,
+//                or a checksum shows that the bytes are the job's.
 //   Each write   that a node saw while it had the file mapped has to be another node's.
 //
 // A burst with no end is known by its mark, and an interrupted undo by its log.
