@@ -35,11 +35,14 @@ struct CheckpointMessage {
     save,
     // `number` is the image's size. A second descriptor is the node's new file for shared regions.
     restore,
+    inspect,     // As `restore`, but before the undo, and it only looks
+                 // (snapshot/image/inspection.hpp).
     share_file,  // The answer to `offer_file`, with the descriptor that the process is to use.
     renew,
     resume,
     // Reports. Those after `restored` have a text, which follows the words "rank N ".
     parked,
+    inspected,
     saved,    // `number` is the image's size.
     started,  // `number` is the pid of the process that is to become the rank. It has no answer.
     // With a descriptor of a file that the ranks had inherited, and that has been opened again.

@@ -314,6 +314,42 @@ def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has
     assert not list(disk.view.glob(".tocsin-*"))
 
 
+def leave_a_result(next_run, change):
+    """Returns how to start a job that has been saved, made `change`, written a result and crashed."""
+    def start():
+        return next_run().start("sh", "-c", 'exec 7<input; ./model "$@"; true', "sh", "@a", f"0:{change}; echo done >> result", "@b",
+                                ranks=2, nodes=2, flags=ON_DISK)
+
+    folder = next_run().folder
+    shutil.copy(STEPS, folder / "model")
+    (folder / "input").write_text("one\n")
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (folder / "b").touch()
+    return folder, start
+
+
+@pytest.mark.parametrize("name, is_replaced", [("model", True), ("input", False)], ids=["rebuilt", "removed"])
+def test_a_resume_that_cannot_restore_its_ranks_leaves_the_results_alone(next_run, name, is_replaced):
+    folder, start = leave_a_result(next_run, "true")
+    (folder / name).rename(folder / "original")
+    if is_replaced:
+        shutil.copy("/bin/true", folder / name)
+    refused = start()
+    assert refused.wait() != 0 and "cannot be restored" in refused.stderr and f"{folder}/{name}" in refused.stderr
+    assert processes.text_of(folder / "result") == "done\n"
+    (folder / "original").replace(folder / name)
+    assert start().wait() == 0 and (folder / "result").read_text() == "done\n"
+
+
+@pytest.mark.parametrize("change", ["rm model input", "cp /bin/true new; mv new model; mv input used"])
+def test_what_the_job_has_itself_changed_is_no_reason_to_refuse(next_run, change):
+    folder, start = leave_a_result(next_run, change)
+    assert start().wait() == 0 and (folder / "result").read_text() == "done\n"
+
+
 def test_results_may_be_moved_away_and_a_log_added_to_between_runs(next_run):
     def start():
         return next_run().start(STEPS, "0+log", "0=one", "0:echo 1 > day; echo 1 > latest", "@a", "0=two", "0:echo 2 > latest",

@@ -140,6 +140,11 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
   ask(describe_undo(plan, saver), caller, std::move(done));
 }
 
+void FileRollback::foresee_undo(JobId saver, const Lifetime& caller, Handler done) {
+  ask(files::Foresee{saver, refresh_.has_outputs() ? refresh_.first_outputs() : Bytes()}, caller,
+      std::move(done));
+}
+
 void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
                               Handler done) {
   files::Undo undo = describe_undo(plan, saver);

@@ -68,7 +68,12 @@ void HostRestore::fetch_image(ProcessId process, std::function<void()> next) {
 
 void HostRestore::on_held() { count_down(); }
 
-void HostRestore::restore(Handler done) {
+void HostRestore::inspect(Handler done) { send_images(Kind::inspect, std::move(done)); }
+
+void HostRestore::restore(Handler done) { send_images(Kind::restore, std::move(done)); }
+
+void HostRestore::send_images(Kind order, Handler done) {
+  order_ = order;
   done_ = std::move(done);
   unfinished_ = parts_.size() + 1;
   for (const ProcessId process : parts_ | std::views::keys) send_image(process);
@@ -84,12 +89,12 @@ void HostRestore::send_image(ProcessId process) {
   }
   ImageStore::Shard& image = parts_.at(process).image;
   if (services_.channels.send(process,
-                              {.kind = Kind::restore,
+                              {.kind = order_,
                                .number = image.size,
                                .checksum = image.checksum,
                                .has_moved = has_moved},
                               std::array{image.file.get(), regions.get()})) {
-    image = {};
+    if (order_ == Kind::restore) image = {};
     return;
   }
   unsent_.push_back(process);
@@ -125,6 +130,8 @@ void HostRestore::resend_images() {
 void HostRestore::on_report(ProcessId process, const CheckpointMessage& report, Descriptor file) {
   if (report.kind == Kind::started) {
     on_started(process, static_cast<pid_t>(report.number));
+  } else if (report.kind == Kind::inspected) {
+    count_down();
   } else if (report.kind == Kind::offer_file) {
     share_file(process, std::string(report.text()), std::move(file));
   } else if (report.kind == Kind::shared) {

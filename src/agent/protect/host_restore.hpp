@@ -22,6 +22,8 @@ class HostRestore {
   // Starts a restorer for each process, waits until all are held, and fetches their images
   // meanwhile.
   void prepare(Handler done);
+  // Has each look for what would keep it from being restored after the undo.
+  void inspect(Handler done);
   // Turns them into the saved processes, which stay parked.
   void restore(Handler done);
   void resume();
@@ -39,6 +41,7 @@ class HostRestore {
   void fetch_roster(bool recheck);
   void start(const Roster& roster);
   void fetch_image(ProcessId process, std::function<void()> next);
+  void send_images(board::CheckpointMessage::Kind order, Handler done);
   void send_image(ProcessId process);
   void share_file(ProcessId process, const std::string& key, Descriptor offered);
   [[nodiscard]] std::size_t machine_of(NodeId node) const;
@@ -62,8 +65,9 @@ class HostRestore {
   Timer resend_timer_{services_.context.loop, [this] { resend_images(); }};
   WaitRegistry::Registration resend_wait_;
 
-  Handler done_;                // Of the step that is under way.
-  std::size_t unfinished_ = 0;  // How many things that step still waits for.
+  board::CheckpointMessage::Kind order_{};  // That goes with the images.
+  Handler done_;                            // Of the step that is under way.
+  std::size_t unfinished_ = 0;              // How many things that step still waits for.
   std::size_t shared_count_ = 0;
   Lifetime lifetime_;
 };

@@ -110,7 +110,7 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
   const auto on_held = [this, done](const PhaseResult& result) {
-    result.kind == PhaseResult::Kind::ok ? done({}) : on_unavailable(result.reason);
+    result.kind == PhaseResult::Kind::ok ? inspect(done) : on_unavailable(result.reason);
   };
   files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
@@ -121,8 +121,16 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
                  }));
 }
 
+// Once an undo has begun, there is nothing left to spare, and other hosts' caches may be stale.
+void Protection::inspect(const std::function<void(PhaseResult)>& done) {
+  if (has_undone_ || settled_.job == context_.settings.job) return done({});
+  files_.foresee_undo(settled_.job, current_->lifetime,
+                      unless_failed(done, [this, done] { current_->restore->inspect(done); }));
+}
+
 // Newer versions become void before any file changes, but not for an undo that would be refused.
 void Protection::undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done) {
+  has_undone_ = true;
   const auto change_files = [=, this] {
     files_.undo(plan, settled_.job, current_->lifetime, finishing(done));
   };

@@ -56,6 +56,7 @@ class Protection final : public Rollback {
   void begin_run(const std::function<void(std::uint64_t)>& done);
   void prepare(const protocol::Plan& plan, Attempt& attempt,
                const std::function<void(PhaseResult)>& done);
+  void inspect(const std::function<void(PhaseResult)>& done);
   void undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);
@@ -84,6 +85,7 @@ class Protection final : public Rollback {
   std::optional<store::Stamp> parked_since_;  // If no process has run since that version.
   store::Stamp retried_for_room_ = 0;  // The last version that was gone back to for a full disk.
   int retries_for_room_ = 0;
+  bool has_undone_ = false;
   std::unique_ptr<Current> current_;
 
   // When the program last was in the state of the newest confirmed checkpoint.

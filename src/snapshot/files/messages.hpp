@@ -96,6 +96,15 @@ struct Quiesce {
   static auto fields(auto& self) { return std::tie(self.version); }
 };
 
+// May follow that, for a version of an earlier job. Until the undo, the processes may then ask
+// which paths it will change (image/inspection.hpp).
+struct Foresee {
+  JobId saver{};
+  Bytes outputs;  // As in Undo.
+
+  static auto fields(auto& self) { return std::tie(self.saver, self.outputs); }
+};
+
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
 // files are right once all have answered. An undo that was interrupted is continued by the next.
 struct Undo {
@@ -161,7 +170,7 @@ struct Leave {};
 struct Finish {};
 
 using Request = std::variant<Cut, Sync, Quiesce, Undo, Refresh, Learn, UseJournal, Forget, Leave,
-                             Finish, CheckDeparture>;
+                             Finish, CheckDeparture, Foresee>;
 
 // An open file that has been unlinked.
 struct NamelessFile {

@@ -134,7 +134,11 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
                .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
-               .digest_of = std::bind_front(&InputDigests::of, &digests_)}) {}
+               .digest_of = std::bind_front(&InputDigests::of, &digests_),
+               .may_be_undone =
+                   [this](const std::string& path) {
+                     return !forecast_ || forecast_->may_change(path);
+                   }}) {}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||
@@ -259,7 +263,15 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   return work;
 }
 
+NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
+  forecast_.emplace(journals_, foresee.saver, quiesced_version_,
+                    foresee.outputs.empty() ? std::vector<ListEntry>()
+                                            : OutputStates::journals_since(foresee.outputs));
+  return {};
+}
+
 NodeFiles::Work NodeFiles::on(const Undo& request) {
+  forecast_.reset();
   if (!request.outputs.empty()) {
     outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));

@@ -6,6 +6,7 @@
 #include "snapshot/files/recording/outputs.hpp"
 #include "snapshot/files/tracing/nameless_files.hpp"
 #include "snapshot/files/tracing/tracer.hpp"
+#include "snapshot/files/undo/forecast.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -41,6 +42,7 @@ class NodeFiles {
   Work on(const CheckDeparture& check);
   Work on(const Sync& sync);
   Work on(const Quiesce& quiesce);
+  Work on(const Foresee& foresee);
   Work on(const Undo& request);
   Work on(const Refresh& refresh);
   Work on(const Learn& learn);
@@ -64,6 +66,7 @@ class NodeFiles {
   Recorder recorder_;
   NameLocks name_locks_;
   Tracer tracer_;
+  std::optional<Forecast> forecast_;
   bool has_quiesced_ = false;
   std::uint64_t quiesced_version_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.

@@ -47,11 +47,16 @@ Descriptor open_unchanged(const std::string& path, const FileIdentity& identity)
       ::access(path.c_str(), R_OK) == 0 ? "is not the same file any more" : "cannot be read"));
 }
 
-std::vector<int> open_mapped_files(const Description& image, DescriptorTable& table) {
+std::vector<bool> find_written_mappings(const Description& image) {
   std::vector<bool> is_written(image.mapped_files.size());
   for (const Region& region : image.regions) {
     if (region.writes_to_file()) is_written[region.file] = true;
   }
+  return is_written;
+}
+
+std::vector<int> open_mapped_files(const Description& image, DescriptorTable& table) {
+  const std::vector<bool> is_written = find_written_mappings(image);
   std::vector<int> files;
   for (const MappedFile& file : image.mapped_files) {
     const std::string path = image.text(file.path);

@@ -11,6 +11,9 @@ namespace tocsin::image {
 // The file at `path`, or else the original that the agent has pinned. Throws HostMismatch.
 [[nodiscard]] Descriptor open_unchanged(const std::string& path, const FileIdentity& identity);
 
+// For each of the image's mapped files, whether the process may write to it.
+[[nodiscard]] std::vector<bool> find_written_mappings(const Description& image);
+
 // Opens each of the image's mapped files. If one has been replaced, it takes the original that the
 // agent has kept (base/redirection.hpp). Throws HostMismatch if a file is missing or has changed.
 // The table keeps the descriptors. A process can map more files than it can have open, so once

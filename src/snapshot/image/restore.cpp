@@ -9,6 +9,7 @@
 #include "snapshot/image/arrival.hpp"
 #include "snapshot/image/diversion.hpp"
 #include "snapshot/image/image.hpp"
+#include "snapshot/image/inspection.hpp"
 #include "snapshot/image/mapped_files.hpp"
 #include "snapshot/image/parking.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
@@ -64,11 +65,7 @@ void restore(int file, std::uint64_t offset, std::span<const int> passed,
   if (start.pid == 0) note_start();
   raise_soft_limits();
   const Description image = Description::read(file, offset);
-  if (const auto reason = mismatch(image.header.processor, start.processor)) {
-    throw HostMismatch(fmt::format(
-        "the processor {}, unlike the one that the process was saved on; use hosts of one kind",
-        *reason));
-  }
+  check_processor(image, start.processor);
 
   DescriptorTable descriptors(image, file, relatives.pids);
   Arrival arrival{};

@@ -55,15 +55,6 @@ bool must_go_back(int inherited, const OpenFile& file) {
   return offset != saved && !has_grown;
 }
 
-void check_edition(const OpenFile& saved, const std::string& path, int file) {
-  if (!saved.edition.is_replaced_by(file, saved.sample) || is_system_file(path) || is_ignored(path))
-    return;
-  throw Error(fmt::format(
-      "somebody else has replaced {}, which it was reading; put the old one back, or name it with "
-      "--protect-ignore to read on in the new",
-      path));
-}
-
 // For reading and writing, which never waits for another end. An empty path stands for a new pipe.
 Descriptor open_pipe(const std::string& path) {
   const std::string action = path.empty() ? "create a pipe" : fmt::format("open {} again", path);
@@ -102,6 +93,15 @@ void check_for_namesake(const LocalFileSample& saved, const std::string& path, i
     return;
   throw HostMismatch(fmt::format(
       "{} here is another file than the one that it was reading (see --protect-ignore)", path));
+}
+
+void check_edition(const OpenFile& saved, const std::string& path, int file) {
+  if (!saved.edition.is_replaced_by(file, saved.sample) || is_system_file(path) || is_ignored(path))
+    return;
+  throw Error(fmt::format(
+      "somebody else has replaced {}, which it was reading; put the old one back, or name it with "
+      "--protect-ignore to read on in the new",
+      path));
 }
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file,

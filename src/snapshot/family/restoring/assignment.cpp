@@ -146,9 +146,14 @@ void take_assignment_if_any() {
     if (is_rank) await_relatives(assignment);
     become_image(assignment);
   } catch (const Error&) {
-    const std::string& name = assignment.manifest.members[assignment.member].name;
-    report_failure(assignment.orders, is_rank ? "" : fmt::format("in its process `{}`, ", name));
+    const Manifest& manifest = assignment.manifest;
+    report_failure(assignment.orders, preface_for(manifest, manifest.members[assignment.member]));
   }
+}
+
+std::string preface_for(const Manifest& manifest, const Member& member) {
+  const bool is_rank = &member == &manifest.members[manifest.rank];
+  return is_rank ? "" : fmt::format("in its process `{}`, ", member.name);
 }
 
 void report_failure(int orders, const std::string& preface) {

@@ -44,4 +44,7 @@ void take_assignment_if_any();
 // count as one more fault.
 [[noreturn]] void report_failure(int orders, const std::string& preface = "");
 
+// That preface, for one of the manifest's own members.
+[[nodiscard]] std::string preface_for(const Manifest& manifest, const Member& member);
+
 }  // namespace tocsin::snapshot::family

@@ -15,6 +15,7 @@
 #include "snapshot/family/restoring/inherited_files.hpp"
 #include "snapshot/family/restoring/process_tree.hpp"
 #include "snapshot/family/restoring/shared_files.hpp"
+#include "snapshot/image/inspection.hpp"
 
 namespace tocsin::snapshot::family {
 namespace {
@@ -34,6 +35,23 @@ bool is_intact(const board::CheckpointChannel::Received& order) {
     offset += size;
   }
   return sum.finish() == order.message.checksum;
+}
+
+// Returns if it finds nothing wrong, or the image is damaged, which the restore will see to.
+void inspect_family(const board::CheckpointChannel& orders,
+                    const board::CheckpointChannel::Received& order) {
+  const int shard = order.descriptors[0].get();
+  std::string preface;
+  try {
+    const Manifest manifest = Manifest::read(shard);
+    for (const Member& member : manifest.members) {
+      if (member.wait_status) continue;
+      preface = preface_for(manifest, member);
+      image::inspect(image::Description::read(shard, member.offset));
+    }
+  } catch (const Error&) {
+    if (is_intact(order)) report_failure(orders.descriptor(), preface);
+  }
 }
 
 [[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders, int shard,
@@ -87,6 +105,11 @@ int run_restorer() {
   while (channel.has_backlog()) channel.flush();
 
   while (const auto order = orders.receive()) {
+    if (order->message.kind == CheckpointMessage::Kind::inspect) {
+      inspect_family(orders, *order);
+      orders.send({CheckpointMessage::Kind::inspected});
+      continue;
+    }
     if (!is_intact(*order)) {
       orders.send(CheckpointMessage::with_text(CheckpointMessage::Kind::damaged,
                                                "its image arrives here damaged"));

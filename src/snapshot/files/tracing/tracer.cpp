@@ -16,6 +16,7 @@
 #include "snapshot/files/tracing/filter.hpp"
 #include "snapshot/files/tracing/listings.hpp"
 #include "snapshot/files/tracing/name_queries.hpp"
+#include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
 
@@ -180,6 +181,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_undo_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::ChangeQuery::address) {
+      answer_change_query(thread, r.rsi);
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
@@ -209,6 +214,14 @@ void Tracer::answer_renewal_query(pid_t thread, std::uint64_t address) const {
   if (!query || query->first >= renewals_.size()) return;
   query->count = std::min(renewals_.size() - query->first, query->renewals.size());
   std::copy_n(&renewals_[query->first], query->count, query->renewals.begin());
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_change_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::ChangeQuery>(thread, address);
+  if (!query) return;
+  query->path.back() = '\0';
+  query->may_be_undone = handlers_.may_be_undone(query->path.data());
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

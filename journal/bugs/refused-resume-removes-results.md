@@ -1,0 +1,21 @@
+# A resume that could not restore its ranks had already removed results
+
+**Showed.** A model finished, and its wrapper's last step failed. The user rebuilt the program and ran the same command. It was rightly refused, but only after the
+undo had removed the result, which nothing could now make again but a run from the start. An upgrade of Tocsin, or an input that had gone, did the same.
+
+**Found by.** A tester of the operator's tools.
+
+**Cause.** The images were first looked at after the undo, since that may bring back files which they need.
+
+**Fix.** Before the first undo of a job that resumes, each restorer inspects its images: their format, their processor, their mapped files, and the inputs that they have open. What it
+finds counts as it would in the restore, unless the journals show that the job has itself changed that path. No host undoes before all have passed.
+
+**Test.** `test_a_resume_that_cannot_restore_its_ranks_leaves_the_results_alone` and `test_what_the_job_has_itself_changed_is_no_reason_to_refuse`, in
+`tests/jobs/test_protect_resuming.py`.
+
+**Cost.** A resume compares those files twice. A large mapped input whose time has changed is read twice.
+
+**Left.** Other refusals still follow the undo: an output that has been changed, or any by a host with an empty disk of its own for
+`--checkpoint-dir`, which cannot tell in time what the job has changed.
+
+Reproducers: refused-resume-removes-results

@@ -1,0 +1,72 @@
+#include "snapshot/image/inspection.hpp"
+
+#include <fcntl.h>
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include "base/error.hpp"
+#include "snapshot/image/mapped_files.hpp"
+
+namespace tocsin::image {
+namespace {
+
+bool may_be_undone(const std::string& path) {
+  // The job may have closed a folder on the way.
+  if (::access(path.c_str(), F_OK) != 0 && errno != ENOENT) return true;
+  ChangeQuery query;
+  if (path.size() >= query.path.size()) return true;
+  path.copy(query.path.data(), path.size());
+  std::ignore = ::write(ChangeQuery::address, &query, sizeof query);
+  return query.may_be_undone;
+}
+
+void check_unless_undone(const std::string& path, const auto& check) {
+  try {
+    check();
+  } catch (const Error&) {
+    if (!may_be_undone(path)) throw;
+  }
+}
+
+void check_input(const OpenFile& file, const std::string& path) {
+  struct stat status {};
+  if (::stat(path.c_str(), &status) != 0) throw_system_error(fmt::format("open {} again", path));
+  if (!S_ISREG(status.st_mode)) return;
+  const Descriptor opened(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  if (!opened) return;
+  check_for_namesake(file.sample, path, opened.get());
+  check_edition(file, path, opened.get());
+}
+
+// The others may be the new job's to give, or have checks of their own as outputs.
+bool is_input(const OpenFile& file, const std::string& path) {
+  return file.kind == OpenFile::Kind::named && file.other == -1 &&
+         (file.status_flags & O_ACCMODE) == O_RDONLY && !path.starts_with("/proc/");
+}
+
+}  // namespace
+
+void check_processor(const Description& image, const Processor& present) {
+  if (const auto reason = mismatch(image.header.processor, present)) {
+    throw HostMismatch(fmt::format(
+        "the processor {}, unlike the one that the process was saved on; use hosts of one kind",
+        *reason));
+  }
+}
+
+void inspect(const Description& image) {
+  check_processor(image, this_processor());
+  const std::vector<bool> is_written = find_written_mappings(image);
+  for (std::size_t index = 0; index < image.mapped_files.size(); ++index) {
+    if (is_written[index]) continue;
+    const MappedFile& file = image.mapped_files[index];
+    const std::string path = image.text(file.path);
+    check_unless_undone(path, [&] { std::ignore = open_unchanged(path, file.identity); });
+  }
+  for (const OpenFile& file : image.open_files) {
+    const std::string path = image.text(file.path);
+    if (is_input(file, path)) check_unless_undone(path, [&] { check_input(file, path); });
+  }
+}
+
+}  // namespace tocsin::image
