@@ -13,4 +13,7 @@ the last good version stays. Otherwise those that have failed are replaced, as b
 
 **Cost.** While shards spill, `tocsin_checkpoint` has one more reduction, and so waits for the slowest rank's copy. Checkpoints in memory do not.
 
-Reproducers: brief-spill-fault-kills-all-ranks
+**Then.** An attack on this fix showed that one node with most of the ranks, and a bad disk of its own, ended the job. The failures must now be on most nodes too
+(`test_so_are_most_ranks_if_they_are_all_on_one_node`).
+
+Reproducers: brief-spill-fault-kills-all-ranks, bad-spill-disk-under-most-ranks-ends-job

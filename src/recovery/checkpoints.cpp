@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <array>
 #include <filesystem>
+#include <set>
 #include <utility>
 
 #include "protocol/checkpoints/root.hpp"
@@ -32,12 +33,18 @@ constexpr std::uint64_t replication_failures_max = 3;
                                   label, allgather_items(comm, mine).front()));
 }
 
-// To replace a few ranks cures a fault of their hosts' disks. One that most have is of a disk that
-// they share, and if they all left, nobody would remain to replace them.
+// To replace some ranks cures a fault of their nodes' disks. One that most ranks and most nodes
+// have is of a disk that they share, and if they all left, nobody would remain to replace them.
 void check_most_have_written(Communicator& comm, std::int64_t label, const std::string& problem) {
   std::array<std::uint64_t, 1> failed{problem.empty() ? 0U : 1U};
   allreduce(comm, messaging::Operator::sum, failed);
-  if (std::cmp_greater(2 * failed[0], comm.size())) fail_at_all_ranks(comm, label, problem);
+  if (std::cmp_less_equal(2 * failed[0], comm.size())) return;
+  const std::vector<NodeId> mine(problem.empty() ? 0 : 1, comm.engine().self().node);
+  const std::vector<NodeId> of_failed = allgather_items(comm, mine);
+  std::set<NodeId> nodes;
+  for (const ProcessId member : comm.members()) nodes.insert(member.node);
+  if (2 * std::set(of_failed.begin(), of_failed.end()).size() > nodes.size())
+    fail_at_all_ranks(comm, label, problem);
 }
 
 }  // namespace

@@ -72,6 +72,11 @@ def test_a_rank_that_cannot_write_its_shard_is_replaced(run, tmp_path):
     assert job.status == 0 and "cannot write a checkpoint" in job.stderr
 
 
+def test_so_are_most_ranks_if_they_are_all_on_one_node(run, tmp_path):
+    job = run(USAGE, "only_last_can_write", "", ranks=3, nodes=2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path])
+    assert job.status == 0 and "cannot write a checkpoint" in job.stderr
+
+
 def test_a_spill_folder_that_fails_all_ranks_costs_only_that_checkpoint(run, tmp_path):
     job = run(USAGE, "none_can_write", "", ranks=4, nodes=2, flags=["--checkpoint-memory", "1K", "--checkpoint-spill", tmp_path])
     assert job.status == 0 and len(job.events("start")) == 4

@@ -153,16 +153,16 @@ ssize_t pwrite(int file, const void* bytes, size_t count, off_t offset) {
   return -1;
 }
 
-/* The last rank cannot write its first shard, which has to be in the spill folder. The program
- * counts on tocsin_wait to tell. */
-static void cannot_write_a_shard(void) {
+/* A rank that `fails` cannot write its first shard, which has to be in the spill folder. The
+ * program counts on tocsin_wait to tell. */
+static void cannot_write_a_shard(int fails) {
   tocsin_status status;
   int error = MPI_SUCCESS;
   for (size_t at = 0; at < 1 << 20; ++at) memory[at] = (char)rand();
   check(tocsin_protect(rank, memory, 1 << 20));
   do {
     check(tocsin_get_status(&status));
-    is_disk_failing = rank == size - 1 && status.recoveries == 0;
+    is_disk_failing = fails && status.recoveries == 0;
     if ((error = tocsin_restore(comm, &version))) continue;
     tocsin_checkpoint(comm, 1);
     error = tocsin_wait(comm, TOCSIN_IN_MEMORY);
@@ -273,7 +273,8 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "only_child") == 0) loses_its_only_child(argv);
   if (strstr(argv[1], "asks_again")) asks_again_after_a_death(atoi(argv[3]));
   if (strcmp(argv[1], "asks_first") == 0) asks_first_after_a_restart();
-  if (strcmp(argv[1], "cannot_write") == 0) cannot_write_a_shard();
+  if (strcmp(argv[1], "cannot_write") == 0) cannot_write_a_shard(rank == size - 1);
+  if (strcmp(argv[1], "only_last_can_write") == 0) cannot_write_a_shard(rank < size - 1);
   if (strcmp(argv[1], "none_can_write") == 0) shares_a_failing_disk();
   if (strcmp(argv[1], "shrinks_at_the_end") == 0) finishes_after_a_death();
   if (strcmp(argv[1], "shrinks_in_two_steps") == 0) restores_in_two_steps();
