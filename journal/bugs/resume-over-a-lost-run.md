@@ -14,12 +14,15 @@ The word serves for one copy of the folder, and until the next unknown run. Ever
 
 The guards remain behind that, with three more: for renaming or linking an output that has changed, for one that was empty, and for one that is open only for reading.
 
+A tester found two needless refusals in that. A `chgrp -R` after a crash made the folder itself pass for a copy, so a checkpoint now holds its file handle. And a job that had
+[removed its own register](register-blocks-working-folder.md) passed for one that had finished, so it now notes that in the folder.
+
 **Test.** `tests/jobs/test_protect_lost_runs.py`.
 
-**Cost.** One `touch` by hand after such a restore, also where the files had been put back too, and after a folder has been moved to another disk following a crash.
+**Cost.** One `touch` by hand after such a restore, also where the files had been put back too, and after a folder has been moved to another disk following a crash, or the register removed by hand.
 One host lists the working folder, and the one that holds the checkpoint folder, when a run starts. What a checkpoint holds has changed.
 
 **Left.** A run that finishes removes the register. If the checkpoint knows no output in the working folder, that looks like a scratch folder that the site has emptied, and a job must
 resume after that unattended. So only the guards apply (`tests/known_bugs/undo/finished-run-leaves-no-trace`). To keep the register would leave a hidden folder behind for good.
 
-Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records
+Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, job-that-renamed-its-folder-cannot-resume

@@ -101,3 +101,28 @@ def test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_fol
     save_at(job, "../a")
     (job.folder / "a").touch()
     assert job.wait() == 0 and not list(job.folder.rglob(".tocsin-undo-*"))
+
+
+@pytest.mark.parametrize("script", ["chgrp -R $(id -g) saved", "cp -al saved snapshot"])
+def test_the_folder_itself_needs_no_word_after_a_crash_whatever_has_touched_it(start, script):
+    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
+    job = start(*steps)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    shell(job, f"sleep 0.1; {script}; touch b")
+    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+
+
+def test_nor_does_a_job_that_has_made_its_working_folder_anew(next_run):
+    def start():
+        return next_run().start(STEPS, f"@{top}/a", f"0:cd {top}; mv work spun-up; mkdir work; echo 1 > work/out", f"@{top}/b",
+                                flags=[*ON_DISK, "--wdir", "work"])
+
+    top = next_run().folder
+    (top / "work").mkdir()
+    job = start()
+    save_at(job, top / "a")
+    (top / "a").touch()
+    stop_at(job, top / "b")
+    assert start().wait() == 0

@@ -14,6 +14,7 @@ namespace {
 constexpr std::array one_byte{std::byte{1}};
 constexpr std::string_view writer_prefix = "writer.";
 constexpr std::string_view oldest_prefix = "oldest.";
+constexpr std::int64_t time_slack_ns = 20'000'000;
 
 std::optional<std::uint64_t> number_after(std::string_view prefix, std::string_view name) {
   std::uint64_t number = 0;
@@ -275,15 +276,30 @@ std::string Journal::writer_of(std::string_view path) {
 // it keeps the old one. One that only brings back what has changed still has to make the second.
 bool Journal::is_copy(const std::string& folder, const std::string& writer,
                       std::int64_t changed_ns) {
-  constexpr std::int64_t slack_ns = 20'000'000;
   const std::optional<Status> home = status_of(join(folder, "home." + writer));
   if (!home) return true;
   const auto was_set_back = [](const std::string& path) {
     const std::optional<Status> mark = status_of(path);
-    return mark && mark->changed_ns > mark->stamp.modified_ns + slack_ns;
+    return mark && mark->changed_ns > mark->stamp.modified_ns + time_slack_ns;
   };
-  return home->changed_ns > changed_ns + slack_ns ||
+  return home->changed_ns > changed_ns + time_slack_ns ||
          std::ranges::any_of(files_in(folder, oldest_prefix), was_set_back);
+}
+
+std::uint64_t Journal::identity() const {
+  const Descriptor handle(::open(path().c_str(), O_PATH | O_CLOEXEC));
+  const std::optional<Status> status = cached_status_of(handle.get());
+  return status ? generation_of(handle.get(), *status) : 0;
+}
+
+// A backup may also have been put back into the folder, which makes its marks anew.
+bool Journal::is_original(std::uint64_t earlier_identity) const {
+  const auto was_put_back = [](const std::string& path) {
+    const std::optional<Status> mark = status_of(path);
+    return mark && mark->born_ns > mark->stamp.modified_ns + time_slack_ns;
+  };
+  return earlier_identity != 0 && earlier_identity == identity() &&
+         std::ranges::none_of(files_in(path(), oldest_prefix), was_put_back);
 }
 
 bool Journal::has_writer(const std::string& folder, const std::string& writer) {

@@ -11,6 +11,7 @@ namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view note_prefix = "register.";
+constexpr const char* made_way_mark = "register.removed";
 constexpr std::string_view lister_prefix = "writer.";
 constexpr std::string_view suffix = ".runs";
 constexpr std::uint32_t naming_attempt = UINT32_MAX;  // No journal has this one.
@@ -107,9 +108,13 @@ void RunRegister::make_way(const std::string& folder, bool is_moved) const {
   for (const std::string& note : Journal::files_in(home_.path(), note_prefix)) {
     const std::string name = read_link(note).value_or("");
     const auto found = is_at_or_under(name, folder) ? open_register(name) : std::nullopt;
-    if (found) found->remove();
+    if (!found) continue;
+    std::ignore = leave_mark(home_.path(), made_way_mark);
+    found->remove();
   }
 }
+
+bool RunRegister::has_made_way() const { return status_of(home_.path(made_way_mark)).has_value(); }
 
 // As for a signature, the job goes on without. The marks can be removed even on a full disk.
 void RunRegister::list(const std::vector<ListEntry>& entries) const {

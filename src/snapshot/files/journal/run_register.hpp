@@ -42,6 +42,8 @@ class RunRegister {
   [[nodiscard]] std::optional<std::uint64_t> strangers_since(const Receipt& receipt) const;
   // Removes the register if it would keep the job from removing or moving that folder.
   void make_way(const std::string& folder, bool is_moved) const;
+  // In any run that the home journal knows.
+  [[nodiscard]] bool has_made_way() const;
   // Before the first record in a new journal.
   void list(const std::vector<ListEntry>& entries) const;
   // These two throw Error.

@@ -94,13 +94,14 @@ struct HostOutputs {
   std::vector<std::string> doubtful_inputs;
   RunRegister::Receipt receipt;
   std::int64_t mark_changed_ns = 0;  // Of its mark in the home journal, by that disk's clock.
+  std::uint64_t home_identity = 0;
 
   // A mark that has changed later is a copy, even if a file server's clock is ahead.
   [[nodiscard]] std::int64_t last_ns() const { return std::max(cut_ns, mark_changed_ns); }
 
   static auto fields(auto& self) {
     return std::tie(self.writer, self.cut_ns, self.states, self.unrecorded, self.doubtful_inputs,
-                    self.receipt, self.mark_changed_ns);
+                    self.receipt, self.mark_changed_ns, self.home_identity);
   }
 };
 
@@ -130,6 +131,7 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
                              closed_per_host_max)),
       mark_changed_ns_(status_of(join(home_, "home." + writer_)).value_or(Status{}).changed_ns),
+      home_identity_(journals.home().identity()),
       signs_other_registers_(settings.durable && index_of(settings.host) == 0) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
@@ -271,7 +273,8 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
   std::vector<std::string> inputs(doubtful_inputs_.begin(), doubtful_inputs_.end());
   inputs.resize(std::min(inputs.size(), open_max_));
   return wire::encode(HostOutputs{writer_, wall_clock_ns(), std::move(states), unrecorded_,
-                                  std::move(inputs), register_.sign(), mark_changed_ns_});
+                                  std::move(inputs), register_.sign(), mark_changed_ns_,
+                                  home_identity_});
 }
 
 std::vector<ListEntry> OutputStates::journals_since(const Bytes& saved) {
@@ -285,11 +288,12 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
   const Journal& home = journals_.home();
   const HostOutputs host = decode_host(saved);
   const std::optional<std::uint64_t> strangers = register_.strangers_since(host.receipt);
-  const bool is_copy = Journal::is_copy(home_, host.writer, host.last_ns());
+  const bool is_copy =
+      Journal::is_copy(home_, host.writer, host.last_ns()) && !home.is_original(host.home_identity);
   // A run that finishes removes the register. A site that empties the folder takes the outputs too.
   const std::string& listed_in = host.receipt.folder;
   const bool may_have_finished =
-      !strangers && !listed_in.empty() &&
+      !strangers && !listed_in.empty() && !register_.has_made_way() &&
       std::ranges::any_of(host.states, [&](const OutputState& state) {
         return is_at_or_under(state.path, parent_of(listed_in)) && status_of(state.path);
       });
@@ -307,8 +311,8 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
     has_checked_runs_ = false;
     throw Error(fmt::format(
         "the job {} since this checkpoint, and {} has no records of that\n"
-        "  Use the folder that it last ran with. Or put its files back as they were at the "
-        "checkpoint, and then run `touch {}`.",
+        "  Use the folder that it last ran with. If it is this one, or once the files are back as "
+        "they were at the checkpoint, run `touch {}`.",
         strangers > 0 ? "has run on" : "may have run on", parent_of(home_), join(home_, consent)));
   }
 }

@@ -113,6 +113,7 @@ class OutputStates {
   std::size_t open_max_;
   std::size_t closed_max_;
   std::int64_t mark_changed_ns_;
+  std::uint64_t home_identity_;
   bool signs_other_registers_;
   bool has_checked_runs_ = false;
   std::uint64_t change_count_ = 0;
