@@ -51,7 +51,9 @@ struct AgentSettings {
   std::vector<std::string> command;           // The program (found in PATH) and its arguments.
 
   NodeId self{};
-  std::uint32_t local_nodes = 1;  // That one mpiexec has started, and that share its descriptors.
+  // How many nodes one mpiexec has forked. That is all of them, if the hosts are loopback
+  // addresses.
+  std::uint32_t nodes_per_mpiexec = 1;
   std::vector<std::string> environment;  // NAME=VALUE, on top of the agent's own.
   store::RoomSettings checkpoint_room;
   std::string events_path;      // Appended to, so nodes can share it. Empty means none.

@@ -63,6 +63,7 @@ struct CheckpointMessage {
   std::uint64_t subject = 0;   // Of the obstacle that has postponed a checkpoint.
   std::array<char, 1024> characters{};
   bool has_moved = false;  // Whether that image was started by another host's mpiexec.
+  bool is_parted = false;  // Whether others of that mpiexec's ranks are on another machine now.
 
   [[nodiscard]] static CheckpointMessage with_text(Kind kind, std::string_view text);
   [[nodiscard]] std::string_view text() const;

@@ -105,11 +105,12 @@ void unblock_signals() {
   pthread_sigmask(SIG_SETMASK, &none, nullptr);
 }
 
-agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, std::size_t index,
-                         agent::Resources resources, agent::OutputForwarder& output) {
+agent::NodeExit run_node(const RunOptions& options, const CoreShares& shares, std::uint32_t count,
+                         std::size_t index, agent::Resources resources,
+                         agent::OutputForwarder& output) {
   agent::AgentSettings settings = options.job;
   settings.self = node_at(index);
-  settings.local_nodes = options.local_nodes;
+  settings.nodes_per_mpiexec = count;
   settings.core_shares = shares[index];
   if (options.libfabric) settings.fabric_host = in_numbers(settings.nodes[index].address);
   const bool first_on_host = index % options.local_nodes == 0;
@@ -220,11 +221,12 @@ agent::NodeExit run_nodes(const RunOptions& options, const CoreShares& shares, s
     node.input_spool = spool;
     node.inherited_files = inherited_files;
   }
-  const bool is_whole_job = nodes.size() == options.job.nodes.size();
+  const auto count = static_cast<std::uint32_t>(nodes.size());
+  const bool is_whole_job = count == options.job.nodes.size();
   agent::NodeExit outcome =
       supervise_nodes(options.job, first, std::move(nodes),
                       relay ? std::move(relay->flushes) : agent::FlushSocket(),
-                      std::bind_front(run_node, std::cref(options), std::cref(shares)));
+                      std::bind_front(run_node, std::cref(options), std::cref(shares), count));
   if (inherited_files) inherited_files->hand_back();
   // With --node-index, only the agents know the job's id.
   if (is_whole_job && !options.host_index && !outcome.is_final)

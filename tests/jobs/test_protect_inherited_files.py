@@ -1,6 +1,7 @@
 """A file that mpiexec was started with, as by `3<input`, has one offset for all its ranks, which goes back with them."""
 
 import os
+import signal
 import sys
 
 import pytest
@@ -87,6 +88,39 @@ def test_the_nodes_of_a_machine_that_move_to_another_go_on_sharing_an_offset(job
     kill_nodes(job, 1)
     pass_gate(job)
     assert records_in(job, "result.0") == records_in(job, "result.1") == [100, 101, 102, 103]
+
+
+@needs_images
+@pytest.mark.parametrize("opening", ["4>result", "4>>result"])
+def test_nodes_that_come_apart_do_not_overwrite_each_other(job, opening):
+    """One of the first machine's two nodes moves to the spare machine."""
+    job.plan(*around_gate("true", "echo line >&4"), ranks=2, nodes=2, flags=[*ON_DEMAND, "--local-nodes", 2, "--spare-nodes", 2])
+    job.start_node(0, prefix=redirecting(opening))
+    job.start_node(1)
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    os.kill(next(event["pid"] for event in job.events("agent_start") if event["node"] == 1), signal.SIGKILL)
+    job.wait_until(lambda: job.events("eviction"), "the node to go")
+    (job.folder / "a").touch()
+    if ">>" in opening:
+        assert job.wait() == 0 and (job.folder / "result").read_text() == "line\n" * 2
+    else:
+        assert job.wait() != 0 and f"shares an offset in {job.folder}/result" in job.stderr
+
+
+@needs_images
+def test_ranks_of_several_machines_that_resume_on_one_keep_their_own_offsets(job):
+    numbered_input(job)
+    command, flags = around_gate(COPY, COPY), [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    job.plan(*command, ranks=2, nodes=2, flags=flags)
+    for node in range(2):
+        job.start_node(node, prefix=redirecting("3<input 4>>result"))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    (job.folder / "a").touch()
+    job.start(*command, ranks=2, nodes=2, flags=flags, under=redirecting("3<input 4>>result"))
+    assert job.wait_for_exit(job.launchers[-1]) == 0
+    assert records_in(job, "result") == [100, 100, 101, 101]
 
 
 @needs_images

@@ -173,7 +173,8 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   ++stamp_;
   obstacles_.begin_try();
   parked_at_ = Clock::now();
-  roster_ = {context_.settings.rank_count};
+  roster_ = {.rank_count = context_.settings.rank_count,
+             .nodes_per_mpiexec = services_.first_nodes_per_mpiexec};
   for (const Bytes& note : decision.notes) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;

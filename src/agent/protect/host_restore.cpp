@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 
+#include <algorithm>
 #include <array>
 #include <ranges>
 
@@ -44,6 +45,7 @@ void HostRestore::fetch_roster(bool recheck) {
 }
 
 void HostRestore::start(const Roster& roster) {
+  services_.first_nodes_per_mpiexec = std::max(roster.nodes_per_mpiexec, 1U);
   services_.files.expect(roster.outputs, placement());
   LocalProcesses& processes = services_.attempt.local_processes();
   processes.spawn_after(roster.last_spawned);
@@ -82,7 +84,13 @@ void HostRestore::send_images(Kind order, Handler done) {
 
 void HostRestore::send_image(ProcessId process) {
   const NodeId node = placement().logical(process).node;
-  const bool has_moved = machine_of(node) != machine_of(services_.context.settings.self);
+  const AgentSettings& settings = services_.context.settings;
+  const NodeId first_here = node_at(machine_of(settings.self) * settings.nodes_per_mpiexec);
+  const bool has_moved = first_machine_of(node) != first_machine_of(first_here);
+  const bool is_parted = std::ranges::any_of(placement().blocks(), [&](const auto& block) {
+    return first_machine_of(block.node) == first_machine_of(node) &&
+           machine_of(block.host) != machine_of(settings.self);
+  });
   Descriptor& regions = regions_[node];
   if (!regions) {
     regions.reset(checked(::memfd_create("tocsin-regions", MFD_CLOEXEC), "make shared memory"));
@@ -92,7 +100,8 @@ void HostRestore::send_image(ProcessId process) {
                               {.kind = order_,
                                .number = image.size,
                                .checksum = image.checksum,
-                               .has_moved = has_moved},
+                               .has_moved = has_moved,
+                               .is_parted = is_parted},
                               std::array{image.file.get(), regions.get()})) {
     if (order_ == Kind::restore) image = {};
     return;
@@ -111,15 +120,18 @@ void HostRestore::share_file(ProcessId process, const std::string& key, Descript
       services_.channels.send(process, {Kind::share_file});
   };
   if (!offered) return answer(-1);
-  const std::size_t first_machine = machine_of(placement().logical(process).node);
+  const std::size_t first_machine = first_machine_of(placement().logical(process).node);
   services_.attempt.local_processes().program().share_description(
       {services_.attempt.number(), fmt::format("{} {}", first_machine, key)}, std::move(offered),
       lifetime_.guard(answer));
 }
 
-std::size_t HostRestore::machine_of(NodeId node) const {
-  const AgentSettings& settings = services_.context.settings;
-  return settings.nodes.size() > settings.local_nodes ? index_of(node) / settings.local_nodes : 0;
+std::size_t HostRestore::machine_of(NodeId host) const {
+  return index_of(host) / services_.context.settings.nodes_per_mpiexec;
+}
+
+std::size_t HostRestore::first_machine_of(NodeId node) const {
+  return index_of(node) / services_.first_nodes_per_mpiexec;
 }
 
 void HostRestore::resend_images() {

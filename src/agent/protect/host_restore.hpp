@@ -44,7 +44,8 @@ class HostRestore {
   void send_images(board::CheckpointMessage::Kind order, Handler done);
   void send_image(ProcessId process);
   void share_file(ProcessId process, const std::string& key, Descriptor offered);
-  [[nodiscard]] std::size_t machine_of(NodeId node) const;
+  [[nodiscard]] std::size_t machine_of(NodeId host) const;
+  [[nodiscard]] std::size_t first_machine_of(NodeId node) const;  // Of a logical node.
   void resend_images();
   void on_started(ProcessId id, pid_t pid);
   void rewind_input(std::uint64_t position);

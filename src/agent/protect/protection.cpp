@@ -149,8 +149,8 @@ void Protection::on_unavailable(const std::string& reason) {
 }
 
 ProtectServices Protection::services() {
-  return {context_, current_->attempt, current_->channels, exits_.demands(), store_, files_,
-          sizes_};
+  return {context_, current_->attempt,       current_->channels, exits_.demands(), store_, files_,
+          sizes_,   first_nodes_per_mpiexec_};
 }
 
 void Protection::resume(const protocol::Plan& plan, Attempt& attempt) {

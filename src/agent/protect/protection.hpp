@@ -74,6 +74,7 @@ class Protection final : public Rollback {
   ImageStore store_;
   FileRollback files_;
   ImageSizes sizes_;
+  std::uint32_t first_nodes_per_mpiexec_ = context_.settings.nodes_per_mpiexec;
   CheckpointInterval interval_;
   std::optional<Duration> announced_interval_;
   PlannedExits exits_;

@@ -35,6 +35,8 @@ struct Roster {
   // Of each logical node that has had one, the last id that a spawned process got. The images may
   // remember a process that is long gone, and hold context ids that were made from its id.
   std::vector<ProcessId> last_spawned;
+  // In the job's first run. So many logical nodes in a row share the offset of an inherited file.
+  std::uint32_t nodes_per_mpiexec = 1;
 
   [[nodiscard]] std::uint32_t own_shard() const { return rank_count; }
   [[nodiscard]] std::uint32_t shard_count() const {
@@ -49,7 +51,8 @@ struct Roster {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned);
+    return std::tie(self.rank_count, self.spawned, self.outputs, self.last_spawned,
+                    self.nodes_per_mpiexec);
   }
 };
 

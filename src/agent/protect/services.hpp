@@ -18,6 +18,7 @@ struct ProtectServices {
   ImageStore& store;
   FileRollback& files;
   ImageSizes& sizes;
+  std::uint32_t& first_nodes_per_mpiexec;  // As in the Roster, from which a restore sets it.
 };
 
 }  // namespace tocsin::agent

@@ -43,6 +43,20 @@ bool holds_lock(int descriptor) {
   return false;
 }
 
+// Two kernels cannot share an offset, and nothing tells which of the ranks are going to use it.
+void refuse_if_offset_matters(const std::string& path, const OpenFile& file) {
+  const bool only_appends = (file.status_flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
+  const bool is_only_locked = file.details.size > 0 && file.position == 0;
+  struct stat status {};
+  if (only_appends || is_only_locked || image::is_ignored(path) || image::is_system_file(path) ||
+      ::stat(path.c_str(), &status) < 0 || !S_ISREG(status.st_mode))
+    return;
+  throw Error(fmt::format(
+      "it shares an offset in {} with ranks that are on another machine now; do not pass that file "
+      "to mpiexec as a descriptor, or name it with --protect-ignore",
+      path));
+}
+
 // Either message may find too many descriptors in flight.
 int trade(const board::CheckpointChannel& agent, const std::string& key, int offered) {
   const auto offer = CheckpointMessage::with_text(CheckpointMessage::Kind::offer_file, key);
@@ -65,17 +79,19 @@ void count_as_inherited(int descriptor, int number) {
 
 }  // namespace
 
-InheritedFiles::InheritedFiles(std::vector<image::Description>& images, bool has_moved)
+InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
+                               const CheckpointMessage& order)
     : images_(images) {
   for (image::Start::Inherited& inherited : image::start.descriptors)
-    inherited.has_heir = has_moved && inherited.number > STDERR_FILENO;
+    inherited.has_heir = order.has_moved && inherited.number > STDERR_FILENO;
   for (std::uint32_t member = 0; member < images.size(); ++member) {
     image::Description& image = images[member];
     for (OpenFile& file : image.open_files) {
       if (!was_inherited(image, file)) continue;
+      if (order.is_parted) refuse_if_offset_matters(image.text(file.path), file);
       const auto number = static_cast<int>(file.other);
       const bool agent_has_it = has_inherited(image.text(file.path), number);
-      if (agent_has_it && !has_moved && image::has_access_for(number, file)) continue;
+      if (agent_has_it && !order.has_moved && image::has_access_for(number, file)) continue;
       const image::Slice locks = std::exchange(file.details, {});
       // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
       files_.push_back({member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks});

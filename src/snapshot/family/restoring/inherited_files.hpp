@@ -14,8 +14,8 @@ namespace tocsin::snapshot::family {
 class InheritedFiles {
  public:
   // Make it before any file is opened again. It takes those files' locks out of `images`, since
-  // only the description that is shared in the end may hold them.
-  InheritedFiles(std::vector<image::Description>& images, bool has_moved);
+  // only the description that is shared in the end may hold them. Throws Error.
+  InheritedFiles(std::vector<image::Description>& images, const board::CheckpointMessage& order);
 
   // Replaces such descriptors among `opened`, and adds those that it lacks. Throws Error.
   void share(int shard, const board::CheckpointChannel& agent,

@@ -55,7 +55,7 @@ void inspect_family(const board::CheckpointChannel& orders,
 }
 
 [[noreturn]] void restore_family(int channel, const board::CheckpointChannel& orders, int shard,
-                                 int regions, bool has_moved) {
+                                 int regions, const CheckpointMessage& order) {
   Assignment assignment{
       .manifest = Manifest::read(shard), .shard = shard, .orders = orders.descriptor()};
   const Manifest& manifest = assignment.manifest;
@@ -66,7 +66,7 @@ void inspect_family(const board::CheckpointChannel& orders,
                                         : image::Description::read(shard, member.offset));
   }
   image::note_start();
-  const InheritedFiles inherited(images, has_moved);
+  const InheritedFiles inherited(images, order);
   std::vector<OpenedFile> opened = open_shared_files(manifest, images, shard);
   inherited.share(shard, orders, opened);
   const Pipe reports = make_pipe();
@@ -117,7 +117,7 @@ int run_restorer() {
     }
     try {
       restore_family(channel.descriptor(), orders, order->descriptors[0].get(),
-                     order->descriptors[1].get(), order->message.has_moved);
+                     order->descriptors[1].get(), order->message);
     } catch (const Error&) {
       report_failure(orders.descriptor());
     }
