@@ -12,6 +12,7 @@ the source of a cached module.
 The scripts of the usual interpreters are known by their names (`base/script_name.hpp`).
 
 **Then.** The first fix recorded a package as one folder. A tester found that this missed its compiled parts, and refused a resume for a word in any of its files, such as `COLORTERM`.
+The second missed a module of constants, so one that quotes a word in capitals is recorded too: `test_one_module_may_name_the_variable_that_another_reads`.
 
 **Test.** `test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts`,
 `test_a_module_that_python_has_cached_names_the_variables_of_its_case` and `test_the_users_program_may_be_installed_among_the_systems`, in `tests/jobs/test_checkpoint_folder.py`.
@@ -20,4 +21,4 @@ The scripts of the usual interpreters are known by their names (`base/script_nam
 
 **Left.** A variable is missed if only a data file names it, or code in `/usr/bin` or `/usr/lib`, or if its name is computed. `-x NAME` makes any count.
 
-Reproducers: case-below-usr-called-finished, case-in-cached-python-module-called-finished, case-in-compiled-python-extension-called-finished, resume-from-another-terminal-refused
+Reproducers: case-below-usr-called-finished, case-in-cached-python-module-called-finished, case-in-compiled-python-extension-called-finished, resume-from-another-terminal-refused, case-named-in-module-without-environ-called-finished

@@ -9,7 +9,7 @@ So did a wrapper in its script, where it skipped a command.
 **Cause.** A restore opens a file by its name.
 
 **Fix.** An image notes the inode of each file that is open for reading, and a checksum of eight pieces (`snapshot/image/input_edition.hpp`). If both differ, the old edition is gone, and the job ends, naming the file. A copy
-of the old one will do, and `--protect-ignore` accepts the new. For a script the checksum alone decides.
+of the old one will do, and `--protect-ignore` accepts the new. For a script the checksum alone decides. That is known by its name, its first line, or the descriptor under which `bash` keeps it.
 
 A tester of that fix found that it missed an edition with the old inode's number, as from `install` or `git checkout`, and one that differed only between the pieces. The time of birth now counts
 too. A file with another time of modification is compared whole if the tracer has its checksum, and is otherwise refused.
@@ -21,4 +21,4 @@ too. A file with another time of modification is compared whole if the tracer ha
 
 **Left.** An edition is missed if it has the old inode's number where no time of birth is kept, or differs only between the pieces and has the old time. On a file server, a copy of the old one needs its time too, as from `cp -p`. A longer edition is compared only by the pieces there. One on a file server is also missed if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
 
-Reproducers: replaced-input-mixed-on-resume, replaced-input-with-reused-inode-is-spliced, edited-script-resumed-at-old-offset
+Reproducers: replaced-input-mixed-on-resume, replaced-input-with-reused-inode-is-spliced, edited-script-resumed-at-old-offset, edited-script-without-suffix-skips-a-command

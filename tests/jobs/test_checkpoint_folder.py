@@ -309,6 +309,14 @@ def test_a_module_that_python_has_cached_names_the_variables_of_its_case(job, mo
 
 
 @needs_images
+def test_one_module_may_name_the_variable_that_another_reads(job):
+    (job.folder / PACKAGES).mkdir(parents=True)
+    (job.folder / PACKAGES / "names.py").write_text('case = "STORM"')
+    command = [f"PYTHONPATH={PACKAGES}", tool("mpiexec"), *on_disk("saved"), sys.executable, "-c", "import names, os; os.environ[names.case]"]
+    assert [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)] == [0, 1, 0]
+
+
+@needs_images
 def test_of_an_installed_package_only_what_has_run_and_reads_a_variable_counts(job):
     package = job.folder / PACKAGES / "river"
     package.mkdir(parents=True)

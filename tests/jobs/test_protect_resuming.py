@@ -814,10 +814,11 @@ def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
     assert job.wait() != 0 and f"has replaced {job.folder}/forcing" in job.stderr
 
 
-def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place(next_run):
+@pytest.mark.parametrize("name", ["job.sh", "job"])
+def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place(next_run, name):
     job, body = next_run(), '"$@"\ntouch copied\ntouch removed\n'
-    (job.folder / "job.sh").write_text("# Check me.\n# Twice.\n" + body)
-    stop_at(job.start("bash", "job.sh", STEPS, "@a", flags=ON_DISK), "a")
-    (job.folder / "job.sh").write_text("# Check\n" + body + "# Done.\n" * 2)
-    later = next_run().start("bash", "job.sh", STEPS, "@a", flags=ON_DISK)
-    assert later.wait() != 0 and f"has replaced {job.folder}/job.sh" in later.stderr
+    (job.folder / name).write_text("# Check me.\n# Twice.\n" + body)
+    stop_at(job.start("bash", name, STEPS, "@a", flags=ON_DISK), "a")
+    (job.folder / name).write_text("# Check\n" + body + "# Done.\n" * 2)
+    later = next_run().start("bash", name, STEPS, "@a", flags=ON_DISK)
+    assert later.wait() != 0 and f"has replaced {job.folder}/{name}" in later.stderr

@@ -9,12 +9,25 @@
 namespace tocsin::agent {
 namespace {
 
-// Each note is a file, and few of the modules that a script imports look at any variable.
+bool has_quoted_capitals(std::string_view line) {
+  constexpr std::string_view quotes = "\"'";
+  constexpr std::size_t size_min = 3;
+  for (std::size_t start = 0; (start = line.find_first_of(quotes, start)) != line.npos;) {
+    const std::size_t end =
+        line.find_first_not_of("ABCDEFGHIJKLMNOPQRSTUVWXYZ0123456789_", ++start);
+    if (end != line.npos && end - start >= size_min && line[end] == line[start - 1]) return true;
+  }
+  return false;
+}
+
+// Each note is a file, and few of the modules that a script imports read or name any variable.
 bool is_worth_a_note(const std::string& path) {
   if (!is_installed_module(path)) return true;
   std::ifstream file(path);
   for (std::string line; std::getline(file, line);) {
-    if (line.find("environ") != line.npos || line.find("getenv") != line.npos) return true;
+    if (line.find("environ") != line.npos || line.find("getenv") != line.npos ||
+        has_quoted_capitals(line))
+      return true;
   }
   return false;
 }

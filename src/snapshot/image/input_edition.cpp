@@ -30,11 +30,12 @@ std::uint64_t birth_of(int file) {
   return status.stx_btime.tv_sec * 1'000'000'000ULL + status.stx_btime.tv_nsec;
 }
 
-bool is_script(int file, std::string_view path, const struct stat& status) {
+bool is_script(int file, std::string_view path) {
+  constexpr int script_of_bash = 255;
   if ((raw::fcntl(file, F_GETFL) & O_ACCMODE) != O_RDONLY) return false;
   std::array<char, 2> start{};
-  if ((status.st_mode & S_IXUSR) != 0) raw::pread(file, start.data(), start.size(), 0);
-  return start == std::array{'#', '!'} || is_name_of_script(path);
+  raw::pread(file, start.data(), start.size(), 0);
+  return start == std::array{'#', '!'} || is_name_of_script(path) || file == script_of_bash;
 }
 
 }  // namespace
@@ -45,7 +46,7 @@ InputEdition InputEdition::of(int file, std::string_view path, const struct stat
   if (!S_ISREG(status.st_mode) || size == 0 || path.starts_with("/proc/") ||
       path.starts_with("/sys/"))
     return {};
-  const std::uint64_t inode = is_script(file, path, status) ? no_inode : status.st_ino;
+  const std::uint64_t inode = is_script(file, path) ? no_inode : status.st_ino;
   if (local.size > 0)
     return {inode, birth_of(file), status.st_mtim.tv_sec, local.size, local.checksum};
   if (inode != no_inode && !has_settled(status)) return {};
