@@ -23,7 +23,7 @@ a path on which a rank only waits to receive is tested, reported, and counts as 
 That replaced the joining of short stalls, and the separate clock for a degraded network.
 
 Links trickle and probes are lost behind a sound, full port too: 19 of 120 loaded jobs were told of a sick link. No measure of one link tells that from
-a slow port, so pings now say whether their sender's interfaces move over 2 MiB/s. If either end's do, only a window of failed TCP tests is evidence.
+a slow port, so pings now say whether their sender's interfaces move over 2 MiB/s, [a good part of it the job's](bugs/busy-machine-hides-wait.md). If either end's do, only a window of failed TCP tests is evidence.
 At first a wait was reported again whenever its evidence lapsed for a moment, under heavy loss. A wait that began during a reported one is now the same outage.
 
 ## Results

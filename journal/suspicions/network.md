@@ -32,7 +32,7 @@
 
 | Suspicion | Verdict |
 |---|---|
-| No wait is reported while a machine moves 2 MiB/s for any program | Shown, and **open** (`busy-machine-hides-wait`). Without that excuse, [19 of 120 healthy jobs](../last-resort.md#waits) were told of a sick link. A fix has to count the job's own bytes, in each transport and in the store |
+| No wait is reported while a machine moves 2 MiB/s for any program | Shown, and [fixed](../bugs/busy-machine-hides-wait.md) |
 | No wait is reported for a link that delivers 1 Mbit/s | By design: a link that delivers 128 KiB a second is slow, and not stalled |
 | Descriptors pile up behind a flapping port (seed 6113030) | Not in 9 such faults, with that seed and the next two: an agent used 40% of its bound at most. Dials, tests and unconfirmed connections each have a limit or a timeout. [Resets](../bugs/reset-exhausts-rank-descriptors.md) did pile them up |
 | A scatter and a gather cost rank 0 312 MiB at 512 ranks | No leak. A link keeps copies of eager messages until they are acknowledged, 1 MiB at most, and that is 0.6 MiB for each. At 64 ranks, 20 rounds of 4 kB to 2 MB cost 5 MiB at most |

@@ -37,6 +37,7 @@ class CheckpointServerHost final : store::AgentInterface {
   // Some node has found another job's lock held in its checkpoint folder (store/lock_files.hpp).
   void on_held_lock(const protocol::Announcement& announcement);
   void hold_traffic(Instant until) { traffic_held_until_ = until; }
+  [[nodiscard]] std::uint64_t take_bytes_moved() { return bytes_moved_.exchange(0); }
   [[nodiscard]] store::Confirmed confirmed() const {
     return server_ ? server_->confirmed() : store::Confirmed{};
   }
@@ -54,6 +55,7 @@ class CheckpointServerHost final : store::AgentInterface {
   std::set<std::string> pool_held_locks(const std::set<std::string>& held);
   void dial_server(NodeId node) override;
   void on_link_stalled(NodeId node, Instant since) override;
+  void on_bytes_moved(std::uint64_t bytes) override { bytes_moved_ += bytes; }
   [[nodiscard]] Instant traffic_held_until() const override { return traffic_held_until_; }
   void log(LogEvent event) override;
   void print(std::string text) override;
@@ -65,6 +67,7 @@ class CheckpointServerHost final : store::AgentInterface {
   std::function<void(const Error&)> leave_;
   std::function<void(const std::string&)> stop_job_;
   std::atomic<Instant> traffic_held_until_;
+  std::atomic<std::uint64_t> bytes_moved_ = 0;
   std::vector<NodeId> evicted_;  // In the order of the views.
   std::mutex held_locks_mutex_;
   std::set<std::string> held_locks_;

@@ -255,10 +255,13 @@ void NodeAgent::refresh() {
   node_.set_inventory(checkpoint_server_.inventory());
   node_.set_frozen_commits(checkpoint_server_.set_commits_frozen(node_.wants_commits_frozen()));
   const Instant now = Clock::now();
+  port_meter_.add_job_bytes(job_.attempt().local_processes().board().take_bytes_moved() +
+                            checkpoint_server_.take_bytes_moved());
   const PortMeter::Traffic rates = port_meter_.rates(now);
   node_.set_port_rate(now, rates.own_port);
   node_.set_workload(now, {.awaited = job_.attempt().awaited_hosts(now),
-                           .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate,
+                           .is_port_busy = rates.machine >= protocol::thresholds::busy_port_rate &&
+                                           rates.job >= protocol::thresholds::busy_job_rate,
                            .survives_evictions = job_.survives_evictions()});
   if (!is_over()) network_wait_.update(now);
   log_wait_.update(log_.busy_since());

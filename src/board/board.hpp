@@ -76,6 +76,14 @@ class Board {
     shared_->traffic_held_until.store(until, std::memory_order_relaxed);
   }
 
+  // What the processes have sent to other nodes or received, since the agent last took the count.
+  void add_bytes_moved(std::uint64_t bytes) {
+    if (bytes > 0) shared_->bytes_moved.fetch_add(bytes, std::memory_order_relaxed);
+  }
+  [[nodiscard]] std::uint64_t take_bytes_moved() {
+    return shared_->bytes_moved.exchange(0, std::memory_order_relaxed);
+  }
+
   // Whether the job has more processes on this machine than cores, which makes spinning harmful.
   [[nodiscard]] bool oversubscribed() const {
     return shared_->oversubscribed.load(std::memory_order_relaxed);
@@ -102,6 +110,7 @@ class Board {
     std::atomic<Instant> lease;
     std::atomic<Instant> traffic_held_until;
     std::atomic<ContextId> last_revoke;
+    alignas(64) std::atomic<std::uint64_t> bytes_moved;
     WakeupState wakeup_state;
     std::array<ProcessSlot, slot_count> slots;
     std::array<FailureRecord, 1 << 20> failures;

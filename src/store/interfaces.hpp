@@ -26,6 +26,8 @@ class AgentInterface {
   // Called about once a second while no data has reached that node for 2 s or more. A receiver that
   // is only slow to read does not count.
   virtual void on_link_stalled(NodeId node, Instant since) = 0;
+  // So much has been sent to other servers, or received.
+  virtual void on_bytes_moved(std::uint64_t /*bytes*/) {}
   // Before this time the server must send no data, because the agents are testing the network.
   [[nodiscard]] virtual Instant traffic_held_until() const = 0;
   virtual void log(LogEvent event) = 0;

@@ -107,6 +107,7 @@ void OutboundStream::fill_window() {
     Bytes head =
         encode_frame(frames_acknowledged_ + unacknowledged_.size(), wire::encode(message), payload);
     const std::uint64_t begin = std::exchange(framed_, framed_ + head.size() + payload.size());
+    agent_.on_bytes_moved(framed_ - begin);
     unacknowledged_.push_back({std::move(head), std::move(payload), begin, framed_});
   }
 }

@@ -82,8 +82,11 @@ void Peers::withdraw_obsolete(const Watermarks& watermarks) {
 void Peers::adopt_connection(NodeId peer, Descriptor socket, bool dialled) {
   if (!view_.is_live(peer)) return;
   if (dialled) return outbound(peer).adopt(std::move(socket));
-  InboundStream::Handlers handlers{std::bind_front(receiver_, peer),
-                                   [this, peer] { log_corruption(peer); }};
+  const auto on_message = [this, peer](PeerMessage message, Bytes payload) {
+    agent_.on_bytes_moved(payload.size());
+    receiver_(peer, std::move(message), std::move(payload));
+  };
+  InboundStream::Handlers handlers{on_message, [this, peer] { log_corruption(peer); }};
   inbound_.try_emplace(peer, loop_, blocks_, std::move(handlers))
       .first->second.adopt(std::move(socket));
   close_surplus_inbound();

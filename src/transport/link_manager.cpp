@@ -98,6 +98,7 @@ class NativeLinkManager final : public LinkManager {
       any |= follow_traffic_hold(now);
       for (TcpLink& link : tcp_links_) link.on_tick(now);
       if (fabric_) fabric_->on_tick();
+      report_bytes_moved();
     }
     if (fabric_) any |= fabric_->poll(now);
     return any;
@@ -174,6 +175,7 @@ class NativeLinkManager final : public LinkManager {
       next_tick_ = now;
       for (TcpLink& link : tcp_links_) link.on_idle_tick(now);
       if (fabric_) fabric_->on_idle_tick();
+      report_bytes_moved();
     }
     bool more = fabric_ && fabric_->resend();
     for (TcpLink& link : tcp_links_) more |= link.resend();
@@ -193,6 +195,12 @@ class NativeLinkManager final : public LinkManager {
   void watch_doorbells() {
     poller_.add_eventfd(agent_client_.doorbell_descriptor());
     poller_.add_eventfd(agent_client_.board().broadcast_descriptor());
+  }
+
+  void report_bytes_moved() {
+    std::uint64_t bytes = fabric_ ? fabric_->take_bytes_moved() : 0;
+    for (TcpLink& link : tcp_links_) bytes += link.take_bytes_moved();
+    agent_client_.board().add_bytes_moved(bytes);
   }
 
   // Returns whether a hold has just ended, so that links which refused frames have room again.

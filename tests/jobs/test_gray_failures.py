@@ -1,13 +1,30 @@
 """A faulty port costs only its own node, and every long wait for the network is reported."""
 
 import json
+import socket
 import subprocess
+import time
 
 import pytest
 
 from harness import FENCED_STATUS, HANG_LIMIT, Load, tool
 
 QUICK = ["--pause-tolerance", "1s"]
+RING = r"""
+#include <mpi.h>
+#include <stdio.h>
+#include <unistd.h>
+static char block[4 << 20];
+int main(void) {
+  int rank = 0;
+  MPI_Init(NULL, NULL);
+  MPI_Comm_rank(MPI_COMM_WORLD, &rank);
+  for (int step = 0;; ++step, usleep(50000)) {
+    MPI_Sendrecv_replace(block, sizeof block, MPI_CHAR, (rank + 1) % 3, 0, (rank + 2) % 3, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if (step == 0) puts("running"), fflush(stdout);
+  }
+}
+"""
 
 
 def link_waits(job):
@@ -26,6 +43,24 @@ def test_a_fault_of_the_whole_network_evicts_nobody_and_is_reported(job, new_net
     assert "has waited" in errors
     waiting_nodes = [event["node"] for event in link_waits(job)]
     assert len(waiting_nodes) == len(set(waiting_nodes))
+
+
+def test_a_wait_is_reported_though_other_programs_keep_the_hosts_busy(job, new_network):
+    network = new_network(3)
+    network.add_second_network()
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "ring"], input=RING, text=True, cwd=job.folder, check=True)
+    job.start_nodes("./ring", network=network, ranks=3, nodes=3)
+    job.wait_for_output("^running", count=3)
+    senders = [network.socket(node, socket.AF_INET, socket.SOCK_DGRAM) for node in range(3)]
+    network.lose(30)
+
+    def send_and_look():
+        for node, sender in [*enumerate(senders)] * 20:
+            sender.sendto(bytes(50_000), (f"198.19.1.{(node + 1) % 3 + 1}", 9))
+            time.sleep(0.002)
+        return link_waits(job)
+
+    job.wait_until(send_and_look, "a wait for a link")
 
 
 def test_the_job_goes_round_one_dead_path_in_sixteen(job, new_network):

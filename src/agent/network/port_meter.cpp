@@ -102,7 +102,8 @@ PortMeter::Traffic PortMeter::rates(Instant now) {
   };
   rates_ = {rate(before.machine, bytes_.machine),
             {rate(before.own_port.received, bytes_.own_port.received),
-             rate(before.own_port.sent, bytes_.own_port.sent)}};
+             rate(before.own_port.sent, bytes_.own_port.sent)},
+            std::exchange(job_bytes_, 0) * 1000 / milliseconds};
   // What a bad port loses, and what is sent again in its place, is no load that it carries.
   const std::uint64_t resent_before = std::exchange(segments_resent_, segments_resent());
   const std::uint64_t wasted =

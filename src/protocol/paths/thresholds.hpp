@@ -144,6 +144,9 @@ inline constexpr Duration hold_gap_min = 2s;
 inline constexpr int tail_drop_deviations = 4;
 // A port that moves this many bytes a second is busy: twice what a survey's own tests add up to.
 inline constexpr std::uint64_t busy_port_rate = 2 << 20;
+// That excuses a slow link only if the job itself moves this much there. Otherwise the job is
+// waiting.
+inline constexpr std::uint64_t busy_job_rate = busy_port_rate / 4;
 // A port counts as busy for this long afterwards, which spans a hold and is less than a long wait.
 inline constexpr Duration busy_port_memory = 8s;
 

@@ -85,7 +85,9 @@ bool Fabric::send(Datagrams::Address peer, LinkToken token, std::span<std::byte>
                   Datagrams::SendId send_id) {
   copy_bytes(bytes_of(token), &packet[offsetof(FabricPacketHeader, token)]);
   if (has_checksums_) copy_bytes(bytes_of(compute_checksum(packet)), packet.data());
-  return datagrams_->send(peer, packet, send_id);
+  if (!datagrams_->send(peer, packet, send_id)) return false;
+  bytes_moved_ += packet.size();
+  return true;
 }
 
 void Fabric::mark_active(FabricLink& link) {
@@ -103,6 +105,7 @@ void Fabric::on_datagram(ByteView datagram) {
   FabricLink& link = *found->second.link;
   if (has_checksums_ && compute_checksum(datagram) != head.checksum)
     return link.on_corrupt_packet();
+  bytes_moved_ += datagram.size();
   if (const auto packet = FabricPacket::from(datagram)) link.on_fabric_packet(*packet);
 }
 

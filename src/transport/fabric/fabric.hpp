@@ -4,6 +4,7 @@
 #include <memory>
 #include <span>
 #include <unordered_map>
+#include <utility>
 
 #include "base/intrusive_list.hpp"
 #include "base/time.hpp"
@@ -31,6 +32,8 @@ class Fabric final : private Datagrams::Handler {
   // stops sending what it has already taken, which for many links is more than a hold can drain.
   void hold(bool is_held) { is_held_ = is_held; }
   [[nodiscard]] bool is_held() const { return is_held_; }
+  // Either way, since the last call.
+  [[nodiscard]] std::uint64_t take_bytes_moved() { return std::exchange(bytes_moved_, 0); }
   // Returns how long the process may sleep on the descriptor of `datagrams`.
   [[nodiscard]] Duration prepare_to_sleep();
 
@@ -69,6 +72,7 @@ class Fabric final : private Datagrams::Handler {
   std::uint64_t links_made_ = 0;
   IntrusiveList<FabricLink> active_links_;
   bool is_held_ = false;
+  std::uint64_t bytes_moved_ = 0;
 };
 
 }  // namespace tocsin::transport

@@ -86,6 +86,7 @@ bool TcpLink::has_room(std::size_t window) {
 
 void TcpLink::push(RecordKind kind, const FrameHeader& header, ByteView payload) {
   writer_.push({.kind = kind, .received = received_, .frame = header}, payload);
+  bytes_moved_ += payload.size();
   delayed_ack_.on_ack_sent();
   write();
 }
@@ -255,6 +256,7 @@ bool TcpLink::on_record(const RecordHeader& record, ByteView payload) {
   if (writer_.on_ack(record.received)) stall_.on_progress();
   if (record.kind == RecordKind::ack) return true;
 
+  bytes_moved_ += record.size;
   delayed_ack_.on_received(record.size, record.kind == RecordKind::last_zero_copy);
   return true;
 }

@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <functional>
+#include <utility>
 #include <vector>
 
 #include "base/intrusive_list.hpp"
@@ -76,6 +77,8 @@ class TcpLink final : public Link,
   bool resend();
   // While it is held, the link writes nothing, not even the rest of a record.
   void hold(bool is_held);
+  // Of payloads, either way, since the last call. What is sent again does not count.
+  [[nodiscard]] std::uint64_t take_bytes_moved() { return std::exchange(bytes_moved_, 0); }
 
   // These are for checkpoints, as in LinkManager. A restore is like the loss of every connection.
   void list_descriptors(std::vector<int>& descriptors) const;
@@ -116,6 +119,7 @@ class TcpLink final : public Link,
   std::uint32_t highest_opened_ = 0;
   std::uint32_t highest_dialled_ = 0;
 
+  std::uint64_t bytes_moved_ = 0;
   RecordWriter writer_;
   bool is_held_ = false;
   bool settled_ = true;  // Nothing was written since the socket's send queue was last seen empty.

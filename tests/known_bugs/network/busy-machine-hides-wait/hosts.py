@@ -1,1 +1,0 @@
-../../support/bridged_hosts.py
