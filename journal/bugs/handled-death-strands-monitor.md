@@ -7,11 +7,14 @@ It then waited for `--outage-timeout`, and exited with 1.
 
 **Cause.** A dead rank's process group is killed, but `timeout` makes a group of its own. At the end it passed for the work of a rank that had finished.
 
-**Fix.** A leftover shows by its environment which process began it. If that one died, and began it before `MPI_Init`, it is killed at the job's end with no failure:
-the replacement's script has done the same again. A filter, and what was begun later, are still waited for.
+**Fix.** A leftover shows by its environment which process began it. If that one died, and began it before `MPI_Init`, and the rank's replacement
+is running the same command at `MPI_Finalize`, it is killed at the job's end with no failure. All else is waited for as before.
 
-**Test.** `test_the_monitor_of_a_script_that_was_killed_is_no_failure` in `tests/jobs/test_lost_output.py`.
+At first the replacement was only assumed to have begun it again. A tester's script began a copy just once, under a lock, and that was cut short with status 0.
 
-**Cost.** An agent keeps about 150 bytes for each dead script. A monitor that has left its group and also cleared its environment is not recognized.
+**Test.** `test_the_monitor_of_a_script_that_was_killed_is_no_failure` and the test after it, in `tests/jobs/test_lost_output.py`.
 
-Reproducers: handled-death-strands-monitor
+**Cost.** An agent keeps about 150 bytes for each dead script. A monitor that has left its group still fails the job if the replacement runs on another node, or does not begin the same command:
+nothing then tells it from work.
+
+Reproducers: handled-death-strands-monitor, dead-ranks-background-copy-cut-with-status-0

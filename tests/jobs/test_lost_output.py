@@ -204,5 +204,16 @@ def test_the_monitor_of_a_script_that_was_killed_is_no_failure(job, apart):
     assert finish(job, 2) and job.status == 0
 
 
+def test_work_that_a_killed_script_began_just_once_is_waited_for(job):
+    work = "until test -e stop; do sleep 0.1; done; sleep 3; touch copied"
+    script = f'if [ $TOCSIN_RANK = 1 ] && mkdir lock; then echo $$ >script; setsid sh -c "{work}" & fi; "$@"; exit'
+    job.start("sh", "-c", script, "wrapper", *checkpoints(), ranks=2)
+    wait_for_checkpoint(job)
+    pid = latest_restore(job)[1]["pid"]
+    os.kill(int((job.folder / "script").read_text()), signal.SIGKILL)
+    job.wait_until(lambda: latest_restore(job)[1]["pid"] != pid, "the repair")
+    assert finish(job, 2) and job.status == 0 and (job.folder / "copied").exists()
+
+
 def test_a_monitor_that_its_script_ends_is_no_failure(run):
     assert run("sh", "-c", 'while sleep 1000; do :; done & "$@"; kill $!', "wrapper", *QUICK).status == 0

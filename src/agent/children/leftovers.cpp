@@ -18,6 +18,10 @@ constexpr std::uint64_t busy_written_min = 64 << 10;
 
 }  // namespace
 
+Leftovers::Task Leftovers::task_of(pid_t pid) {
+  return {variable_of(pid, "TOCSIN_RANK"), arguments_of(pid)};
+}
+
 Leftovers::Leftovers(const AgentContext& context, Handler on_work_killed)
     : context_(context),
       on_work_killed_(std::move(on_work_killed)),
@@ -38,7 +42,17 @@ void Leftovers::note_init(pid_t group, Instant time) {
   std::erase_if(inits_, [](const auto& entry) { return ::kill(-entry.first, 0) < 0; });
 }
 
-void Leftovers::on_finalizing() { ended_pipes_ = ended_inputs_below(::getpid()); }
+void Leftovers::on_finalizing() {
+  ended_pipes_ = ended_inputs_below(::getpid());
+  if (dead_inits_.empty()) return;
+  for (const auto& [child, offspring] : offspring_of_children()) {
+    for (const pid_t pid : offspring.pids) {
+      const std::string locator = variable_of(pid, board::channel_variable);
+      if (locator.empty() || dead_inits_.contains(locator)) continue;
+      if (Task task = task_of(pid); !task.first.empty()) live_tasks_.insert(std::move(task));
+    }
+  }
+}
 
 void Leftovers::begin_sweeping(int input) {
   if (!has_children()) return stop_sweeping();
@@ -67,11 +81,13 @@ void Leftovers::abandon() {
   groups_.clear();
 }
 
-// Its script could not end it, and the script of the rank's replacement has begun it anew.
+// A dead script could not end its monitor. Only the same command under the same rank's replacement
+// shows that nothing is lost with it: a script may begin some work just once.
 bool Leftovers::is_stray(pid_t pid) const {
-  if (dead_inits_.empty()) return false;
+  if (live_tasks_.empty()) return false;
   const auto dead = dead_inits_.find(variable_of(pid, board::channel_variable));
-  return dead != dead_inits_.end() && start_time_of(pid) <= dead->second;
+  return dead != dead_inits_.end() && start_time_of(pid) <= dead->second &&
+         live_tasks_.contains(task_of(pid));
 }
 
 Leftovers::Kind Leftovers::kind_of(pid_t pid) const {

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 #include <string>
+#include <utility>
 #include <vector>
 
 #include "agent/children/kill_guard.hpp"
@@ -20,7 +21,7 @@ namespace tocsin::agent {
 //   A leftover that                             is a       and is killed
 //   reads a pipe that the job has made          filter     once idle for the outage timeout
 //   is sleep(1), with nobody waiting for it     sleeper    at once, which alone is no failure
-//   a dead rank had begun before MPI_Init       stray      at once, like the rest of its group
+//   a dead script and its replacement began     stray      at once, which is no failure either
 //   began before MPI_Init, or is a daemon       companion  after the outage timeout, busy or not
 //   is anything else, such as `cp a b &`        step       once idle for the outage timeout
 class Leftovers {
@@ -55,6 +56,7 @@ class Leftovers {
 
  private:
   enum class Kind : std::uint8_t { filter, sleeper, stray, companion, step };
+  using Task = std::pair<std::string, std::string>;  // A rank, and a command line.
   struct Activity {
     Duration idle_for{};
     bool was_busy = false;  // At the last sweep.
@@ -66,6 +68,7 @@ class Leftovers {
   // Whether to wait for it any longer.
   [[nodiscard]] bool spares(pid_t pid, const Offspring& offspring);
   [[nodiscard]] static bool has_written_much(const Offspring& offspring, Activity& activity);
+  [[nodiscard]] static Task task_of(pid_t pid);
   [[nodiscard]] bool is_stray(pid_t pid) const;
   [[nodiscard]] Kind kind_of(pid_t pid) const;
 
@@ -80,6 +83,7 @@ class Leftovers {
   std::map<pid_t, Instant> inits_;  // By process group, of those that still have members.
   Instant last_init_;               // For a leftover that has left its group.
   std::map<std::string, Instant> dead_inits_;
+  std::set<Task> live_tasks_;  // What the live ranks were running at MPI_Finalize.
   // Sums of intervals, so that a pause of the agent adds nothing.
   Duration waited_for_{};
   Duration stuck_for_{};

@@ -248,6 +248,12 @@ std::string command_of(pid_t pid) {
   return name;
 }
 
+std::string arguments_of(pid_t pid) {
+  std::ostringstream words;
+  words << std::ifstream(fmt::format("/proc/{}/cmdline", pid)).rdbuf();
+  return words.str();
+}
+
 std::string variable_of(pid_t pid, const std::string& name) {
   std::ifstream file(fmt::format("/proc/{}/environ", pid));
   for (std::string entry; std::getline(file, entry, '\0');) {

@@ -70,6 +70,8 @@ struct Offspring {
 // Up to a tick of the kernel's clock too early.
 [[nodiscard]] Instant start_time_of(pid_t pid);
 [[nodiscard]] std::string command_of(pid_t pid);
+// With a zero after each word.
+[[nodiscard]] std::string arguments_of(pid_t pid);
 // In the environment with which its program began. Empty if it is not there.
 [[nodiscard]] std::string variable_of(pid_t pid, const std::string& name);
 struct Activity {
