@@ -4,9 +4,11 @@ import os
 import signal
 import subprocess
 import sys
+import time
 
 import pytest
 from harness import BUILD, tool
+from harness.power import PoweredDisk
 from protecting import kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
@@ -149,6 +151,30 @@ gate("b")""")
     open_gate(job, "a")
     open_gate(job, "b")
     assert job.wait() == 0
+
+
+def test_a_change_just_after_a_rollback_shows_in_times_of_whole_seconds(job, tmp_path):
+    """Lustre has such times, and so does ext4 with small inodes."""
+    with PoweredDisk(tmp_path / "disk", "-I 128") as disk:
+        job.plan(sys.executable, "-c", f"""{PRELUDE}
+paths = ["{disk.folder}/written", "{disk.folder}/private"]
+for path in paths: open(path, "w").close()
+known = max(map(os.path.getctime, paths))
+time.sleep(1.1)
+gate("a")
+with open(paths[0], "w") as file: file.write("new")
+os.chmod(paths[1], 0o600)
+assert min(map(os.path.getctime, paths)) > known
+gate("b")
+mpi.MPI_Finalize()""", ranks=1, nodes=1, flags=["--protect", "--checkpoint-every", "1h"])
+        job.start_node(0, prefix=disk.enter(job.folder))
+        save_at(job, "a")
+        open_gate(job, "a")
+        job.wait_for_output("^at b")
+        time.sleep(1.02 - time.time() % 1)  # The whole rollback is to fit in one second.
+        kill_rank(job, 0)
+        open_gate(job, "b")
+        assert job.wait() == 0
 
 
 @pytest.mark.parametrize("taken_by", ["sigwait", "signalfd"])

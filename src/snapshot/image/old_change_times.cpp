@@ -31,7 +31,9 @@ std::int64_t known_time(State real) {
   return found != aliases.end() ? found->known_ns : real.changed_ns;
 }
 
-void show(std::uint64_t inode, auto& time) {
+void show(std::uint64_t inode, auto& time, const auto& modified) {
+  // It has been written since the undo, perhaps by a host whose clock is behind.
+  if (time.tv_sec == modified.tv_sec && time.tv_nsec == modified.tv_nsec) return;
   // A file system may hold any time, and one that does not fit has no alias.
   if (time.tv_sec < 0 || time.tv_sec >= INT64_MAX / second) return;
   const std::int64_t known_ns = known_time({inode, time.tv_sec * second + time.tv_nsec});
@@ -58,8 +60,12 @@ void renew_old_change_times() {
 
 bool has_old_change_times() { return !aliases.empty(); }
 
-void show_old_change_time(struct stat& status) { show(status.st_ino, status.st_ctim); }
+void show_old_change_time(struct stat& status) {
+  show(status.st_ino, status.st_ctim, status.st_mtim);
+}
 
-void show_old_change_time(struct statx& status) { show(status.stx_ino, status.stx_ctime); }
+void show_old_change_time(struct statx& status) {
+  show(status.stx_ino, status.stx_ctime, status.stx_mtime);
+}
 
 }  // namespace tocsin::image

@@ -20,13 +20,13 @@ SHUT_DOWN, WITHOUT_FLUSH = 0x8004587D, 2  # EXT4_IOC_SHUTDOWN, and its EXT4_GOIN
 class PoweredDisk(contextlib.AbstractContextManager):
     """An ext4 file system at `folder`, for commands that start with `enter`. The test sees it at `view`."""
 
-    def __init__(self, folder):
+    def __init__(self, folder, options=""):
         folder.mkdir()
         self.folder = folder
         self._mount = f"mount -o loop {folder}.img {folder}"
         self._holder = subprocess.Popen(
             ["unshare", "--mount", "sh", "-c",
-             f"truncate -s 256M {folder}.img && mkfs.ext4 -q {folder}.img && {self._mount} && echo ready && read _"],
+             f"truncate -s 256M {folder}.img && mkfs.ext4 -q {options} {folder}.img >&2 && {self._mount} && echo ready && read _"],
             stdin=subprocess.PIPE, stdout=subprocess.PIPE, stderr=subprocess.DEVNULL)
         if not self._holder.stdout.readline():
             self.__exit__()

@@ -309,3 +309,17 @@ def test_the_times_of_folders_and_links_go_back(new_cluster, folder, change):
     cluster.evict(cluster[1], may_wake=True)
     cluster.roll_back(0)
     assert tree(folder, times=True) == before
+
+
+@pytest.mark.parametrize("then", [":", "rm d/request", "mv d/request d/done; touch d/next"])
+@pytest.mark.parametrize("theirs", ["touch d/answer", "rm d/old"])
+def test_a_folder_keeps_the_time_of_somebody_elses_change(new_cluster, folder, theirs, then):
+    """Python's importer, for one, lists a folder again only if its time has moved."""
+    subprocess.run("mkdir d; touch d/old", shell=True, cwd=folder, check=True)
+    cluster = new_cluster(2)
+    cluster[0].shell("touch d/request")
+    subprocess.run(f"sleep 0.02; {theirs}; sleep 0.02", shell=True, cwd=folder, check=True)
+    changed = (folder / "d").stat().st_mtime_ns
+    cluster[1].shell(then)
+    cluster.roll_back(0)
+    assert (folder / "d").stat().st_mtime_ns == changed

@@ -246,8 +246,12 @@ struct CallEnd {
   bool failed = false;
   std::optional<Sighting> made;    // What the call has created.
   std::optional<InodeState> left;  // Of a local file that it has renamed, or given attributes.
+  // The latest time of modification that its folders had afterwards.
+  std::optional<std::int64_t> folders_left_ns;
 
-  static auto fields(auto& self) { return std::tie(self.failed, self.made, self.left); }
+  static auto fields(auto& self) {
+    return std::tie(self.failed, self.made, self.left, self.folders_left_ns);
+  }
 };
 
 // How far an undo has come. Only an undo's own log has these.

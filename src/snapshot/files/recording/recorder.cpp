@@ -59,6 +59,17 @@ bool may_only_read(const change::Open& open) {
   return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_APPEND | O_TRUNC)) == 0;
 }
 
+// Empty if any is not known.
+std::optional<std::int64_t> latest_time_of(const std::set<std::string>& folders) {
+  std::optional<std::int64_t> latest;
+  for (const std::string& folder : folders) {
+    const std::optional<Status> status = status_of(folder);
+    if (!status) return std::nullopt;
+    latest = std::max(latest.value_or(INT64_MIN), status->stamp.modified_ns);
+  }
+  return latest;
+}
+
 // Its names are still locked, so they show whether the call ran.
 bool has_happened(const Recorder::Call& call) {
   if (!call.takes) return !call.may_create || look_up(*call.may_create);
@@ -96,15 +107,17 @@ void Recorder::after(const Call& call, std::optional<long> result) {
   if (call.journal != nullptr) is_in_call_by_path_ = false;
   if (call.written) contents_.after_write(*call.written, result);
   if (call.journal == nullptr) return;
-  for (const std::string& folder : call.folders) call.journal->on_folder_changed(folder);
-  if (call.may_create && !call.found) call.journal->on_folder_changed(parent_of(*call.may_create));
+  std::set<std::string> folders(call.folders.begin(), call.folders.end());
+  if (call.may_create && !call.found) folders.insert(parent_of(*call.may_create));
+  for (const std::string& folder : folders) call.journal->on_folder_changed(folder);
   const bool failed = result ? *result < 0 : !has_happened(call);
   const std::optional<Sighting> made =
       call.may_create && !failed ? after_creation(call) : std::nullopt;
   const bool has_subject = call.subject && !failed && !call.journal->is_networked();
   const std::optional<Status> left = has_subject ? status_of(*call.subject) : std::nullopt;
   call.journal->append(
-      CallEnd{failed, made, left ? std::optional(inode_state_of(*left)) : std::nullopt},
+      CallEnd{failed, made, left ? std::optional(inode_state_of(*left)) : std::nullopt,
+              failed ? std::nullopt : latest_time_of(folders)},
       call.number);
   // After a loss of power no call is still under way, so only other hosts need this at once. But a
   // failure has to be known, since later calls on the same names would suggest that it succeeded.

@@ -73,6 +73,7 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
         steps[found.mapped()].outcome = end->failed ? Outcome::failed : Outcome::succeeded;
         steps[found.mapped()].made = end->made;
         steps[found.mapped()].left = end->left;
+        steps[found.mapped()].folders_left_ns = end->folders_left_ns;
       }
       return;
     }

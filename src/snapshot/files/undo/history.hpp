@@ -20,9 +20,10 @@ struct History {
     // Of its call by path. For a record of a burst, `unknown` means that the burst has no end.
     Outcome outcome = Outcome::succeeded;
     std::uint64_t call = 0;
-    std::optional<Sighting> made;    // By its call.
-    std::optional<InodeState> left;  // The same.
-    bool leaves_ignored = false;     // It is a rename from a place that does not go back.
+    std::optional<Sighting> made;                 // By its call.
+    std::optional<InodeState> left;               // The same.
+    std::optional<std::int64_t> folders_left_ns;  // The same.
+    bool leaves_ignored = false;  // It is a rename from a place that does not go back.
     bool spares_twin = false;  // It is a removal that can be undone without the file's other name.
     bool removes_written = false;  // The job has changed the contents of the file that it removes.
     // Of its burst.

@@ -77,17 +77,33 @@ void Pass::run() {
   }
   checked(::unlink(progress_path_.c_str()), "remove " + shown(progress_path_));
   if (journal_.is_synchronous()) sync_path(journal_.path());
+  renewals_.await_next_tick();
 }
 
 template <typename Kind>
-void Pass::undo_by_path(const Kind& record) {
+void Pass::undo_by_path(const Step& step, const Kind& record) {
   by_path(record.path, [&] {
+    std::map<std::string, std::optional<Sighting>> folders;  // By a name in each.
+    if constexpr (requires { record.folder; })
+      folders[record.path] = folder_without(step, record.path, record.folder);
+    if constexpr (requires { record.to_folder; })
+      folders[record.to] = folder_without(step, record.to, record.to_folder);
     reverse(record);
-    if constexpr (requires { record.folder; }) restore_folder(record.path, record.folder);
-    if constexpr (requires { record.to_folder; }) restore_folder(record.to, record.to_folder);
+    for (const auto& [path, folder] : folders) restore_folder(path, folder);
   });
   unsynced_.insert({record.path, parent_of(record.path)});
   predecessors_.clear();
+}
+
+// The folder of `path` as it should be once `step` is undone. A time later than the call left is
+// kept: programs notice somebody else's new file by it. If it is from a call of the job's that was
+// recorded earlier and ran later, then that call's step takes it back.
+std::optional<Sighting> Pass::folder_without(const Step& step, const std::string& path,
+                                             const std::optional<Sighting>& found) const {
+  // An interrupted undo may have moved the time itself.
+  if (!found || !step.folders_left_ns || !predecessors_.empty()) return found;
+  const std::optional<Status> now = status_of(parent_of(path));
+  return now && now->stamp.modified_ns > *step.folders_left_ns ? sighting_of(*now) : found;
 }
 
 void Pass::restore_folder(const std::string& path, const std::optional<Sighting>& folder) {
@@ -103,13 +119,13 @@ void Pass::undo(const Step& step) {
                  [&](const Locked& locked) { free_lock(step, locked); },
                  [&](const Created& created) {
                    check_as_audited(created.path);
-                   undo_by_path(created);
+                   undo_by_path(step, created);
                    renewals_.on_removed(created.path);
                  },
                  [&](const Removed& removed) { undo_removal(step, removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
-                   if constexpr (requires { reverse(record); }) undo_by_path(record);
+                   if constexpr (requires { reverse(record); }) undo_by_path(step, record);
                    if constexpr (requires { record.seen; })
                      renewals_.on_touched(record.path, record.seen);
                  },
@@ -154,17 +170,17 @@ void Pass::undo_removal(const Step& step, Removed removed) {
   if (removed.kept && is_copy(removed.path)) return;
   check_as_audited(removed.path);
   try {
-    undo_by_path(removed);
+    undo_by_path(step, removed);
   } catch (const KeptElsewhere&) {
     // Writes are undone through any one name, which would leave a copy at another as it is.
     if (removed.seen.has_other_names) throw;
-    copy_back(removed);
+    copy_back(step, removed);
   }
   renewals_.on_restored(removed.path, removed.seen.inode);
   renewals_.on_touched(removed.path, removed.seen);
 }
 
-void Pass::copy_back(Removed removed) {
+void Pass::copy_back(const Step& step, Removed removed) {
   const Descriptor kept = Place(*removed.kept).handle();
   removed.kept.reset();
   if (S_ISREG(removed.attributes.mode)) {
@@ -175,7 +191,7 @@ void Pass::copy_back(Removed removed) {
     };
     put_in_place(removed.path, make, [] { return true; });
   }
-  undo_by_path(removed);  // It makes any other kind of file anew.
+  undo_by_path(step, removed);  // It makes any other kind of file anew.
 }
 
 void Pass::undo_rename(const Step& step, Renamed renamed) {
@@ -185,7 +201,7 @@ void Pass::undo_rename(const Step& step, Renamed renamed) {
       step.outcome == History::Outcome::succeeded && !history_.is_of_earlier_job(step);
   if (step.leaves_ignored && (has_run || is_at_new_name(renamed)))
     renamed.path = vacancy_near(renamed.path);
-  undo_by_path(renamed);
+  undo_by_path(step, renamed);
   renewals_.on_renamed(renamed.to, renamed.path);
   renewals_.on_touched(renamed.path, renamed.seen);
   unsynced_.insert(parent_of(renamed.to));

@@ -32,10 +32,13 @@ class Pass {
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_bytes(const History::Step& step);
   void undo_removal(const History::Step& step, Removed removed);
-  void copy_back(Removed removed);
+  void copy_back(const History::Step& step, Removed removed);
   void undo_rename(const History::Step& step, Renamed renamed);
   template <typename Kind>
-  void undo_by_path(const Kind& record);
+  void undo_by_path(const History::Step& step, const Kind& record);
+  [[nodiscard]] std::optional<Sighting> folder_without(const History::Step& step,
+                                                       const std::string& path,
+                                                       const std::optional<Sighting>& found) const;
   void restore_folder(const std::string& path, const std::optional<Sighting>& folder);
   void undo_contents(const History::Step& step, const std::string& path, std::uint64_t size_needed,
                      const std::function<void(int file)>& restore);

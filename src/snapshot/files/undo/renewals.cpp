@@ -5,7 +5,10 @@
 
 #include <algorithm>
 #include <cstdio>
+#include <ranges>
+#include <thread>
 
+#include "base/time.hpp"
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
@@ -96,6 +99,16 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
   } catch (const Error&) {
     ::unlink(draft.c_str());
   }
+}
+
+// A time lags by up to a tick of the kernel's clock, and Lustre keeps only whole seconds.
+void Renewals::await_next_tick() const {
+  if (by_path_.empty()) return;
+  const auto has_fraction = [](const Renewal& renewal) {
+    return !renewal.seen || renewal.seen->changed_ns % 1'000'000'000 != 0;
+  };
+  const bool is_fine = std::ranges::any_of(by_path_ | std::views::values, has_fraction);
+  std::this_thread::sleep_for(is_fine ? 10ms : 1010ms);
 }
 
 std::vector<image::Renewal> read_renewals(const Journal& journal, std::uint64_t version) {

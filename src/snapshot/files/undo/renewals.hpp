@@ -22,6 +22,8 @@ class Renewals {
   // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
   // may do nothing.
   void publish(const Journal& journal, std::uint64_t version) const;
+  // A process tells that a file has changed since the undo by its ctime, so that has to move.
+  void await_next_tick() const;
 
  private:
   struct Renewal {
