@@ -366,6 +366,21 @@ def test_a_checksum_tells_an_idle_chmod_from_an_edit(new_node, folder, theirs, w
     assert (folder / "out").read_text() == "old\n"
 
 
+@pytest.mark.parametrize("theirs", [move_only_the_ctime, overwrite_and_keep_the_time])
+def test_so_it_does_before_a_rename_that_was_an_earlier_jobs_last_call(new_node, folder, theirs):
+    (folder / "out").write_text("old\n")
+    node = new_node(folder, 0, durable=True)
+    node.shell("echo ours >> out; mv out aside; mv aside out")
+    theirs(folder / "out")
+    node.shell("mv out result")
+    node.close()
+    cluster = Cluster([new_node(folder, 0, job=2, durable=True)])
+    if theirs is overwrite_and_keep_the_time:
+        return check_named(cluster, folder, "result")
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
 def test_an_edit_just_after_a_crash(new_node, folder):
     (folder / "out").write_text("old\n")
     first = new_node(folder, 0, durable=True)

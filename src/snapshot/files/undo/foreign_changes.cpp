@@ -76,7 +76,8 @@ class Audit {
     if (!status || !status->is_regular() || status->stamp.size == 0) return true;
     const auto fits = [&](const File* file) {
       return file != nullptr &&
-             (file->last.mode == 0 || (file->last.type() == S_IFREG && is_own(*file, *status)));
+             (file->last.mode == 0 || (file->last.type() == S_IFREG && is_own(*file, *status) &&
+                                       (is_continued_ || !has_hidden_edit(*file, *status, path))));
     };
     return fits(name.file) || fits(lineage_.file_with(status->id.inode)) ||
            is_being_restored(*status) ||
