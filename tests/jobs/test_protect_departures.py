@@ -183,7 +183,8 @@ def write_to_a_full_disk(job, relief, times=1, folder="saved"):
               flags=[*ON_DEMAND, "--checkpoint-dir", folder, "--protect-ignore", "filled", "--protect-ignore", "disk/ballast"],
               under=["unshare", "--mount", "sh", "-c", mounted, "sh"])
     job.wait_for_output("^at a")
-    assert "Checkpoint 1 is" in (command := tocsin(job, "checkpoint")).stdout or "is in memory" in command.stderr
+    command = tocsin(job, "checkpoint")
+    assert command.returncode == 0 if folder == "saved" else "is in memory" in command.stderr
     (job.folder / "a").touch()
     assert job.wait() == 0
     return (job.folder / "log").read_text().split()

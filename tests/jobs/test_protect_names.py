@@ -62,7 +62,7 @@ def test_a_silent_nodes_file_goes_back_under_its_other_name(job):
 
 def test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file(job):
     (job.folder / "scratch").touch()
-    job.start(STEPS, "1>scratch", "@a", "1:rm scratch", "@b", ranks=3, nodes=3, flags=[*ON_DEMAND, "--stall-timeout", "4s"])
+    job.start(STEPS, "1>scratch", "@a", "1:rm scratch", "@b", ranks=3, nodes=3, flags=ON_DEMAND)
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
     await_rollback(job, lambda: job.freeze_nodes(1))
