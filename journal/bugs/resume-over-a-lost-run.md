@@ -14,7 +14,7 @@ The word serves for one copy of the folder, and until the next unknown run. Ever
 
 The guards remain behind that, with three more: for renaming or linking an output that has changed, for one that was empty, and for one that is open only for reading.
 
-A tester found two needless refusals in that. A `chgrp -R` after a crash made the folder itself pass for a copy, so a checkpoint now holds its file handle. And a job that had
+A tester found two needless refusals in that. A `chgrp -R` after a crash made the folder itself pass for a copy, so a checkpoint now holds its file handle, and that of a mark in it, which a backup that is copied into the folder replaces. And a job that had
 [removed its own register](register-blocks-working-folder.md) passed for one that had finished, so it now notes that in the folder.
 
 **Test.** `tests/jobs/test_protect_lost_runs.py`.
@@ -25,4 +25,8 @@ One host lists the working folder, and the one that holds the checkpoint folder,
 **Left.** A run that finishes removes the register. If the checkpoint knows no output in the working folder, that looks like a scratch folder that the site has emptied, and a job must
 resume after that unattended. So only the guards apply (`tests/known_bugs/undo/finished-run-leaves-no-trace`). To keep the register would leave a hidden folder behind for good.
 
-Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, job-that-renamed-its-folder-cannot-resume
+A backup of a running job that is put back by its differences alone, as `rsync -a --delete` does, may only remove records, and touch no mark
+(`tests/known_bugs/undo/backup-put-back-by-differences`). The run is one that the folder knows, so the register does not tell either. It would have to hold how far each run has come,
+which takes a write to the working folder at each checkpoint, and still misses the time since the last. That has not been tried.
+
+Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, backup-put-back-in-place-passes-for-original, job-that-renamed-its-folder-cannot-resume

@@ -126,3 +126,15 @@ def test_nor_does_a_job_that_has_made_its_working_folder_anew(next_run):
     (top / "a").touch()
     stop_at(job, top / "b")
     assert start().wait() == 0
+
+
+@pytest.mark.parametrize("clearing", ["saved/undo/*", ""], ids=["emptied", "overwritten"])
+def test_a_backup_that_is_copied_into_the_folder_itself_does_need_it(start, clearing):
+    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
+    job = start(*steps)
+    save_at(job, "a")
+    shell(job, "cp -a saved backup")
+    go_on(job, "a", to="b")
+    kill_all(job)
+    shell(job, f"sleep 0.1; rm -r saved/undo/[0-9]* {clearing} -f; cp -r backup/. saved; touch b")
+    insist(start(*steps))

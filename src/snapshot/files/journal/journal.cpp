@@ -8,6 +8,8 @@
 #include <charconv>
 #include <cstdio>
 
+#include "base/checksum.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -286,19 +288,25 @@ bool Journal::is_copy(const std::string& folder, const std::string& writer,
          std::ranges::any_of(files_in(folder, oldest_prefix), was_set_back);
 }
 
-std::uint64_t Journal::identity() const {
-  const Descriptor handle(::open(path().c_str(), O_PATH | O_CLOEXEC));
-  const std::optional<Status> status = cached_status_of(handle.get());
-  return status ? generation_of(handle.get(), *status) : 0;
+std::uint64_t Journal::identity(const std::string& writer) const {
+  std::vector<std::uint64_t> traits;
+  for (const std::string& each : {path(), path("home." + writer)}) {
+    const Descriptor handle(::open(each.c_str(), O_PATH | O_CLOEXEC));
+    const std::optional<Status> status = status_of(handle.get());
+    traits.push_back(status ? generation_of(handle.get(), *status) : 0);
+    if (traits.back() == 0) return 0;
+    if (status->is_regular()) traits.push_back(status->stamp.modified_ns);
+  }
+  return checksum(wire::encode(traits));
 }
 
 // A backup may also have been put back into the folder, which makes its marks anew.
-bool Journal::is_original(std::uint64_t earlier_identity) const {
+bool Journal::is_original(const std::string& writer, std::uint64_t earlier_identity) const {
   const auto was_put_back = [](const std::string& path) {
     const std::optional<Status> mark = status_of(path);
     return mark && mark->born_ns > mark->stamp.modified_ns + time_slack_ns;
   };
-  return earlier_identity != 0 && earlier_identity == identity() &&
+  return earlier_identity != 0 && earlier_identity == identity(writer) &&
          std::ranges::none_of(files_in(path(), oldest_prefix), was_put_back);
 }
 

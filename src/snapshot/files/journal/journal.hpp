@@ -113,11 +113,12 @@ class Journal {
   // that has been made anew.
   [[nodiscard]] static bool is_copy(const std::string& folder, const std::string& writer,
                                     std::int64_t changed_ns);
-  // Tells this folder from any copy, even one of hard links. Zero if the file system cannot.
-  [[nodiscard]] std::uint64_t identity() const;
+  // Tells this home journal from any copy, even one of hard links, and the mark of `writer` from
+  // one that has been copied into it. Zero if the file system cannot.
+  [[nodiscard]] std::uint64_t identity(const std::string& writer) const;
   // For one that `is_copy` doubts: whether only its modes, owners or links have been touched since
   // it had that identity.
-  [[nodiscard]] bool is_original(std::uint64_t earlier_identity) const;
+  [[nodiscard]] bool is_original(const std::string& writer, std::uint64_t earlier_identity) const;
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
 
  private:

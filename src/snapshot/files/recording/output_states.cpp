@@ -131,7 +131,7 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       closed_max_(std::clamp(closed_per_job / settings.host_count, closed_per_host_min,
                              closed_per_host_max)),
       mark_changed_ns_(status_of(join(home_, "home." + writer_)).value_or(Status{}).changed_ns),
-      home_identity_(journals.home().identity()),
+      home_identity_(journals.home().identity(writer_)),
       signs_other_registers_(settings.durable && index_of(settings.host) == 0) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
@@ -288,8 +288,8 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
   const Journal& home = journals_.home();
   const HostOutputs host = decode_host(saved);
   const std::optional<std::uint64_t> strangers = register_.strangers_since(host.receipt);
-  const bool is_copy =
-      Journal::is_copy(home_, host.writer, host.last_ns()) && !home.is_original(host.home_identity);
+  const bool is_copy = Journal::is_copy(home_, host.writer, host.last_ns()) &&
+                       !home.is_original(host.writer, host.home_identity);
   // A run that finishes removes the register. A site that empties the folder takes the outputs too.
   const std::string& listed_in = host.receipt.folder;
   const bool may_have_finished =
