@@ -11,13 +11,13 @@ as in `while read -u 3 case; do mpiexec … & done 3<list`, and had the caller o
 counted as inherited if its file was.
 
 **Fix.** The agents of a machine keep new descriptions in a socket that all have inherited (`agent/children/shared_descriptions.hpp`). After a fault the job goes
-on with one of its own, and the caller gets its offset at the end, if that is ahead. An output that is written at its end stays the caller's, and goes back only if
+on with one of its own, and the caller gets its offset at the end, if the job has moved it or it is ahead. (Ahead alone would not do, as a tester found: a lost attempt does not give back what stdio had read ahead.) An output that is written at its end stays the caller's, and goes back only if
 what was added has been undone (`agent/children/inherited_files.hpp`). Inherited descriptions have a mark (`base/inherited_description.hpp`).
 
 Two machines cannot share an offset. If the nodes of one come apart, by a move or in a resume, the job ends and names the file, unless that is only appended to or locked.
 A checkpoint says how many nodes had one `mpiexec`, so that a resume on other machines neither parts offsets in silence nor joins them.
 
-**Test.** Eight tests in `tests/jobs/test_protect_inherited_files.py`, from `test_after_a_restart_all_nodes_and_the_caller_still_share_an_input` on.
+**Test.** Nine tests in `tests/jobs/test_protect_inherited_files.py`, from `test_after_a_restart_all_nodes_and_the_caller_still_share_an_input` on.
 
 **Cost.** That end comes even if only one rank would have used the file, and after a drain too; `--protect-ignore` cures it. The format of checkpoints has changed. Three descriptors in each agent of a job that can roll back or restart. An inherited output under `--protect-ignore` now repeats records after a
 rollback, as standard output does, where it used to overwrite them.
@@ -26,4 +26,4 @@ rollback, as standard output does, where it used to overwrite them.
 at least at the offset that the checkpoint has. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
 a file again, and a fresh offset would silently give each replacement the first record.
 
-Reproducers: ranks-on-one-host-split-inherited-input, resumed-ranks-split-inherited-offset, rollback-rewinds-callers-list
+Reproducers: ranks-on-one-host-split-inherited-input, resumed-ranks-split-inherited-offset, rollback-rewinds-callers-list, read-ahead-of-lost-attempt-skips-callers-input

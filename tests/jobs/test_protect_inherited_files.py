@@ -167,6 +167,21 @@ def test_the_caller_goes_on_where_a_job_that_has_rolled_back_has_ended(job, has_
 
 
 @needs_images
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+def test_what_a_lost_attempt_had_read_ahead_is_not_lost_to_the_caller(job, has_checkpoint):
+    """As stdio does, the wrapper reads a block, and gives the rest back as it ends."""
+    numbered_input(job)
+    give_back = f"{sys.executable} -c 'import os; os.lseek(3, 4, 0)'"
+    caller = ["sh", "-c", f'exec 3<input 4>result; "$@" && {COPY}', "sh"]
+    job.start(*around_gate("cat <&3 >/dev/null", give_back), flags=ON_DEMAND, under=caller)
+    job.wait_for_output("^at a")
+    assert not has_checkpoint or tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 0)
+    pass_gate(job)
+    assert records_in(job, "result") == [101]
+
+
+@needs_images
 def test_ranks_that_have_opened_an_inherited_file_again_keep_their_own_offsets(job):
     numbered_input(job)
     job.start(*around_gate(f"exec 3</dev/fd/3; {COPY}", COPY), ranks=2, flags=ON_DEMAND, under=redirecting("3<input 4>result"))

@@ -9,6 +9,7 @@ import subprocess
 import pytest
 from harness import processes, program
 from harness.power import PoweredDisk
+from harness.shared_folder import Mount
 from protecting import await_rollback, kill_rank, needs_images, tocsin
 
 pytestmark = needs_images
@@ -803,6 +804,21 @@ def test_an_edition_is_noticed_that_is_nearly_alike_or_has_the_old_inode(next_ru
     subprocess.run(replacing, shell=True, cwd=job.folder, check=True)
     refused = next_run().start(*READS_ON, flags=ON_DISK)
     assert refused.wait() != 0 and f"has replaced {job.folder}/forcing" in refused.stderr
+
+
+@pytest.mark.parametrize("editing, is_same", [("cat", True), ("sed 9000s/1/5/", False)], ids=["same", "edited"])
+def test_an_input_on_a_file_server_may_be_staged_again(next_run, tmp_path, editing, is_same):
+    job, server = next_run(), tmp_path / "server"
+    server.mkdir()
+    (job.folder / "served").mkdir()
+    (server / "forcing").write_text("1\n" * 50000)
+    os.utime(server / "forcing", (1e9, 1e9))
+    command = [word.replace("<forcing", "<served/forcing") for word in map(str, READS_ON)]
+    with Mount(server, job.folder / "served", by_paths=True) as mount:
+        stop_at(job.start(*command, flags=ON_DISK, under=mount.enter(job.folder)), "a")
+        subprocess.run(f"{editing} forcing >new; mv new forcing", shell=True, cwd=server, check=True)
+        resumed = next_run().start(*command, flags=ON_DISK, under=mount.enter(job.folder))
+        assert (resumed.wait() == 0) == is_same and ("has replaced" in resumed.stderr) != is_same
 
 
 def test_a_rollback_does_not_splice_two_editions_of_an_input(job):

@@ -72,9 +72,15 @@ InheritedFiles::InheritedFiles(std::span<const int> descriptors, bool is_protect
     });
     same != files_.end() ? same->numbers.push_back(number) : files_.push_back(file);
   }
+  if (files_.empty()) return;
+  uses_ = Mapping::shared_with_children(files_.size() * sizeof(Use));
+  if (!uses_) throw_system_error("map memory");
+  for (std::size_t index = 0; index < files_.size(); ++index)
+    files_[index].use = new (&uses_.bytes()[index * sizeof(Use)]) Use;
 }
 
 void InheritedFiles::renew(Generation generation) const {
+  is_renewed_ = true;
   shared_.forget_before(generation);
   for (const File& file : files_) {
     if (!file.is_written_at_end()) renew(file, generation);
@@ -83,11 +89,13 @@ void InheritedFiles::renew(Generation generation) const {
 
 void InheritedFiles::renew(const File& file, Generation generation) const {
   const Descriptor renewed = shared_.find_or_add({generation, file.key()}, [&] {
+    file.use->note(offset_of(file.descriptor()));
     Descriptor again = reopen_or_duplicate(file.descriptor(), file.flags);
     if (is_protected_) mark_as_inherited(again.get());
     const off_t wanted =
         !is_protected_ && file.is_input() ? file.offset : offset_of(file.descriptor());
     if (offset_of(again.get()) != wanted) ::lseek(again.get(), wanted, SEEK_SET);
+    file.use->given = is_protected_ ? -1 : wanted;
     return again;
   });
   if (!renewed) return;
@@ -104,13 +112,22 @@ void InheritedFiles::rewind() const {
       ::lseek(file.descriptor(), file.offset, SEEK_SET);
     }
   }
+  note_restored();
+}
+
+void InheritedFiles::note_restored() const {
+  if (!is_renewed_) return;
+  for (const File& file : files_) file.use->given = offset_of(file.descriptor());
 }
 
 void InheritedFiles::hand_back() const {
   for (const auto& [name, renewed] : shared_.take_all()) {
     const auto file = std::ranges::find(files_, name.key, &File::key);
     const off_t reached = offset_of(renewed.get());
-    if (file != files_.end() && reached > offset_of(file->descriptor()))
+    if (file == files_.end()) continue;
+    // It may be behind, since a lost attempt has not given back what it had read ahead.
+    file->use->note(reached);
+    if (file->use->has_moved || reached > offset_of(file->descriptor()))
       ::lseek(file->descriptor(), reached, SEEK_SET);
   }
 }

@@ -2,10 +2,12 @@
 
 #include <sys/stat.h>
 
+#include <atomic>
 #include <span>
 #include <vector>
 
 #include "agent/children/shared_descriptions.hpp"
+#include "base/mapping.hpp"
 
 namespace tocsin::agent {
 
@@ -14,8 +16,8 @@ namespace tocsin::agent {
 // be the only one to use it, and nothing tells who has moved it.
 //
 //   The file is                      After a fault
-//   read, or overwritten in place    The job goes on with an offset of its own. If that ends up
-//                                    ahead of the caller's, the caller gets it.
+//   read, or overwritten in place    The job goes on with an offset of its own. The caller gets
+//                                    that at the end, if the job has moved it or it is ahead.
 //   written at its end               The offset stays the caller's, since both may write. It goes
 //                                    back only if what was added has been undone.
 //
@@ -33,15 +35,28 @@ class InheritedFiles {
   void renew(Generation generation) const;
   // For a rollback to the start, once the files are undone and while no rank runs on any node.
   void rewind() const;
+  // Once this node's processes are restored, and before any runs on any node.
+  void note_restored() const;
   // For the supervisor, once the agents have ended.
   void hand_back() const;
 
  private:
+  // Of the job's own offset. All agents and the supervisor share it.
+  struct Use {
+    std::atomic<off_t> given = -1;  // With which the ranks went on. Negative until that is known.
+    std::atomic<bool> has_moved = false;
+
+    void note(off_t reached) {
+      if (given >= 0 && reached != given) has_moved = true;
+    }
+  };
+
   struct File {
     std::vector<int> numbers;  // Several after `4<&3`.
     struct stat status {};
     int flags = 0;
     off_t offset = 0;
+    Use* use = nullptr;
 
     [[nodiscard]] int descriptor() const { return numbers.front(); }
     [[nodiscard]] std::string key() const { return std::to_string(descriptor()); }
@@ -53,6 +68,8 @@ class InheritedFiles {
   void renew(const File& file, Generation generation) const;
 
   bool is_protected_;
+  mutable bool is_renewed_ = false;  // In this agent. Until then the offsets are the caller's.
+  Mapping uses_;
   std::vector<File> files_;
   SharedDescriptions shared_;
 };

@@ -122,6 +122,15 @@ void Program::rewind_inherited_files(std::function<void()> on_done) {
                  });
 }
 
+void Program::note_restored_offsets(std::function<void()> on_done) {
+  if (inherited_files_->is_empty()) return on_done();
+  thread_.submit("note the inherited offsets",
+                 [files = inherited_files_, on_done = std::move(on_done)](const TaskContext& task) {
+                   files->note_restored();
+                   task.post(on_done);
+                 });
+}
+
 void Program::renew_inherited_files(Generation generation) {
   submit("open the inherited files again",
          [files = inherited_files_, generation](const TaskContext&) { files->renew(generation); });

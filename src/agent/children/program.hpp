@@ -33,9 +33,10 @@ class Program {
   // These two call back on the loop too. See PinnedFiles.
   void find_foreign_file(std::function<void(const std::string& path)> on_result);
   void probe_files(std::function<void()> on_answer);
-  // See InheritedFiles for these two. The first calls back on the loop. The second is done before
+  // See InheritedFiles for these. The first two call back on the loop. The third is done before
   // the next `plan_start` is.
   void rewind_inherited_files(std::function<void()> on_done);
+  void note_restored_offsets(std::function<void()> on_done);
   void renew_inherited_files(Generation generation);
   // Calls back on the loop with the first description that any agent of this machine has offered
   // under `name`, unless the generation is over.

@@ -94,9 +94,13 @@ void Protection::begin(Phase phase, const protocol::Plan& plan, Attempt& attempt
   if (phase == Phase::prepare) return prepare(plan, attempt, done);
   if (phase == Phase::undo) return undo(plan, done);
   files_.refresh(current_->lifetime, unless_failed(done, [this, done] {
-                   if (current_->restore) return current_->restore->restore(done);
-                   current_->attempt.local_processes().program().rewind_inherited_files(
-                       current_->lifetime.guard([done] { done({}); }));
+                   Program& program = current_->attempt.local_processes().program();
+                   const auto finish = current_->lifetime.guard([done] { done({}); });
+                   if (!current_->restore) return program.rewind_inherited_files(finish);
+                   current_->restore->restore([&program, done, finish](const PhaseResult& result) {
+                     result.kind == PhaseResult::Kind::ok ? program.note_restored_offsets(finish)
+                                                          : done(result);
+                   });
                  }));
 }
 

@@ -31,7 +31,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '8'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '9'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;

@@ -17,6 +17,9 @@ namespace {
 // again after this many seconds.
 constexpr std::time_t settling_time = 60;
 
+// Each node reads such an input once, for its digest.
+constexpr std::uint64_t served_size_max = 64 << 20;
+
 bool has_settled(const struct stat& status) {
   timespec now{};
   system_call(SYS_clock_gettime, CLOCK_REALTIME, &now);
@@ -47,15 +50,25 @@ InputEdition InputEdition::of(int file, std::string_view path, const struct stat
       path.starts_with("/sys/"))
     return {};
   const std::uint64_t inode = is_script(file, path) ? no_inode : status.st_ino;
-  if (local.size > 0)
-    return {inode, birth_of(file), status.st_mtim.tv_sec, local.size, local.checksum};
-  if (inode != no_inode && !has_settled(status)) return {};
-  const std::optional<std::uint64_t> checksum = checksum_of_pieces(file, size);
-  return checksum ? InputEdition{inode, birth_of(file), status.st_mtim.tv_sec, size, *checksum}
-                  : InputEdition{};
+  InputEdition edition{inode,      birth_of(file), status.st_mtim.tv_sec,
+                       local.size, local.checksum, local.digest};
+  bool is_too_large = false;
+  if (local.size == 0) {
+    if (inode != no_inode && !has_settled(status)) return {};
+    const std::optional<std::uint64_t> checksum = checksum_of_pieces(file, size);
+    if (!checksum) return {};
+    edition.size = size;
+    edition.checksum = *checksum;
+    is_too_large = size > served_size_max;
+    if (!is_too_large) edition.digest = ask_for_digest(file);
+  }
+  // The job's own outputs have no digest at all.
+  is_too_large |= edition.digest.covered > 0 && edition.digest.covered < edition.size;
+  edition.needs_its_time = is_too_large && inode != no_inode;
+  return edition;
 }
 
-bool InputEdition::is_replaced_by(int file, const LocalFileSample& local) const {
+bool InputEdition::is_replaced_by(int file) const {
   struct stat status {};
   if (inode == 0 || raw::fstat(file, &status) < 0) return false;
   const std::uint64_t born_now_ns = birth_of(file);
@@ -63,14 +76,11 @@ bool InputEdition::is_replaced_by(int file, const LocalFileSample& local) const 
     return false;
   if (checksum_of_pieces(file, size) != checksum) return true;
   // A copy with the old time is believed. An undo makes such, of files whose digest may be stale.
-  const InputDigest& digest = local.digest;
   const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
   if (digest.covered > 0 && modified_ns != digest.modified_ns && !starts_with(file, digest))
     return true;
-  // Where nothing vouches for the bytes between the pieces, the time has to.
-  const bool is_own_output = local.size > 0 && digest.covered == 0;
-  return digest.covered < size && !is_own_output && inode != no_inode &&
-         std::cmp_equal(status.st_size, size) && status.st_mtim.tv_sec != modified_s;
+  return needs_its_time && std::cmp_equal(status.st_size, size) &&
+         status.st_mtim.tv_sec != modified_s;
 }
 
 }  // namespace tocsin::image

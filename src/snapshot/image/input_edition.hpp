@@ -20,12 +20,15 @@ struct InputEdition {
   std::int64_t modified_s = 0;
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of a few pieces.
+  InputDigest digest;
+  // Nothing else vouches for the bytes between the pieces, since the file is too large.
+  bool needs_its_time = false;
 
   // `local` is the sample of that file. Allocates nothing.
   [[nodiscard]] static InputEdition of(int file, std::string_view path, const struct stat& status,
                                        const LocalFileSample& local);
   // A copy will do, as from an undo or a backup, and so will an edition that has only grown.
-  [[nodiscard]] bool is_replaced_by(int file, const LocalFileSample& local) const;
+  [[nodiscard]] bool is_replaced_by(int file) const;
 };
 
 }  // namespace tocsin::image

@@ -101,6 +101,12 @@ std::optional<std::uint64_t> checksum_of_pieces(int file, std::uint64_t size) {
   return sum;
 }
 
+InputDigest ask_for_digest(int file) {
+  DigestQuery query{.descriptor = file};
+  std::ignore = raw::write(DigestQuery::address, &query, sizeof query);
+  return query.digest;
+}
+
 LocalFileSample LocalFileSample::of(int file) {
   struct stat status {};
   if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) || !is_on_local_disk(file))
@@ -116,9 +122,7 @@ LocalFileSample LocalFileSample::of(int file) {
 
 LocalFileSample LocalFileSample::with_digest(int file) {
   LocalFileSample sample = of(file);
-  DigestQuery query{.descriptor = file};
-  if (sample.place != 0) std::ignore = raw::write(DigestQuery::address, &query, sizeof query);
-  sample.digest = query.digest;
+  if (sample.place != 0) sample.digest = ask_for_digest(file);
   return sample;
 }
 

@@ -28,6 +28,8 @@ struct DigestQuery {
   InputDigest digest;
 };
 
+[[nodiscard]] InputDigest ask_for_digest(int file);
+
 struct LocalFileSample {
   // Two hashes, either of which shows that a path leads where it did. The first is of the running
   // kernel and the folder, and holds if the file is replaced. The second is of the host's name and

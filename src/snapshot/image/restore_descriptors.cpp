@@ -96,12 +96,12 @@ void check_for_namesake(const LocalFileSample& saved, const std::string& path, i
 }
 
 void check_edition(const OpenFile& saved, const std::string& path, int file) {
-  if (!saved.edition.is_replaced_by(file, saved.sample) || is_system_file(path) || is_ignored(path))
-    return;
-  throw Error(fmt::format(
-      "somebody else has replaced {}, which it was reading; put the old one back, or name it with "
-      "--protect-ignore to read on in the new",
-      path));
+  if (!saved.edition.is_replaced_by(file) || is_system_file(path) || is_ignored(path)) return;
+  throw Error(
+      fmt::format("somebody else has replaced {}, which it was reading; put the old one back{}, or "
+                  "name it with "
+                  "--protect-ignore to read on in the new",
+                  path, saved.edition.needs_its_time ? " with its time, as by `cp -p`" : ""));
 }
 
 DescriptorTable::DescriptorTable(const Description& image, int image_file,
