@@ -23,7 +23,8 @@ A checkpoint says how many nodes had one `mpiexec`, so that a resume on other ma
 rollback, as standard output does, where it used to overwrite them.
 
 **Left.** A description that holds a lock, or that the user could not open, has no substitute, so it is set back for the caller too. A resumed job leaves the caller
-at least at the offset that the checkpoint has. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
+at least at the offset that the checkpoint has: not to do so would have a caller read again what the job has read. Both are [known issues](../../README.md#known-issues), since only a stop for
+every read could tell who has moved an offset. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
 a file again, and a fresh offset would silently give each replacement the first record.
 
 Reproducers: ranks-on-one-host-split-inherited-input, resumed-ranks-split-inherited-offset, rollback-rewinds-callers-list, read-ahead-of-lost-attempt-skips-callers-input
