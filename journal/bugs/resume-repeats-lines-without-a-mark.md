@@ -13,4 +13,7 @@
 
 **Cost.** One more file in the folder. A host whose own folder has missed the stop prints a mark that is not needed.
 
+**Then.** The line was at first written just before the ranks resumed, and now and then came after their output: `test_an_abort_with_code_0_keeps_the_checkpoints` failed so.
+It is now written before they are started, as in a rollback, so a resume that is then refused has it too.
+
 Reproducers: resume-repeats-lines-without-a-mark

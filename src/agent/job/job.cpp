@@ -93,15 +93,15 @@ void Job::enter(Phase phase) {
   LocalProcesses& processes = attempt_->local_processes();
   // Nothing is begun in a generation that is already known to be cut short.
   if (phase <= Phase::run && attempt_->attribution().status_flags().cut_short()) return;
+  // Before any process is started, since older pipes are read first.
+  if (phase == Phase::prepare && rollback_ != nullptr && attempt_->number() == 0)
+    mark_rollback_of_earlier_run(context_, services_.resources, label_of(recovery_.plan().version));
   switch (phase) {
     case Phase::prepare:
     case Phase::undo:
     case Phase::restore:
       return rollback_ != nullptr ? begin_rollback_phase(phase) : processes.start_ranks();
     case Phase::run:
-      if (rollback_ != nullptr && attempt_->number() == 0)
-        mark_rollback_of_earlier_run(context_, services_.resources,
-                                     label_of(recovery_.plan().version));
       if (rollback_ != nullptr) rollback_->resume(recovery_.plan(), *attempt_);
       return serve_early_spawns();
     case Phase::finalize:
