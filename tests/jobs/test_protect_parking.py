@@ -37,6 +37,18 @@ def test_a_host_is_not_saved_while_another_still_writes(job):
     finish(job, 2)
 
 
+def test_a_rank_that_is_saved_at_the_end_of_mpi_init_can_be_restored(job):
+    job.start(program("held_in_init"), flags=ON_DEMAND)
+    job.wait_for_output("^held")
+    checkpoint(job)
+    rank = pid_of(job, 0)
+    os.kill(rank, signal.SIGSTOP)
+    job.wait_until(lambda: "\nState:\tt" in processes.text_of(f"/proc/{rank}/status"), "the rank to stop")
+    (job.folder / "go").touch()
+    kill_rank(job, 0)
+    assert job.wait() == 0 and generation(job) == 1
+
+
 def test_ranks_that_poll_for_a_file_do_not_starve_its_writer(job):
     job.start(PARKING, "polling", ranks=96, flags=ON_DEMAND)
     assert job.wait() == 0

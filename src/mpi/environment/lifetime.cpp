@@ -97,12 +97,12 @@ void init_thread(int* /*argc*/, char*** /*argv*/, int required, int& provided) {
 
   if (thread_level == MPI_THREAD_MULTIPLE) engine().allow_threads();
   phase = Phase::running;
-  if (agent_client.startup_info().is_protected) {
-    start_checkpoint_thread(engine());
-  } else if (agent_client.startup_info().node_count > 1) {
+  const bool is_protected = agent_client.startup_info().is_protected;
+  if (!is_protected && agent_client.startup_info().node_count > 1)
     messaging::Resender::start_thread(engine());
-  }
   agent_client.slot().is_initialized = true;
+  // This comes last. From here on the process may be restored, and then has no board for a moment.
+  if (is_protected) start_checkpoint_thread(engine());
 }
 
 Result finalize() {
