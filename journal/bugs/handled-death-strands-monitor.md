@@ -15,6 +15,6 @@ At first the replacement was only assumed to have begun it again. A tester's scr
 **Test.** `test_the_monitor_of_a_script_that_was_killed_is_no_failure` and the test after it, in `tests/jobs/test_lost_output.py`.
 
 **Cost.** An agent keeps about 150 bytes for each dead script. A monitor that has left its group still fails the job if the replacement runs on another node, or does not begin the same command:
-nothing then tells it from work.
+nothing then tells it from work ([test](../../tests/known_bugs/launching/monitor-that-names-a-pid-fails-job)).
 
 Reproducers: handled-death-strands-monitor, dead-ranks-background-copy-cut-with-status-0

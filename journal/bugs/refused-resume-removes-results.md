@@ -15,7 +15,7 @@ finds counts as it would in the restore, unless the journals show that the job h
 
 **Cost.** A resume compares those files twice. A large mapped input whose time has changed is read twice.
 
-**Left.** Other refusals still follow the undo: an output that has been changed, or any by a host with an empty disk of its own for
+**Left.** Other refusals still follow the undo: an output that has been changed ([test](../../tests/known_bugs/undo/resume-refused-for-an-output-removes-results)), whose state is compared only once it is back at the checkpoint, or any by a host with an empty disk of its own for
 `--checkpoint-dir`, which cannot tell in time what the job has changed.
 
 Reproducers: refused-resume-removes-results
