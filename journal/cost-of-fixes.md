@@ -39,3 +39,22 @@ b32fbab against 9b518b82, in the same way. Each whole job is the mean of ten. Ag
 
 Latency within a node took both of its values on both commits this time, bound to cores, so the doubling above was not the fixes' doing. Which fix
 added 55 ms to a protected job's start or end was not found out.
+
+## Still later
+
+b32fbab against 08c11fd2, in the same way.
+
+| | Before | After |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.38 (0.37 to 0.40) | 0.39 (0.37 to 0.47) |
+| … between nodes | 7.8 (7.7 to 9.0) | 7.7 (6.5 to 7.7) |
+| Allreduce of 8 B, 16 ranks on 4 nodes, µs | 33 (31 to 34) | 31 (30 to 34) |
+| From a crash to the last survivor, 128 ranks on 16 nodes, ms | 1.5 (1.5 to 1.6) | 1.4 (1.3 to 1.4) |
+| … to an allreduce among the survivors | 3.6 (3.4 to 4.2) | 3.6 (3.5 to 3.6) |
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 24 (23 to 24) | **27** (26 to 27) |
+| A rollback of that job, ms | 46 (44 to 52) | **84** (83 to 87) |
+| Under `--protect`: an append, µs | 183 (174 to 211) | **233** (222 to 251) |
+| … reopening and appending | 296 (289 to 352) | **376** (372 to 439) |
+| … creating and renaming | 902 (842 to 955) | **1,438** (1,383 to 1,568) |
+| A whole short job, 16 ranks on 4 nodes, ms | 22 (21 to 26) | **31** (30 to 32) |
+| … under `--protect` | 40 (39 to 44) | **109** (108 to 111) |
