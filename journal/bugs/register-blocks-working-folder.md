@@ -8,10 +8,11 @@ the working folder, or if the user started afresh.
 **Cause.** Listings hide it from the program, and it was found again only by its first path, through a note in the checkpoint folder.
 
 **Fix.** It is removed before the job removes or renames a folder that holds it, and is made anew in a rollback. A job that finishes also removes those that earlier runs had left.
+Where hosts share no checkpoint folder, each looks for them then, since a tester found one that only a lost spare had known of (`test_a_register_that_only_a_lost_host_knew_of_goes_when_the_job_finishes`).
 
 **Test.** `test_the_register_of_runs_does_not_keep_a_job_from_giving_up_its_working_folder` and `test_and_a_folder_that_was_away_while_the_job_began_afresh`,
 in `tests/jobs/test_protect_lost_runs.py`.
 
 **Cost.** A job that resumes after such a call is treated as if it came from a backup.
 
-Reproducers: register-blocks-removal-of-working-folder
+Reproducers: register-blocks-removal-of-working-folder, lost-spare-leaves-its-register

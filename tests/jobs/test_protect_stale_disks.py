@@ -1,5 +1,6 @@
 """A job resumes on the disk of a host that it had lost, while those of the hosts that went on are missing."""
 
+import os
 import shutil
 
 import pytest
@@ -54,3 +55,23 @@ def test_nothing_is_appended_twice_where_the_hosts_share_no_working_folder_eithe
     job = resume_on_the_lost_disk(next_run, disk, own_flags=own_folders)
     assert job.wait() == 1 and "log has been written since the checkpoint" in job.stderr
     assert (disk.view / "log").read_text() == "two\n"
+
+
+def test_a_register_that_only_a_lost_host_knew_of_goes_when_the_job_finishes(next_run):
+    def start():
+        return start_hosts(next_run(), "@a",
+                           prefix=["unshare", "--mount", "sh", "-c", 'mount -t tmpfs -o mode=700 own saved && exec "$@"', "host"])
+
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    (next_run().folder / "saved").mkdir()
+    given_up = start()
+    save_at(given_up, "a")
+    kill_all(given_up)
+    job = start()
+    save_at(job, "a")
+    await_rollback(job, lambda: job.kill_nodes(0))
+    (job.folder / "a").touch()
+    job.wait()
+    assert [launcher.returncode for launcher in job.launchers[1:]] == [0, 0]
+    assert not list(job.folder.glob(".tocsin-*"))

@@ -327,6 +327,7 @@ NodeFiles::Work NodeFiles::on(const Leave&) {
 }
 
 NodeFiles::Work NodeFiles::on(const Finish&) {
+  if (outputs_.is_durable()) outputs_.states().run_register().remove_unnoted();
   journals_.remove_all();
   return {};
 }

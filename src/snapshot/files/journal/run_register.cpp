@@ -45,20 +45,29 @@ const RunRegister::Receipt& RunRegister::sign(const std::string& inherited) {
   return receipt_;
 }
 
-void RunRegister::sign_others() const {
+void RunRegister::for_each_nearby(const std::function<void(const JournalFolder&)>& action) const {
   const std::string& signature = receipt_.signature;
   const std::string of_these_folders = signature.substr(0, signature.rfind('.') + 1);
   try {
     for (const std::string& place : places_) {
       for (const std::string& name : Journal::files_in(parent_of(place), journal_prefix)) {
         const auto folder = name.ends_with(suffix) ? open_register(name) : std::nullopt;
-        if (!folder || Journal::files_in(folder->path(), of_these_folders).empty()) continue;
-        std::ignore = leave_mark(folder->path(), signature) && leave_note(name);
+        if (folder && !Journal::files_in(folder->path(), of_these_folders).empty()) action(*folder);
       }
     }
   } catch (const Error&) {
     // A folder that cannot be listed may still be worked in.
   }
+}
+
+void RunRegister::sign_others() const {
+  for_each_nearby([this](const JournalFolder& folder) {
+    std::ignore = leave_mark(folder.path(), receipt_.signature) && leave_note(folder.name());
+  });
+}
+
+void RunRegister::remove_unnoted() const {
+  if (!journals_.is_home_shared()) for_each_nearby(&JournalFolder::remove);
 }
 
 bool RunRegister::leave_note(const std::string& name) const {

@@ -51,8 +51,12 @@ class RunRegister {
   [[nodiscard]] static bool lists_journals_of(const Receipt& receipt, const std::string& writer);
   // For a job that has finished. Throws Error.
   static void remove_all(const Journal& home);
+  // Ahead of that, for those which only a lost host's home journal led to.
+  void remove_unnoted() const;
 
  private:
+  // For each register of the same two folders, in the places where this run might make one.
+  void for_each_nearby(const std::function<void(const JournalFolder&)>& action) const;
   [[nodiscard]] bool leave_note(const std::string& name) const;
   [[nodiscard]] bool sign_at(const std::string& name);
   [[nodiscard]] std::uint64_t count_strangers(const JournalFolder& folder) const;
