@@ -490,3 +490,40 @@ All that they checked before is checked after that, so they are stricter by that
 The tests of an old kernel in `test_protect_parking.py`, **after they failed**: a sanitized agent refused to start behind their preloaded library. They now tell the sanitizer to allow that.
 
 `known_bugs/undo/passing-link-taken-for-an-edit` holds, and is replaced by `idle-chmod-of-large-file-taken-for-an-edit`, which shows what is left. `test_a_checksum_tells_an_idle_chmod_from_an_edit` has the old case.
+
+## The review of ffec6d27 to 4dbbfdc0
+
+A reader who had written none of the fixes read what `git diff ffec6d27 4dbbfdc0 -- tests sim models scripts/test` removes or changes, and what each commit changed in tests that are
+newer than that. No old test gained a skip or another seed. Two changes were undone.
+
+| Test | Was it wrong? | As strict? |
+|---|---|---|
+| `test_a_monitor_shows_itself_by_sleeping_as_long_again`, `test_a_monitor_is_killed_and_named` | Yes: status 0 after a kill that may have lost work | Yes, for the new behaviour. The successor needs `--outage-timeout 5s`, since the job now waits that long, which is a recorded cost |
+| `test_a_power_cut_at_any_moment_and_another_size` | Yes: three disks of six cannot rule out a newer version | Yes. Four are all that C3 promises, and the three have their own test, though without a power cut |
+| `AFlushEndsWhicheverNodeDiesDuringIt`, `sim/checkpoints/model_store.cpp` | The format has one more file | Yes: the count is still exact |
+| The three tests that expect the mark of a rollback | Yes: they demanded its absence | Yes: each compares the whole output |
+| The tests that gained `insist` | They follow a new refusal | Stricter: the old assertions come after it |
+| `briefly_bad_port` | Yes: it timed its own fault badly | Stricter. It is injected again only if it met no packet, and no verdict is dropped |
+| `gray/cluster.py`, `evictions.py`, `nodes.py`, `writes_a_file.f90`, `fuzz/undo_logs.cpp`, `small_stack`, `test_a_later_worker_has_its_nodes_old_name` | No | Stricter |
+| `sim/network.cpp`, `gray/network.py`, `harness/shared_folder.py`, `site.py`, `power.py`, `server_cluster.hpp`, `node.cpp`, `start_hosts_apart`, `give_each_host_a_disk`, `BLOCKING_SIGTERM`, `OLD_KERNEL`, and longer lists of scenarios | No | Yes: old callers get what they got |
+| `test_known_bugs.py` | Yes: a script that broke counted as a bug that showed | Yes: neither outcome fails CI. A case that runs into the limit of 240 s is now skipped too |
+| `write_to_a_full_disk` | No | **It was not**: the old cases no longer needed the checkpoint to succeed. They do again |
+| `test_a_frozen_node_does_not_count_as_sharing_an_unlinked_file` | No | It had gained `--stall-timeout 4s` with no reason given. It passes without, and **has its old timing back** |
+| `test_a_program_that_crashes_while_it_is_restored_is_not_seen_to_fail_by_its_wrapper` | No | Yes: it lost its check of the cause for a while, and has it again |
+| `test_a_shard_that_one_rank_cannot_write_fails_the_checkpoint_at_all` | It went with the fix that it tested | Yes: `test_a_rank_that_cannot_write_its_shard_is_replaced` has the same fault, at the first shard, and must finish |
+
+These cases left `tests/known_bugs`. Each old script was run once more, unchanged, on 813b0953 or later, and held.
+
+| Case | Successor | As strict? |
+|---|---|---|
+| `case-behind-module-load-is-called-finished` | `test_whatever_the_job_has_run_names_the_variables_of_its_case` | Stricter |
+| `small-stack-limit-crashes-tocsin` | `test_a_low_stack_limit_binds_only_the_ranks` | Stricter: the same 64 KiB, and a rollback |
+| `deferred-death-by-signalfd` | `test_a_rank_that_has_read_a_request_to_end_from_a_signalfd_is_not_saved` | Stricter |
+| `signalfd-takes-shielded-sigterm` | `test_on_an_old_kernel_a_rank_never_acts_on_an_outsiders_sigterm_from_a_signalfd` | Yes for the rank. It does not also signal `mpiexec` and resume |
+| `looping-step-taken-for-monitor` | `test_a_step_that_began_before_the_program_is_waited_for[loops]` | Stricter: the step must finish. Its sleeps are 2 s, not 5 |
+| `orphan-killed-before-init-exits-0` | `test_so_does_a_kill_once_its_wrapper_has_gone` | **Narrower**: the kill comes after 3 s, not 0.3. The old script also held six times with no delay at all |
+| `most-nodes-sick-ends-job` | `test_all_nodes_but_one_may_be_sick`, `test_a_protected_job_goes_on_with_its_only_sound_node` | Yes. The protected ranks die later, and by another signal |
+| `passing-link-taken-for-an-edit` | `test_a_checksum_tells_an_idle_chmod_from_an_edit`, `idle-chmod-of-large-file-taken-for-an-edit` | Yes: the same link at three moments, against the journal and not a whole job |
+| `slow-full-port-evicts-gather-root` | `ASlowPortThatAGatherFills.*` | **Narrower**: more sizes and rates, but only in the simulator |
+| `flushes-of-several-nodes-fill-disk` | `RoomCheck.*`, `test_protect_full_disks.py`, `flush-reaches-hidden-quota` | **Narrower**: no test that must pass has several real nodes flush to a small disk |
+| `busy-machine-hides-wait` | `test_a_wait_is_reported_though_other_programs_keep_the_hosts_busy` | **Looser**: it waits 180 s for the report, not 20 |
