@@ -36,7 +36,7 @@ struct Agent {
   CheckpointServerHost server{context, connections, {}, {}};
   HostHealth health{context, server};
   Resources resources;
-  Program program{context};
+  Program program{context, nullptr};
   NoObserver observer;
   LocalProcesses processes{context, resources, program, placement, 0, observer, {}, {}, {}};
   Spawner spawner{context, processes, health, 0};
