@@ -29,4 +29,6 @@ A backup of a running job that is put back by its differences alone, as `rsync -
 (`tests/known_bugs/undo/backup-put-back-by-differences`). The run is one that the folder knows, so the register does not tell either. It would have to hold how far each run has come,
 which takes a write to the working folder at each checkpoint, and still misses the time since the last. That has not been tried.
 
+**Open.** A tester found that a `touch` of the folder's files after a crash now makes it pass for a backup. The wrong answer was worse, so the fix stays. ([test](../../tests/known_bugs/undo/touch-against-purge-blocks-resume))
+
 Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, backup-put-back-in-place-passes-for-original, job-that-renamed-its-folder-cannot-resume

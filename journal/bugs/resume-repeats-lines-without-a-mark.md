@@ -16,4 +16,6 @@
 **Then.** The line was at first written just before the ranks resumed, and now and then came after their output: `test_an_abort_with_code_0_keeps_the_checkpoints` failed so.
 It is now written before they are started, as in a rollback, so a resume that is then refused has it too.
 
+**Open.** A tester found that the mark now comes before the checks, so a refused resume prints it too. ([test](../../tests/known_bugs/launching/refused-resume-marks-a-rollback))
+
 Reproducers: resume-repeats-lines-without-a-mark

@@ -1,0 +1,1 @@
+../../support/appending_steps.c
