@@ -233,6 +233,8 @@ std::span<const GrayFailure> gray_failures() {
       {"port-flapping-loss", 1, nobody, flapping_port(0.6)},
       {"port-flapping-tcp", 1, at_most_victims, flapping_port(1, Kind::tcp)},
       {"full-port", 1, nobody, full_ports(0.25)},
+      {"full-port-and-cuts", 1, nobody,
+       both(full_ports(0.4), flapping_port(1, Kind::all, 100, 9s))},
       {"full-port-60", 1, nobody, full_ports(0.6)},
       {"full-port-loss-10", 1, nobody, full_port_and_tolerated_loss},
       {"full-port-unused-pair", 4, nobody, full_port_and_unused_bad_pair, 6},

@@ -1,6 +1,7 @@
 #include "protocol/paths/path.hpp"
 
 #include <algorithm>
+#include <utility>
 
 #include "protocol/paths/thresholds.hpp"
 
@@ -72,7 +73,11 @@ void Path::on_answering_again(Instant now) {
 }
 
 void Path::follow_hold(Instant now) {
-  if (own_hold_ == HoldPhase::holding && peer_stamp_.hold == HoldPhase::holding) {
+  const bool is_held = own_hold_ == HoldPhase::holding && peer_stamp_.hold == HoldPhase::holding;
+  // If a silence has hidden the rest of a hold, the queue may not have drained when it began.
+  if (std::exchange(was_held_, is_held) && now - last_heard_ >= thresholds::suspicious_delay)
+    was_bad_in_hold_ = false;
+  if (is_held) {
     inbound_.on_traffic_held(now);
     const bool is_lossy = inbound_.last_third(now).percent() >= thresholds::bad_port_loss &&
                           !inbound_.has_clean_interval(now);
@@ -84,9 +89,9 @@ void Path::follow_hold(Instant now) {
     was_bad_in_hold_ = false;
   }
   // An end that has missed the order to stop completes its hold alone, which proves nothing.
-  const bool was_held =
+  const bool is_completed =
       own_hold_ == HoldPhase::completed && peer_stamp_.hold == HoldPhase::completed;
-  was_bad_when_idle_ = was_bad_in_hold_ && (was_bad_when_idle_ || was_held);
+  was_bad_when_idle_ = was_bad_in_hold_ && (was_bad_when_idle_ || is_completed);
 }
 
 void Path::on_tcp_test_ended(Instant now, bool is_intact) {

@@ -107,6 +107,7 @@ class Path {
 
   HoldPhase own_hold_ = HoldPhase::none;
   bool overflowed_in_hold_ = false;  // At its end.
+  bool was_held_ = false;            // By both ends, when the peer was last heard.
   // At the last moment when both ends held back their traffic. It is reset when the path recovers.
   bool was_bad_in_hold_ = false;
   bool was_bad_when_idle_ = false;  // And both ends have completed that hold.

@@ -25,6 +25,17 @@ TEST_P(EveryGrayFailure, EvictsTheFaultyAndNobodyElse) {
   }
 }
 
+sim::GrayFailureOutcome run_on_four_nodes(std::string_view name, std::uint64_t seed) {
+  const auto fault = std::ranges::find(sim::gray_failures(), name, &sim::GrayFailure::name);
+  return sim::run_gray_failure({.nodes = 4, .seed = seed}, *fault);
+}
+
+// With these seeds a cut hides the end of a hold.
+TEST(AFullPortThatIsCutOffDuringAHold, CostsNobody) {
+  for (const std::uint64_t seed : {125, 1439})
+    EXPECT_EQ(run_on_four_nodes("full-port-and-cuts", seed).healthy_evicted, 0U) << seed;
+}
+
 TEST(SeveralLastingFaults, CostOnlyTheirOwnNodesAndTheJobGoesOn) {
   for (std::size_t run = 0; run < 12; ++run) {
     const sim::FaultMixOutcome outcome =
