@@ -97,5 +97,5 @@ the checksum was that of a run without faults ([the log](../docs/data/blame/mach
 - A port that drops UDP alone looks like a frozen node, and goes after `--stall-timeout`.
 - Two pairs that break at once, with no node in common, count as the network at large until [the last resort](last-resort.md).
   In a small job, a share of paths that happens to break one pair costs one of its ends.
-- A lossy port that also goes silent every few seconds may need several holds, and so over 30 s. At 90% loss, one job of three nodes in 15 took over 30 s.
+- A lossy port that is also silent for 2 s or more at the end of a hold may need several holds, and so over 30 s. At 90% loss, one job of three nodes in 15 took over 30 s.
 - Ranks' data takes no detour through a third node.

@@ -25,7 +25,7 @@
 | A faulty holder is kept though its version is lost | [Fixed](../bugs/last-resort-loses-fresh-checkpoint.md) |
 | A healthy node was evicted beside a port of 500 kbit/s | Such a port's own node was, which is [fixed](../bugs/slow-full-port-evicts-gather-root.md). No other node went in 20 [earlier jobs](../full-ports.md#results), or in 10 since |
 | Carrier drops of 2.7 s evicted a node | Not in 12 jobs. Such drops [cut the network for up to 3.7 s](../full-ports.md#results), which promise 6 does not cover |
-| A lossy port that also falls silent [needs several holds](../blame.md#limits) | Shown, and **open** (`lossy-and-silent-port-stays`): 2 simulated runs of 40 take over 30 s. A hold in which the peer was silent proves nothing, and to count it would put promise 6 at risk |
+| A lossy port that also falls silent needs several holds | Shown, and [fixed](../bugs/lossy-and-silent-port-stays.md) |
 | A fault at large that breaks just one pair counts as that pair's | No bug: the same packets are lost in both, and promise 15 lets a pair's fault cost one end |
 
 ## Waits and memory

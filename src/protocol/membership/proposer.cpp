@@ -177,7 +177,10 @@ std::vector<Eviction> Proposer::blame_bad_paths(Instant now) {
                                   frozen_commits_.value_or(checkpoints::PossibleCommits{}));
   };
   Verdict verdict = place_blame(health_, members, may_evict);
-  hold_order_ = has_bad_path() ? HoldOrder::none : HoldOrder::end;
+  // A path that has fallen silent is not cleared, and its peer would miss the order.
+  const bool is_in_doubt =
+      std::ranges::any_of(health_ | std::views::values, &HealthReport::has_silent_bad_path);
+  hold_order_ = has_bad_path() || is_in_doubt ? HoldOrder::none : HoldOrder::end;
   if (verdict.needs_hold) hold_order_ = HoldOrder::begin;
   // The reports are a moment old, and the view may take any time to be chosen.
   would_blame_ |= !verdict.evictions.empty();

@@ -109,13 +109,15 @@ struct PathReport {
   bool was_bad_when_idle = false;  // It stayed bad while the job's traffic was held back.
   bool will_end_job = false;       // A link has been stalled for `thresholds::fatal_stall_min`.
   TestTally tests;
+  bool was_bad_before_silence = false;  // Which has only just begun.
 
   [[nodiscard]] bool is_bad() const {
     return state == PathState::broken || loss.sustained >= thresholds::bad_port_loss;
   }
   static auto fields(auto& self) {
     return std::tie(self.peer, self.state, self.loss, self.is_in_use, self.is_overdue,
-                    self.corrupts, self.was_bad_when_idle, self.will_end_job, self.tests);
+                    self.corrupts, self.was_bad_when_idle, self.will_end_job, self.tests,
+                    self.was_bad_before_silence);
   }
 };
 
@@ -133,6 +135,9 @@ struct HealthReport {
   bool survives_evictions = false;  // The job, as far as this node knows.
   PortLoad load = PortLoad::none;
 
+  [[nodiscard]] bool has_silent_bad_path() const {
+    return std::ranges::any_of(paths, &PathReport::was_bad_before_silence);
+  }
   [[nodiscard]] bool has_bad_path() const {
     return std::ranges::any_of(paths, &PathReport::is_bad);
   }

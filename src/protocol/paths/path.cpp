@@ -230,6 +230,7 @@ bool Path::is_blocked(Instant now) const {
 PathReport Path::report(Instant now, NodeId peer) const {
   PathReport report{.peer = peer, .is_in_use = last_used_ >= now - window_};
   report.is_overdue = report.is_in_use && bad_since_ <= now - patience_;
+  report.was_bad_before_silence = was_bad_before_silence(now);
   if (!is_answering(now)) return report;
 
   report.loss = loss(now);

@@ -36,6 +36,12 @@ TEST(AFullPortThatIsCutOffDuringAHold, CostsNobody) {
     EXPECT_EQ(run_on_four_nodes("full-port-and-cuts", seed).healthy_evicted, 0U) << seed;
 }
 
+// With these seeds a silence begins early in a hold.
+TEST(ALossyPortThatAlsoFallsSilent, IsEvictedInTime) {
+  for (const std::uint64_t seed : {101, 110, 186, 194})
+    EXPECT_EQ(run_on_four_nodes("port-loss-40-and-silent", seed).faulty_remaining, 0U) << seed;
+}
+
 TEST(SeveralLastingFaults, CostOnlyTheirOwnNodesAndTheJobGoesOn) {
   for (std::size_t run = 0; run < 12; ++run) {
     const sim::FaultMixOutcome outcome =
