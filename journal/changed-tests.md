@@ -527,3 +527,5 @@ These cases left `tests/known_bugs`. Each old script was run once more, unchange
 | `slow-full-port-evicts-gather-root` | `ASlowPortThatAGatherFills.*` | **Narrower**: more sizes and rates, but only in the simulator |
 | `flushes-of-several-nodes-fill-disk` | `RoomCheck.*`, `test_protect_full_disks.py`, `flush-reaches-hidden-quota` | **Narrower**: no test that must pass has several real nodes flush to a small disk |
 | `busy-machine-hides-wait` | `test_a_wait_is_reported_though_other_programs_keep_the_hosts_busy` | **Looser**: it waits 180 s for the report, not 20 |
+
+`resume-refused-for-an-output-removes-results` and `refused-resume-marks-a-rollback` hold. `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing` replaces both.

@@ -27,7 +27,7 @@ at least at the offset that the checkpoint has: not to do so would have a caller
 every read could tell who has moved an offset. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
 a file again, and a fresh offset would silently give each replacement the first record.
 
-**Open.** A tester found that the refusal to part an offset also hits a descriptor that nobody uses, and comes after the undo. It belongs in `inspect_family`. ([test](../../tests/known_bugs/undo/unused-descriptor-blocks-resume-on-two-hosts))
+**Open.** A tester found that the refusal to part an offset also hits a descriptor that nobody uses. It came after the undo too, which is [mended](refused-resume-removes-results.md). ([test](../../tests/known_bugs/undo/unused-descriptor-blocks-resume-on-two-hosts))
 
 **Open.** A tester found that an input which is read and rewound passes for unused. The file's time of access might tell; that is untried. ([test](../../tests/known_bugs/undo/rewound-input-left-at-lost-attempts-offset))
 

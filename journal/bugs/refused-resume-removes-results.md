@@ -15,7 +15,11 @@ finds counts as it would in the restore, unless the journals show that the job h
 
 **Cost.** A resume compares those files twice. A large mapped input whose time has changed is read twice.
 
-**Left.** Other refusals still follow the undo: an output that has been changed ([test](../../tests/known_bugs/undo/resume-refused-for-an-output-removes-results)), whose state is compared only once it is back at the checkpoint, or any by a host with an empty disk of its own for
-`--checkpoint-dir`, which cannot tell in time what the job has changed.
+**Then.** Its author noted that a refusal for an open output still followed the undo, and a tester found the same of an inherited offset that would be parted. Both are now looked for beforehand
+too: `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing`, `test_an_open_output_that_the_job_has_itself_changed_is_no_reason_to_refuse` and
+`test_a_resume_that_would_part_an_offset_is_refused_before_the_undo`. A resume samples each open output once more.
 
-Reproducers: refused-resume-removes-results
+**Left.** Some refusals still follow the undo, since only that can tell: for an output that has grown or has another time, that several hosts write or that has several names, and any by a host with an empty disk of its own for
+`--checkpoint-dir`.
+
+Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results

@@ -16,6 +16,7 @@
 **Then.** The line was at first written just before the ranks resumed, and now and then came after their output: `test_an_abort_with_code_0_keeps_the_checkpoints` failed so.
 It is now written before they are started, as in a rollback, so a resume that is then refused has it too.
 
-**Open.** A tester found that the mark now comes before the checks, so a refused resume prints it too. ([test](../../tests/known_bugs/launching/refused-resume-marks-a-rollback))
+**Then.** A tester found that a refused resume printed the mark too. Its pipe is still made first, but it is written only after the undo:
+`test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing`.
 
-Reproducers: resume-repeats-lines-without-a-mark
+Reproducers: resume-repeats-lines-without-a-mark, refused-resume-marks-a-rollback

@@ -109,6 +109,22 @@ def test_nodes_that_come_apart_do_not_overwrite_each_other(job, opening):
 
 
 @needs_images
+def test_a_resume_that_would_part_an_offset_is_refused_before_the_undo(job, new_job):
+    command, flags = [STEPS, "@a", "0:echo done > kept", "@b"], [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    job.start(*command, ranks=2, nodes=2, flags=flags, under=redirecting("4>result"))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "a").touch()
+    job.wait_for_output("^at b")
+    job.launchers[0].send_signal(signal.SIGINT)
+    job.wait()
+    later = new_job()
+    later.folder = job.folder
+    later.start_nodes(*command, ranks=2, nodes=2, flags=flags)
+    assert later.wait() != 0 and "shares an offset" in later.stderr and (job.folder / "kept").exists()
+
+
+@needs_images
 def test_ranks_of_several_machines_that_resume_on_one_keep_their_own_offsets(job):
     numbered_input(job)
     command, flags = around_gate(COPY, COPY), [*ON_DEMAND, "--checkpoint-dir", "saved"]

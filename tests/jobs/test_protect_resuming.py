@@ -345,6 +345,37 @@ def test_a_resume_that_cannot_restore_its_ranks_leaves_the_results_alone(next_ru
     assert start().wait() == 0 and (folder / "result").read_text() == "done\n"
 
 
+def leave_a_result_and_a_log(next_run, change):
+    def start():
+        return next_run().start(STEPS, "0:mkdir logs", "0+logs/log", "0=one", "@a", *change, "0:echo done > result", "@b",
+                                ranks=2, nodes=2, flags=ON_DISK)
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    return job.folder, start
+
+
+@pytest.mark.parametrize("since", [[], ["0=two"]], ids=["idle", "written"])
+@pytest.mark.parametrize("harm", ["rm logs/log", "echo other > logs/log"])
+def test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing(next_run, since, harm):
+    folder, start = leave_a_result_and_a_log(next_run, since)
+    subprocess.run(harm, shell=True, cwd=folder, check=True)
+    refused = start()
+    assert refused.wait() != 0 and f"{folder}/logs/log" in refused.stderr
+    assert processes.text_of(folder / "result") == "done\n"
+    assert "is repeated" not in refused.stdout + refused.stderr
+
+
+@pytest.mark.parametrize("change", ["rm -r logs", "mv logs old", "echo other > logs/log", "ln logs/log twin; echo other > twin; rm twin"])
+def test_an_open_output_that_the_job_has_itself_changed_is_no_reason_to_refuse(next_run, change):
+    folder, start = leave_a_result_and_a_log(next_run, [f"1:{change}"])
+    later = start()
+    assert later.wait() == 0 and "is repeated" in later.stdout
+
+
 @pytest.mark.parametrize("change", ["rm model input", "cp /bin/true new; mv new model; mv input used"])
 def test_what_the_job_has_itself_changed_is_no_reason_to_refuse(next_run, change):
     folder, start = leave_a_result(next_run, change)

@@ -4,7 +4,6 @@
 
 #include <utility>
 
-#include "agent/protect/rollback_mark.hpp"
 #include "agent/protect/stamps.hpp"
 #include "base/error.hpp"
 #include "base/overloaded.hpp"
@@ -93,9 +92,7 @@ void Job::enter(Phase phase) {
   LocalProcesses& processes = attempt_->local_processes();
   // Nothing is begun in a generation that is already known to be cut short.
   if (phase <= Phase::run && attempt_->attribution().status_flags().cut_short()) return;
-  // Before any process is started, since older pipes are read first.
-  if (phase == Phase::prepare && rollback_ != nullptr && attempt_->number() == 0)
-    mark_rollback_of_earlier_run(context_, services_.resources, label_of(recovery_.plan().version));
+  if (rollback_ != nullptr) mark_earlier_run(phase);
   switch (phase) {
     case Phase::prepare:
     case Phase::undo:
@@ -141,6 +138,17 @@ void Job::replace_attempt() {
   if (!is_stopped) warn_of_sharing(earlier);
 }
 
+// Until the undo is over, a resume may still be refused with nothing rolled back.
+void Job::mark_earlier_run(Phase phase) {
+  if (attempt_->number() == 0 && phase == Phase::prepare) {
+    first_mark_.emplace(context_, services_.resources);
+  } else if (first_mark_ && phase == Phase::restore) {
+    if (attempt_->number() == 0)
+      first_mark_->print_for_earlier_run(label_of(recovery_.plan().version));
+    first_mark_.reset();
+  }
+}
+
 void Job::warn_of_sharing(const protocol::Placement& earlier) const {
   const NodeId self = context_.settings.self;
   const protocol::Placement& placement = attempt_->placement();
@@ -160,7 +168,7 @@ void Job::report_recovery(const std::string& crash) const {
   if (rollback_ != nullptr) event.details.push_back({"version", label_of(plan.version)});
   context_.log.record(std::move(event));
   if (rollback_ != nullptr && rollback_->repeats_work(plan.version))
-    mark_rollback(context_, services_.resources, label_of(plan.version));
+    RollbackMark(context_, services_.resources).print(label_of(plan.version));
 
   if (recovery_.first_host() != settings.self) return;
   context_.print(rollback_ != nullptr

@@ -1,10 +1,12 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <vector>
 
 #include "agent/job/attempt.hpp"
 #include "agent/job/rollback.hpp"
+#include "agent/protect/rollback_mark.hpp"
 #include "protocol/recovery/recovery.hpp"
 
 namespace tocsin::agent {
@@ -47,6 +49,7 @@ class Job final : protocol::Recovery::Host {
   void serve_early_spawns();
   void replace_attempt();
   void report_recovery(const std::string& crash) const;
+  void mark_earlier_run(protocol::Phase phase);
   void warn_of_sharing(const protocol::Placement& earlier) const;
   void begin_rollback_phase(protocol::Phase phase);
   void freeze();
@@ -56,6 +59,7 @@ class Job final : protocol::Recovery::Host {
   Rollback* rollback_;
   protocol::Recovery recovery_;
   std::unique_ptr<Attempt> attempt_;
+  std::optional<RollbackMark> first_mark_;
   bool is_closed_ = false;
 
   // What a new Attempt must be told, besides the facts that the protocols keep.

@@ -141,8 +141,7 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
 }
 
 void FileRollback::foresee_undo(JobId saver, const Lifetime& caller, Handler done) {
-  ask(files::Foresee{saver, refresh_.has_outputs() ? refresh_.first_outputs() : Bytes()}, caller,
-      std::move(done));
+  ask(files::Foresee{saver, refresh_}, caller, std::move(done));
 }
 
 void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,

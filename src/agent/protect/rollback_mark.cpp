@@ -4,35 +4,32 @@
 #include "base/pipe.hpp"
 
 namespace tocsin::agent {
-namespace {
 
-void mark(const AgentContext& context, const Resources& resources, std::uint32_t label,
-          bool is_explained) {
-  const bool is_first = context.first_live_node() == context.settings.self;
-  if (!resources.forward_output || !(is_first || context.settings.has_own_output)) return;
+RollbackMark::RollbackMark(const AgentContext& context, const Resources& resources)
+    : context_(context), is_first_(context.first_live_node() == context.settings.self) {
+  if (!resources.forward_output || !(is_first_ || context.settings.has_own_output)) return;
+  Pipe output = make_pipe();
+  resources.forward_output(std::move(output.reading), make_pipe().reading);
+  output_ = std::move(output.writing);
+}
+
+// The first host explains the rollback on standard error.
+void RollbackMark::print(std::uint32_t label) const { print(label, !is_first_); }
+
+void RollbackMark::print_for_earlier_run(std::uint32_t label) const {
+  const ProtectSettings& settings = *context_.settings.protect;
+  if (!settings.was_stopped && (label != 0 || !settings.markers_at_launch.empty()))
+    print(label, true);
+}
+
+void RollbackMark::print(std::uint32_t label, bool marks_errors) const {
+  if (!output_) return;
   const std::string text =
       fmt::format("rollback to {}; output from there on is repeated",
                   label != 0 ? fmt::format("checkpoint {}", label) : "the start");
-  if (!is_first || !is_explained) context.print(text);
-
+  if (marks_errors) context_.print(text);
   const std::string line = as_message("mpiexec", text);
-  Pipe output = make_pipe();
-  std::ignore = ::write(output.writing.get(), line.data(), line.size());
-  resources.forward_output(std::move(output.reading), make_pipe().reading);
-}
-
-}  // namespace
-
-// The first host explains the rollback on standard error.
-void mark_rollback(const AgentContext& context, const Resources& resources, std::uint32_t label) {
-  mark(context, resources, label, true);
-}
-
-void mark_rollback_of_earlier_run(const AgentContext& context, const Resources& resources,
-                                  std::uint32_t label) {
-  const ProtectSettings& settings = *context.settings.protect;
-  if (!settings.was_stopped && (label != 0 || !settings.markers_at_launch.empty()))
-    mark(context, resources, label, false);
+  std::ignore = ::write(output_.get(), line.data(), line.size());
 }
 
 }  // namespace tocsin::agent

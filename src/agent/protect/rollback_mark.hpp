@@ -3,14 +3,27 @@
 #include <cstdint>
 
 #include "agent/context.hpp"
+#include "base/descriptor.hpp"
 
 namespace tocsin::agent {
 
 // Output cannot be taken back, so a line in each stream says that what follows may be a repeat.
-// `label` is that of the checkpoint.
-void mark_rollback(const AgentContext& context, const Resources& resources, std::uint32_t label);
-// The same as a run begins, if its checkpoint folder is that of a run which was cut short.
-void mark_rollback_of_earlier_run(const AgentContext& context, const Resources& resources,
-                                  std::uint32_t label);
+class RollbackMark {
+ public:
+  // Make it before the processes are started, since older pipes are read first.
+  RollbackMark(const AgentContext& context, const Resources& resources);
+
+  // `label` is that of the checkpoint.
+  void print(std::uint32_t label) const;
+  // The same as a run begins, if its checkpoint folder is that of a run which was cut short.
+  void print_for_earlier_run(std::uint32_t label) const;
+
+ private:
+  void print(std::uint32_t label, bool marks_errors) const;
+
+  const AgentContext& context_;
+  bool is_first_;
+  Descriptor output_;  // Closed if another node speaks for this one.
+};
 
 }  // namespace tocsin::agent

@@ -96,15 +96,6 @@ struct Quiesce {
   static auto fields(auto& self) { return std::tie(self.version); }
 };
 
-// May follow that, for a version of an earlier job. Until the undo, the processes may then ask
-// which paths it will change (image/inspection.hpp).
-struct Foresee {
-  JobId saver{};
-  Bytes outputs;  // As in Undo.
-
-  static auto fields(auto& self) { return std::tie(self.saver, self.outputs); }
-};
-
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
 // files are right once all have answered. An undo that was interrupted is continued by the next.
 struct Undo {
@@ -140,6 +131,15 @@ struct Refresh {
   static auto fields(auto& self) {
     return std::tie(self.outputs, self.other_outputs, self.resumes, self.lacks_disks);
   }
+};
+
+// May follow Quiesce, for a version of an earlier job. It fails if `refresh` is sure to. Until the
+// undo, the processes may then ask which paths it will change (image/inspection.hpp).
+struct Foresee {
+  JobId saver{};
+  Refresh refresh;
+
+  static auto fields(auto& self) { return std::tie(self.saver, self.refresh); }
 };
 
 // Adds another host's journals to this one's list.

@@ -264,9 +264,11 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
 }
 
 NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
+  const Refresh& refresh = foresee.refresh;
   forecast_.emplace(journals_, foresee.saver, quiesced_version_,
-                    foresee.outputs.empty() ? std::vector<ListEntry>()
-                                            : OutputStates::journals_since(foresee.outputs));
+                    refresh.has_outputs() ? OutputStates::journals_since(refresh.first_outputs())
+                                          : std::vector<ListEntry>());
+  outputs_.states().check_open_files(refresh, std::bind_front(&Forecast::may_change, &*forecast_));
   return {};
 }
 

@@ -52,8 +52,8 @@ void refuse_if_offset_matters(const std::string& path, const OpenFile& file) {
       ::stat(path.c_str(), &status) < 0 || !S_ISREG(status.st_mode))
     return;
   throw Error(fmt::format(
-      "it shares an offset in {} with ranks that are on another machine now; do not pass that file "
-      "to mpiexec as a descriptor, or name it with --protect-ignore",
+      "it shares an offset in {} with ranks that are on another machine now; name it with "
+      "--protect-ignore, or start afresh and do not pass it to mpiexec as a descriptor",
       path));
 }
 
@@ -79,6 +79,14 @@ void count_as_inherited(int descriptor, int number) {
 
 }  // namespace
 
+void InheritedFiles::check_can_share(const image::Description& image,
+                                     const CheckpointMessage& order) {
+  for (const OpenFile& file : image.open_files) {
+    if (order.is_parted && was_inherited(image, file))
+      refuse_if_offset_matters(image.text(file.path), file);
+  }
+}
+
 InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
                                const CheckpointMessage& order)
     : images_(images) {
@@ -86,9 +94,9 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
     inherited.has_heir = order.has_moved && inherited.number > STDERR_FILENO;
   for (std::uint32_t member = 0; member < images.size(); ++member) {
     image::Description& image = images[member];
+    check_can_share(image, order);
     for (OpenFile& file : image.open_files) {
       if (!was_inherited(image, file)) continue;
-      if (order.is_parted) refuse_if_offset_matters(image.text(file.path), file);
       const auto number = static_cast<int>(file.other);
       const bool agent_has_it = has_inherited(image.text(file.path), number);
       if (agent_has_it && !order.has_moved && image::has_access_for(number, file)) continue;

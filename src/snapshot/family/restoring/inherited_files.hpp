@@ -13,6 +13,10 @@ namespace tocsin::snapshot::family {
 
 class InheritedFiles {
  public:
+  // Throws Error if the ranks that had one offset are no longer on one machine.
+  static void check_can_share(const image::Description& image,
+                              const board::CheckpointMessage& order);
+
   // Make it before any file is opened again. It takes those files' locks out of `images`, since
   // only the description that is shared in the end may hold them. Throws Error.
   InheritedFiles(std::vector<image::Description>& images, const board::CheckpointMessage& order);

@@ -47,7 +47,9 @@ void inspect_family(const board::CheckpointChannel& orders,
     for (const Member& member : manifest.members) {
       if (member.wait_status) continue;
       preface = preface_for(manifest, member);
-      image::inspect(image::Description::read(shard, member.offset));
+      const image::Description description = image::Description::read(shard, member.offset);
+      image::inspect(description);
+      InheritedFiles::check_can_share(description, order.message);
     }
   } catch (const Error&) {
     if (is_intact(order)) report_failure(orders.descriptor(), preface);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <ranges>
 #include <set>
@@ -94,6 +95,9 @@ class OutputStates {
   void on_run_begun();
   // Before the job resumes from `version`, which holds this. Throws Error, as told above.
   void check_no_lost_run(const Bytes& saved, std::uint64_t version);
+  // Before the undo. Throws Error for an open output that `restore` is sure to refuse.
+  void check_open_files(const Refresh& refresh,
+                        const std::function<bool(const std::string&)>& may_be_undone) const;
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 

@@ -1,1 +1,0 @@
-../../support/appending_steps.c
