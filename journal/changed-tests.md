@@ -529,3 +529,4 @@ These cases left `tests/known_bugs`. Each old script was run once more, unchange
 | `busy-machine-hides-wait` | `test_a_wait_is_reported_though_other_programs_keep_the_hosts_busy` | **Looser**: it waits 180 s for the report, not 20 |
 
 `resume-refused-for-an-output-removes-results` and `refused-resume-marks-a-rollback` hold. `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing` replaces both.
+A second reader found it narrower in two ways, a log that is opened with `>` and a mark after a rebuild. Both checks were added; the second on one node, as in the old case.

@@ -12,3 +12,5 @@ at which the queue had not drained. Both ends still completed the hold, by their
 **Test.** `AFullPortThatIsCutOffDuringAHold`, and `full-port-and-cuts` among the simulator's gray failures. None of those 7,500 runs now loses a node.
 
 **Cost.** A bad port that is also silent for that long, at the end of a hold, needs another. No other lossy port was evicted later, in 1,800 runs.
+
+**Open.** A tester found that with 10% of loss added, 5 simulated runs of 850 still evict that node ([test](../../tests/known_bugs/network/full-port-with-cuts-and-loss-is-evicted)).

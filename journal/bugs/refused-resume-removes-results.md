@@ -18,8 +18,10 @@ finds counts as it would in the restore, unless the journals show that the job h
 **Then.** Its author noted that a refusal for an open output still followed the undo, and a tester found the same of an inherited offset that would be parted. Both are now looked for beforehand
 too: `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing`, `test_an_open_output_that_the_job_has_itself_changed_is_no_reason_to_refuse` and
 `test_a_resume_that_would_part_an_offset_is_refused_before_the_undo`. A resume samples each open output once more.
+A tester found that this refused a job which had itself moved such a file by way of a bind mount. Any rename or removal of a name on its path now leaves the verdict to the undo:
+`test_nor_is_one_that_it_has_moved_by_way_of_another_mount`.
 
-**Left.** Some refusals still follow the undo, since only that can tell: for an output that has grown or has another time, that several hosts write or that has several names, and any by a host with an empty disk of its own for
+**Left.** Some refusals still follow the undo, since only that can tell: for an output that has grown or has several names ([test](../../tests/known_bugs/undo/late-refusal-removes-results)), and any by a host with an empty disk of its own for
 `--checkpoint-dir`.
 
-Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results
+Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results, late-refusal-still-removes-results, output-moved-through-second-mount-blocks-resume

@@ -17,6 +17,6 @@
 It is now written before they are started, as in a rollback, so a resume that is then refused has it too.
 
 **Then.** A tester found that a refused resume printed the mark too. Its pipe is still made first, but it is written only after the undo:
-`test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing`.
+`test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing`. A job that tries again without an unfit host still marks that.
 
 Reproducers: resume-repeats-lines-without-a-mark, refused-resume-marks-a-rollback

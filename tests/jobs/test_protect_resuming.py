@@ -315,11 +315,11 @@ def test_a_whole_backup_resumes_on_the_users_word_though_a_journal_elsewhere_has
     assert not list(disk.view.glob(".tocsin-*"))
 
 
-def leave_a_result(next_run, change):
+def leave_a_result(next_run, change, nodes=2):
     """Returns how to start a job that has been saved, made `change`, written a result and crashed."""
     def start():
         return next_run().start("sh", "-c", 'exec 7<input; ./model "$@"; true', "sh", "@a", f"0:{change}; echo done >> result", "@b",
-                                ranks=2, nodes=2, flags=ON_DISK)
+                                ranks=2, nodes=nodes, flags=ON_DISK)
 
     folder = next_run().folder
     shutil.copy(STEPS, folder / "model")
@@ -345,10 +345,19 @@ def test_a_resume_that_cannot_restore_its_ranks_leaves_the_results_alone(next_ru
     assert start().wait() == 0 and (folder / "result").read_text() == "done\n"
 
 
-def leave_a_result_and_a_log(next_run, change):
+def test_a_resume_that_is_refused_for_a_rebuild_marks_no_rollback(next_run):
+    """With more nodes, the job does try again without the first that is unfit."""
+    folder, start = leave_a_result(next_run, "true", nodes=1)
+    (folder / "model").unlink()
+    shutil.copy("/bin/true", folder / "model")
+    refused = start()
+    assert refused.wait() != 0 and "cannot be restored" in refused.stderr and "is repeated" not in refused.stdout + refused.stderr
+
+
+def leave_a_result_and_a_log(next_run, change, opening=("0+logs/log",), under=()):
     def start():
-        return next_run().start(STEPS, "0:mkdir logs", "0+logs/log", "0=one", "@a", *change, "0:echo done > result", "@b",
-                                ranks=2, nodes=2, flags=ON_DISK)
+        return next_run().start(STEPS, "0:mkdir -p logs", *opening, "0=one", "@a", *change, "0:echo done > result", "@b",
+                                ranks=2, nodes=2, flags=ON_DISK, under=under)
 
     job = start()
     save_at(job, "a")
@@ -360,8 +369,9 @@ def leave_a_result_and_a_log(next_run, change):
 
 @pytest.mark.parametrize("since", [[], ["0=two"]], ids=["idle", "written"])
 @pytest.mark.parametrize("harm", ["rm logs/log", "echo other > logs/log"])
-def test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing(next_run, since, harm):
-    folder, start = leave_a_result_and_a_log(next_run, since)
+@pytest.mark.parametrize("opening", [["0+logs/log"], ["0>logs/log"], ["1+logs/log", "1=zero", "0+logs/log"]], ids=["appends", "writes", "shares"])
+def test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing(next_run, since, harm, opening):
+    folder, start = leave_a_result_and_a_log(next_run, since, opening)
     subprocess.run(harm, shell=True, cwd=folder, check=True)
     refused = start()
     assert refused.wait() != 0 and f"{folder}/logs/log" in refused.stderr
@@ -374,6 +384,14 @@ def test_an_open_output_that_the_job_has_itself_changed_is_no_reason_to_refuse(n
     folder, start = leave_a_result_and_a_log(next_run, [f"1:{change}"])
     later = start()
     assert later.wait() == 0 and "is repeated" in later.stdout
+
+
+@needs_root
+@pytest.mark.parametrize("change", ["rm alias/log", "mv alias/log alias/old"])
+def test_nor_is_one_that_it_has_moved_by_way_of_another_mount(next_run, change):
+    mounted = ["unshare", "--mount", "sh", "-c", 'mkdir -p logs alias && mount --bind logs alias && exec "$@"', "sh"]
+    _, start = leave_a_result_and_a_log(next_run, [f"1:{change}"], under=mounted)
+    assert start().wait() == 0
 
 
 @pytest.mark.parametrize("change", ["rm model input", "cp /bin/true new; mv new model; mv input used"])

@@ -320,17 +320,20 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
 void OutputStates::check_open_files(
     const Refresh& refresh, const std::function<bool(const std::string&)>& may_be_undone) const {
   const std::vector<OutputState> own = decode(refresh.outputs);
-  std::map<std::string, int> writer_counts;
-  for (const OutputState& state : own) ++writer_counts[state.path];
-  for (const OutputState& state : decode(refresh.other_outputs)) ++writer_counts[state.path];
+  const std::vector<OutputState> others = decode(refresh.other_outputs);
   for (const OutputState& state : own) {
     const bool is_open = state.use == Use::appending || state.use == Use::writing;
     if (!is_open || journals_.is_ignored(state.path)) continue;
     const Difference difference = compare(state, {});
+    if (difference == Difference::none || difference == Difference::longer) continue;
     // Another host may have seen more of it, and the job may have changed it under another name.
-    const bool is_changed = difference == Difference::contents && writer_counts[state.path] == 1 &&
-                            status_of(state.path).value_or(Status{}).links == 1;
-    if ((difference == Difference::gone || is_changed) && !may_be_undone(state.path))
+    const Status status = status_of(state.path).value_or(Status{});
+    const auto has_seen_it_so = [&](const OutputState& other) {
+      return &other != &state && other.path == state.path &&
+             (other.stamp == status.stamp || compare(other, {}) == Difference::none);
+    };
+    if (status.links <= 1 && std::ranges::none_of(own, has_seen_it_so) &&
+        std::ranges::none_of(others, has_seen_it_so) && !may_be_undone(state.path))
       refuse(state, difference);
   }
 }

@@ -7,6 +7,23 @@
 #include "snapshot/files/undo/foreign_changes.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+// The job may have reached the file, or a folder above it, by way of another mount.
+bool has_moved_a_namesake(const History& history, const std::string& path) {
+  return std::ranges::any_of(history.steps, [&](const History::Step& step) {
+    const auto is_on_path = [&](const std::string& moved) {
+      return (path + "/").find(moved.substr(moved.rfind('/') + 1).insert(0, "/") + "/") !=
+             path.npos;
+    };
+    if (const auto* renamed = std::get_if<Renamed>(&step.entry))
+      return is_on_path(renamed->path) || is_on_path(renamed->to);
+    const auto* removed = std::get_if<Removed>(&step.entry);
+    return removed != nullptr && is_on_path(removed->path);
+  });
+}
+
+}  // namespace
 
 bool Forecast::may_change(const std::string& path) {
   try {
@@ -27,7 +44,8 @@ bool Forecast::may_change(const std::string& path) {
     std::error_code error;
     const std::string real = std::filesystem::weakly_canonical(path, error);
     return error || std::ranges::any_of(*histories_, [&](const History& history) {
-             return is_changed_by_job(history, path) || is_changed_by_job(history, real);
+             return is_changed_by_job(history, path) || is_changed_by_job(history, real) ||
+                    has_moved_a_namesake(history, real);
            });
   } catch (const Error&) {
     return true;  // The undo will say what is wrong.
