@@ -530,3 +530,6 @@ These cases left `tests/known_bugs`. Each old script was run once more, unchange
 
 `resume-refused-for-an-output-removes-results` and `refused-resume-marks-a-rollback` hold. `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_nothing` replaces both.
 A second reader found it narrower in two ways, a log that is opened with `>` and a mark after a rebuild. Both checks were added; the second on one node, as in the old case.
+
+`conftest.py`, **after `test_a_spare_has_the_old_code_though_it_never_ran_it` failed once**: LeakSanitizer itself crashed, scanning a range at address 0x2e0. That fits its wrong guess at
+the bounds of dynamic thread-local storage, which is now turned off. The crash was not reproduced, so the cause is inferred. Leaks are still looked for.
