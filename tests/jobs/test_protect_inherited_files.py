@@ -183,6 +183,17 @@ def test_the_caller_goes_on_where_a_job_that_has_rolled_back_has_ended(job, has_
 
 
 @needs_images
+def test_nodes_that_write_at_one_offset_together_are_not_taken_for_somebody_else(job):
+    """Each tracer reads the offset, and then all write. Each start is another try at that race."""
+    job.start(*around_gate("echo one >&4", "true"), ranks=8, nodes=8, flags=ON_DEMAND, under=redirecting("4>result"))
+    for rank in range(6):
+        job.wait_for_output("^at a", count=rank + 1)
+        kill_rank(job, rank)
+    pass_gate(job)
+    assert (job.folder / "result").read_text() == "one\n" * 8
+
+
+@needs_images
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_what_a_lost_attempt_had_read_ahead_is_not_lost_to_the_caller(job, has_checkpoint):
     """As stdio does, the wrapper reads a block, and gives the rest back as it ends."""

@@ -56,9 +56,9 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   save(id, {begin, end});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
-  return start_writing(
-      *file, {id, begin == change::to_the_end ? Growth{.appended = write.size} : Growth{.end = end},
-              write.size});
+  if (begin == change::to_the_end)
+    return start_writing(*file, {id, {.appended = write.size}, write.size});
+  return start_writing(*file, {id, {.end = end}, write.size, write.offset});
 }
 
 std::optional<Contents::Writing> Contents::before_truncation(const change::Truncate& truncate) {
@@ -103,6 +103,14 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   const std::optional<Status> status =
       has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
   if (status) file.left = inode_state_of(*status);
+  // Nodes on one machine share the offset of an inherited file, and another's write may have pushed
+  // this one further on.
+  const std::uint64_t end = less(writing.growth.end);
+  if (writing.offset && file.left.stamp.size > end && file.left.stamp.size > file.first_size) {
+    const std::uint64_t offset = writing.offset();
+    if (offset > end && offset != change::to_the_end)
+      file.growth.add({.appended = less(writing.size)});
+  }
   file.times.add(file.left.stamp.modified_ns);
   update_mark(file, writing.id);
 }

@@ -33,6 +33,7 @@ class Contents {
     FileId id;
     Growth growth;           // At most.
     std::uint64_t size = 0;  // Of a call that returns how many bytes it has written. Else zero.
+    std::function<std::uint64_t()> offset;  // As in change::Write. Empty if it cannot move.
   };
 
   // These save what is at risk. Unless the result is empty, pass it to `after_write` when the call
