@@ -74,7 +74,8 @@ int enter(const char* call, Body body) {
   } catch (const std::exception& error) {
     // Were this returned, the rank would have all the others give up.
     const bool is_own_fault = dynamic_cast<const OutOfDescriptors*>(&error) != nullptr ||
-                              dynamic_cast<const ShardNotWritten*>(&error) != nullptr;
+                              dynamic_cast<const ShardNotWritten*>(&error) != nullptr ||
+                              dynamic_cast<const store::ServerGone*>(&error) != nullptr;
     if (mpi::is_expendable && is_own_fault) mpi::exit_for_recovery(error.what());
     error_text() = fmt::format("{}: {}", call, error.what());
     const auto* recovery_error = dynamic_cast<const RecoveryError*>(&error);

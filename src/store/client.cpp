@@ -19,7 +19,7 @@ std::vector<Reply> Client::call_all(std::vector<Operation> operations, const Wai
   for (std::size_t missing = replies.size(); missing > 0;) {
     auto received = channel_.receive();
     if (!received) {
-      if (channel_.closed()) throw Error("this node's agent is gone");
+      if (channel_.closed()) throw ServerGone();
       channel_.flush();
       if (wait) {
         wait(channel_.descriptor());
@@ -46,7 +46,7 @@ void Client::send(Operation operation) {
   for (enqueue(std::move(operation)); channel_.has_backlog(); channel_.flush()) {
     pollfd ready{.fd = channel_.descriptor(), .events = POLLOUT};
     ::poll(&ready, 1, -1);
-    if ((ready.revents & (POLLHUP | POLLERR)) != 0) throw Error("this node's agent is gone");
+    if ((ready.revents & (POLLHUP | POLLERR)) != 0) throw ServerGone();
   }
 }
 

@@ -5,12 +5,18 @@
 #include <string>
 #include <vector>
 
+#include "base/error.hpp"
 #include "board/channel.hpp"
 #include "store/requests.hpp"
 
 namespace tocsin::store {
 
-// A process's connection to its node's checkpoint server. Calls throw Error if the server is gone.
+class ServerGone : public Error {
+ public:
+  ServerGone() : Error("this node's agent is gone") {}
+};
+
+// A process's connection to its node's checkpoint server. Calls may throw ServerGone.
 class Client {
  public:
   // Is to return when the descriptor may be readable. It may throw, which abandons the call.

@@ -76,6 +76,31 @@ def test_a_slow_init_is_not_taken_for_a_program_that_handles_no_errors(job):
     assert job.start("./slow", ranks=2, nodes=2).wait() == 0
 
 
+LOSES_ITS_SERVER = """
+#include <mpi.h>
+#include <stdio.h>
+#include <sys/socket.h>
+#include <tocsin/recovery.h>
+#include <unistd.h>
+int main(void) {
+  MPI_Comm comm;
+  int64_t version;
+  MPI_Init(NULL, NULL);
+  const int server = dup(0);
+  close(server);
+  tocsin_start(TOCSIN_SHRINK, NULL, &comm);
+  if (shutdown(server, SHUT_RDWR) != 0) return 2;
+  printf("returned %d\\n", tocsin_restore(comm, &version));
+  return MPI_Finalize();
+}"""
+
+
+def test_a_rank_that_outlives_its_checkpoint_server_gives_the_program_no_error(job):
+    """As in the instant after its agent's death. The socket to the server gets the lowest free number."""
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", "loses"], input=LOSES_ITS_SERVER, text=True, cwd=job.folder, check=True)
+    assert job.start("./loses").wait() != 0 and "returned" not in job.stdout and "agent is gone" in job.stderr
+
+
 def test_a_version_that_lacks_a_shard_is_skipped(run):
     job = run(*checkpoints(steps=100, die="save:3:50"), ranks=8, nodes=4)
     assert {record["version"] for record in restored(job, 1)} == {40}
