@@ -13,4 +13,4 @@ the job as somebody else's.
 
 **Cost.** The removal of a folder takes four more system calls.
 
-**Left.** A file that is replaced by a copy loses its flags. Project ids, which `FS_IOC_FSSETXATTR` sets, do not go back.
+**Left.** A file that is replaced by a copy loses its flags ([test](../../tests/known_bugs/undo/copy-loses-chattr-flags)). Project ids, which `FS_IOC_FSSETXATTR` sets, do not go back.

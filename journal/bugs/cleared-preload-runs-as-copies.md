@@ -15,6 +15,6 @@ environment that it is given. Unsetting `TOCSIN_CHANNEL` alone still starts a jo
 
 **Cost.** A wrapper's commands cannot be rid of the library. An MPI tool that a wrapper runs under `env -i` now joins the job, as it does without.
 
-**Left.** A wrapper that is linked statically, or that calls `execle`, `fexecve` or the kernel itself, as a container's runtime does, is not covered.
+**Left.** A wrapper that is linked statically, or that calls `execle`, `fexecve` or the kernel itself, as a container's runtime does, is not covered ([test](../../tests/known_bugs/launching/execle-wrapper-runs-copies)).
 
 Reproducers: cleared-preload-runs-as-copies

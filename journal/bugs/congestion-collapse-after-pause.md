@@ -26,5 +26,6 @@ No format changed.
 
 **Left.** Only delay counts as congestion, since loss alone cannot be told from a bad network. In the simulator, ports of 120 packets a second with a queue of 30
 stayed overloaded in about a fifth of the runs, and ports of 70 a second took about a minute to drain.
+Real ports of 120 with that queue stay overloaded too, with or without a cut ([test](../../tests/known_bugs/network/slow-ports-stay-jammed)).
 
 Reproducers: congestion-collapse-after-pause, brief-cut-jams-slow-network-for-good

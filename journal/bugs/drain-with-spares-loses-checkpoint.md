@@ -16,7 +16,6 @@ checkpoint took 30 s.
 **Cost.** Each departure takes at least half a second, a spare's takes a checkpoint, and with a folder each waits for a flush. While no
 checkpoint is possible, each takes 30 s. One more series of agreements.
 
-**Left.** Nobody checks that the nodes that stay have room for the leaver's share. If they have none, in memory or on disk, the job ends at its
-next checkpoint (`tests/known_bugs/departures/drain-without-room-ends-job`).
+**Then.** Nobody checked that the nodes that stay have room for the leaver's share. That has [its own page](drain-without-room-ends-job.md).
 
 Reproducers: drain-with-spares-loses-checkpoint, sigterm-to-spares-loses-checkpoint, slow-drains-leave-together, queued-drains-time-out-together

@@ -20,6 +20,6 @@ parity that the restored version had before the drain.
 **Cost.** Reports and watermarks have a field more. The estimate counts the heir's share of parity, so it may refuse a drain that
 would just have fitted.
 
-**Left.** A spill folder is taken to have room. The memory of the ranks that move is not counted.
+**Left.** A spill folder is taken to have room ([test](../../tests/known_bugs/store/drain-onto-full-spill-ends-job)). The memory of the ranks that move is not counted.
 
 Reproducers: drain-without-room-ends-job, drain-underestimates-room

@@ -20,6 +20,6 @@ attributes now notes the state in which it left the inode. A later ctime, with a
 that a backup or a `chmod` does not. Tests: `test_an_edit_that_keeps_the_size_and_the_time` and `test_a_later_ctime_alone_is_no_edit`. It costs a look at the
 file after each rename or `chmod`, and longer records. Somebody's change of an extended attribute, or a link that they make and remove, now counts as an edit.
 
-**Left.** Such an edit is missed on a file server, in a file with hard links, or together with a new mode.
+**Left.** Such an edit is missed on a file server, in a file with hard links, or together with a new mode ([test](../../tests/known_bugs/undo/edit-of-linked-file-is-undone)).
 
 Reproducers: edited-file-is-undone, change-in-renamed-folder-is-undone, edit-that-keeps-the-time-is-undone

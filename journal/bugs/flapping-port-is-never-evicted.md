@@ -20,4 +20,6 @@ Both rules are what lets repeated cuts pass, as promise 6 demands.
 To spread a train over its round would measure such loss. But [a full queue is known by the tails that it drops](slow-full-port-evicts-gather-root.md), which needs them back to back.
 That takes a second kind of train, which has not been built.
 
+**Cost.** None, since nothing was changed.
+
 Reproducers: flapping-port-is-never-evicted

@@ -12,6 +12,6 @@ with an allowance that was too short for a slow network.
 
 **Cost.** A link that stays stuck after another fault costs its node later, and so does a blocked port that is also slow and often silent.
 
-**Left.** Nothing made the link try sooner, which was [mended later](link-sits-out-outage-timeout.md).
+**Then.** Nothing made the link try sooner, which was [mended later](link-sits-out-outage-timeout.md).
 
 Reproducers: healed-network-costs-healthy-node, repeated-cuts-with-delay-evict

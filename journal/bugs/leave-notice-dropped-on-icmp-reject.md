@@ -13,6 +13,7 @@ exited without passing on the result. Either way the node had no majority, and e
 
 **Cost.** An `mpiexec` whose agent is killed when no other node is left takes 2 s more than the pause tolerance to exit.
 
-**Left.** Nodes that share an address have no sentinel connections, and nor have others in a job's first moments. There a firewall is still believed: `forged-reset-evicts-at-once`.
+**Then.** Nodes that shared an address had no sentinel connections, and nor had others in a job's first moments.
+There a firewall was still believed, until [a later fix](forged-reset-evicts-at-once.md).
 
 Reproducers: leave-notice-dropped-on-icmp-reject, reject-at-job-end-strands-node

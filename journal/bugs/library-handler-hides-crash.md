@@ -18,7 +18,6 @@ changed-tests.md.
 **Cost.** A job that exited with 0 after a death in or after `MPI_Finalize`, or after the loss of a node at that time, now fails
 or restarts. A death costs one more flood, 200 ms later. The last votes have a note for each death, which changes the agents'
 protocol.
-Spawned processes that have disconnected still wait in `MPI_Finalize` until the job ends. Nobody can be told of a death there, so a job that has
-spawned such workers now fails if their node is lost later.
+Spawned processes that had disconnected still waited in `MPI_Finalize` until the job ended. Nobody can be told of a death there, so a job that had spawned such workers failed if their node was lost later, until [they could leave](disconnected-children-never-exit.md).
 
 Reproducers: library-handler-hides-crash, crash-after-last-recover-exits-0

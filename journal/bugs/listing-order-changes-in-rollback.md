@@ -12,4 +12,6 @@
 
 **Not tried.** No call chooses an entry's place, so an undo could restore the order only by renaming files that the job never touched. What remains is for the tracer to serve whole listings, with positions of its own.
 
+**Cost.** None, since the attempt was undone.
+
 Reproducers: listing-order-changes-in-rollback

@@ -14,6 +14,6 @@ The next tester found that this brought the bug back for any plugin with `RUNPAT
 
 **Cost.** None.
 
-**Left.** A folder that is moved and then written to goes unnoticed if it is searched by a list that only the program knows.
+**Left.** A folder that is moved and then written to goes unnoticed if it is searched by a list that only the program knows ([test](../../tests/known_bugs/launching/moved-plugin-folder-mixes-builds)).
 
 Reproducers: log-beside-plugin-ends-job, folder-moved-into-runpath-mixes-builds, log-beside-plugin-with-runpath-ends-job

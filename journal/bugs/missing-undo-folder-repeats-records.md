@@ -17,7 +17,7 @@ between the runs.
 from that time it has read, across checkpoints, and ends before it truncates, renames or removes one
 (`test_without_its_undo_records_a_job_does_not_update_a_file_twice`). It costs a refusal, with its cure, if that file was the user's message to the job.
 
-**Left.** Without the records, nothing tells a file that the lost run has removed, or one that the job only reads, from the user's own change. So the job now
+**Later.** Without the records, nothing tells a file that the lost run has removed, or one that the job only reads, from the user's own change. So the job now
 [takes the user's word](resume-over-a-lost-run.md) first.
 
 Reproducers: missing-undo-folder-repeats-records

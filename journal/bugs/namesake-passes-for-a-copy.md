@@ -20,6 +20,6 @@ on the same file system as `/usr` or its like. A drain lists mapped data too.
 a huge one has been read, only a copy with the same time will do. The format of images has changed.
 
 **Left.** For the unread part of a huge file, eight samples and the time decide. A file that is opened only after the move is not compared: nothing says that
-the old host had another.
+the old host had another ([test](../../tests/known_bugs/undo/input-opened-after-move-is-a-namesake)).
 
 Reproducers: mapped-namesake-with-same-time, direct-io-rank-reads-namesake, namesake-under-usr-or-var-lib, drain-ends-job-with-mapped-local-file

@@ -18,6 +18,6 @@ But a program reads a variable by its name, so those are compared that the comma
 pipe's first 32 KiB are compared too, through `tee`. Test: `test_a_case_may_differ_in_what_it_inherits`. With `--checkpoint-dir`, a start now reads the
 program once, and waits up to half a second for a pipe. A resume is refused if such a variable has changed, with the way to go on.
 
-**Left.** A variable that only a library or an input file names is compared only with `-x`. Slow input has [its own page](slow-pipe-case-called-finished.md).
+**Later.** The user's [libraries](case-behind-module-load-is-called-finished.md) and [modules](case-in-package-called-finished.md) now count too; the latter page says what does not. Slow input has [its own page](slow-pipe-case-called-finished.md).
 
 Reproducers: other-case-called-finished, other-case-resumes-this-one, resume-in-copied-folder-writes-the-original, inherited-variable-case-called-finished

@@ -20,7 +20,7 @@ loss of a node during that ended the job. Each folder is now tried once, and a p
 **Cost.** Each rank reads its program and libraries in `MPI_Init`, and each plugin once; so does each agent, in the background. That takes about 0.2 s for a
 gigabyte in the page cache. `dlclose` reads `/proc/self/maps`. The messages about code have changed, between rank and agent and among agents.
 
-**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed. Under `--protect`, an image still knows a large library by its build ID,
-which matters if that is patched between a stop and a resume.
+**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([test](../../tests/known_bugs/launching/restart-runs-edited-module)). Under `--protect`, an image still knows a large library by its build ID,
+which matters if that is patched between a stop and a resume ([test](../../tests/known_bugs/launching/resume-runs-patched-library)).
 
 Reproducers: plugin-relative-path-then-chdir, plugin-closed-by-plugin, plugin-exempt-after-chmod, plugin-patched-same-build-id, plugin-link-to-other-name

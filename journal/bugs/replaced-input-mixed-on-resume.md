@@ -19,6 +19,6 @@ too. A file with another time of modification is compared whole if the tracer ha
 
 **Cost.** Each checkpoint reads up to 32 KiB of each such file on a file server. A rollback ends a job that used to get a warning. The format of images has changed.
 
-**Left.** An edition is missed if it has the old inode's number where no time of birth is kept, or differs only between the pieces and has the old time. On a file server, a copy of the old one needs its time too, as from `cp -p`, if it is over 64 MiB: each node reads smaller ones once, for their checksum. A longer edition is compared only by the pieces there. One on a file server is also missed if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
+**Left.** An edition is missed if it has the old inode's number where no time of birth is kept, or differs only between the pieces and has the old time ([test](../../tests/known_bugs/undo/edition-with-old-time-is-spliced)). On a file server, a copy of the old one needs its time too, as from `cp -p`, if it is over 64 MiB: each node reads smaller ones once, for their checksum. A longer edition is compared only by the pieces there. One on a file server is also missed if the old had changed in the minute before the checkpoint, since a client's view of it may be stale.
 
 Reproducers: replaced-input-mixed-on-resume, replaced-input-with-reused-inode-is-spliced, edited-script-resumed-at-old-offset, edited-script-without-suffix-skips-a-command, same-input-staged-again-blocks-resume, restaged-identical-namelist-blocks-resume

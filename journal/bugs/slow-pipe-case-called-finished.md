@@ -13,6 +13,6 @@ It compares all of that before it says that the job has finished, and [before it
 **Cost.** With `--checkpoint-dir`, a file on standard input is read once more, and its mark has changed if it is over 1 MiB. After a run with piped input, one whose
 pipe stays open and empty waits, says so, and is refused after `--outage-timeout`.
 
-**Left.** The launcher must see the folder.
+**Then.** The launcher had to see the folder, until [a later fix](hosts-resume-another-piped-input.md).
 
 Reproducers: slow-pipe-case-called-finished

@@ -16,7 +16,7 @@ not saved or translated.
 
 **Cost** One more system call for each mapping in a checkpoint. The image's format has changed.
 
-**Left** A `signalfd` that is duplicated after a rollback, or has a number above 1,023, shows new pids. Memory that ranks share is not locked again.
+**Left** A `signalfd` with a number above 1,023 shows new pids. One that is duplicated after a rollback [no longer does](closed-signalfd-hides-seen-sigterm.md). Memory that ranks share is not locked again.
 
 Two suspicions proved to be cured. In `model --version; model` no run gets the image, since a rollback no longer runs the command
 (`test_only_the_run_of_a_program_that_was_saved_is_restored`). And a job that resumes with less piped input than it had read

@@ -16,6 +16,6 @@ A tester of that fix found that it took any argument with the same last name as 
 **Cost.** Availability: a spawn of another script, which seemed to succeed, now fails until the job is started as the message says. The root of each spawn looks at its own
 arguments once more. No format or protocol has changed.
 
-**Left.** What a wrapper adds for another interpreter cannot be told from an argument of its own.
+**Left.** What a wrapper adds for another interpreter cannot be told from an argument of its own ([test](../../tests/known_bugs/launching/spawn-behind-wrapper-runs-parents-script)).
 
 Reproducers: spawn-from-script-runs-the-parent, wrappers-argument-taken-for-script

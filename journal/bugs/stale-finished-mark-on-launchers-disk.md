@@ -12,6 +12,6 @@
 
 **Cost.** To say "already finished" takes a round of logins, and `--stall-timeout` if a host is silent. The launcher's first message has a new field.
 
-**Left.** A host that cannot be reached has no say. With `--node-index`, the host with the old mark alone exits with 0.
+**Left.** A host that cannot be reached has no say. With `--node-index`, the host with the old mark alone exits with 0. [A later fix](stale-finished-mark.md) closes both, wherever the hosts share the working folder.
 
 Reproducers: stale-finished-mark-on-launchers-disk

@@ -16,6 +16,6 @@ and tracing the program's own threads would have broken LeakSanitizer.
 **Cost.** One thread in each wrapped rank, from `MPI_Finalize` on. A script that itself kills its finalized program now fails the job.
 The message `Finalizing` has a new field.
 
-**Left.** Where the agent may not trace (Yama's scopes 2 and 3, a debugger, or a wrapper that makes a pid namespace), the wrapper's status stands.
+**Left.** Where the agent may not trace (Yama's scopes 2 and 3, a debugger, or a wrapper that makes a pid namespace), the wrapper's status stands ([test](../../tests/known_bugs/launching/pid-namespace-hides-late-kill)).
 
 Reproducers: unprotected-wrapper-hides-late-kill

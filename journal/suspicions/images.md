@@ -12,7 +12,7 @@
 | The flags of `chattr` are not restored | Shown, and [fixed](../bugs/chattr-flags-stay.md) |
 | A checkpoint made a `copy_file_range` copy more | Follows from the code, and [fixed](../bugs/checkpoint-lengthens-copy.md) |
 | A lower hard `ulimit -s` clamps a resume in silence | Shown. It is [now said](../bugs/lower-stack-limit-is-silent.md) |
-| Removing a hard-linked twin of an output ends a rollback | Of 16 orders of link, removal and the job's change, two show it: the link is both made and removed after the job's last write. [Fixed for most files](../bugs/idle-chmod-makes-checkpoint-useless.md). Only the ctime has moved, as after an edit whose time was put back, and to tell them apart would take a checksum of all that the job writes |
+| Removing a hard-linked twin of an output ends a rollback | Of 16 orders of link, removal and the job's change, two show it: the link is both made and removed after the job's last write. Only the ctime has moved, as after an edit whose time was put back. [A checksum now tells them apart](../bugs/idle-chmod-makes-checkpoint-useless.md), in files of up to 64 MiB |
 | A fresh plugin with an older one's name ends a rollback | Shown, if a wrapper compiles it. [Open](../../tests/known_bugs/launching/wrappers-plugin-in-new-folder-ends-job). One that the rank compiles itself counts as generated, also after a restore. To count a wrapper's too would let through a rebuild that it has only copied |
 | A provider's descriptors leak into background commands | Shown with `tcp` and `udp`. [Open](../../tests/known_bugs/parking/helper-inherits-fabric-sockets): they are opened at any time, and to mark every new descriptor would catch those of the program's other threads |
 | Departed workers that wait for each other's files deadlock | [Cured](../bugs/departed-worker-holds-up-the-rest.md): while one is departing, `Checkpointer` holds the others for only 5 s of each minute |
@@ -29,4 +29,4 @@
 | A wrapper is made to load `libgcc_s`, or to load inside a signal's handler | Both shown, and [fixed](../bugs/saving-a-wrapper-harms-it.md) |
 | The removal of a hard link is undone wrongly on FUSE | Not shown: 12 orders of link, write and removal went back rightly, on bindfs and on the caching file system of the tests |
 | `sync_path` ignores a failed `open` | Shown with no descriptor left (`tests/snapshot/files/sync_test.cpp`). It now fails, or syncs the whole file system if it may not open the file |
-| The times of folders do not go back | True, and [said](../../docs/protected-files.md#limits) |
+| The times of folders do not go back | Shown, and [fixed](../bugs/restored-folder-looks-newest.md) |

@@ -1,0 +1,1 @@
+../../support/bridged_hosts.py
