@@ -533,3 +533,7 @@ A second reader found it narrower in two ways, a log that is opened with `>` and
 
 `conftest.py`, **after `test_a_spare_has_the_old_code_though_it_never_ran_it` failed once**: LeakSanitizer itself crashed, scanning a range at address 0x2e0. That fits its wrong guess at
 the bounds of dynamic thread-local storage, which is now turned off. The crash was not reproduced, so the cause is inferred. Leaks are still looked for.
+
+
+`harness/job.py`, **after `test_a_node_that_loses_most_packets_takes_nobody_with_it` failed once**: jobs on libfabric may leak the provider's two records of a silent connection,
+and nothing else ([why](bugs/silent-connection-fails-sanitized-job.md)).

@@ -104,6 +104,17 @@ def test_noise_at_the_providers_port_harms_nothing(job, new_network):
     load.finish()
 
 
+def test_a_connection_that_is_never_completed_leaves_a_clean_exit(job, new_network):
+    load = Load(job, new_network(2))
+    with contextlib.ExitStack() as silent:
+        for port in listening_ports(load.network, 0):
+            silent.enter_context(load.network.socket(1)).connect((load.network.addresses[0], port))
+        queued = r"^[1-9]"  # A listener's first column counts what it has yet to accept.
+        job.wait_until(lambda: not re.search(queued, load.network.sockets(0, "state", "listening"), re.M),
+                       "the provider to accept")
+        load.finish()
+
+
 def test_a_crash_is_still_told_by_its_signal(job):
     Load(job, nodes=2)
     job.kill_rank(1, signal.SIGILL)  # PSM would catch it, and unlike SIGSEGV, ASan does not.

@@ -13,7 +13,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from . import processes
+from . import leaks, processes
 
 ROOT = Path(__file__).resolve().parents[3]
 BUILD = ROOT / os.environ.get("TOCSIN_BUILD", "build")
@@ -90,11 +90,12 @@ class Job:
     def launch(self, *command, env=None, **popen_options):
         """Runs any command as part of this job. Returns a Popen with `output` and `errors` paths."""
         output, errors = (self.folder / f"{name}.{len(self.launchers)}" for name in ("out", "err"))
+        environment = {**os.environ, MARK: self._mark, **(env or {})}
         with output.open("w") as out, errors.open("w") as err:
             streams = {"stdin": subprocess.DEVNULL, "stdout": out, "stderr": err}
             launcher = subprocess.Popen(
                 [str(word) for word in command], cwd=self.folder, start_new_session=True,
-                env={**os.environ, MARK: self._mark, **(env or {})}, **{**streams, **popen_options})
+                env={**environment, **leaks.options(environment)}, **{**streams, **popen_options})
         launcher.output, launcher.errors = output, errors
         self.launchers.append(launcher)
         return launcher
@@ -185,6 +186,7 @@ class Job:
         self.wait_until(lambda: not self.running(), "the job to end", **limit)
         self.status = self.launchers[0].returncode
         assert not SANITIZER_REPORT.search(self.stderr), "a sanitizer or an assertion reported an error"
+        leaks.check(self.stderr)
         # A launcher that was killed cannot wait for the others, which take a moment to die.
         killed = any(launcher.returncode < 0 for launcher in self.launchers)
         deadline = time.monotonic() + (HANG_LIMIT if killed else 0)
