@@ -28,6 +28,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [last-resort](last-resort.md) | Leaving out a few nodes for several bad paths, and timing waits by the blocked call |
 | [majority](majority.md) | Eviction by Paxos, and which nodes count towards the quorum |
 | [saved-acceptor-state](saved-acceptor-state.md) | A leave notice on behalf of a killed agent, so that a job of two nodes survives it |
+| [leases](leases.md) | Stopping a node's processes while it cannot know that it is still in the job |
 | [cold-paths](cold-paths.md) | Keepalives, to evict in time on a network that forgets idle peers |
 | [node-loss](node-loss.md) | Testing node loss on real processes |
 | [agreement](agreement.md) | Uniform agree and shrink |
@@ -67,8 +68,12 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 | [checkpoints](checkpoints.md) | Replicas in memory, two-phase commit, and flushing to disk |
 | [erasure-coding](erasure-coding.md) | Parity across nodes against striping and copies; reused buffers; LZ4; memory limits |
 | [checkpoint-faults](checkpoint-faults.md) | Checkpoints over lossy links, on stalled disks and in crash loops |
+| [histories](histories.md) | Voiding the versions that a job has gone back past |
+| [folder-locks](folder-locks.md) | One job in a checkpoint folder, by a lock that does not outlast it |
 | [whole-job-checkpoints](whole-job-checkpoints.md) | Parking every rank without draining a link, and stopping, resuming and draining a job |
+| [departures](departures.md) | Nodes that leave in turns, while the newest version stays whole |
 | [process-images](process-images.md) | Saving a whole process without privilege: interrupted calls, thread ids and clocks |
+| [wrappers](wrappers.md) | Saving a wrapper script, and all that it has started, with its rank |
 | [watching-files](watching-files.md) | Seeing every change to a file before it happens, and what that costs |
 | [undo-log](undo-log.md) | Where undo records live, one order for all nodes, and fencing a writer that may wake |
 | [flood-model](flood-model.md) | An example that is bitwise reproducible on any number of ranks |
@@ -108,6 +113,7 @@ Each number is from the day of its entry, so a later entry may improve on it. Ol
 |---|---|
 | [bugs-found](bugs-found.md) | Bugs, by how they were found, each with its test |
 | [bugs/](bugs) | One page for each bug since then: how it showed, its cause, the fix, its test and its cost |
+| [suspicions/](suspicions) | Bugs that were suspected, and the verdict on each |
 | [reviews](reviews.md) | Reviews of the runtime, of the MPI library and of first use |
 | [changed-tests](changed-tests.md) | Whether the tests that were changed are as strict, and what the others had stopped reaching |
 | [renaming](renaming.md) | Why the names changed after version 0.1, with a table of old and new |
