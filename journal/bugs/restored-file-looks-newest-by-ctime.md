@@ -15,8 +15,7 @@ until the file next changes (`image/old_change_times.hpp`).
 
 **Cost.** After a rollback that has touched any file, `stat` and its kin stop at the tracer, as `open` does. Such a rollback takes 10 ms longer for each file system, or 1 s if its times are whole seconds. Format: records are 8 bytes longer.
 
-**Left.** A program that starts after the rollback has no translator, and sees the true ctimes. That includes the ranks of a job that goes back to its start
-([test](../../tests/known_bugs/undo/restarted-program-sees-undos-ctime)). To touch the files in their old order would serve it, but only if every newer file that it might compare were
-touched too, and those may be other people's. A restored process also sees the true ctime beyond 4,096 files, of a file that was given a hard link, and of one that an interrupted undo had dealt with.
+**Left.** A program that starts after the rollback has no translator, which was [mended later](restarted-program-sees-undos-ctime.md).
+A process sees the true ctime beyond 4,096 files, of a file that was given a hard link, and of one that an interrupted undo had dealt with.
 
 Reproducers: restored-file-looks-newest-by-ctime, rewritten-file-keeps-old-ctime-on-coarse-clock

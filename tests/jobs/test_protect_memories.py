@@ -7,7 +7,7 @@ import sys
 import time
 
 import pytest
-from harness import BUILD, tool
+from harness import BUILD, processes, tool
 from harness.power import PoweredDisk
 from protecting import kill_rank, needs_images, tocsin
 
@@ -23,10 +23,21 @@ def gate(name):
     if rank == 0: print("at", name, flush=True)
     while not os.path.exists(name): time.sleep(0.01)
 """
+ON_DISK = ["--checkpoint-dir", "saved"]
 
 
-def start(job, script, ranks=1):
-    job.start(sys.executable, "-c", f"{PRELUDE}{script}\nmpi.MPI_Finalize()", ranks=ranks, flags=["--protect", "--checkpoint-every", "1h"])
+def start(job, script, ranks=1, flags=()):
+    job.start(sys.executable, "-c", f"{PRELUDE}{script}\nmpi.MPI_Finalize()", ranks=ranks, flags=["--protect", "--checkpoint-every", "1h", *flags])
+
+
+def resume(job, new_job, script):
+    processes.send(job.pids(), signal.SIGSTOP)
+    job.close()
+    later = new_job()
+    later.folder = job.folder
+    (job.folder / "events.jsonl").unlink()
+    start(later, script, flags=ON_DISK)
+    return later
 
 
 def save_at(job, gate):
@@ -150,6 +161,47 @@ gate("b")""")
             assert tocsin(job, "checkpoint").returncode == 0
     open_gate(job, "a")
     open_gate(job, "b")
+    assert job.wait() == 0
+
+
+@pytest.mark.parametrize("then", ["nothing", "rollback", "resume"])
+@pytest.mark.parametrize("goes_back_to", ["start", "checkpoint"])
+def test_a_program_that_starts_after_a_rollback_sees_the_old_ctimes(new_job, goes_back_to, then):
+    """The rank is such a program if it goes back to its start, and `stat` always is. A later undo touches only one of the files."""
+    job, paths = new_job(), ["removed", "twice"]
+    for path in paths:
+        (job.folder / path).touch()
+    known = [(job.folder / path).stat().st_ctime_ns for path in paths]
+    script = f"""import subprocess
+def check():
+    assert [os.stat(path).st_ctime_ns for path in {paths}] == {known}
+    assert [int(line.replace(b".", b"")) for line in subprocess.check_output(["stat", "-c", "%.9Z", *{paths}]).split()] == {known}
+gate("a")
+check()
+if not os.path.exists("b"):
+    for path in {paths}: os.remove(path)
+    print("removed", flush=True)
+    signal.pause()
+gate("c")
+check()
+os.remove("twice")
+gate("d")"""
+    start(job, script, flags=ON_DISK)
+    if goes_back_to == "checkpoint":
+        save_at(job, "a")
+    open_gate(job, "a")
+    job.wait_for_output("^removed")
+    open_gate(job, "b")
+    kill_rank(job, 0)
+    save_at(job, "c")
+    assert tocsin(job, "checkpoint").returncode == 0  # The records of the first undo go.
+    open_gate(job, "c")
+    job.wait_for_output("^at d")
+    if then == "rollback":
+        kill_rank(job, 0)
+    if then == "resume":
+        job = resume(job, new_job, script)
+    open_gate(job, "d")
     assert job.wait() == 0
 
 

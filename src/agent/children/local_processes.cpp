@@ -326,7 +326,8 @@ void LocalProcesses::execute(Start& start) {
   }
   request.streams = streams;
   if (const cpu_set_t* share = take_share(process.id())) request.cores = *share;
-  if (context_.watcher != nullptr) request.enlistment = context_.watcher->enlistment();
+  if (context_.watcher != nullptr)
+    request.enlistment = context_.watcher->enlistment(process.is_restoring());
 
   start.exec = std::make_unique<AsyncExec>(context_.loop, std::move(request),
                                            std::bind_front(&LocalProcesses::on_executed, this));

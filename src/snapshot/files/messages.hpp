@@ -190,10 +190,11 @@ struct Answer {
   std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
   std::vector<HeldPath> held_paths;
   bool is_to_forget = false;
+  std::optional<bool> shows_old_change_times;  // To a Refresh. See tracing/change_times.hpp.
 
   static auto fields(auto& self) {
     return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
-                    self.nameless, self.held_paths, self.is_to_forget);
+                    self.nameless, self.held_paths, self.is_to_forget, self.shows_old_change_times);
   }
 };
 

@@ -294,7 +294,8 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
     std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
   }
   tracer_.set_renewals(std::move(renewals));
-  Work work{.answer = {.warnings = outputs_.restore(refresh, journals_)}};
+  Work work{.answer = {.warnings = outputs_.restore(refresh, journals_),
+                       .shows_old_change_times = tracer_.shows_old_change_times()}};
   name_locks_.suspend(false);
   return work;
 }

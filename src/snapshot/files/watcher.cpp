@@ -60,7 +60,7 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   }
 
   enlisting_pipe_ = std::move(pipe.writing);
-  enlistment_ = {.tracer = pid, .pipe = enlisting_pipe_.get(), .filter = &seccomp_filter()};
+  tracer_ = pid;
   channel_.emplace(std::move(ours));
   channel_watch_ = IoWatcher(loop, channel_->descriptor(), EPOLLIN, [this](std::uint32_t) {
     flush();
@@ -86,6 +86,12 @@ void Watcher::close(Duration limit) {
   } else {
     parent_thread_.detach();
   }
+}
+
+Enlistment Watcher::enlistment(bool is_restoring) const {
+  return {.tracer = tracer_,
+          .pipe = enlisting_pipe_.get(),
+          .filter = &seccomp_filter(shows_old_change_times_ && !is_restoring)};
 }
 
 void Watcher::request(const Request& request, AnswerHandler on_answer) {
@@ -130,6 +136,8 @@ void Watcher::receive() {
     const Report report = std::move(unhandled_.front());
     unhandled_.pop_front();
     std::visit(Overloaded{[this](const Answer& answer) {
+                            if (answer.shows_old_change_times)
+                              shows_old_change_times_ = *answer.shows_old_change_times;
                             auto& handlers =
                                 answer.is_to_forget ? unanswered_forgets_ : unanswered_;
                             const AnswerHandler on_answer = std::move(handlers.front());

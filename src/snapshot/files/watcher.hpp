@@ -40,8 +40,9 @@ class Watcher {
   // `limit`, it is killed when this process exits. No handler is called any more.
   void close(Duration limit);
 
-  // What a child needs in order to be watched, with all its descendants.
-  [[nodiscard]] const Enlistment& enlistment() const { return enlistment_; }
+  // What a child needs in order to be watched, with all its descendants. One that is to be
+  // restored adds its own filters.
+  [[nodiscard]] Enlistment enlistment(bool is_restoring = false) const;
   void request(const Request& request, AnswerHandler on_answer);
   // Whether a signal such as SIGSTOP has stopped this process.
   [[nodiscard]] bool is_stopped(pid_t pid) const { return stopped_.contains(pid); }
@@ -59,7 +60,8 @@ class Watcher {
   std::optional<board::Channel> channel_;
   IoWatcher channel_watch_;
   Descriptor enlisting_pipe_;
-  Enlistment enlistment_;
+  pid_t tracer_ = 0;
+  bool shows_old_change_times_ = false;
   std::deque<AnswerHandler> unanswered_;
   std::deque<AnswerHandler> unanswered_forgets_;
   std::deque<Report> unhandled_;

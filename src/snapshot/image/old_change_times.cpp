@@ -7,8 +7,6 @@
 namespace tocsin::image {
 namespace {
 
-constexpr std::int64_t second = 1'000'000'000;
-
 // The device is left out, since each host numbers its devices for itself.
 struct State {
   std::uint64_t inode = 0;
@@ -26,19 +24,9 @@ constexpr std::size_t table_size = 4 * renewals_max;
 std::array<std::array<Alias, table_size>, 2> tables;  // Restores take them in turn.
 std::span<Alias> aliases;                             // The newest come first.
 
-std::int64_t known_time(State real) {
-  const auto found = std::ranges::find(aliases, real, &Alias::real);
-  return found != aliases.end() ? found->known_ns : real.changed_ns;
-}
-
-void show(std::uint64_t inode, auto& time, const auto& modified) {
-  // It has been written since the undo, perhaps by a host whose clock is behind.
-  if (time.tv_sec == modified.tv_sec && time.tv_nsec == modified.tv_nsec) return;
-  // A file system may hold any time, and one that does not fit has no alias.
-  if (time.tv_sec < 0 || time.tv_sec >= INT64_MAX / second) return;
-  const std::int64_t known_ns = known_time({inode, time.tv_sec * second + time.tv_nsec});
-  time.tv_sec = known_ns / second;
-  time.tv_nsec = known_ns % second;
+std::int64_t known_time(std::uint64_t inode, std::int64_t real_ns) {
+  const auto found = std::ranges::find(aliases, State{inode, real_ns}, &Alias::real);
+  return found != aliases.end() ? found->known_ns : real_ns;
 }
 
 }  // namespace
@@ -52,7 +40,7 @@ void renew_old_change_times() {
   for_each_renewal([&](const Renewal& renewal) {
     if (!renewal.has_new_change_time()) return;
     add({{renewal.after.number, renewal.changed_after_ns},
-         known_time({renewal.before.number, renewal.changed_before_ns})});
+         known_time(renewal.before.number, renewal.changed_before_ns)});
   });
   std::ranges::for_each(aliases, add);
   aliases = table.first(count);
@@ -60,12 +48,8 @@ void renew_old_change_times() {
 
 bool has_old_change_times() { return !aliases.empty(); }
 
-void show_old_change_time(struct stat& status) {
-  show(status.st_ino, status.st_ctim, status.st_mtim);
-}
+void show_old_change_time(struct stat& status) { show_change_time(status, known_time); }
 
-void show_old_change_time(struct statx& status) {
-  show(status.stx_ino, status.stx_ctime, status.stx_mtime);
-}
+void show_old_change_time(struct statx& status) { show_change_time(status, known_time); }
 
 }  // namespace tocsin::image

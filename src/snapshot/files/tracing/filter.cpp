@@ -17,6 +17,7 @@
 #include "snapshot/family/tracing/sent_signals.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
 #include "snapshot/files/tracing/calls.hpp"
+#include "snapshot/files/tracing/change_times.hpp"
 #include "snapshot/image/call_timeout.hpp"
 
 namespace tocsin::snapshot::files {
@@ -79,7 +80,7 @@ Code verdict(WatchedCall::When when) {
   return {trap};
 }
 
-Code compile() {
+Code compile(bool traps_status) {
   Code code{load(offsetof(seccomp_data, arch)), if_equal(AUDIT_ARCH_X86_64, 0, 2),
             load(offsetof(seccomp_data, nr)),
             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __X32_SYSCALL_BIT, 0, 1),
@@ -92,6 +93,9 @@ Code compile() {
   for (const long number : std::array<long, 4>{SYS_uname, SYS_timer_create, SYS_rt_sigtimedwait,
                                                image::epoll_pwait2_number}) {
     code.insert(code.end(), {if_equal(number, 0, 1), trap});
+  }
+  if (traps_status) {
+    for (const long number : status_calls) code.insert(code.end(), {if_equal(number, 0, 1), trap});
   }
   // Only with a timeout that is neither zero nor endless.
   const Code unless_marked = verdict(WatchedCall::When::unless_marked);
@@ -146,10 +150,13 @@ Code descriptor_filter(int descriptor) {
   return code;
 }
 
-const sock_fprog& seccomp_filter() {
-  static Code code = compile();
-  static const sock_fprog filter{static_cast<unsigned short>(code.size()), code.data()};
-  return filter;
+const sock_fprog& seccomp_filter(bool traps_status) {
+  static std::array codes{compile(false), compile(true)};
+  const auto program_of = [](Code& code) {
+    return sock_fprog{static_cast<unsigned short>(code.size()), code.data()};
+  };
+  static const std::array filters{program_of(codes[0]), program_of(codes[1])};
+  return filters[traps_status ? 1 : 0];
 }
 
 }  // namespace tocsin::snapshot::files

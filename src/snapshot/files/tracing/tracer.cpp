@@ -149,6 +149,7 @@ void Tracer::on_trap(pid_t thread) {
   const user_regs_struct& r = *registers;
   if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
     return resume_until_return(thread);
+  if (change_times_.is_watched(r)) return resume_until_return(thread);
   if (r.orig_rax == SYS_timer_create) image::on_timer_created(thread, r);
   if (r.orig_rax == SYS_rt_sigtimedwait) renaming_.insert(thread);
   if (timed_waits_.on_call(thread, r) || CutTransfers::is_exposed(thread, r))
@@ -278,6 +279,7 @@ void Tracer::on_call_returned(pid_t thread) {
     if (const auto info = timed_waits_.on_returned(thread, *registers))
       on_signal_taken(thread, *registers, *info);
   }
+  if (registers) change_times_.on_returned(thread, *registers);
   if (registers && SignalReads::is_watched(*registers))
     on_signal_descriptor_used(thread, *registers);
   if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)

@@ -6,6 +6,7 @@
 
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
+#include "snapshot/files/tracing/change_times.hpp"
 #include "snapshot/files/tracing/room_waits.hpp"
 #include "snapshot/files/tracing/signal_reads.hpp"
 #include "snapshot/files/tracing/woken_calls.hpp"
@@ -60,7 +61,11 @@ class Tracer {
   void retry_waiting();
 
   // What the processes that are about to be restored will ask for.
-  void set_renewals(std::vector<image::Renewal> renewals) { renewals_ = std::move(renewals); }
+  void set_renewals(std::vector<image::Renewal> renewals) {
+    change_times_ = ChangeTimes(renewals);
+    renewals_ = std::move(renewals);
+  }
+  [[nodiscard]] bool shows_old_change_times() const { return !change_times_.is_empty(); }
 
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
@@ -106,6 +111,7 @@ class Tracer {
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
+  ChangeTimes change_times_;
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
 };

@@ -70,6 +70,7 @@ void Pass::run() {
   }
   renewals_.publish(journal_, version_);
   by_path(journal_.folder(), [this] { remove_history(); });
+  renewals_.keep_change_times(journal_, version_);
 
   progress_.reset();
   for (const History::Interruption& interruption : history_.interruptions) {

@@ -1,14 +1,13 @@
 #include "snapshot/files/undo/renewals.hpp"
 
-#include <fcntl.h>
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <cstdio>
 #include <ranges>
 #include <thread>
 
 #include "base/time.hpp"
+#include "snapshot/files/undo/lists.hpp"
 #include "snapshot/files/undo/place.hpp"
 
 namespace tocsin::snapshot::files {
@@ -27,11 +26,33 @@ std::string list_of(const Journal& journal, std::uint64_t version) {
   return journal.path(fmt::format("{}/renewed", version));
 }
 
-std::vector<Listed> read_list(const std::string& list) {
-  const std::optional<Status> status = status_of(list);
-  if (!status) return {};
-  const Bytes bytes = read_at(open_file(list, O_RDONLY).get(), 0, status->stamp.size, list);
-  return wire::decode<std::vector<Listed>>(bytes).value_or(std::vector<Listed>());
+// A ctime that an undo has left, and the one that the file would have without any.
+struct OldChangeTime {
+  std::uint64_t inode = 0;
+  std::int64_t real_ns = 0;
+  std::int64_t known_ns = 0;
+
+  static auto fields(auto& self) { return std::tie(self.inode, self.real_ns, self.known_ns); }
+};
+
+constexpr std::string_view change_times_name = "ctimes";  // The newest come first.
+constexpr std::size_t change_times_max = 2 * image::renewals_max;
+
+std::vector<image::Renewal> renewals_since(const Journal& journal, std::uint64_t version) {
+  std::vector<image::Renewal> renewals;
+  for (const auto& [path, inode, seen] : read_list<Listed>(list_of(journal, version))) {
+    const std::optional<Status> status = status_of(path);
+    if (!status) continue;
+    const auto [device, number] = status->id;
+    // Somebody else may have written to it since an earlier undo.
+    const bool is_as_seen = seen && seen->stamp.modified_ns == status->stamp.modified_ns;
+    const image::Renewal renewal{{device, inode.value_or(number)},
+                                 {device, number},
+                                 is_as_seen ? seen->changed_ns : status->changed_ns,
+                                 status->changed_ns};
+    if (renewal.has_new_inode() || renewal.has_new_change_time()) renewals.push_back(renewal);
+  }
+  return renewals;
 }
 
 }  // namespace
@@ -71,10 +92,7 @@ void Renewals::on_renamed(const std::string& from, const std::string& to) {
 // If there are too many, those count that went soonest after the checkpoint.
 void Renewals::publish(const Journal& journal, std::uint64_t version) const {
   if (by_path_.empty()) return;
-  const std::string list = list_of(journal, version);
-  const std::string draft = fmt::format("{}.{}", list, journal.writer());
-  try {
-    std::vector<Listed> listed = read_list(list);
+  edit_list<Listed>(journal, list_of(journal, version), [&](std::vector<Listed>& listed) {
     std::map<std::string, std::size_t> indexes;
     for (const Listed& earlier : listed) indexes.emplace(earlier.path, indexes.size());
     std::map<std::uint64_t, std::string, std::greater<>> by_step;
@@ -94,11 +112,18 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
     };
     add(&Listed::inode, &Renewal::old_inode);
     add(&Listed::seen, &Renewal::seen);
-    write_at(open_file(draft, O_WRONLY | O_CREAT | O_TRUNC).get(), 0, wire::encode(listed), draft);
-    ::rename(draft.c_str(), list.c_str());
-  } catch (const Error&) {
-    ::unlink(draft.c_str());
-  }
+  });
+}
+
+void Renewals::keep_change_times(const Journal& journal, std::uint64_t version) const {
+  if (by_path_.empty()) return;
+  edit_list<OldChangeTime>(journal, journal.path(change_times_name), [&](auto& times) {
+    times.clear();
+    for (const image::Renewal& renewal : read_renewals(journal, version)) {
+      if (!renewal.has_new_change_time() || times.size() == change_times_max) continue;
+      times.push_back({renewal.after.number, renewal.changed_after_ns, renewal.changed_before_ns});
+    }
+  });
 }
 
 // A time lags by up to a tick of the kernel's clock, and Lustre keeps only whole seconds.
@@ -112,18 +137,21 @@ void Renewals::await_next_tick() const {
 }
 
 std::vector<image::Renewal> read_renewals(const Journal& journal, std::uint64_t version) {
-  std::vector<image::Renewal> renewals;
-  for (const auto& [path, inode, seen] : read_list(list_of(journal, version))) {
-    const std::optional<Status> status = status_of(path);
-    if (!status) continue;
-    const auto [device, number] = status->id;
-    // Somebody else may have written to it since an earlier undo.
-    const bool is_as_seen = seen && seen->stamp.modified_ns == status->stamp.modified_ns;
-    const image::Renewal renewal{{device, inode.value_or(number)},
-                                 {device, number},
-                                 is_as_seen ? seen->changed_ns : status->changed_ns,
-                                 status->changed_ns};
-    if (renewal.has_new_inode() || renewal.has_new_change_time()) renewals.push_back(renewal);
+  const auto earlier = read_list<OldChangeTime>(journal.path(change_times_name));
+  std::map<std::pair<std::uint64_t, std::int64_t>, std::int64_t> known;
+  for (const auto& [inode, real_ns, known_ns] : earlier) known[{inode, real_ns}] = known_ns;
+
+  std::vector<image::Renewal> renewals = renewals_since(journal, version);
+  std::set<std::pair<std::uint64_t, std::int64_t>> listed;
+  for (image::Renewal& renewal : renewals) {
+    if (!renewal.has_new_change_time()) continue;
+    listed.emplace(renewal.after.number, renewal.changed_after_ns);
+    const auto found = known.find({renewal.before.number, renewal.changed_before_ns});
+    if (found != known.end()) renewal.changed_before_ns = found->second;
+  }
+  for (const auto& [inode, real_ns, known_ns] : earlier) {
+    if (!listed.contains({inode, real_ns}))
+      renewals.push_back({{0, inode}, {0, inode}, known_ns, real_ns});
   }
   return renewals;
 }

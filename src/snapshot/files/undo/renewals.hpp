@@ -22,6 +22,9 @@ class Renewals {
   // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
   // may do nothing.
   void publish(const Journal& journal, std::uint64_t version) const;
+  // For the programs that start later, even after other rollbacks or in another job. Call it once
+  // the journal's links are gone, since their removal moves the ctimes too. It too may do nothing.
+  void keep_change_times(const Journal& journal, std::uint64_t version) const;
   // A process tells that a file has changed since the undo by its ctime, so that has to move.
   void await_next_tick() const;
 
@@ -38,7 +41,7 @@ class Renewals {
   std::uint64_t step_count_ = 0;
 };
 
-// Throws Error.
+// Those of the undos to `version`, and then the ctimes of all earlier ones. Throws Error.
 [[nodiscard]] std::vector<image::Renewal> read_renewals(const Journal& journal,
                                                         std::uint64_t version);
 
