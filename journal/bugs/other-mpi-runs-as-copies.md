@@ -18,8 +18,8 @@ every call on older C libraries.
 **Cost.** Every process of a job loads one more small library. Where it steps in, the constructors of the program's libraries run
 twice. A container that does not see Tocsin's folder gets a warning from the dynamic linker.
 
-**Left.** A program with another MPI linked in statically and an installation with a blank in its path are not covered ([test](../../tests/known_bugs/launching/blank-in-path-runs-copies)).
+**Left.** A program with another MPI linked in statically ([test](../../tests/known_bugs/launching/static-mpi-runs-copies)) and an installation with a blank in its path are not covered ([test](../../tests/known_bugs/launching/blank-in-path-runs-copies)).
 A wrapper that clears `LD_PRELOAD` has [its own page](cleared-preload-runs-as-copies.md).
-A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127.
+A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127 ([test](../../tests/known_bugs/launching/fortran-with-open-mpi-in-rpath-fails)).
 
 Reproducers: other-mpi-runs-as-copies
