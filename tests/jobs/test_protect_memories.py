@@ -4,6 +4,7 @@ import os
 import signal
 import subprocess
 import sys
+import tempfile
 import time
 
 import pytest
@@ -203,6 +204,44 @@ gate("d")"""
         job = resume(job, new_job, script)
     open_gate(job, "d")
     assert job.wait() == 0
+
+
+@pytest.mark.parametrize("then", ["rollback", "resume"])
+def test_a_folder_lists_its_entries_in_one_order_through_rollbacks(new_job, then):
+    """Ranks share out a listing. On tmpfs it goes by age. The second checkpoint falls in the midst of one."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as inbox:
+        for number in range(2000):
+            open(f"{inbox}/file-{number}", "w").close()
+        script = f"""inbox = "{inbox}"
+order = os.listdir(inbox)
+gate("a")
+assert os.listdir(inbox) == order
+if not os.path.exists("b"):
+    for name in order[5::100]: os.remove(f"{{inbox}}/{{name}}")
+    print("removed", flush=True)
+    signal.pause()
+stream = os.scandir(inbox)
+first = next(stream).name
+gate("c")
+assert [first, *(entry.name for entry in stream)] == order == os.listdir(inbox)
+for name in order[7::100]: os.remove(f"{{inbox}}/{{name}}")
+gate("d")"""
+        job = new_job()
+        start(job, script, flags=ON_DISK)
+        save_at(job, "a")
+        open_gate(job, "a")
+        job.wait_for_output("^removed")
+        open_gate(job, "b")
+        kill_rank(job, 0)
+        save_at(job, "c")
+        open_gate(job, "c")
+        job.wait_for_output("^at d")
+        if then == "rollback":
+            kill_rank(job, 0)
+        else:
+            job = resume(job, new_job, script)
+        open_gate(job, "d")
+        assert job.wait() == 0
 
 
 def test_a_change_just_after_a_rollback_shows_in_times_of_whole_seconds(job, tmp_path):

@@ -289,10 +289,13 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
 
 NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   std::vector<image::Renewal> renewals;
+  FolderOrders orders;
   for (const auto& [folder, journal] : journals_.opened()) {
     if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
     std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
+    orders.add_those_of(journal);
   }
+  recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
   Work work{.answer = {.warnings = outputs_.restore(refresh, journals_),
                        .shows_old_change_times = tracer_.shows_old_change_times()}};

@@ -33,6 +33,7 @@ namespace tocsin::snapshot::files {
 //   VERSION/undone.WRITER.ROUND  The paths that an undo has changed, for nodes that cache them.
 //   VERSION/renewed          Those of them with a new inode or ctime (undo/renewals.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
+//   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   claim.JOB.ROUND          Whoever creates it does that round's undo.

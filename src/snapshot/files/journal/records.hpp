@@ -173,6 +173,14 @@ struct OldTime {
   static auto fields(auto& self) { return std::tie(self.path, self.seen); }
 };
 
+// A folder's listing, before a node first takes an old name out of it. See undo/folder_orders.hpp.
+struct OldOrder {
+  std::string path;
+  std::vector<std::uint64_t> names;  // Their checksums.
+
+  static auto fields(auto& self) { return std::tie(self.path, self.names); }
+};
+
 struct OldExtendedAttribute {
   std::string path;
   std::string name;
@@ -286,7 +294,7 @@ struct Restoring {
 
 using Entry = std::variant<BurstStart, BurstEnd, OldBytes, OldAttributes, OldExtendedAttribute,
                            Created, Removed, Renamed, CallStart, CallEnd, Progress, Locked, Copying,
-                           Restoring, OldTime>;
+                           Restoring, OldTime, OldOrder>;
 
 struct Record {
   std::uint64_t time = 0;  // By the journal's clock.

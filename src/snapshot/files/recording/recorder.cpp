@@ -200,6 +200,7 @@ void Recorder::record(const change::Lock& lock, Call&) { record_lock(lock); }
 std::set<FileId> Recorder::end_version() {
   links_made_.clear();
   spares_.clear();
+  ordered_.clear();
   locked_exclusively_.clear();
   return std::exchange(locked_, {});
 }
@@ -274,6 +275,7 @@ void Recorder::record(const change::Remove& remove, Call& call) {
 void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   const std::optional<Target> target = find_target(path, journals_);
   if (!target || target->is_removed) return;
+  record_order(path, *call.journal);
   const Status& status = target->status;
   Removed removed{.path = path,
                   .attributes = status.attributes,
@@ -299,6 +301,24 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   }
   call.journal->append(std::move(removed), call.number);
   call.folders.push_back(parent_of(path));
+}
+
+// Before `path` leaves its folder. Of the records of several nodes, the oldest has all the names.
+void Recorder::record_order(const std::string& path, Journal& journal) {
+  const std::string folder = parent_of(path);
+  const std::optional<Status> status = cached_status_of(folder);
+  if (!status || ordered_.contains(status->id)) return;
+  try {
+    if (needs_old_order(folder)) {
+      const std::optional<Target> target = find_target(path, journals_);
+      if (!target || contents_.is_new(*target)) return;
+      if (OldOrder order = orders_.order_of(folder); !order.names.empty())
+        journal.append(std::move(order));
+    }
+  } catch (const Error&) {
+    // The disk may still have room for the call's own record, which is much shorter.
+  }
+  ordered_.insert(status->id);
 }
 
 void Recorder::keep_file(const Target& target, Removed& removed, Call& call) {
@@ -349,6 +369,8 @@ void Recorder::record(const change::Rename& rename, Call& call) {
   on_change_(*call.journal, rename.path);
   if (moved->is_regular()) contents_.identify(rename.path);
 
+  record_order(rename.path, *call.journal);
+  if (rename.exchanges) record_order(rename.to, *call.journal);
   call.folders = {parent_of(rename.path), parent_of(rename.to)};
   const auto append = [&](const std::string& from, const std::string& to, const Status& file,
                           bool ends_exchange = false) {

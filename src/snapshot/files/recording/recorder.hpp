@@ -3,6 +3,7 @@
 #include "snapshot/files/recording/changes.hpp"
 #include "snapshot/files/recording/claims.hpp"
 #include "snapshot/files/recording/contents.hpp"
+#include "snapshot/files/undo/folder_orders.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -58,6 +59,7 @@ class Recorder {
   std::set<FileId> end_version();
   void record_lock(const change::Lock& lock);
   [[nodiscard]] Journals& journals() { return journals_; }
+  [[nodiscard]] FolderOrders& orders() { return orders_; }
   [[nodiscard]] Contents& contents() { return contents_; }
 
  private:
@@ -83,6 +85,7 @@ class Recorder {
   void start_call(Journal& journal, const std::string& path, Call& call);
   void start_call_if_by_path(const std::string& file, Call& call);
   void record_removal(const std::string& path, Call& call, Keep keep);
+  void record_order(const std::string& path, Journal& journal);
   void keep_file(const Target& target, Removed& removed, Call& call);
   [[nodiscard]] std::optional<std::string> spare_of(const Target& target, Journal& journal);
   // Returns the path that the record has, if the file is rolled back.
@@ -92,8 +95,10 @@ class Recorder {
   Journals& journals_;
   std::function<void(Journal&, const std::string&)> on_change_;
   Contents contents_;
+  FolderOrders orders_;
   std::set<FileId> locked_;
   std::set<FileId> locked_exclusively_;
+  std::set<FileId> ordered_;  // Folders that need no further OldOrder in this version.
   std::set<std::pair<FileId, std::string>> links_made_;
   std::map<std::pair<FileId, std::uint64_t>, std::optional<std::string>> spares_;  // By generation.
   std::uint64_t call_count_ = 0;

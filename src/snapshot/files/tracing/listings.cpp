@@ -27,9 +27,7 @@ std::optional<std::string> as_shown(std::string_view entries,
     if (size <= name_offset || size > entries.size()) return std::nullopt;
     const std::string_view name = entries.substr(name_offset, size - name_offset);
     if (!pids) {
-      // FUSE may be keeping a removed file for another node's tracer.
-      if (!name.starts_with(journal_prefix) && !is_hidden_by_fuse(name.substr(0, name.find('\0'))))
-        shown += entries.substr(0, size);
+      if (!is_hidden_from_job(name.substr(0, name.find('\0')))) shown += entries.substr(0, size);
     } else if (const auto other = pids->shown_name(name.substr(0, name.find('\0')))) {
       std::string entry = std::string(entries.substr(0, name_offset)) + *other;
       const decltype(size) new_size =
@@ -44,6 +42,11 @@ std::optional<std::string> as_shown(std::string_view entries,
 }
 
 }  // namespace
+
+// FUSE may be keeping a removed file for another node's tracer.
+bool is_hidden_from_job(std::string_view name) {
+  return name.starts_with(journal_prefix) || is_hidden_by_fuse(name);
+}
 
 // The shortest entry has 24 bytes, and one with any pid at most 32.
 void leave_room_for_pids(pid_t thread, user_regs_struct registers) {

@@ -7,6 +7,8 @@
 
 namespace tocsin::snapshot::files {
 
+[[nodiscard]] bool is_hidden_from_job(std::string_view name);
+
 // Takes the journals out of what getdents64 has just given `thread`, so that a program which lists,
 // copies or empties its folder does as it would unprotected. A listing of /proc gets the
 // old `pids`, if there are any. Throws Error.

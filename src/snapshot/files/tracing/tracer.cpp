@@ -162,7 +162,8 @@ void Tracer::on_trap(pid_t thread) {
     // The process may have added a filter of its own.
     if (watched == calls.end()) return resume(thread);
     if (watched->number == SYS_getdents64) {
-      if (families_.view_for_listing(thread, static_cast<int>(r.rdi)))
+      if (!ordered_listings_.on_call(thread, r) &&
+          families_.view_for_listing(thread, static_cast<int>(r.rdi)))
         leave_room_for_pids(thread, r);
       return resume_until_return(thread);
     }
@@ -271,7 +272,8 @@ void Tracer::release_names(pid_t thread) {
 }
 
 void Tracer::on_call_returned(pid_t thread) {
-  if (signal_reads_.on_returned(thread)) return resume(thread);
+  if (signal_reads_.on_returned(thread) || ordered_listings_.on_returned(thread))
+    return resume(thread);
   if (renaming_.erase(thread) > 0) image::on_child_returned(thread);
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (registers && !calls_.contains(thread)) {
@@ -445,6 +447,7 @@ void Tracer::on_gone(pid_t thread) {
   timed_waits_.on_gone(thread);
   cut_transfers_.on_gone(thread);
   signal_reads_.on_gone(thread);
+  ordered_listings_.on_gone(thread);
   renaming_.erase(thread);
   if (stopped_.erase(thread) > 0) handlers_.on_job_control({thread, false});
   complete_call(thread, std::nullopt);

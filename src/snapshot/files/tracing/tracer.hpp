@@ -7,6 +7,7 @@
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/change_times.hpp"
+#include "snapshot/files/tracing/ordered_listings.hpp"
 #include "snapshot/files/tracing/room_waits.hpp"
 #include "snapshot/files/tracing/signal_reads.hpp"
 #include "snapshot/files/tracing/woken_calls.hpp"
@@ -112,6 +113,7 @@ class Tracer {
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;
+  OrderedListings ordered_listings_{recorder_.orders(), processes_};
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
 };

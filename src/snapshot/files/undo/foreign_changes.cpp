@@ -299,7 +299,8 @@ bool is_changed_by_job(const History& history, const std::string& path) {
     if (burst != nullptr && status && burst->inode == status->id.inode) return true;
     const auto* renamed = std::get_if<Renamed>(&step.entry);
     if (renamed == nullptr)
-      return path_of(step.entry) == path && !std::holds_alternative<Locked>(step.entry);
+      return path_of(step.entry) == path && !std::holds_alternative<Locked>(step.entry) &&
+             !std::holds_alternative<OldOrder>(step.entry);
     return is_at_or_under(path, renamed->path) || is_at_or_under(path, renamed->to);
   });
 }

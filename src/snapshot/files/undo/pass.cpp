@@ -117,6 +117,7 @@ void Pass::undo(const Step& step) {
   std::visit(Overloaded{
                  [&](const BurstStart& burst) { undo_burst(step, burst); },
                  [&](const OldBytes&) { undo_bytes(step); },
+                 [&](const OldOrder& order) { renewals_.on_listed(order); },
                  [&](const Locked& locked) { free_lock(step, locked); },
                  [&](const Created& created) {
                    check_as_audited(created.path);
@@ -341,6 +342,7 @@ void Pass::put_in_place(const std::string& path, const std::function<FileId(cons
   const Place copy(temporary_beside(path));
   const std::optional<Status> found = status_of(parent_of(path));
   const std::optional<Sighting> folder = found ? std::optional(sighting_of(*found)) : std::nullopt;
+  renewals_.note_order(journal_, parent_of(path));
   progress_->append(0, 0, Copying{copy.name(), folder});
   journal_.commit(*progress_);
   try {

@@ -26,6 +26,18 @@ std::string list_of(const Journal& journal, std::uint64_t version) {
   return journal.path(fmt::format("{}/renewed", version));
 }
 
+template <typename Value>
+void follow_rename(std::map<std::string, Value>& by_path, const std::string& from,
+                   const std::string& to) {
+  std::map<std::string, Value> moved;
+  if (auto own = by_path.extract(from)) moved[to] = std::move(own.mapped());
+  for (auto each = by_path.lower_bound(from + '/');
+       each != by_path.end() && is_at_or_under(each->first, from); each = by_path.erase(each)) {
+    moved[to + each->first.substr(from.size())] = std::move(each->second);
+  }
+  by_path.merge(moved);
+}
+
 // A ctime that an undo has left, and the one that the file would have without any.
 struct OldChangeTime {
   std::uint64_t inode = 0;
@@ -79,18 +91,25 @@ void Renewals::on_touched(const std::string& path, const Sighting& seen) {
   if (!earliest || seen.changed_ns <= earliest->changed_ns) earliest = seen;
 }
 
+void Renewals::note_order(const Journal& journal, const std::string& folder) {
+  if (orders_.contains(folder) || !needs_old_order(folder)) return;
+  if (!shown_orders_) shown_orders_.emplace().add_those_of(journal);
+  orders_[folder] = shown_orders_->order_of(folder);
+}
+
+void Renewals::on_removed(const std::string& path) {
+  by_path_.erase(path);
+  orders_.erase(path);
+}
+
 void Renewals::on_renamed(const std::string& from, const std::string& to) {
-  std::map<std::string, Renewal> moved;
-  if (auto own = by_path_.extract(from)) moved[to] = own.mapped();
-  for (auto each = by_path_.lower_bound(from + '/');
-       each != by_path_.end() && is_at_or_under(each->first, from); each = by_path_.erase(each)) {
-    moved[to + each->first.substr(from.size())] = each->second;
-  }
-  by_path_.merge(moved);
+  follow_rename(by_path_, from, to);
+  follow_rename(orders_, from, to);
 }
 
 // If there are too many, those count that went soonest after the checkpoint.
 void Renewals::publish(const Journal& journal, std::uint64_t version) const {
+  FolderOrders::publish(journal, orders_);
   if (by_path_.empty()) return;
   edit_list<Listed>(journal, list_of(journal, version), [&](std::vector<Listed>& listed) {
     std::map<std::string, std::size_t> indexes;

@@ -1,12 +1,14 @@
 // An undo makes a removed folder anew, and replaces some files by copies. A process may have noted
 // the old inode number just before the checkpoint, to compare it just after: `rm -r` and Python's
 // `rmtree` do, against symbolic links. So it is told of them (image/old_inodes.hpp). The undo also
-// moves the ctime of all that it touches, which cannot be set back (image/old_change_times.hpp).
+// moves the ctime of all that it touches, which cannot be set back (image/old_change_times.hpp),
+// and may change the order of a listing (folder_orders.hpp).
 #pragma once
 
 #include <map>
 
 #include "snapshot/files/journal/journal.hpp"
+#include "snapshot/files/undo/folder_orders.hpp"
 #include "snapshot/image/renewals.hpp"
 
 namespace tocsin::snapshot::files {
@@ -17,7 +19,10 @@ class Renewals {
   void on_restored(const std::string& path, std::uint64_t old_inode);
   void on_replaced(const std::string& path, std::uint64_t old_inode);
   void on_touched(const std::string& path, const Sighting& seen);
-  void on_removed(const std::string& path) { by_path_.erase(path); }
+  void on_listed(const OldOrder& order) { orders_[order.path] = order; }
+  // Before a copy takes the place of a file in it.
+  void note_order(const Journal& journal, const std::string& folder);
+  void on_removed(const std::string& path);
   void on_renamed(const std::string& from, const std::string& to);
   // Adds them to those of earlier undos to that version. A full disk must not stop an undo, so this
   // may do nothing.
@@ -38,6 +43,8 @@ class Renewals {
   Renewal& at(const std::string& path);
 
   std::map<std::string, Renewal> by_path_;
+  std::map<std::string, OldOrder> orders_;  // The earliest, by the path that each folder has now.
+  std::optional<FolderOrders> shown_orders_;
   std::uint64_t step_count_ = 0;
 };
 

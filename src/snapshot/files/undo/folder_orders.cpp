@@ -1,0 +1,126 @@
+#include "snapshot/files/undo/folder_orders.hpp"
+
+#include <dirent.h>
+#include <linux/magic.h>
+#include <sys/vfs.h>
+
+#include <algorithm>
+#include <memory>
+#include <unordered_map>
+
+#include "base/checksum.hpp"
+#include "snapshot/files/undo/lists.hpp"
+
+namespace tocsin::snapshot::files {
+namespace {
+
+constexpr std::string_view list_name = "orders";  // The newest come first.
+constexpr std::size_t entries_max = 400'000;      // Of one folder, so that they fit in a record.
+constexpr std::size_t keys_max = 1 << 20;         // Of all folders.
+
+struct Order {
+  std::uint64_t folder = 0;
+  std::vector<std::uint64_t> keys;
+
+  static auto fields(auto& self) { return std::tie(self.folder, self.keys); }
+};
+
+std::uint64_t checksum_of(const FolderEntry& entry) {
+  return checksum(std::as_bytes(std::span(entry.name)));
+}
+
+std::uint64_t key_of(const FolderEntry& entry) { return checksum_of(entry) + entry.inode; }
+
+// Gives the entries that have one of the `keys` the order of those, among the places that they
+// have.
+bool arrange_by(const std::vector<std::uint64_t>& keys, std::vector<FolderEntry>& entries,
+                std::uint64_t (*key_for)(const FolderEntry&)) {
+  std::unordered_map<std::uint64_t, std::size_t> ranks;
+  for (const std::uint64_t key : keys) ranks.emplace(key, ranks.size());
+  std::vector<std::pair<std::size_t, std::size_t>> known;  // A rank and a place.
+  for (std::size_t place = 0; place < entries.size(); ++place) {
+    const auto rank = ranks.find(key_for(entries[place]));
+    if (rank != ranks.end()) known.emplace_back(rank->second, place);
+  }
+  if (std::ranges::is_sorted(known)) return false;
+  auto sorted = known;
+  std::ranges::sort(sorted);
+  const std::vector<FolderEntry> before = entries;
+  for (std::size_t index = 0; index < known.size(); ++index)
+    entries[known[index].second] = before[sorted[index].second];
+  return true;
+}
+
+// A name may lead to a copy by now, so it alone counts. Empty if the kernel has the old order.
+std::vector<std::uint64_t> keys_for(const OldOrder& old, std::vector<FolderEntry> entries) {
+  std::vector<std::uint64_t> keys;
+  if (arrange_by(old.names, entries, checksum_of))
+    std::ranges::transform(entries, std::back_inserter(keys), key_of);
+  return keys;
+}
+
+}  // namespace
+
+std::vector<FolderEntry> read_entries(const std::string& folder) {
+  const std::unique_ptr<DIR, int (*)(DIR*)> stream(::opendir(ShortPath(folder).c_str()),
+                                                   ::closedir);
+  if (!stream) return {};
+  std::vector<FolderEntry> entries;
+  while (const dirent* entry = (errno = 0, ::readdir(stream.get()))) {
+    if (entries.size() == entries_max) return {};
+    entries.push_back({entry->d_name, entry->d_ino, entry->d_type});
+  }
+  if (errno != 0) return {};
+  return entries;
+}
+
+bool needs_old_order(const std::string& folder) {
+  const ShortPath path(folder);
+  struct statfs found {};
+  return ::statfs(path.c_str(), &found) == 0 && found.f_type != EXT4_SUPER_MAGIC &&
+         (found.f_type == NFS_SUPER_MAGIC || !is_networked(path.c_str()));
+}
+
+void FolderOrders::publish(const Journal& journal, const std::map<std::string, OldOrder>& folders) {
+  if (folders.empty()) return;
+  edit_list<Order>(journal, journal.path(list_name), [&](std::vector<Order>& orders) {
+    std::vector<Order> renewed;
+    std::set<std::uint64_t> outdated;
+    for (const auto& [path, old] : folders) {
+      const std::optional<Status> status = old.names.empty() ? std::nullopt : status_of(path);
+      if (!status) continue;
+      outdated.insert(status->id.inode);
+      renewed.push_back({status->id.inode, keys_for(old, read_entries(path))});
+    }
+    for (Order& order : orders) {
+      if (!outdated.contains(order.folder)) renewed.push_back(std::move(order));
+    }
+    orders.clear();
+    std::size_t count = 0;
+    for (Order& order : renewed) {
+      count += order.keys.size();
+      if (!order.keys.empty() && count <= keys_max) orders.push_back(std::move(order));
+    }
+  });
+}
+
+// Folders of two file systems may have one number, but then their keys differ.
+void FolderOrders::add_those_of(const Journal& journal) {
+  for (const Order& order : read_list<Order>(journal.path(list_name)))
+    std::ranges::copy(order.keys, std::back_inserter(keys_[order.folder]));
+}
+
+bool FolderOrders::arrange(std::uint64_t folder, std::vector<FolderEntry>& entries) const {
+  return has(folder) && arrange_by(keys_.at(folder), entries, key_of);
+}
+
+OldOrder FolderOrders::order_of(const std::string& folder) const {
+  std::vector<FolderEntry> entries = read_entries(folder);
+  if (const std::optional<Status> status = cached_status_of(folder))
+    arrange(status->id.inode, entries);
+  OldOrder order{folder};
+  std::ranges::transform(entries, std::back_inserter(order.names), checksum_of);
+  return order;
+}
+
+}  // namespace tocsin::snapshot::files
