@@ -12,6 +12,10 @@ Neither had failed. The loss of nodes with no proof of death ran a program that 
 that case now writes through open files, and the proved case is unchanged. The test that an obstacle is named once now ignores the report of a
 10 s wait, which promise 16 requires on a slow machine. The tests of `--protect` are also skipped under sanitizers, since its ranks are traced.
 
+## A parted offset is refused only once it has been used
+`test_a_resume_that_would_part_an_offset_is_refused_before_the_undo` had a job that never used its descriptor, and [to refuse that was a bug](bugs/offset-moved-by-job-or-caller.md).
+Its job now writes there before the checkpoint; the checks are the same. `test_an_offset_may_be_parted_until_the_job_uses_it` has the old workload.
+
 ## The first review
 
 | Change | Was the old test wrong? | As strict? | What we did |

@@ -22,13 +22,7 @@ A checkpoint says how many nodes had one `mpiexec`, so that a resume on other ma
 **Cost.** That end comes even if only one rank would have used the file, and after a drain too; `--protect-ignore` cures it. The format of checkpoints has changed. Three descriptors in each agent of a job that can roll back or restart. An inherited output under `--protect-ignore` now repeats records after a
 rollback, as standard output does, where it used to overwrite them.
 
-**Left.** A description that holds a lock, or that the user could not open, has no substitute, so it is set back for the caller too. A resumed job leaves the caller
-at least at the offset that the checkpoint has: not to do so would have a caller read again what the job has read. Both are [known issues](../../README.md#known-issues), since only a stop for
-every read could tell who has moved an offset. A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
+**Left.** Nothing told who had moved an offset. [That is known now](offset-moved-by-job-or-caller.md). A replacement under `tocsin/recovery.h` inherits the offset as it is: only the program knows whether it has to read
 a file again, and a fresh offset would silently give each replacement the first record.
-
-**Open.** A tester found that the refusal to part an offset also hits a descriptor that nobody uses. It came after the undo too, which is [mended](refused-resume-removes-results.md). ([test](../../tests/known_bugs/undo/unused-descriptor-blocks-resume-on-two-hosts))
-
-**Open.** A tester found that an input which is read and rewound passes for unused. The file's time of access might tell; that is untried. ([test](../../tests/known_bugs/undo/rewound-input-left-at-lost-attempts-offset))
 
 Reproducers: ranks-on-one-host-split-inherited-input, resumed-ranks-split-inherited-offset, rollback-rewinds-callers-list, read-ahead-of-lost-attempt-skips-callers-input

@@ -12,6 +12,6 @@
 
 **Cost.** One more read of `/proc` for a write that is not at the end of a file which has grown since the checkpoint.
 
-**Left.** By reading: if such writes race over old contents, the bytes that the later one covers may not have been saved. And what the caller writes at that offset in the same instant can pass for the job's.
+**Left.** Such writes that race over old contents are [mended too](offset-moved-by-job-or-caller.md). By reading: what the caller writes at that offset in the same instant can pass for the job's.
 
 Reproducers: none

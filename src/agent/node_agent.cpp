@@ -40,7 +40,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
       watcher_(
           settings.protect
               ? make_watcher(
-                    loop_, settings,
+                    loop_, settings, *resources_.inherited_files,
                     {.on_refusal = std::bind_front(&NodeAgent::on_refusal, this),
                      .on_exit =
                          [this](const snapshot::files::Exit& exit) {

@@ -20,6 +20,15 @@ inline void signal_eventfd(int eventfd) {
   ::syscall(SYS_write, eventfd, &increment, sizeof increment, 0, eventfd, unwatched_mark);
 }
 
+// What a restore does to an inherited descriptor is no use of it by the job.
+[[nodiscard]] inline int unwatched_dup(int descriptor) {
+  return static_cast<int>(::syscall(SYS_dup, descriptor, 0, 0, 0, descriptor, unwatched_mark));
+}
+
+inline void unwatched_seek(int descriptor, off_t offset) {
+  ::syscall(SYS_lseek, descriptor, offset, SEEK_SET, 0, descriptor, unwatched_mark);
+}
+
 // The start of a wait with a timeout stops too, so that a checkpoint does not stretch it.
 inline int unwatched_epoll_wait(int set, epoll_event* events, int count, int timeout_ms) {
   return static_cast<int>(

@@ -1,5 +1,6 @@
 """A file that mpiexec was started with, as by `3<input`, has one offset for all its ranks, which goes back with them."""
 
+import fcntl
 import os
 import signal
 import sys
@@ -10,14 +11,36 @@ from protecting import kill_nodes, kill_rank, needs_images, tocsin
 
 STEPS = program("file_steps")
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
+WITHOUT_KCMP = [sys.executable, "-c", """import ctypes, os, struct, sys
+code = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, 312, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
+libc, no_new_privileges, seccomp = ctypes.CDLL(None), 38, 22
+assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
+assert libc.prctl(seccomp, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
+os.execvp(sys.argv[1], sys.argv[1:])"""]
 
 
 def redirecting(words):
     return ["sh", "-c", f'exec "$@" {words}', "sh"]
 
 
+def as_descriptor_3(file, under=()):
+    """Options for a job whose caller is the test."""
+    moving = f"exec 3<&{file.fileno()}-; " * (file.fileno() != 3)
+    return {"under": [*under, "bash", "-c", f'{moving}exec "$@"', "bash"], "pass_fds": [file.fileno()]}
+
+
 def around_gate(before, after):
     return ["sh", "-c", f'{before}; "$@" || exit; {after}', "sh", STEPS, "@a"]
+
+
+def in_folder_of(job, later):
+    later.folder = job.folder
+    (job.folder / "events.jsonl").unlink(missing_ok=True)
+    return later
+
+
+def await_restores(job, count):
+    job.wait_until(lambda: sum(event["state"] == "restored" for event in job.events("checkpoint")) >= count, "the restore")
 
 
 def pass_gate(job):
@@ -76,6 +99,34 @@ def test_after_a_restart_all_nodes_and_the_caller_still_share_an_input(job, open
     assert records_in(job, "result.1") == list(range(100, 108)) and records_in(job, "next") == [108]
 
 
+def test_a_restart_leaves_the_offset_and_the_lock_of_a_file_that_only_the_caller_uses(job):
+    numbered_input(job)
+    with open(job.folder / "input", "rb", buffering=0) as file, open(job.folder / "input", "rb") as rival:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        job.start(STEPS, "@a", ranks=2, nodes=2, flags=["--max-restarts", 1], **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        file.read(4)
+        job.kill_rank(1)
+        job.wait_for_output("^at a", count=2)
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(rival, fcntl.LOCK_SH | fcntl.LOCK_NB)
+        pass_gate(job)
+        assert file.tell() == 4
+
+
+def test_an_input_that_a_restarted_job_reads_and_later_rewinds_is_left_rewound(job):
+    """Nothing shows when the agent has looked at the offset, so it is given the time for many looks."""
+    numbered_input(job)
+    rewind = f"sleep 2; {sys.executable} -c 'import os; os.lseek(3, 0, 0)'"
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        job.start(*around_gate("read line <&3", rewind), flags=["--max-restarts", 1], **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        job.kill_rank(0)
+        job.wait_for_output("^at a", count=2)
+        pass_gate(job)
+        assert file.tell() == 0
+
+
 @needs_images
 def test_the_nodes_of_a_machine_that_move_to_another_go_on_sharing_an_offset(job):
     """The last machine is the spare."""
@@ -110,7 +161,7 @@ def test_nodes_that_come_apart_do_not_overwrite_each_other(job, opening):
 
 @needs_images
 def test_a_resume_that_would_part_an_offset_is_refused_before_the_undo(job, new_job):
-    command, flags = [STEPS, "@a", "0:echo done > kept", "@b"], [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    command, flags = [STEPS, "0:echo used >&4", "@a", "0:echo done > kept", "@b"], [*ON_DEMAND, "--checkpoint-dir", "saved"]
     job.start(*command, ranks=2, nodes=2, flags=flags, under=redirecting("4>result"))
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
@@ -122,6 +173,24 @@ def test_a_resume_that_would_part_an_offset_is_refused_before_the_undo(job, new_
     later.folder = job.folder
     later.start_nodes(*command, ranks=2, nodes=2, flags=flags)
     assert later.wait() != 0 and "shares an offset" in later.stderr and (job.folder / "kept").exists()
+
+
+@needs_images
+@pytest.mark.parametrize("opening, use", [("4>result", "true"), ("4<input", "true"), ("4>result", "echo line >&4"), ("4<input", "read line <&5")])
+def test_an_offset_may_be_parted_until_the_job_uses_it(job, new_job, opening, use):
+    """The wrapper has a copy of the descriptor. Once parted, the job is saved and rolls back."""
+    numbered_input(job)
+    command, flags = around_gate("exec 5<&4", use), [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    job.start(*command, ranks=2, nodes=2, flags=flags, under=redirecting(opening))
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    later = in_folder_of(job, new_job())
+    later.start_nodes(*command, ranks=2, nodes=2, flags=flags)
+    await_restores(later, 1)
+    assert tocsin(later, "checkpoint").returncode == 0
+    kill_rank(later, 1)
+    (job.folder / "a").touch()
+    assert later.wait() == 0 if use == "true" else later.wait() != 0 and "shares an offset" in later.stderr
 
 
 @needs_images
@@ -166,6 +235,120 @@ def test_a_rollback_leaves_the_offset_of_a_file_that_only_the_caller_uses(job, m
         kill_rank(job, 0)
         pass_gate(job)
         assert file.tell() == 4
+
+
+@needs_images
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("before", ["true", "true 3</dev/null; exec 5<&3"], ids=["untouched", "copied"])
+def test_a_rollback_leaves_the_offset_of_a_locked_file_that_only_the_caller_uses(job, before, has_checkpoint):
+    numbered_input(job)
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        job.start(*around_gate(before, "true"), ranks=2, nodes=2, flags=ON_DEMAND, **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        assert not has_checkpoint or tocsin(job, "checkpoint").returncode == 0
+        for rank in range(2):
+            file.read(4)
+            kill_rank(job, rank)
+        pass_gate(job)
+        assert file.tell() == 8
+
+
+USES = {"read": "os.read(fd, 4)", "readv": "os.readv(fd, [bytearray(4)])", "preadv2": "os.preadv(fd, [bytearray(4)], -1)",
+        "seek": "os.lseek(fd, 4, os.SEEK_CUR)", "sendfile": "os.sendfile(os.pipe()[1], fd, None, 4)",
+        "splice": "os.splice(fd, os.pipe()[1], 4)", "copy": "os.read(os.dup2(os.dup(fd), 40), 4)"}
+
+
+@needs_images
+@pytest.mark.parametrize("use", USES)
+@pytest.mark.parametrize("container", [[], WITHOUT_KCMP], ids=["plain", "without-kcmp"])
+def test_the_offset_of_a_locked_file_goes_back_however_the_job_has_moved_it(job, container, use):
+    """In each of three attempts the job moves it once, through a copy that is older than the checkpoint."""
+    numbered_input(job)
+    (job.folder / "use.py").write_text(f"import os\nfd = 5\n{USES[use]}\n")
+    wrapper = ["sh", "-c", 'exec 5<&3 3<&-; "$@"', "sh"]
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        job.start(*wrapper, STEPS, "@a", f"0:{sys.executable} use.py", "@b", flags=ON_DEMAND, **as_descriptor_3(file, container))
+        job.wait_for_output("^at a")
+        assert tocsin(job, "checkpoint").returncode == 0
+        (job.folder / "a").touch()
+        job.wait_for_output("^at b")
+        kill_rank(job, 0)
+        job.wait_for_output("^at b", count=2)
+        (job.folder / "a").unlink()
+        kill_rank(job, 0)
+        await_restores(job, 2)
+        assert file.tell() == 0
+        (job.folder / "b").touch()
+        pass_gate(job)
+        assert file.tell() == 4
+
+
+@needs_images
+@pytest.mark.parametrize("has_checkpoint", [False, True])
+@pytest.mark.parametrize("reading", ["read line <&3", "cat <&3 >/dev/null"])
+def test_an_input_that_the_job_reads_and_rewinds_is_left_rewound(job, reading, has_checkpoint):
+    numbered_input(job)
+    rewind = f"{sys.executable} -c 'import os; os.lseek(0, 0, 0)' <&3"
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        job.start(STEPS, "@a", f"0:{reading}", "@b", f"0:{rewind}", flags=ON_DEMAND, **as_descriptor_3(file))
+        job.wait_for_output("^at a")
+        assert not has_checkpoint or tocsin(job, "checkpoint").returncode == 0
+        (job.folder / "a").touch()
+        job.wait_for_output("^at b")
+        kill_rank(job, 0)
+        (job.folder / "b").touch()
+        assert job.wait() == 0 and file.tell() == 0
+
+
+@needs_images
+@pytest.mark.parametrize("is_locked", [False, True])
+@pytest.mark.parametrize("before, expected", [("true", 0), ("read line <&3", 12)], ids=["unused", "used"])
+def test_a_resume_moves_its_caller_only_in_a_file_that_the_job_has_used(job, new_job, before, expected, is_locked):
+    """The first caller is at 8, and the later ones at 0. The second run only takes a checkpoint."""
+    numbered_input(job)
+    for run in range(3):
+        each = in_folder_of(job, new_job())
+        with open(job.folder / "input", "rb", buffering=0) as file:
+            file.seek(8 if run == 0 else 0)
+            if is_locked:
+                fcntl.flock(file, fcntl.LOCK_EX)
+            each.start(*around_gate(before, "true"), flags=[*ON_DEMAND, "--checkpoint-dir", "saved"], **as_descriptor_3(file))
+            if run == 2:
+                pass_gate(each)
+                assert file.tell() == expected
+            else:
+                each.wait_for_output("^at a") if run == 0 else await_restores(each, 1)
+                assert tocsin(each, "checkpoint", "--stop").returncode == 0 and each.wait() == 85
+
+
+@needs_images
+@pytest.mark.parametrize("again", ["4>>result", "4<>result"])
+def test_a_resumed_job_writes_after_what_its_first_caller_had_written(job, again):
+    command, flags = around_gate("true", "echo record >&4"), [*ON_DEMAND, "--checkpoint-dir", "saved"]
+    job.start(*command, flags=flags, under=["sh", "-c", 'exec 4>result; echo heading >&4; exec "$@"', "sh"])
+    job.wait_for_output("^at a")
+    assert tocsin(job, "checkpoint", "--stop").returncode == 0 and job.wait() == 85
+    (job.folder / "a").touch()
+    assert job.wait_for_exit(job.start(*command, flags=flags, under=redirecting(again)).launchers[-1]) == 0
+    assert (job.folder / "result").read_text() == "heading\nrecord\n"
+
+
+@needs_images
+def test_what_nodes_overwrite_at_one_offset_together_comes_back(job):
+    """To save so much takes each tracer long enough for the others to read the same offset."""
+    size = 4 << 20
+    (job.folder / "data").write_bytes(b"x" * 4 * size)
+    write = f"[ $TOCSIN_ATTEMPT != 0 ] || dd bs={size} count=1 status=none if=/dev/zero >&4"
+    wait = "echo waiting; until [ -e go ]; do sleep 0.002; done"
+    job.start(*around_gate(f"{wait}; {write}", "true"), ranks=4, nodes=4, flags=ON_DEMAND, under=redirecting("4<>data"))
+    job.wait_for_output("^waiting", count=4)
+    (job.folder / "go").touch()
+    job.wait_for_output("^at a")
+    kill_rank(job, 0)
+    pass_gate(job)
+    assert (job.folder / "data").read_bytes().count(b"x") == 4 * size
 
 
 @needs_images
@@ -259,16 +442,8 @@ def test_ranks_that_have_moved_do_not_wait_for_a_lock_that_they_have_inherited(j
     pass_gate(job)
 
 
-WITHOUT_KCMP = """import ctypes, os, struct, sys
-code = ctypes.create_string_buffer(struct.pack("HBBI" * 4, 0x20, 0, 0, 0, 0x15, 0, 1, 312, 6, 0, 0, 0x50001, 6, 0, 0, 0x7fff0000))
-libc, no_new_privileges, seccomp = ctypes.CDLL(None), 38, 22
-assert libc.prctl(no_new_privileges, 1, 0, 0, 0) == 0
-assert libc.prctl(seccomp, 2, struct.pack("HP", 4, ctypes.addressof(code)), 0, 0) == 0
-os.execvp(sys.argv[1], sys.argv[1:])"""
-
-
 @needs_images
-@pytest.mark.parametrize("container", [[], [sys.executable, "-c", WITHOUT_KCMP]], ids=["plain", "without-kcmp"])
+@pytest.mark.parametrize("container", [[], WITHOUT_KCMP], ids=["plain", "without-kcmp"])
 def test_wrappers_that_are_saved_at_once_go_on_sharing_an_offset(job, container):
     job.start(*around_gate("true", "echo line >&3"), ranks=8, flags=ON_DEMAND, under=[*container, *redirecting("3>result")])
     job.wait_for_output("^at a")

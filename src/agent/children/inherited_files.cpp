@@ -33,16 +33,6 @@ bool holds_lock(int descriptor) {
   return false;
 }
 
-// A description that holds a lock, as after `flock FILE mpiexec`, has no substitute. Neither has
-// one that only the caller had the right to open.
-Descriptor reopen_or_duplicate(int descriptor, int flags) {
-  const std::string link = fmt::format("/proc/self/fd/{}", descriptor);
-  Descriptor again;
-  if (!holds_lock(descriptor)) again.reset(::open(link.c_str(), (flags & ~O_NOFOLLOW) | O_CLOEXEC));
-  if (!again) again.reset(checked(::fcntl(descriptor, F_DUPFD_CLOEXEC, 0), "keep an input open"));
-  return again;
-}
-
 }  // namespace
 
 bool InheritedFiles::File::is_read_only() const { return (flags & O_ACCMODE) == O_RDONLY; }
@@ -58,25 +48,54 @@ bool InheritedFiles::File::is_input() const {
                             now.st_mtim.tv_nsec == status.st_mtim.tv_nsec);
 }
 
-InheritedFiles::InheritedFiles(std::span<const int> descriptors, bool is_protected)
-    : is_protected_(is_protected) {
+// A substitute lacks the locks, as after `flock FILE mpiexec`, and a rank that took one again would
+// wait for ever. But a restart cannot tell whether the job has moved an offset, so it must not set
+// the caller's back. A lock that the caller has brought stays with the supervisor.
+Descriptor InheritedFiles::open_substitute(const File& file) const {
+  const bool must_spare_caller = !is_protected_ && file.was_locked && file.is_input() &&
+                                 offset_of(file.descriptor()) != file.offset;
+  if (holds_lock(file.descriptor()) && !must_spare_caller) return {};
+  const std::string link = fmt::format("/proc/self/fd/{}", file.descriptor());
+  return Descriptor(::open(link.c_str(), (file.flags & ~O_NOFOLLOW) | O_CLOEXEC));
+}
+
+void InheritedFiles::File::note_if_used(off_t reached) const {
+  if (use->given_offset >= 0 && (reached != use->given_offset || use->last_use != use->given_use))
+    use->is_jobs = true;
+}
+
+std::vector<InheritedFiles::File> InheritedFiles::find_files(std::span<const int> descriptors) {
+  std::vector<File> files;
   for (const int number : descriptors) {
     File file{.numbers = {number}, .flags = ::fcntl(number, F_GETFL)};
     if (::fstat(number, &file.status) < 0 || !S_ISREG(file.status.st_mode)) continue;
     file.offset = offset_of(number);  // After the size, since the caller may be writing.
     if (file.offset < 0) continue;
-    if (is_protected) mark_as_inherited(number);
-    const auto same = std::ranges::find_if(files_, [&](const File& other) {
+    file.was_locked = holds_lock(number);
+    const auto same = std::ranges::find_if(files, [&](const File& other) {
       return other.status.st_ino == file.status.st_ino &&
              have_same_description(other.descriptor(), number);
     });
-    same != files_.end() ? same->numbers.push_back(number) : files_.push_back(file);
+    same != files.end() ? same->numbers.push_back(number) : files.push_back(file);
   }
-  if (files_.empty()) return;
-  uses_ = Mapping::shared_with_children(files_.size() * sizeof(Use));
-  if (!uses_) throw_system_error("map memory");
-  for (std::size_t index = 0; index < files_.size(); ++index)
-    files_[index].use = new (&uses_.bytes()[index * sizeof(Use)]) Use;
+  return files;
+}
+
+InheritedFiles::InheritedFiles(std::span<const int> descriptors, bool is_protected)
+    : is_protected_(is_protected), files_(find_files(descriptors)), uses_(files_.size()) {
+  for (std::size_t index = 0; File & file : files_) {
+    if (is_protected) mark_as_inherited(file.descriptor());
+    file.use = &uses_.entries()[index++];
+    file.use->descriptor = file.descriptor();
+    file.use->file = {file.status.st_dev, file.status.st_ino};
+  }
+}
+
+std::vector<int> InheritedFiles::descriptors() const {
+  std::vector<int> numbers;
+  for (const File& file : files_)
+    numbers.insert(numbers.end(), file.numbers.begin(), file.numbers.end());
+  return numbers;
 }
 
 void InheritedFiles::renew(Generation generation) const {
@@ -89,13 +108,18 @@ void InheritedFiles::renew(Generation generation) const {
 
 void InheritedFiles::renew(const File& file, Generation generation) const {
   const Descriptor renewed = shared_.find_or_add({generation, file.key()}, [&] {
-    file.use->note(offset_of(file.descriptor()));
-    Descriptor again = reopen_or_duplicate(file.descriptor(), file.flags);
+    file.note_if_used(offset_of(file.descriptor()));
+    Descriptor again = open_substitute(file);
+    if (again) {
+      file.use->has_substitute = true;
+    } else {
+      again.reset(checked(::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0), "keep an input open"));
+    }
     if (is_protected_) mark_as_inherited(again.get());
     const off_t wanted =
         !is_protected_ && file.is_input() ? file.offset : offset_of(file.descriptor());
     if (offset_of(again.get()) != wanted) ::lseek(again.get(), wanted, SEEK_SET);
-    file.use->given = is_protected_ ? -1 : wanted;
+    file.use->given_offset = is_protected_ ? -1 : wanted;
     return again;
   });
   if (!renewed) return;
@@ -105,7 +129,10 @@ void InheritedFiles::renew(const File& file, Generation generation) const {
 // An output that has kept what was added to it is not the ranks' alone, as after `>log 3>&1`.
 void InheritedFiles::rewind() const {
   for (const File& file : files_) {
-    if (offset_of(file.descriptor()) == file.offset) continue;
+    const bool is_used = file.use->last_use != image::never_used;
+    if (is_used) file.use->is_jobs = true;
+    if ((!is_used && !file.use->has_substitute) || offset_of(file.descriptor()) == file.offset)
+      continue;
     struct stat now {};
     if (file.is_read_only() ||
         (::fstat(file.descriptor(), &now) == 0 && now.st_size == file.status.st_size)) {
@@ -117,7 +144,20 @@ void InheritedFiles::rewind() const {
 
 void InheritedFiles::note_restored() const {
   if (!is_renewed_) return;
-  for (const File& file : files_) file.use->given = offset_of(file.descriptor());
+  for (const File& file : files_) {
+    file.use->given_use = file.use->last_use.load();
+    file.use->given_offset = offset_of(file.descriptor());
+  }
+}
+
+bool InheritedFiles::sample_offsets() const {
+  bool is_in_doubt = false;
+  for (const File& file : files_) {
+    if (!file.use->has_substitute || file.use->is_jobs) continue;
+    file.note_if_used(offset_of(file.descriptor()));
+    is_in_doubt = true;
+  }
+  return is_in_doubt;
 }
 
 void InheritedFiles::hand_back() const {
@@ -126,8 +166,9 @@ void InheritedFiles::hand_back() const {
     const off_t reached = offset_of(renewed.get());
     if (file == files_.end()) continue;
     // It may be behind, since a lost attempt has not given back what it had read ahead.
-    file->use->note(reached);
-    if (file->use->has_moved || reached > offset_of(file->descriptor()))
+    file->note_if_used(reached);
+    const bool may_be_used = !is_protected_ || file->use->newest_use() != image::never_used;
+    if (file->use->is_jobs || (may_be_used && reached > offset_of(file->descriptor())))
       ::lseek(file->descriptor(), reached, SEEK_SET);
   }
 }

@@ -2,24 +2,25 @@
 
 #include <sys/stat.h>
 
-#include <atomic>
 #include <span>
 #include <vector>
 
 #include "agent/children/shared_descriptions.hpp"
-#include "base/mapping.hpp"
+#include "snapshot/files/offset_table.hpp"
 
 namespace tocsin::agent {
 
 // The regular files that mpiexec was started with, as by `3<input`. The ranks of a machine have one
 // offset in each, which has to go back with them. But it is also that of mpiexec's caller, who may
-// be the only one to use it, and nothing tells who has moved it.
+// be the only one to use it. Under --protect the tracers note each use by the job. Without them,
+// only an offset that is the job's alone tells that the job has moved it.
 //
 //   The file is                      After a fault
-//   read, or overwritten in place    The job goes on with an offset of its own. The caller gets
-//                                    that at the end, if the job has moved it or it is ahead.
-//   written at its end               The offset stays the caller's, since both may write. It goes
-//                                    back only if what was added has been undone.
+//   read, or overwritten in place    The job goes on with a substitute, which has an offset of its
+//                                    own. The caller gets that at the end, if the job has used it.
+//   the same, but it holds a lock    The offset stays the caller's. In a rollback it goes back only
+//                                    if the job has used it since the checkpoint.
+//   written at its end               Likewise, and only if what was added has been undone.
 //
 // Each call may block, and throws Error.
 class InheritedFiles {
@@ -28,6 +29,8 @@ class InheritedFiles {
   InheritedFiles(std::span<const int> descriptors, bool is_protected);
 
   [[nodiscard]] bool is_empty() const { return files_.empty(); }
+  [[nodiscard]] std::vector<int> descriptors() const;
+  [[nodiscard]] const snapshot::files::OffsetTable& uses() const { return uses_; }
   [[nodiscard]] const SharedDescriptions& shared() const { return shared_; }
 
   // Each agent calls this before it starts any process again. For a restart, which undoes no
@@ -37,25 +40,21 @@ class InheritedFiles {
   void rewind() const;
   // Once this node's processes are restored, and before any runs on any node.
   void note_restored() const;
+  // After a restart, from time to time, since a job may use an offset and then put it back. False
+  // once that would tell nothing more.
+  [[nodiscard]] bool sample_offsets() const;
   // For the supervisor, once the agents have ended.
   void hand_back() const;
 
  private:
-  // Of the job's own offset. All agents and the supervisor share it.
-  struct Use {
-    std::atomic<off_t> given = -1;  // With which the ranks went on. Negative until that is known.
-    std::atomic<bool> has_moved = false;
-
-    void note(off_t reached) {
-      if (given >= 0 && reached != given) has_moved = true;
-    }
-  };
+  using Use = snapshot::files::OffsetTable::Entry;
 
   struct File {
     std::vector<int> numbers;  // Several after `4<&3`.
     struct stat status {};
     int flags = 0;
     off_t offset = 0;
+    bool was_locked = false;
     Use* use = nullptr;
 
     [[nodiscard]] int descriptor() const { return numbers.front(); }
@@ -63,14 +62,19 @@ class InheritedFiles {
     [[nodiscard]] bool is_read_only() const;
     [[nodiscard]] bool is_written_at_end() const;
     [[nodiscard]] bool is_input() const;
+    // Of the offset with which the ranks went on after the last fault.
+    void note_if_used(off_t reached) const;
   };
 
+  static std::vector<File> find_files(std::span<const int> descriptors);
+  // Empty if there is none to be had, as for a file that only the caller had the right to open.
+  [[nodiscard]] Descriptor open_substitute(const File& file) const;
   void renew(const File& file, Generation generation) const;
 
   bool is_protected_;
   mutable bool is_renewed_ = false;  // In this agent. Until then the offsets are the caller's.
-  Mapping uses_;
   std::vector<File> files_;
+  snapshot::files::OffsetTable uses_;
   SharedDescriptions shared_;
 };
 

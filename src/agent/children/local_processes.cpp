@@ -94,7 +94,10 @@ LocalProcesses::LocalProcesses(const AgentContext& context, Resources& resources
 }
 
 void LocalProcesses::start_ranks() {
-  if (attempt_ > 0 && !context_.settings.protect) program_.renew_inherited_files(attempt_);
+  if (attempt_ > 0 && !context_.settings.protect) {
+    program_.renew_inherited_files(attempt_);
+    program_.sample_inherited_offsets();
+  }
   start_first_processes(false, {});
 }
 

@@ -41,8 +41,11 @@ files::Settings files_settings(const AgentSettings& settings) {
 }  // namespace
 
 std::unique_ptr<files::Watcher> make_watcher(EventLoop& loop, const AgentSettings& settings,
+                                             const InheritedFiles& inherited,
                                              files::Watcher::Handlers handlers) {
-  return std::make_unique<files::Watcher>(loop, files_settings(settings), std::move(handlers));
+  files::Settings for_tracer = files_settings(settings);
+  for_tracer.inherited = inherited.descriptors();
+  return std::make_unique<files::Watcher>(loop, for_tracer, inherited.uses(), std::move(handlers));
 }
 
 void remove_journals(const AgentSettings& settings) {

@@ -15,7 +15,8 @@ namespace tocsin::agent {
 
 // Starts the tracer of a protected job's host. Throws Error.
 [[nodiscard]] std::unique_ptr<snapshot::files::Watcher> make_watcher(
-    EventLoop& loop, const AgentSettings& settings, snapshot::files::Watcher::Handlers handlers);
+    EventLoop& loop, const AgentSettings& settings, const InheritedFiles& inherited,
+    snapshot::files::Watcher::Handlers handlers);
 
 // For whoever outlives all of a job's nodes, if it has no checkpoint folder. It removes what it
 // can.

@@ -28,10 +28,12 @@ struct Settings {
   std::vector<std::string> ignored;  // Files at or under these paths are not rolled back.
   // For a process that has been asked to end, from outside the job. Empty means no limit.
   std::optional<std::int64_t> grace_ms;
+  std::vector<int>
+      inherited;  // The descriptors of the regular files that mpiexec was started with.
 
   static auto fields(auto& self) {
     return std::tie(self.job, self.host, self.host_count, self.journal, self.naming_key,
-                    self.durable, self.drops_sigterm, self.ignored, self.grace_ms);
+                    self.durable, self.drops_sigterm, self.ignored, self.grace_ms, self.inherited);
   }
 };
 

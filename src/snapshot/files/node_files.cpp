@@ -101,9 +101,11 @@ std::vector<HeldPath> paths_held_by(const auto& processes, InputDigests& digests
 
 }  // namespace
 
-NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report)
+NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
+                     const std::function<void(const Report&)>& report)
     : job_(settings.job),
       has_other_hosts_(settings.host_count > 1),
+      nameless_(offsets),
       journals_(settings,
                 [this, report](const NewJournal& made) {
                   outputs_.states().on_new_journal(made);
@@ -120,7 +122,7 @@ NodeFiles::NodeFiles(const Settings& settings, const std::function<void(const Re
                   outputs_.on_change(journal, path);
                 }),
       name_locks_(settings.job),
-      tracer_(recorder_, name_locks_, settings,
+      tracer_(recorder_, name_locks_, settings, std::move(offsets),
               {.on_refusal = report,
                .on_job_control = report,
                .on_exit = report,
@@ -242,6 +244,7 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
 }
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
+  tracer_.on_ranks_gone();
   contents().end_all();
   recorder_.end_version();
   journals_.start_logs(quiesce.version);

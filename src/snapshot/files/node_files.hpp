@@ -21,7 +21,8 @@ class NodeFiles {
   };
 
   // `report` gets all but answers. Throws Error.
-  NodeFiles(const Settings& settings, const std::function<void(const Report&)>& report);
+  NodeFiles(const Settings& settings, OffsetTable offsets,
+            const std::function<void(const Report&)>& report);
 
   [[nodiscard]] Tracer& tracer() { return tracer_; }
   [[nodiscard]] Contents& contents() { return recorder_.contents(); }

@@ -82,7 +82,8 @@ class TracerProcess {
 
   void start(const Settings& settings) {
     try {
-      files_.emplace(settings, [this](const Report& report) { send(report); });
+      files_.emplace(settings, OffsetTable(Descriptor(tracer_offset_table)),
+                     [this](const Report& report) { send(report); });
     } catch (const Error& error) {
       send(Refusal{0, error.what()});
     }

@@ -3,10 +3,11 @@
 namespace tocsin::snapshot::files {
 
 // The Watcher runs its own executable with this argument and the job's name, by which another
-// tracer knows whose this one is, and with these two descriptors.
+// tracer knows whose this one is, and with these three descriptors.
 inline constexpr const char* tracer_command = "trace-files";
 inline constexpr int tracer_channel = 3;
 inline constexpr int tracer_enlisting_pipe = 4;
+inline constexpr int tracer_offset_table = 5;
 
 // Serves the agent until that closes the channel. Returns an exit status.
 [[nodiscard]] int run_tracer();

@@ -17,15 +17,17 @@ namespace tocsin::snapshot::files {
 namespace {
 
 // Returns minus the error number on failure.
-pid_t spawn_tracer(JobId job, int channel, int enlisting_pipe) {
-  // Copies under high numbers, since either may now have the number that the other is to get.
-  const Descriptor first(::fcntl(channel, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
-  const Descriptor second(::fcntl(enlisting_pipe, F_DUPFD_CLOEXEC, tracer_enlisting_pipe + 1));
-  if (!first || !second) return -errno;
+pid_t spawn_tracer(JobId job, int channel, int enlisting_pipe, int offsets) {
+  // Copies under high numbers, since each may now have the number that another is to get.
+  const Descriptor first(::fcntl(channel, F_DUPFD_CLOEXEC, tracer_offset_table + 1));
+  const Descriptor second(::fcntl(enlisting_pipe, F_DUPFD_CLOEXEC, tracer_offset_table + 1));
+  const Descriptor third(::fcntl(offsets, F_DUPFD_CLOEXEC, tracer_offset_table + 1));
+  if (!first || !second || !third) return -errno;
   posix_spawn_file_actions_t actions;
   ::posix_spawn_file_actions_init(&actions);
   ::posix_spawn_file_actions_adddup2(&actions, first.get(), tracer_channel);
   ::posix_spawn_file_actions_adddup2(&actions, second.get(), tracer_enlisting_pipe);
+  ::posix_spawn_file_actions_adddup2(&actions, third.get(), tracer_offset_table);
   const std::string name = job_name(job);
   const std::array<const char*, 4> arguments{"tocsin", tracer_command, name.c_str(), nullptr};
   pid_t tracer = 0;
@@ -37,8 +39,12 @@ pid_t spawn_tracer(JobId job, int channel, int enlisting_pipe) {
 
 }  // namespace
 
-Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
-    : handlers_(std::move(handlers)), handling_timer_(loop, [this] { receive(); }) {
+Watcher::Watcher(EventLoop& loop, const Settings& settings, const OffsetTable& offsets,
+                 Handlers handlers)
+    : handlers_(std::move(handlers)),
+      filter_{seccomp_filter(settings.inherited, false)},
+      filter_with_status_{seccomp_filter(settings.inherited, true)},
+      handling_timer_(loop, [this] { receive(); }) {
   auto [ours, theirs] = board::Channel::make_pair();
   Pipe pipe = make_pipe();
   // The tracer is the child of a thread of its own, so that the agent, which waits for and kills
@@ -47,8 +53,8 @@ Watcher::Watcher(EventLoop& loop, const Settings& settings, Handlers handlers)
   std::future<pid_t> tracer = started.get_future();
   parent_thread_ =
       std::thread([started = std::move(started), job = settings.job, channel = theirs.get(),
-                   enlisting_pipe = pipe.reading.get()]() mutable {
-        const pid_t child = spawn_tracer(job, channel, enlisting_pipe);
+                   enlisting_pipe = pipe.reading.get(), table = offsets.descriptor()]() mutable {
+        const pid_t child = spawn_tracer(job, channel, enlisting_pipe, table);
         started.set_value(child);
         if (child > 0) ::waitpid(child, nullptr, 0);
       });
@@ -91,7 +97,8 @@ void Watcher::close(Duration limit) {
 Enlistment Watcher::enlistment(bool is_restoring) const {
   return {.tracer = tracer_,
           .pipe = enlisting_pipe_.get(),
-          .filter = &seccomp_filter(shows_old_change_times_ && !is_restoring)};
+          .filter =
+              &(shows_old_change_times_ && !is_restoring ? filter_with_status_ : filter_).program};
 }
 
 void Watcher::request(const Request& request, AnswerHandler on_answer) {

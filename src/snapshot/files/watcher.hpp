@@ -8,6 +8,7 @@
 #include "base/event_loop.hpp"
 #include "board/channel.hpp"
 #include "snapshot/files/messages.hpp"
+#include "snapshot/files/offset_table.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 
 namespace tocsin::snapshot::files {
@@ -31,7 +32,7 @@ class Watcher {
   };
 
   // Starts the tracer. Throws Error.
-  Watcher(EventLoop& loop, const Settings& settings, Handlers handlers);
+  Watcher(EventLoop& loop, const Settings& settings, const OffsetTable& offsets, Handlers handlers);
   Watcher(const Watcher&) = delete;
   // Unless it has been closed, this node leaves the job, as when its agent cannot start.
   ~Watcher();
@@ -51,6 +52,11 @@ class Watcher {
   [[nodiscard]] std::vector<Exit> unhandled_exits();
 
  private:
+  struct Filter {
+    std::vector<sock_filter> code;
+    sock_fprog program{static_cast<unsigned short>(code.size()), code.data()};
+  };
+
   void send(ByteView message);
   void flush();
   void read_reports();
@@ -62,6 +68,8 @@ class Watcher {
   Descriptor enlisting_pipe_;
   pid_t tracer_ = 0;
   bool shows_old_change_times_ = false;
+  Filter filter_;
+  Filter filter_with_status_;
   std::deque<AnswerHandler> unanswered_;
   std::deque<AnswerHandler> unanswered_forgets_;
   std::deque<Report> unhandled_;

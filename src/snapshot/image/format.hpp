@@ -31,7 +31,7 @@ struct Slice {
 };
 
 struct Header {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', '9'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'I', 'm', 'g', 'A'};
 
   std::array<char, 8> magic = current_magic;
   Processor processor;
@@ -140,8 +140,9 @@ struct OpenFile {
   // Of an unlinked file, which may yet be given a name. For a socket, its send buffer's size.
   // For a named file, 1 if it is open for writing and the offset is at its end.
   std::uint64_t mode = 0;
-  LocalFileSample sample;  // Of a named file that can be read.
-  InputEdition edition;    // Likewise.
+  std::uint64_t last_use = 0;  // Of an inherited file's offset. See offset_use.hpp.
+  LocalFileSample sample;      // Of a named file that can be read.
+  InputEdition edition;        // Likewise.
   Slice path;
   Slice details;
 

@@ -20,6 +20,7 @@
 #include "base/pipe.hpp"
 #include "base/unwatched.hpp"
 #include "snapshot/image/host.hpp"
+#include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/open_again.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_locks.hpp"
@@ -44,14 +45,22 @@ Start::Inherited* find_inherited(std::int64_t number) {
   return found != start.descriptors.end() ? &*found : nullptr;
 }
 
-// The offset of an inherited output is also that of mpiexec's caller. If the file has kept what was
-// added through it, then that was not the job's to undo, and must not be overwritten.
+// The offset may also be that of mpiexec's caller, and stays if the job has not used it since the
+// checkpoint. But a new caller may not have skipped what the first had written, as with
+// `4>>result`. And if an output has kept what was added through it, then that was not the job's to
+// undo.
 bool must_go_back(int inherited, const OpenFile& file) {
   const auto saved = static_cast<off_t>(file.position);
   const off_t offset = ::lseek(inherited, 0, SEEK_CUR);
   struct stat status {};
-  const bool has_grown = file.was_written_to_end() && offset > saved &&
-                         ::fstat(inherited, &status) == 0 && status.st_size >= offset;
+  ::fstat(inherited, &status);
+  if (inherited > STDERR_FILENO) {
+    const OffsetQuery now = ask_about_offset(inherited);
+    const bool would_overwrite =
+        (file.status_flags & O_ACCMODE) != O_RDONLY && offset < std::min(saved, status.st_size);
+    if (now.is_callers && now.last_use == file.last_use && !would_overwrite) return false;
+  }
+  const bool has_grown = file.was_written_to_end() && offset > saved && status.st_size >= offset;
   return offset != saved && !has_grown;
 }
 
@@ -229,15 +238,15 @@ void DescriptorTable::open_named(const OpenFile& file) {
       inherits && inherited->inode == inode && has_access_for(inherited->number, file);
   if (is_shared) inherited->has_heir = true;
   const int descriptor = is_shared
-                             ? ::dup(inherited->number)
+                             ? unwatched_dup(inherited->number)
                              : open_again(path, file.status_flags & lasting_flags, file.owner);
   hold(file.number, descriptor, fmt::format("open {} again", path));
   if (!is_shared) {
     check_for_namesake(file.sample, path, held_[file.number]);
     check_edition(file, path, held_[file.number]);
   }
-  if (!is_shared || must_go_back(held_[file.number], file))
-    ::lseek(held_[file.number], static_cast<off_t>(file.position), SEEK_SET);
+  if (!is_shared || must_go_back(inherited->number, file))
+    unwatched_seek(held_[file.number], static_cast<off_t>(file.position));
   take_locks(image_, file, held_[file.number]);
 }
 

@@ -11,6 +11,7 @@
 #include "base/inherited_description.hpp"
 #include "snapshot/image/devices.hpp"
 #include "snapshot/image/fdinfo.hpp"
+#include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/old_inodes.hpp"
 #include "snapshot/image/old_listings.hpp"
 #include "snapshot/image/old_senders.hpp"
@@ -84,6 +85,7 @@ MaybeObstacle describe_file(Draft& draft, OpenFile& file, const struct stat& sta
   const bool is_own_offset = inherited_as > STDERR_FILENO && S_ISREG(status.st_mode) &&
                              !is_marked_as_inherited(file.number);
   file.other = is_own_offset ? -1 : inherited_as;
+  if (file.other > STDERR_FILENO) file.last_use = ask_about_offset(file.number).last_use;
   // The size was read first, so a write of the caller's in between changes nothing.
   file.mode = (file.status_flags & O_ACCMODE) != O_RDONLY &&
               std::cmp_greater_equal(file.position, status.st_size);

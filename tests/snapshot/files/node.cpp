@@ -46,7 +46,7 @@ Request parse_request(const json& line) {
 class Node {
  public:
   explicit Node(const Settings& settings)
-      : watcher_(loop_, settings,
+      : watcher_(loop_, settings, OffsetTable(0),
                  {.on_refusal =
                       [](const Refusal& refusal) {
                         emit({{"refusal", refusal.reason}});

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <linux/seccomp.h>
 #include <sys/stat.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <thread>
@@ -12,6 +14,7 @@
 #include "base/inherited_description.hpp"
 #include "base/time.hpp"
 #include "snapshot/family/exchange.hpp"
+#include "snapshot/image/offset_use.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/restore_descriptors.hpp"
 #include "snapshot/image/restore_locks.hpp"
@@ -43,18 +46,25 @@ bool holds_lock(int descriptor) {
   return false;
 }
 
-// Two kernels cannot share an offset, and nothing tells which of the ranks are going to use it.
-void refuse_if_offset_matters(const std::string& path, const OpenFile& file) {
+// Two kernels cannot share an offset. If the job has not used it so far, it may go on until it
+// does.
+bool is_parted(const CheckpointMessage& order, const std::string& path, const OpenFile& file) {
   const bool only_appends = (file.status_flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND);
   const bool is_only_locked = file.details.size > 0 && file.position == 0;
   struct stat status {};
-  if (only_appends || is_only_locked || image::is_ignored(path) || image::is_system_file(path) ||
-      ::stat(path.c_str(), &status) < 0 || !S_ISREG(status.st_mode))
-    return;
-  throw Error(fmt::format(
-      "it shares an offset in {} with ranks that are on another machine now; name it with "
-      "--protect-ignore, or start afresh and do not pass it to mpiexec as a descriptor",
-      path));
+  return order.is_parted && !only_appends && !is_only_locked && !image::is_ignored(path) &&
+         !image::is_system_file(path) && ::stat(path.c_str(), &status) == 0 &&
+         S_ISREG(status.st_mode);
+}
+
+// The numbers under which a process has the description of `original`.
+std::vector<int> numbers_of(const image::Description& image, const OpenFile& original) {
+  std::vector<int> numbers{original.number};
+  for (const OpenFile& file : image.open_files) {
+    if (file.kind == OpenFile::Kind::duplicate && std::ranges::count(numbers, file.other) > 0)
+      numbers.push_back(file.number);
+  }
+  return numbers;
 }
 
 // Either message may find too many descriptors in flight.
@@ -82,8 +92,9 @@ void count_as_inherited(int descriptor, int number) {
 void InheritedFiles::check_can_share(const image::Description& image,
                                      const CheckpointMessage& order) {
   for (const OpenFile& file : image.open_files) {
-    if (order.is_parted && was_inherited(image, file))
-      refuse_if_offset_matters(image.text(file.path), file);
+    if (was_inherited(image, file) && file.last_use != image::never_used &&
+        is_parted(order, image.text(file.path), file))
+      throw Error(image::explain_parted_offset(image.text(file.path)));
   }
 }
 
@@ -99,10 +110,18 @@ InheritedFiles::InheritedFiles(std::vector<image::Description>& images,
       if (!was_inherited(image, file)) continue;
       const auto number = static_cast<int>(file.other);
       const bool agent_has_it = has_inherited(image.text(file.path), number);
-      if (agent_has_it && !order.has_moved && image::has_access_for(number, file)) continue;
+      const bool has_parted = is_parted(order, image.text(file.path), file);
+      for (const int copy : numbers_of(image, file)) {
+        if (!agent_has_it || copy != number) copies_.insert(copy);
+      }
+      if (agent_has_it && !order.has_moved && image::has_access_for(number, file)) {
+        image::announce_restored_offset(number, file.last_use, has_parted);
+        continue;
+      }
       const image::Slice locks = std::exchange(file.details, {});
       // After `flock FILE mpiexec`, this host's own lock stands in for the old one's.
-      files_.push_back({member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks});
+      files_.push_back(
+          {member, file, agent_has_it && holds_lock(number) ? image::Slice{} : locks, has_parted});
     }
   }
 }
@@ -128,7 +147,17 @@ void InheritedFiles::share(int shard, const board::CheckpointChannel& agent,
     file.details = each.locks;
     image::take_locks(image, file, own);
     count_as_inherited(own, number);
+    image::announce_restored_offset(own, file.last_use, each.is_parted);
   }
+}
+
+void InheritedFiles::trap_copies() const {
+  if (copies_.empty()) return;
+  std::vector<sock_filter> code =
+      image::descriptor_filter(std::vector(copies_.begin(), copies_.end()));
+  const sock_fprog filter{static_cast<unsigned short>(code.size()), code.data()};
+  checked(::syscall(SYS_seccomp, SECCOMP_SET_MODE_FILTER, SECCOMP_FILTER_FLAG_SPEC_ALLOW, &filter),
+          "install a seccomp filter");
 }
 
 }  // namespace tocsin::snapshot::family

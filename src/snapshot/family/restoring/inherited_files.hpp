@@ -3,6 +3,7 @@
 // restorer opens the file and offers it to the agent, which gives all of them the first.
 #pragma once
 
+#include <set>
 #include <vector>
 
 #include "board/checkpoint_channel.hpp"
@@ -13,7 +14,7 @@ namespace tocsin::snapshot::family {
 
 class InheritedFiles {
  public:
-  // Throws Error if the ranks that had one offset are no longer on one machine.
+  // Throws Error if the ranks that have used one offset are no longer on one machine.
   static void check_can_share(const image::Description& image,
                               const board::CheckpointMessage& order);
 
@@ -24,16 +25,20 @@ class InheritedFiles {
   // Replaces such descriptors among `opened`, and adds those that it lacks. Throws Error.
   void share(int shard, const board::CheckpointChannel& agent,
              std::vector<OpenedFile>& opened) const;
+  // Has the tracer see their use under the other numbers that the images have too. Throws Error.
+  void trap_copies() const;
 
  private:
   struct File {
     std::uint32_t member = 0;
     image::OpenFile saved;
     image::Slice locks;
+    bool is_parted = false;
   };
 
   const std::vector<image::Description>& images_;
   std::vector<File> files_;  // That the agent's own descriptors will not do for.
+  std::set<int> copies_;
 };
 
 }  // namespace tocsin::snapshot::family

@@ -71,6 +71,7 @@ void inspect_family(const board::CheckpointChannel& orders,
   const InheritedFiles inherited(images, order);
   std::vector<OpenedFile> opened = open_shared_files(manifest, images, shard);
   inherited.share(shard, orders, opened);
+  inherited.trap_copies();
   const Pipe reports = make_pipe();
   const auto [gate, gate_keeper] = board::Channel::make_pair();
 

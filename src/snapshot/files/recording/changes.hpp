@@ -20,7 +20,8 @@ struct Write {
   // because it takes a read of /proc.
   std::function<std::uint64_t()> offset;
   std::uint64_t size = 0;
-  bool grows_freely = false;  // The file may grow by more than those bytes.
+  bool grows_freely = false;    // The file may grow by more than those bytes.
+  std::uint64_t pushed_by = 0;  // Others who share the offset may first write so many bytes.
 };
 
 struct Truncate {

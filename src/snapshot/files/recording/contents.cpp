@@ -53,7 +53,8 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t bytes = saturated_sum(file->bytes_under_way, write.size);
   const std::uint64_t begin = write.offset();
   const std::uint64_t end = saturated_sum(begin, bytes);
-  save(id, {begin, end});
+  save(id,
+       {begin, std::max(end, saturated_sum(begin, saturated_sum(write.pushed_by, write.size)))});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
   if (begin == change::to_the_end)

@@ -19,6 +19,7 @@
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/change_times.hpp"
 #include "snapshot/image/call_timeout.hpp"
+#include "snapshot/image/offset_use.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -80,11 +81,17 @@ Code verdict(WatchedCall::When when) {
   return {trap};
 }
 
-Code compile(bool traps_status) {
+}  // namespace
+
+Code seccomp_filter(std::span<const int> inherited, bool traps_status) {
   Code code{load(offsetof(seccomp_data, arch)), if_equal(AUDIT_ARCH_X86_64, 0, 2),
             load(offsetof(seccomp_data, nr)),
             BPF_JUMP(BPF_JMP | BPF_JSET | BPF_K, __X32_SYSCALL_BIT, 0, 1),
             BPF_STMT(BPF_RET | BPF_K, SECCOMP_RET_TRACE | foreign_call)};
+  if (const Code traps = image::descriptor_traps(inherited); !traps.empty()) {
+    code.insert(code.end(), traps.begin(), traps.end());
+    code.push_back(load(offsetof(seccomp_data, nr)));
+  }
   for (const WatchedCall& call : watched_calls()) {
     const Code body = verdict(call.when);
     code.push_back(if_equal(call.number, 0, body.size()));
@@ -137,26 +144,6 @@ Code compile(bool traps_status) {
   }
   code.push_back(allow);
   return code;
-}
-
-}  // namespace
-
-Code descriptor_filter(int descriptor) {
-  constexpr auto numbers = std::to_array<long>({SYS_read, SYS_dup, SYS_dup2, SYS_dup3, SYS_fcntl});
-  Code code{load(offsetof(seccomp_data, nr))};
-  std::uint8_t left = numbers.size();
-  for (const long number : numbers) code.push_back(if_equal(number, left--, 0));
-  code.insert(code.end(), {allow, load_argument(0), if_equal(descriptor, 0, 1), trap, allow});
-  return code;
-}
-
-const sock_fprog& seccomp_filter(bool traps_status) {
-  static std::array codes{compile(false), compile(true)};
-  const auto program_of = [](Code& code) {
-    return sock_fprog{static_cast<unsigned short>(code.size()), code.data()};
-  };
-  static const std::array filters{program_of(codes[0]), program_of(codes[1])};
-  return filters[traps_status ? 1 : 0];
 }
 
 }  // namespace tocsin::snapshot::files

@@ -3,6 +3,7 @@
 #include <linux/filter.h>
 
 #include <cstdint>
+#include <span>
 #include <vector>
 
 namespace tocsin::snapshot::files {
@@ -11,10 +12,9 @@ namespace tocsin::snapshot::files {
 inline constexpr std::uint16_t foreign_call = 1;
 
 // The seccomp filter that stops a thread for its tracer: at each of the `watched_calls`, as it
-// sends or takes a signal, as it makes a timer, and at the start of the calls of woken_calls.hpp.
-// `traps_status` adds those of change_times.hpp.
-[[nodiscard]] const sock_fprog& seccomp_filter(bool traps_status = false);
-// Traps the calls that read or duplicate one descriptor.
-[[nodiscard]] std::vector<sock_filter> descriptor_filter(int descriptor);
+// sends or takes a signal, as it makes a timer, at the start of the calls of woken_calls.hpp, and
+// as it uses one of the `inherited` descriptors. `traps_status` adds those of change_times.hpp.
+[[nodiscard]] std::vector<sock_filter> seccomp_filter(std::span<const int> inherited,
+                                                      bool traps_status);
 
 }  // namespace tocsin::snapshot::files

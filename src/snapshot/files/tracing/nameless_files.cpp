@@ -26,7 +26,9 @@ std::optional<std::uint64_t> key_of(const std::string& descriptor, const std::st
 
 }  // namespace
 
-NamelessFiles::NamelessFiles() {
+NamelessFiles::NamelessFiles(const OffsetTable& offsets) {
+  // The tracer's own descriptors may have taken their numbers.
+  for (const OffsetTable::Entry& entry : offsets.entries()) inherited_.insert(entry.file);
   for (const std::string& descriptor : descriptors_of(::getpid())) {
     if (const auto status = cached_status_of(descriptor)) inherited_.insert(status->id);
   }

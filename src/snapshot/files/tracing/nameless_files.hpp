@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/files/journal/journals.hpp"
+#include "snapshot/files/offset_table.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -12,7 +13,7 @@ namespace tocsin::snapshot::files {
 // one writes what a process on another host reads. A process can see only its own host's.
 class NamelessFiles {
  public:
-  NamelessFiles();
+  explicit NamelessFiles(const OffsetTable& offsets);
 
   // Throws Error.
   [[nodiscard]] std::vector<NamelessFile> list(const std::set<pid_t>& processes,

@@ -7,11 +7,12 @@
 #include <sys/signalfd.h>
 
 #include <algorithm>
+#include <array>
 
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/files/file_system.hpp"
 #include "snapshot/files/tracing/detours.hpp"
-#include "snapshot/files/tracing/filter.hpp"
+#include "snapshot/image/offset_use.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -22,13 +23,16 @@ bool is_signal_descriptor(pid_t thread, std::uint64_t descriptor) {
 }
 
 bool makes_descriptor(const user_regs_struct& call) {
-  const auto command = static_cast<int>(call.rsi);
-  return call.orig_rax == SYS_signalfd4 || call.orig_rax == SYS_dup || call.orig_rax == SYS_dup2 ||
-         call.orig_rax == SYS_dup3 ||
-         (call.orig_rax == SYS_fcntl && (command == F_DUPFD || command == F_DUPFD_CLOEXEC));
+  return call.orig_rax == SYS_signalfd4 || duplicates(call);
 }
 
 }  // namespace
+
+bool duplicates(const user_regs_struct& call) {
+  const auto command = static_cast<int>(call.rsi);
+  return call.orig_rax == SYS_dup || call.orig_rax == SYS_dup2 || call.orig_rax == SYS_dup3 ||
+         (call.orig_rax == SYS_fcntl && (command == F_DUPFD || command == F_DUPFD_CLOEXEC));
+}
 
 bool SignalReads::is_watched(const user_regs_struct& call) {
   return call.orig_rax == SYS_read || makes_descriptor(call);
@@ -58,7 +62,7 @@ int SignalReads::made_by(pid_t thread, const user_regs_struct& call) {
 }
 
 void SignalReads::watch(pid_t thread, const user_regs_struct& call, int descriptor) {
-  const std::vector<sock_filter> code = descriptor_filter(descriptor);
+  const std::vector<sock_filter> code = image::descriptor_filter(std::array{descriptor});
   const std::size_t size = code.size() * sizeof(sock_filter);
   const std::uint64_t code_address = (call.rsp - stack_in_use - size) & ~7UL;
   const sock_fprog filter{static_cast<unsigned short>(code.size()),

@@ -11,6 +11,9 @@
 
 namespace tocsin::snapshot::files {
 
+// Whether a call makes a copy of a descriptor.
+[[nodiscard]] bool duplicates(const user_regs_struct& call);
+
 // A read from a signalfd takes a signal without a stop, and to trap all reads would slow every
 // program. So a process that has made a signalfd is given one more seccomp filter, for that number
 // alone. A restored process has such filters of its own (image/old_senders.hpp).
@@ -24,6 +27,7 @@ class SignalReads {
   [[nodiscard]] static int made_by(pid_t thread, const user_regs_struct& call);
 
   // Sends the thread on a detour, from the call that has just returned, to add the filter.
+  // That serves for the copy of an inherited descriptor too (inherited_offsets.hpp).
   void watch(pid_t thread, const user_regs_struct& call, int descriptor);
   // For any trapped call, and any that has returned. True if it is that detour's.
   [[nodiscard]] bool on_call(pid_t thread) const;

@@ -147,6 +147,7 @@ void Tracer::on_trap(pid_t thread) {
   std::optional<user_regs_struct> registers = registers_of(thread);
   if (!data || !registers || families_.on_call(thread, *registers)) return;
   const user_regs_struct& r = *registers;
+  if (*data != foreign_call && !attempt(thread, [&] { offsets_.on_call(thread, r); })) return;
   if (r.orig_rax == SYS_uname || r.orig_rax == SYS_rt_sigpending || SignalReads::is_watched(r))
     return resume_until_return(thread);
   if (change_times_.is_watched(r)) return resume_until_return(thread);
@@ -187,6 +188,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_change_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::OffsetQuery::address) {
+      offsets_.answer_query(thread, r.rsi);
+      return resume(thread);
+    }
 
     const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
     try {
@@ -202,6 +207,7 @@ void Tracer::on_trap(pid_t thread) {
       std::ranges::count(waiting_, thread) == 0) {
     release_names(thread);
   }
+  if (!calls_.contains(thread)) offsets_.end_write(thread);
 }
 
 void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
@@ -239,16 +245,19 @@ void Tracer::answer_undo_query(pid_t thread, std::uint64_t address) const {
 void Tracer::on_watched_call(pid_t thread,
                              const std::function<std::optional<change::Change>()>& decode) {
   // What a call means may change until its names are locked, so it is then decoded again.
-  while (const std::optional<change::Change> change = decode()) {
+  while (std::optional<change::Change> change = decode()) {
     if (recorder_.must_wait(*change)) return waiting_.push_back(thread);
     const NameLocks::Claim claim = recorder_.claim_of(*change);
-    if (locks_.holds(thread, claim)) return start_change(thread, *change, claim.journal != nullptr);
+    if (locks_.holds(thread, claim))
+      return start_change(thread, std::move(*change), claim.journal != nullptr);
     if (!locks_.try_lock(thread, claim)) return waiting_.push_back(thread);
   }
   resume(thread);
 }
 
-void Tracer::start_change(pid_t thread, const change::Change& change, bool has_locks) {
+void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
+  if (auto* write = std::get_if<change::Write>(&change))
+    write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change);
@@ -282,8 +291,10 @@ void Tracer::on_call_returned(pid_t thread) {
       on_signal_taken(thread, *registers, *info);
   }
   if (registers) change_times_.on_returned(thread, *registers);
-  if (registers && SignalReads::is_watched(*registers))
+  if (registers && SignalReads::is_watched(*registers)) {
     on_signal_descriptor_used(thread, *registers);
+    watch_copy_of_inherited(thread, *registers);
+  }
   if (registers && registers->orig_rax == SYS_rt_sigpending && registers->rax == 0)
     on_pending_signals_listed(thread, registers->rdi);
   if (registers && registers->orig_rax == SYS_uname)
@@ -317,6 +328,7 @@ void Tracer::on_no_room(pid_t thread, const Recorder::Call& call,
 }
 
 bool Tracer::complete_call(pid_t thread, std::optional<long> result) {
+  offsets_.end_write(thread);
   const auto call = calls_.extract(thread);
   if (!call) return true;
   const bool is_done = attempt(thread, [&] { recorder_.after(call.mapped(), result); });
@@ -423,6 +435,11 @@ void Tracer::on_signal_descriptor_used(pid_t thread, const user_regs_struct& cal
     // signal.
     if (info.si_signo == SIGTERM && drops_sigterm_) ::kill(thread, SIGKILL);
   }
+}
+
+void Tracer::watch_copy_of_inherited(pid_t thread, const user_regs_struct& call) {
+  const int copy = offsets_.copy_made_by(thread, call);
+  if (copy >= 0 && families_.begins_to_watch(thread, copy)) signal_reads_.watch(thread, call, copy);
 }
 
 // A new thread or process also begins with this kind of stop.

@@ -7,6 +7,7 @@
 #include "snapshot/family/tracing/families.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/change_times.hpp"
+#include "snapshot/files/tracing/inherited_offsets.hpp"
 #include "snapshot/files/tracing/ordered_listings.hpp"
 #include "snapshot/files/tracing/room_waits.hpp"
 #include "snapshot/files/tracing/signal_reads.hpp"
@@ -41,12 +42,14 @@ class Tracer {
     std::function<bool(const std::string& path)> may_be_undone;
   };
 
-  Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, Handlers handlers)
+  Tracer(Recorder& recorder, NameLocks& locks, const Settings& settings, OffsetTable offsets,
+         Handlers handlers)
       : recorder_(recorder),
         locks_(locks),
         drops_sigterm_(settings.drops_sigterm),
         may_flush_(settings.durable),
         handlers_(std::move(handlers)),
+        offsets_(std::move(offsets), settings.inherited),
         families_(settings.grace_ms ? std::chrono::milliseconds(*settings.grace_ms)
                                     : Duration::max()) {}
 
@@ -61,6 +64,8 @@ class Tracer {
   // Looks again at the calls that wait, as for their journal.
   void retry_waiting();
 
+  // Before a rollback.
+  void on_ranks_gone() { offsets_.on_ranks_gone(); }
   // What the processes that are about to be restored will ask for.
   void set_renewals(std::vector<image::Renewal> renewals) {
     change_times_ = ChangeTimes(renewals);
@@ -81,7 +86,7 @@ class Tracer {
   void answer_undo_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
   void on_watched_call(pid_t thread, const std::function<std::optional<change::Change>()>& decode);
-  void start_change(pid_t thread, const change::Change& change, bool has_locks);
+  void start_change(pid_t thread, change::Change change, bool has_locks);
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
   void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
@@ -90,6 +95,7 @@ class Tracer {
   [[nodiscard]] bool may_have_seen_sigterm(pid_t thread) const;
   void on_pending_signals_listed(pid_t thread, std::uint64_t address);
   void on_signal_descriptor_used(pid_t thread, const user_regs_struct& call);
+  void watch_copy_of_inherited(pid_t thread, const user_regs_struct& call);
   void on_job_control(pid_t thread, bool stopped);
   void on_gone(pid_t thread);
   bool complete_call(pid_t thread, std::optional<long> result);
@@ -108,6 +114,7 @@ class Tracer {
   CutTransfers cut_transfers_;
   SignalReads signal_reads_;
   RoomWaits room_waits_;
+  InheritedOffsets offsets_;
   family::Families families_;
   std::set<pid_t> renaming_;  // Threads in a call that may return a child's new pid.
   std::set<pid_t> stopped_;

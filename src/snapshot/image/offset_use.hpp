@@ -1,0 +1,39 @@
+// Whether the job has used the offset of a file that mpiexec was started with. Only the tracer
+// knows (files/tracing/inherited_offsets.hpp). A process asks it as it does with a NameQuery.
+#pragma once
+
+#include <linux/filter.h>
+
+#include <cstdint>
+#include <span>
+#include <string>
+#include <vector>
+
+namespace tocsin::image {
+
+// Each use of an offset has a stamp that no other has, in any run, except for these two.
+inline constexpr std::uint64_t never_used = 0;
+inline constexpr std::uint64_t used_at_unknown_time = 1;
+
+struct OffsetQuery {
+  static constexpr int address = -0x7c55;
+
+  int descriptor = 0;
+  std::uint64_t last_use = used_at_unknown_time;
+  bool is_callers = false;    // The caller of mpiexec has this very offset.
+  bool is_restoring = false;  // Then it asks nothing, but tells what an image has for `last_use`.
+  bool is_parted = false;     // And whether ranks on another machine ought to share the offset.
+};
+
+[[nodiscard]] OffsetQuery ask_about_offset(int descriptor);
+void announce_restored_offset(int descriptor, std::uint64_t last_use, bool is_parted);
+// Why a process cannot go on with a parted offset.
+[[nodiscard]] std::string explain_parted_offset(const std::string& path);
+
+// Seccomp code that traps the calls which read, seek or duplicate one of these descriptors, unless
+// they have the mark of base/unwatched.hpp. Any other call runs off its end.
+[[nodiscard]] std::vector<sock_filter> descriptor_traps(std::span<const int> descriptors);
+// The same as a whole filter.
+[[nodiscard]] std::vector<sock_filter> descriptor_filter(std::span<const int> descriptors);
+
+}  // namespace tocsin::image
