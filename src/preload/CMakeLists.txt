@@ -1,4 +1,4 @@
-add_library(tocsin-preload MODULE preload.cpp job_variables.cpp)
+add_library(tocsin-preload MODULE preload.cpp job_variables.cpp fortran_sentinels.cpp)
 # It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.
 target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)
 target_link_options(tocsin-preload PRIVATE -fno-sanitize=all LINKER:--as-needed)

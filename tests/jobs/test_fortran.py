@@ -67,6 +67,29 @@ def test_another_librarys_binary_may_call_sizeof(run, tmp_path, compiler, flags)
     assert (job.status, job.stdout) == (0, "passed\n")
 
 
+OPENS_TWO_PLUGINS = """
+import ctypes, sys
+mpi = ctypes.CDLL(sys.argv[1])
+mpi.MPI_Init(None, None)
+for name in "./program", "./another":
+    total = ctypes.c_double(1)
+    ctypes.CDLL(name).add_up(ctypes.byref(total))
+    print(total.value)
+mpi.MPI_Finalize()
+"""
+
+
+@pytest.mark.parametrize("compiler, library", [
+    (tool("mpifort"), "libmpi.so.12"), ("mpifort.mpich", "libmpich.so.12"), ("mpifort.openmpi", "libmpi.so.40")],
+    ids=["ours", "mpich", "openmpi"])
+def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library):
+    if SANITIZED or not shutil.which(compiler):
+        pytest.skip(f"needs {compiler}, and no sanitizer")
+    shutil.copy(compiled(compiler, "plugin.f90", job.folder, "-shared", "-fPIC"), job.folder / "another")
+    job.start("python3", "-c", OPENS_TWO_PLUGINS, library, ranks=2)
+    assert (job.wait(), job.stdout.split()) == (0, ["2.0"] * 4)
+
+
 def test_the_fortran_example_survives_a_crash(run):
     example = BUILD / "examples" / "repair_fortran"
     calm, crashed = (run(example, *victim, ranks=8, nodes=4) for victim in ([], [5]))
