@@ -5,7 +5,9 @@
 #include <poll.h>
 
 #include <cstdlib>
+#include <thread>
 
+#include "base/coarse_clock.hpp"
 #include "base/error.hpp"
 #include "base/same_user_peer.hpp"
 #include "board/channel_broker.hpp"
@@ -170,6 +172,13 @@ void AgentClient::await_reply() const { await(channel_, POLLIN); }
 void AgentClient::check_agent() const {
   pollfd channel{.fd = channel_.descriptor()};
   if (poll(&channel, 1, 0) > 0) throw Error(agent_gone);
+}
+
+void AgentClient::await_lease() const {
+  while (coarse_now() > board_.lease()) {
+    std::this_thread::sleep_for(2ms);
+    check_agent();
+  }
 }
 
 void AgentClient::await_hangup() const {

@@ -58,6 +58,8 @@ class AgentClient {
   void await_reply() const;
   // Throws if the agent is gone. Reads no reply.
   void check_agent() const;
+  // Blocks while the lease has lapsed: the node may have been evicted, so the process must not act.
+  void await_lease() const;
   // Returns when the agent has closed the channel, unless it kills the process first.
   void await_hangup() const;
 

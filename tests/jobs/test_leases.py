@@ -26,10 +26,10 @@ def stays_still(job, *names):
 
 
 @contextlib.contextmanager
-def held_by_debugger(pid):
-    """Freezes a process so that no SIGCONT wakes it."""
+def held_by_debugger(pid, but=None):
+    """Freezes a process, all but one thread if that is given, so that no SIGCONT wakes it."""
     seize, interrupt, detach, any_child = 0x4206, 0x4207, 17, 0x40000000
-    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task")]
+    threads = [int(name) for name in os.listdir(f"/proc/{pid}/task") if int(name) != but]
     ptrace = ctypes.CDLL(None).ptrace
     for thread in threads:
         assert ptrace(seize, thread, None, None) == 0 and ptrace(interrupt, thread, None, None) == 0
@@ -108,3 +108,18 @@ def test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws(job):
     (job.folder / "stop").touch()
     assert job.wait() == 0
     assert job.events("eviction") == []
+
+
+def test_a_rank_that_thaws_first_does_not_go_on_with_its_write_to_a_file(job):
+    job.start_nodes(program("paused_write"), ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
+    job.wait_for_output("^paused")
+    rank = job.rank_pid(2)
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=rank):
+        job.wait_until(lambda: job.events("eviction"), "the eviction")
+        (job.folder / "go").touch()
+        job.wait_until(lambda: not (job.folder / "go").exists(), "the rank to go on")
+        time.sleep(0.5)
+    assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
+    assert (job.folder / "field").read_bytes() == b"a"
+    (job.folder / "stop").touch()
+    job.wait()

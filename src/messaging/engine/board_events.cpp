@@ -1,6 +1,5 @@
 // How the engine handles what the agent posts on the board: revokes, failures and the lease.
 #include <algorithm>
-#include <thread>
 #include <vector>
 
 #include "base/scoped_value.hpp"
@@ -9,14 +8,11 @@
 namespace tocsin::messaging {
 
 // Nothing signals a dlopen, so newly loaded libraries are looked for once per tick of the coarse
-// clock. While the lease is expired the node may have been evicted, so the process must not act.
+// clock.
 void Engine::on_tick(Instant now) {
   last_tick_ = now;
   agent_client_->report_loaded_code();
-  while (coarse_now() > agent_client_->board().lease()) {
-    std::this_thread::sleep_for(2ms);
-    agent_client_->check_agent();
-  }
+  agent_client_->await_lease();
 }
 
 void Engine::read_board_events() {

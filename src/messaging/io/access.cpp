@@ -52,8 +52,11 @@ Outcome read(int file, std::int64_t offset, std::span<std::byte> data) {
   return {first.size + rest.size, rest.error};
 }
 
-Outcome write(int file, std::int64_t offset, ByteView data) {
-  Outcome outcome = transfer_all(file, offset, data, ::pwrite);
+Outcome write(Target target, std::int64_t offset, ByteView data) {
+  Outcome outcome = transfer_all(target.file, offset, data, [&](auto... arguments) {
+    target.agent.await_lease();
+    return ::pwrite(arguments...);
+  });
   if (outcome.ok() && outcome.size < std::ssize(data)) outcome.error = EIO;
   return outcome;
 }
@@ -81,10 +84,10 @@ Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> dat
   return total;
 }
 
-Outcome write(int file, std::span<const Extent> extents, ByteView data) {
+Outcome write(Target target, std::span<const Extent> extents, ByteView data) {
   Outcome total;
   for (const Extent& extent : extents) {
-    const Outcome part = write(file, extent.offset, data.subspan(total.size, extent.size));
+    const Outcome part = write(target, extent.offset, data.subspan(total.size, extent.size));
     total = {total.size + part.size, part.error};
     if (!total.ok()) break;
   }

@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/wire.hpp"
+#include "board/agent_client.hpp"
 #include "messaging/engine/request.hpp"
 #include "messaging/io/view.hpp"
 
@@ -20,11 +21,18 @@ struct Outcome {
   [[nodiscard]] bool ok() const { return error == 0 && status.ok(); }
 };
 
+// A file to write to. The lease is looked at before each system call, since a node that is paused
+// amid thousands of them may have been evicted by the time it runs again.
+struct Target {
+  int file;
+  const board::AgentClient& agent;
+};
+
 // `data` holds the bytes of the extents, one after another. Reading stops at the end of the file.
 [[nodiscard]] Outcome read(int file, std::span<const Extent> extents, std::span<std::byte> data);
-[[nodiscard]] Outcome write(int file, std::span<const Extent> extents, ByteView data);
+[[nodiscard]] Outcome write(Target target, std::span<const Extent> extents, ByteView data);
 [[nodiscard]] Outcome read(int file, std::int64_t offset, std::span<std::byte> data);
-[[nodiscard]] Outcome write(int file, std::int64_t offset, ByteView data);
+[[nodiscard]] Outcome write(Target target, std::int64_t offset, ByteView data);
 
 // `Outcome::size` is the size of the file.
 [[nodiscard]] Outcome size_of(int file);

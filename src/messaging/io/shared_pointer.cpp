@@ -29,7 +29,7 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
   if (const Outcome outcome = read(file_.get(), 0, bytes); !outcome.ok()) return outcome;
   if (record.epoch != initial_.epoch) record = initial_;
   const std::int64_t before = std::exchange(record.value, record.value + amount);
-  return {.size = before, .error = amount != 0 ? write(file_.get(), 0, bytes).error : 0};
+  return {.size = before, .error = amount != 0 ? write({file_.get(), *agent_}, 0, bytes).error : 0};
 }
 
 void SharedPointer::on_restored() {

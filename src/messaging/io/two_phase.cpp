@@ -6,6 +6,7 @@
 #include <string>
 
 #include "messaging/collectives/collective.hpp"
+#include "messaging/engine/engine.hpp"
 #include "messaging/groups/plain_collectives.hpp"
 #include "messaging/io/rounds.hpp"
 
@@ -44,7 +45,7 @@ class Window {
     return outcome.error;
   }
 
-  [[nodiscard]] int write_to(int file) {
+  [[nodiscard]] int write_to(Target target) {
     is_written_.assign(image_.size(), '\0');
     each_piece([&](const std::byte* packed, std::int64_t at, std::int64_t size) {
       std::memcpy(image_.data() + at, packed, size);
@@ -52,7 +53,7 @@ class Window {
     });
     for (std::size_t start = 0; start < image_.size();) {
       const std::size_t end = std::min(is_written_.find('\0', start), image_.size());
-      const Outcome outcome = write(file, span_.offset + static_cast<std::int64_t>(start),
+      const Outcome outcome = write(target, span_.offset + static_cast<std::int64_t>(start),
                                     ByteView(image_).subspan(start, end - start));
       if (!outcome.ok()) return outcome.error;
       start = is_written_.find('\1', end);
@@ -104,9 +105,9 @@ int read_directly(int file, Shares shares, std::span<std::byte> data) {
   return 0;
 }
 
-int write_directly(int file, Shares shares, ByteView data) {
+int write_directly(Target target, Shares shares, ByteView data) {
   for (const Rounds::Share& share : shares) {
-    const Outcome outcome = write(file, share.extents, data.subspan(share.position));
+    const Outcome outcome = write(target, share.extents, data.subspan(share.position));
     if (!outcome.ok()) return outcome.error;
   }
   return 0;
@@ -144,20 +145,21 @@ Outcome read_all(messaging::Communicator& comm, int file, Buffering buffering, E
 
 Outcome write_all(messaging::Communicator& comm, int file, Buffering buffering, Extents extents,
                   ByteView data) {
+  const Target target{file, comm.engine().agent_client()};
   Rounds rounds(comm, buffering, std::move(extents));
   if (!rounds.status().ok()) return {.status = rounds.status()};
-  if (!rounds.should_aggregate()) return write(file, rounds.extents(), data);
+  if (!rounds.should_aggregate()) return write(target, rounds.extents(), data);
 
   int error = 0;
   for (Window window; rounds.next();) {
     if (rounds.is_direct()) {
-      error = std::max(error, write_directly(file, rounds.own(), data));
+      error = std::max(error, write_directly(target, rounds.own(), data));
       continue;
     }
     window.open(rounds.served());
     const auto status = exchange(comm, rounds.own(), data, rounds.served(), window.packed());
     if (!status.ok()) return {.status = status};
-    error = std::max(error, window.write_to(file));
+    error = std::max(error, window.write_to(target));
   }
   return conclude(comm, rounds, error);
 }

@@ -33,10 +33,18 @@ io::Outcome take_offset(File& file, StartOrOffset start, std::int64_t size) {
   return {std::exchange(file.individual_pointer, file.individual_pointer + etype_count)};
 }
 
+io::Outcome read_alone(File& file, std::span<const io::Extent> extents, std::span<std::byte> data) {
+  return io::read(file.descriptor.get(), extents, data);
+}
+
+io::Outcome write_alone(File& file, std::span<const io::Extent> extents, ByteView data) {
+  return io::write({file.descriptor.get(), file.comm->engine().agent_client()}, extents, data);
+}
+
 // The two forms of a read, or of a write.
 template <typename Byte>
 struct Direction {
-  io::Outcome (*independent)(int, std::span<const io::Extent>, std::span<Byte>);
+  io::Outcome (*independent)(File&, std::span<const io::Extent>, std::span<Byte>);
   io::Outcome (*collective)(messaging::Communicator&, int, io::Buffering, io::Extents,
                             std::span<Byte>);
 };
@@ -73,7 +81,7 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
                              file.is_atomic ? io::span_of(extents) : io::Extent(), !is_read);
     if (is_read) see_others_writes(file);
     result = lock.outcome();
-    if (result.ok()) result = direction.independent(descriptor, extents, data);
+    if (result.ok()) result = direction.independent(file, extents, data);
   }
   if (access == Access::collective && result.status.ok()) result.status = synchronize(*file.comm);
   return result;
@@ -93,7 +101,7 @@ Result conclude(const File& file, const io::Outcome& result, std::size_t size, M
 Result read_file(File& file, StartOrOffset start, Access access, Data<void> to,
                  MPI_Status* status) {
   if ((file.amode & MPI_MODE_WRONLY) != 0) reject(MPI_ERR_ACCESS, "the file is open only to write");
-  constexpr Direction<std::byte> reading{io::read, io::read_all};
+  constexpr Direction<std::byte> reading{read_alone, io::read_all};
   const messaging::Buffer memory{to.base, static_cast<std::size_t>(to.count),
                                  &to_datatype(to.datatype, "datatype")};
   const Representation& representation = *file.view.representation;
@@ -114,7 +122,7 @@ Result read_file(File& file, StartOrOffset start, Access access, Data<void> to,
 Result write_file(File& file, StartOrOffset start, Access access, Data<const void> from,
                   MPI_Status* status) {
   require_writable(file);
-  constexpr Direction<const std::byte> writing{io::write, io::write_all};
+  constexpr Direction<const std::byte> writing{write_alone, io::write_all};
   const messaging::ConstBuffer memory{from.base, static_cast<std::size_t>(from.count),
                                       &to_datatype(from.datatype, "datatype")};
   const Representation& representation = *file.view.representation;

@@ -179,6 +179,7 @@ Result file_close(MPI_File& fh) {
   const int close_error = error_of(::close(file->descriptor.release()));
   io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
   note_closed_by_all(*file);
+  file->comm->engine().agent_client().await_lease();
   const bool removes = file->comm->rank() == 0 || !result.status.ok();
   file->shared_pointer.close(removes);
   if (removes && is_deleted) ::unlink(file->path.c_str());
@@ -196,6 +197,7 @@ Result file_set_size(File& fh, MPI_Offset size) {
   const io::Outcome begun = begin_resizing(fh, size);
   if (!begun.ok()) return outcome(fh, begun);
   see_others_writes(fh);
+  fh.comm->engine().agent_client().await_lease();
   const int error = fh.comm->rank() == 0 ? error_of(::ftruncate(fh.descriptor.get(), size)) : 0;
   return outcome(fh, io::share_error(*fh.comm, error));
 }

@@ -1,0 +1,17 @@
+# A rank that thawed after its eviction went on with its `MPI_File_write`
+
+**Showed.** A whole node was paused within a strided write, for longer than `--stall-timeout`. The others finished without it, synced the file and exited with 0. When the node ran again, its rank wrote up to 27,000 old values over the result before it was stopped.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** The lease was looked at once for each MPI call, and one call can make thousands of writes. After a thaw the rank may run before the threads that would stop it.
+
+**Fix.** The lease is looked at before every `pwrite` of the library's, before it truncates a file, and before it removes one at `MPI_File_close`.
+
+**Test.** `test_a_rank_that_thaws_first_does_not_go_on_with_its_write_to_a_file`.
+
+**Cost.** One reading of the coarse clock for each `pwrite`.
+
+**Left.** A pause in the instant between that look and the call lets one write through. Without `--protect`, the program's own `write` calls have the same race for as long as it runs first: a [known issue](../../tests/known_bugs/fencing/thawed-rank-writes-first). A timer that sends `SIGSTOP` cannot close it, since `SIGCONT` discards that signal.
+
+Reproducers: `thawed-rank-overwrites-synced-mpi-file`.
