@@ -202,6 +202,24 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
     assert end(job, "again") == 0 and text(job, "statuses") == "3\n0\n"
 
 
+def test_a_rank_can_wait_after_a_rollback_for_children_that_had_ended(job):
+    code = f"""import ctypes, os, subprocess, time
+mpi = ctypes.CDLL("{LIBRARY}")
+children = [subprocess.Popen(["sh", "-c", script]) for script in ("exit 3", "kill $$", "exit 5")]
+for child in children:
+    os.waitid(os.P_PID, child.pid, os.WEXITED | os.WNOWAIT)
+mpi.MPI_Init(None, None)
+while not os.path.exists("stop"):
+    mpi.MPI_Barrier(0x44000000), time.sleep(0.01)
+print(children[0].wait(), children[1].wait(), os.wait() == (children[2].pid, 5 << 8))
+mpi.MPI_Finalize()"""
+    job.start(sys.executable, "-c", code, flags=PROTECT)
+    for _ in range(2):
+        await_checkpoint(job)
+        assert kill_rank(job, 0)["version"] > 0
+    assert (end(job), job.stdout.splitlines()[-1]) == (0, "3 -15 True")
+
+
 def test_a_wrapper_knows_its_child_in_sigchld(job):
     supervisor = """import signal, subprocess, sys
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGCHLD])

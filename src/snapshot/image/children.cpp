@@ -13,6 +13,9 @@
 namespace tocsin::image {
 namespace {
 
+// The rest of a family's places are left for its wrappers.
+constexpr std::size_t ended_children_max = relatives_max / 2;
+
 // By the ids that the process knows them by.
 [[gnu::init_priority(101)]] boost::container::static_vector<pid_t, relatives_max> first_children;
 
@@ -38,6 +41,11 @@ bool has_children() {
   return raw::waitid(P_ALL, 0, &info, WEXITED | WNOHANG | WNOWAIT | __WALL) == 0;
 }
 
+bool has_ended(pid_t child) {
+  siginfo_t info{};
+  return raw::waitid(P_PID, child, &info, WEXITED | WNOHANG | WNOWAIT) == 0 && info.si_pid != 0;
+}
+
 }  // namespace
 
 void note_first_children() {
@@ -51,9 +59,12 @@ void note_first_children() {
 MaybeObstacle check_for_children() {
   if (!has_children()) return std::nullopt;
   pid_t child = 0;
+  std::size_t ended_count = 0;
   const bool is_listed = find_child([&](pid_t each) {
-    if (std::ranges::count(first_children, pid_aliases().known_child(each)) == 0) child = each;
-    return child != 0;
+    if (std::ranges::count(first_children, pid_aliases().known_child(each)) > 0) return false;
+    if (has_ended(each) && ++ended_count <= ended_children_max) return false;
+    child = each;
+    return true;
   });
   if (is_listed && child == 0) return std::nullopt;
   LineReader name(ShortText("/proc/{}/comm", child).c_str());

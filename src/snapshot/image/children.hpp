@@ -8,8 +8,8 @@ namespace tocsin::image {
 // relatives.
 void note_first_children();
 
-// Any other child is the program's own, and is waited for. That goes for one that has exited too,
-// until the process has collected its status.
+// Any other child is the program's own, and is waited for. One that has ended is a relative too: a
+// restore makes it again, so that the process can collect its status.
 [[nodiscard]] MaybeObstacle check_for_children();
 
 }  // namespace tocsin::image
