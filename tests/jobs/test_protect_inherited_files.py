@@ -377,6 +377,25 @@ def test_nodes_that_write_at_one_offset_together_are_not_taken_for_somebody_else
 
 
 @needs_images
+@pytest.mark.parametrize("has_note", [False, True])
+def test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone(job, has_note):
+    """After so many turns, a node no longer looks at who has changed the file before each write."""
+    turns = [f"{turn % 2}:echo {turn} >&3" for turn in range(60)]
+    with open(job.folder / "log", "wb", buffering=0) as log:
+        job.start(STEPS, *turns, "@a", *turns[:2], "@b", ranks=2, nodes=2, flags=ON_DEMAND, **as_descriptor_3(log))
+        job.wait_for_output("^at a")
+        log.write(b"note\n" * has_note)
+        (job.folder / "a").touch()
+        job.wait_for_output("^at b")
+        kill_rank(job, 1)
+        (job.folder / "b").touch()
+        if has_note:
+            assert job.wait() != 0 and "somebody else" in job.stderr and "note" in (job.folder / "log").read_text()
+        else:
+            assert job.wait() == 0 and records_in(job, "log") == sorted([*range(60), 0, 1])
+
+
+@needs_images
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_what_a_lost_attempt_had_read_ahead_is_not_lost_to_the_caller(job, has_checkpoint):
     """As stdio does, the wrapper reads a block, and gives the rest back as it ends."""

@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <cstdint>
 #include <functional>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -20,8 +21,9 @@ struct Write {
   // because it takes a read of /proc.
   std::function<std::uint64_t()> offset;
   std::uint64_t size = 0;
-  bool grows_freely = false;    // The file may grow by more than those bytes.
-  std::uint64_t pushed_by = 0;  // Others who share the offset may first write so many bytes.
+  bool grows_freely = false;  // The file may grow by more than those bytes.
+  // Only for a write at an inherited offset. Other ranks may first write so many bytes there.
+  std::optional<std::uint64_t> pushed_by;
 };
 
 struct Truncate {

@@ -53,11 +53,19 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   const std::uint64_t bytes = saturated_sum(file->bytes_under_way, write.size);
   const std::uint64_t begin = write.offset();
   const std::uint64_t end = saturated_sum(begin, bytes);
-  save(id,
-       {begin, std::max(end, saturated_sum(begin, saturated_sum(write.pushed_by, write.size)))});
+  const std::uint64_t pushed_end =
+      saturated_sum(begin, saturated_sum(write.pushed_by.value_or(0), write.size));
+  save(id, {begin, std::max(end, pushed_end)});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
-  if (begin == change::to_the_end)
+  // The caller of mpiexec moves an inherited offset too, so a write's end could vouch for the
+  // caller's bytes before it. Such a write accounts only for its own.
+  const auto leaves_no_hole = [&] {
+    const std::optional<Status> now = cached_status_of(file->handle.get());
+    return now && begin <= now->stamp.size;
+  };
+  if (begin == change::to_the_end ||
+      (write.pushed_by && begin >= file->first_size && leaves_no_hole()))
     return start_writing(*file, {id, {.appended = write.size}, write.size});
   return start_writing(*file, {id, {.end = end}, write.size, write.offset});
 }

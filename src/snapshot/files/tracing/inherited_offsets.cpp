@@ -148,8 +148,8 @@ void InheritedOffsets::on_ranks_gone() {
 }
 
 // Whichever of several racing writes comes here last, its record covers them all.
-std::uint64_t InheritedOffsets::begin_write(pid_t thread, std::uint64_t size) {
-  if (writers_.erase(thread) == 0) return 0;
+std::optional<std::uint64_t> InheritedOffsets::begin_write(pid_t thread, std::uint64_t size) {
+  if (writers_.erase(thread) == 0) return std::nullopt;
   size = std::min<std::uint64_t>(size, INT_MAX);  // No call writes more.
   under_way_[thread] = size;
   return table_.bytes_under_way().fetch_add(size);

@@ -28,8 +28,8 @@ class InheritedOffsets {
   void on_ranks_gone();
 
   // Call it before the write's offset is read. Returns how far the writes of all the machine's
-  // ranks that are under way may yet push this one on.
-  [[nodiscard]] std::uint64_t begin_write(pid_t thread, std::uint64_t size);
+  // ranks that are under way may yet push this one on, or nothing for any other offset.
+  [[nodiscard]] std::optional<std::uint64_t> begin_write(pid_t thread, std::uint64_t size);
   void end_write(pid_t thread);
 
  private:

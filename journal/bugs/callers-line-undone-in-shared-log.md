@@ -1,0 +1,18 @@
+# A rollback undid a line that the caller had written among the job's
+
+**Showed.** A batch script and its job, on two `--local-nodes`, wrote to one log by a descriptor (`exec 4>log`). A rollback removed the script's line, and the status was 0.
+
+**Found by.** A tester of promise 19.
+
+**Cause.** Once nodes have often taken turns at a file, only the count of bytes shows somebody else's. A write at an offset accounted for all up to its end, and
+the caller had moved that offset.
+
+**Fix.** A write at an [inherited offset](offset-moved-by-job-or-caller.md) that is beyond the old contents, and leaves no hole, counts as appended: it accounts only for its own bytes.
+
+**Test.** `test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone`, in `tests/jobs/test_protect_inherited_files.py`.
+
+**Cost.** That rollback now ends the job and names the file, as it does with one node or with `>>`. `--protect-ignore` cures that. One more `statx` for each such write.
+
+**Left.** By reading: after so many turns, an edit in place that the job has since written after is missed, as it is on a file server.
+
+Reproducers: callers-line-undone-in-shared-log
