@@ -31,10 +31,13 @@ struct CodeFile {
   // Likewise, the length of `path` up to its last part that has changed in any way since the job
   // began, as by a rename. The path is taken in its normal form.
   std::uint32_t changed_length = 0;
+  // The same, but a new entry in a folder counts too. Zero unless another object's own search path
+  // names the file's folder.
+  std::uint32_t package_length = 0;
 
   static auto fields(auto& self) {
     return std::tie(self.kind, self.path, self.checksum, self.build_id, self.is_linked,
-                    self.is_recent, self.has_new_link, self.changed_length);
+                    self.is_recent, self.has_new_link, self.changed_length, self.package_length);
   }
   auto operator<=>(const CodeFile&) const = default;
 };

@@ -91,39 +91,52 @@ bool is_at_or_under(const fs::path& inner, const fs::path& folder) {
   return false;
 }
 
-// Those of variables such as LD_LIBRARY_PATH and PYTHONPATH, and of the loaded objects' own paths.
-// An object in `changed` cannot have led there: it was itself found in some other way.
-std::vector<std::string> searched_folders(const fs::path& changed) {
-  std::vector<std::string> folders;
-  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
-    const std::string_view variable = *entry;
-    const std::string name(variable.substr(0, variable.find('=')));
-    if (name.ends_with("PATH"))
-      std::ranges::move(split_variable(name.c_str(), ':'), std::back_inserter(folders));
-  }
+// A folder in the DT_RPATH or DT_RUNPATH of a loaded object.
+struct RunPath {
+  fs::path object;
+  fs::path folder;
+};
+
+std::vector<RunPath> list_run_paths() {
+  std::vector<RunPath> paths;
   LoadedObject::for_each([&](const LoadedObject& object) {
     std::error_code ignored;
     const fs::path file = *object.path() != '\0' ? fs::path(object.path())
                                                  : fs::read_symlink(own_executable, ignored);
     for (const Elf64_Sxword tag : {DT_RPATH, DT_RUNPATH}) {
       for (const std::string& list : object.names(tag)) {
-        if (is_at_or_under(file, changed)) return;
         for (std::string& folder : split(list, ':')) {
           for (const std::string_view origin : {"$ORIGIN", "${ORIGIN}"}) {
             if (folder.starts_with(origin)) folder.replace(0, origin.size(), file.parent_path());
           }
-          folders.push_back(fs::weakly_canonical(folder, ignored));
+          paths.push_back({file, fs::weakly_canonical(folder, ignored)});
         }
       }
     }
   });
-  return folders;
+  return paths;
 }
 
-// Whether a search path names this folder or one in it.
-bool leads_to_searched_folder(const fs::path& folder) {
-  return std::ranges::any_of(searched_folders(folder), [&](const std::string& searched) {
-    return is_at_or_under(searched, folder);
+// Whether a variable such as PYTHONPATH, or an object elsewhere, names this folder or one in it.
+bool leads_to_searched_folder(const fs::path& folder, const std::vector<RunPath>& run_paths) {
+  for (char** entry = environ; entry != nullptr && *entry != nullptr; ++entry) {
+    const std::string_view variable = *entry;
+    const std::string name(variable.substr(0, variable.find('=')));
+    if (!name.ends_with("PATH")) continue;
+    for (const std::string& searched : split_variable(name.c_str(), ':')) {
+      if (is_at_or_under(searched, folder)) return true;
+    }
+  }
+  return std::ranges::any_of(run_paths, [&](const RunPath& path) {
+    return is_at_or_under(path.folder, folder) && !is_at_or_under(path.object, folder);
+  });
+}
+
+bool is_in_run_path_of_another(const fs::path& file, const std::vector<RunPath>& run_paths) {
+  std::error_code ignored;
+  const fs::path folder = fs::weakly_canonical(file.parent_path(), ignored);
+  return std::ranges::any_of(run_paths, [&](const RunPath& path) {
+    return path.folder == folder && !fs::equivalent(path.object, file, ignored);
   });
 }
 
@@ -136,12 +149,13 @@ bool was_last_changed_by_undo(const struct stat& status) {
 
 // A new entry, such as a log, gives a folder's two times one value, and a rename sets only the
 // change time. An entry may hide an earlier rename, which matters where libraries are searched for.
-bool may_have_been_moved(const fs::path& changed) {
+bool may_have_been_moved(const fs::path& changed, const std::vector<RunPath>& run_paths) {
   struct stat status {};
   if (::lstat(changed.c_str(), &status) < 0 || !S_ISDIR(status.st_mode)) return true;
   const bool has_one_time = status.st_ctim.tv_sec == status.st_mtim.tv_sec &&
                             status.st_ctim.tv_nsec == status.st_mtim.tv_nsec;
-  return !(has_one_time || was_last_changed_by_undo(status)) || leads_to_searched_folder(changed);
+  return !(has_one_time || was_last_changed_by_undo(status)) ||
+         leads_to_searched_folder(changed, run_paths);
 }
 
 }  // namespace
@@ -290,11 +304,16 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
     for (fs::path& target : ages_.targets_of_links_since(folder, job_start))
       targets.insert(std::move(target));
   }
+  const std::vector<RunPath> run_paths = list_run_paths();
   for (CodeFile& file : plugins) {
     std::error_code ignored;
     fs::path changed = fs::path(file.path).lexically_normal();
-    while (changed.has_relative_path() &&
-           !(ages_.has_changed_since(changed, job_start) && may_have_been_moved(changed)))
+    while (changed.has_relative_path() && !ages_.has_changed_since(changed, job_start))
+      changed = changed.parent_path();
+    if (is_in_run_path_of_another(file.path, run_paths))
+      file.package_length = static_cast<std::uint32_t>(changed.native().size());
+    while (changed.has_relative_path() && !(ages_.has_changed_since(changed, job_start) &&
+                                            may_have_been_moved(changed, run_paths)))
       changed = changed.parent_path();
     file.changed_length = static_cast<std::uint32_t>(changed.native().size());
     for (fs::path path = fs::canonical(file.path, ignored); path.has_relative_path();

@@ -421,3 +421,38 @@ def test_a_plugins_own_search_path_does_not_make_it_pass_for_moved(model):
     name_plugins(model, "b/plugin.so")
     kill(ranks[1])
     assert_runs_again(model)
+
+
+def build_package(model, name, *, kernel=None):
+    """Its plugin needs libkernel.so, which it looks for beside itself and then in base/."""
+    folder = model.job.folder
+    model.build_library(1, folder / name / "plugin.so")
+    subprocess.run(["patchelf", "--set-rpath", f"$ORIGIN:{folder}/base", folder / name / "plugin.so"], check=True)
+    subprocess.run(["patchelf", "--add-needed", "libkernel.so", folder / name / "plugin.so"], check=True)
+    if kernel:
+        model.build_library(kernel, folder / name / "libkernel.so")
+
+
+def test_a_new_release_of_a_package_may_not_bring_a_library_that_it_used_to_find_elsewhere(model):
+    folder = model.job.folder
+    model.build_library(10, folder / "base/libkernel.so")
+    build_package(model, "package")
+    build_package(model, "staged", kernel=11)
+    name_plugins(model, "package/plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    subprocess.run("mv package old; mv staged package; touch package/log", shell=True, cwd=folder, check=True)
+    kill(ranks[1])
+    assert_ends_naming(model, "libkernel.so")
+
+
+def test_a_package_that_is_new_to_the_rank_may_have_a_log_and_libraries_of_its_own(model):
+    build_package(model, "a", kernel=10)
+    build_package(model, "b", kernel=11)
+    name_plugins(model, "a/plugin.so")
+    ranks = model.start("./plugin_list", flags=RESTART)
+    time.sleep(0.05)
+    (model.job.folder / "b/log").touch()
+    name_plugins(model, "b/plugin.so")
+    kill(ranks[1])
+    assert_runs_again(model)

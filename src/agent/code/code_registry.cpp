@@ -27,15 +27,25 @@ std::string normal_path_of(const CodeFile& file) {
 
 // A rename leaves a file as old as it was, and stamps it only as chmod does. That is too common to
 // count against just any other file, and a change in a folder that both share shadows neither.
-bool may_have_moved_before(const CodeFile& old, const CodeFile& file) {
+bool may_have_moved_before(const CodeFile& old, const CodeFile& file, std::size_t changed_length) {
   const std::filesystem::path theirs = normal_path_of(old);
   const std::string ours = normal_path_of(file);
   const auto name_of = [](const std::filesystem::path& path) {
     const std::string name = path.filename();
     return name.substr(0, name.find(".so"));
   };
-  if (file.changed_length <= 1 || name_of(theirs) != name_of(ours)) return false;
-  return !theirs.native().starts_with(ours.substr(0, file.changed_length) + '/');
+  if (changed_length <= 1 || name_of(theirs) != name_of(ours)) return false;
+  return !theirs.native().starts_with(ours.substr(0, changed_length) + '/');
+}
+
+// The file may have come with a new release of a package that the rank was using, and then shadows
+// what that package used to find elsewhere. A package that is new to the rank shadows nothing.
+std::size_t length_of_changed_part(const CodeFile& file, const std::set<const CodeFile*>& had) {
+  if (file.package_length <= file.changed_length) return file.changed_length;
+  const std::string package = normal_path_of(file).substr(0, file.package_length) + '/';
+  const bool was_in_use = std::ranges::any_of(
+      had, [&](const CodeFile* old) { return normal_path_of(*old).starts_with(package); });
+  return was_in_use ? file.package_length : file.changed_length;
 }
 
 // The C library loads such modules as it needs them, to convert text or to look up a user.
@@ -62,7 +72,7 @@ void CodeRegistry::Record::insert(const CodeFile& file) {
 std::pair<const CodeFile*, bool> CodeRegistry::insert(CodeFile file) {
   const bool is_recent = std::exchange(file.is_recent, false);
   file.has_new_link = false;
-  file.changed_length = 0;
+  file.changed_length = file.package_length = 0;
   if (const auto known = files_.find(file); known != files_.end()) return {&*known, false};
   // A path in /proc, such as that of a pinned file, means nothing to any other process.
   if (file.path.starts_with("/proc/")) return {};
@@ -160,11 +170,12 @@ bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& 
                                             const BuildSet& of_process, Role role,
                                             bool has_other_search_paths) const {
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
+  const std::size_t changed_length = length_of_changed_part(file, record.files);
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
     const bool is_new_way = file.is_recent || has_other_search_paths;
     const bool may_have_any_name = role == Role::replacement ? is_new_way : file.has_new_link;
     const bool has_way_changed = removed_.contains(old->path) ||
-                                 may_have_moved_before(*old, file) ||
+                                 may_have_moved_before(*old, file, changed_length) ||
                                  (is_new_way && have_one_name(*old, file)) ||
                                  (may_have_any_name && !is_module_of_c_library(*old));
     const bool may_stand_in =
