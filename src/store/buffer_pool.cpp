@@ -3,12 +3,14 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <sys/stat.h>
+#include <sys/statvfs.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <cstring>
 #include <map>
 #include <mutex>
+#include <utility>
 #include <vector>
 
 #include "store/files.hpp"
@@ -65,6 +67,7 @@ struct BufferPool::State {
     return settings.spill_folder ? *settings.spill_folder : find_spill_folder().value_or("");
   }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
+  [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
 
@@ -72,6 +75,7 @@ struct BufferPool::State {
   std::mutex mutex;
   std::multimap<std::uint64_t, Free> free;  // By capacity.
   std::atomic<std::uint64_t> memory_used = 0;
+  std::atomic<std::uint64_t> disk_used = 0;
   std::string spill_folder;
 };
 
@@ -88,7 +92,7 @@ BufferPointer BufferPool::take(std::uint64_t size, std::uint64_t headroom) const
 void BufferPool::account_for_growth(Buffer& buffer) const {
   const std::uint64_t before = buffer.bytes().size();
   map(buffer);
-  if (!buffer.is_on_disk()) state_->memory_used += buffer.bytes().size() - before;
+  (buffer.is_on_disk() ? state_->disk_used : state_->memory_used) += buffer.bytes().size() - before;
 }
 
 void BufferPool::age() const {
@@ -109,8 +113,11 @@ std::optional<std::uint64_t> BufferPool::tight_limit() const {
   const std::uint64_t used = state_->memory_used;
   std::uint64_t limit = settings.memory_max;
   if (is_large()) limit = std::min(limit, used + std::max<std::int64_t>(spare_memory(), 0));
-  if (limit / ample > used || !state_->choose_spill_folder().empty()) return std::nullopt;
-  return limit;
+  if (limit / ample > used) return std::nullopt;
+  const std::optional<std::uint64_t> free = state_->free_on_disk();
+  const std::uint64_t spilled = state_->disk_used;
+  if (!free || (limit + *free) / ample > used + spilled) return std::nullopt;
+  return limit + spilled + *free;
 }
 
 bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
@@ -129,6 +136,7 @@ bool BufferPool::give_memory_back(std::span<const BufferPointer> finished) const
     return false;
   }
   state_->memory_used -= capacity;
+  state_->disk_used += capacity;
   return true;
 }
 
@@ -157,7 +165,9 @@ std::unique_ptr<Buffer> BufferPool::State::make(std::uint64_t capacity, std::uin
     }
   } while (free_older_than(-1));
   try {
-    return make_buffer(make_spill_file(capacity), true);
+    auto buffer = make_buffer(make_spill_file(capacity), true);
+    disk_used += capacity;
+    return buffer;
   } catch (const NoRoom& disk_problem) {
     if (headroom > 0) return make(capacity, 0);
     throw NoRoom(fmt::format(
@@ -209,6 +219,22 @@ Descriptor BufferPool::State::make_spill_file(std::uint64_t capacity) {
   return file;
 }
 
+// Empty if the file system does not say.
+std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
+  const std::string folder = choose_spill_folder();
+  if (folder.empty()) return 0;
+  // The agent watches for a stalled disk only while `spill_folder` names one.
+  std::unique_lock lock(mutex);
+  std::string in_use = std::exchange(spill_folder, folder);
+  lock.unlock();
+  struct statvfs disk {};
+  const bool is_there = ::statvfs(folder.c_str(), &disk) == 0;
+  lock.lock();
+  if (disk_used == 0) spill_folder = std::move(in_use);
+  if (is_there && disk.f_blocks == 0) return std::nullopt;
+  return disk.f_frsize * disk.f_bavail;
+}
+
 // Returns whether any memory was freed.
 bool BufferPool::State::free_older_than(int age) {
   const std::lock_guard lock(mutex);
@@ -224,7 +250,10 @@ bool BufferPool::State::free_older_than(int age) {
 void BufferPool::State::give_back(std::unique_ptr<Buffer> buffer) {
   const std::uint64_t capacity = buffer->bytes().size();
   // The old contents of a buffer on disk would be read in, only to be overwritten.
-  if (buffer->is_on_disk()) return;
+  if (buffer->is_on_disk()) {
+    disk_used -= capacity;
+    return;
+  }
   const std::lock_guard lock(mutex);
   if (buffer->is_reusable()) {
     free.emplace(capacity, Free{std::move(buffer)});

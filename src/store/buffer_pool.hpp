@@ -35,7 +35,8 @@ class BufferPool {
   // Frees the unused buffers. If there are none, moves one of `finished`, to which nobody writes
   // any more, to disk. Returns false if it can do neither.
   bool give_memory_back(std::span<const BufferPointer> finished) const;
-  // The most that the pool could hold. Empty if it has a spill folder, or far more than it uses.
+  // The most that the pool could hold, its spill folder included. Empty if that is far more than it
+  // uses.
   [[nodiscard]] std::optional<std::uint64_t> tight_limit() const;
   // Empty until a buffer has had to go to disk.
   [[nodiscard]] std::string spill_folder() const;

@@ -245,6 +245,21 @@ def test_a_node_leaves_only_if_the_others_have_room_for_its_checkpoints(job, spa
     finish_with_no_step_twice(job, 4)
 
 
+@pytest.mark.parametrize("size, status", [("1m", 1), ("1g", 0)])
+def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
+    if os.geteuid() != 0:
+        pytest.skip("mounting a file system needs root")
+    mounted = f'mkdir spill && mount -t tmpfs -o size={size} none spill && exec "$@"'
+    job.start(ORDINARY, "holds_much", ranks=4, nodes=4, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
+              flags=[*ON_DEMAND, "--checkpoint-memory", "110M", "--checkpoint-spill", job.folder / "spill"])
+    await_steps(job)
+    drain = tocsin(job, "drain", 1)
+    assert drain.returncode == status and ("no room" in drain.stderr) == bool(status)
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+    finish_with_no_step_twice(job, 4)
+
+
 def test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on(job):
     """The limit has room for eight images, but not for the buffers that hold them."""
     job.start(ORDINARY, "holds_much", ranks=4, nodes=4,

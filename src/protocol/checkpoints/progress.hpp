@@ -137,7 +137,7 @@ struct Progress {
   std::vector<DiskReport> disks;  // Only during a search, or until its branch is recorded.
   FoundLayout loaded_layout;      // The maximum.
   Work work;
-  std::vector<Room> rooms;  // Only of nodes that have no spill folder, and little to spare.
+  std::vector<Room> rooms;  // Only of nodes that have little to spare, in memory and on disk.
 
   void add(const Progress& other);
   [[nodiscard]] ShardRanges shards_held(const Version& version) const;
