@@ -9,12 +9,13 @@
 
 **Fix.** The wrapper itself has loaded that library. It now takes the calls that execute a program, and puts itself back at the end of `LD_PRELOAD`,
 and the `TOCSIN_` variables if they were cleared (`preload/job_variables.cpp`). It stops doing so at `MPI_Init`, so what a rank runs gets the
-environment that it is given. Unsetting `TOCSIN_CHANNEL` alone still starts a job of one.
+environment that it is given. Unsetting `TOCSIN_CHANNEL` alone still starts a job of one. A tester of this fix found that it left out `execle` and `fexecve`.
 
 **Test.** `test_a_wrapper_may_clear_the_environment` and the test after it, in tests/jobs/test_other_libraries.py.
 
 **Cost.** A wrapper's commands cannot be rid of the library. An MPI tool that a wrapper runs under `env -i` now joins the job, as it does without.
 
-**Left.** A wrapper that is linked statically, or that calls `execle`, `fexecve` or the kernel itself, as a container's runtime does, is not covered ([test](../../tests/known_bugs/launching/execle-wrapper-runs-copies)).
+**Left.** A wrapper that is linked statically, or that calls the kernel itself, as a container's runtime does, runs none of our code ([test](../../tests/known_bugs/launching/static-wrapper-runs-copies)).
+Its program would have to find the agent without the environment, and a tool that is meant to run alone could not be told from it. That was not tried.
 
-Reproducers: cleared-preload-runs-as-copies
+Reproducers: cleared-preload-runs-as-copies, execle-wrapper-runs-copies

@@ -13,13 +13,16 @@ it fails a rank that has initialised some other MPI all the same. Preloading lib
 tool, and mix the two binary interfaces. An audit library that was always on would take static TLS from the program, and slow
 every call on older C libraries.
 
+**Then.** An installation with a blank in its path preloaded nothing, since `LD_PRELOAD` cannot hold one. It now gives the bare name, and keeps its folder in `LD_LIBRARY_PATH`.
+There a program with another MPI in `DT_RPATH` still runs alone, but fails at its exit, and a rank's command that is given another `LD_LIBRARY_PATH` gets the linker's warning.
+
 **Test.** tests/jobs/test_other_libraries.py.
 
 **Cost.** Every process of a job loads one more small library. Where it steps in, the constructors of the program's libraries run
 twice. A container that does not see Tocsin's folder gets a warning from the dynamic linker.
 
-**Left.** A program with another MPI linked in statically ([test](../../tests/known_bugs/launching/static-mpi-runs-copies)) and an installation with a blank in its path are not covered ([test](../../tests/known_bugs/launching/blank-in-path-runs-copies)).
+**Left.** A program with another MPI linked in statically ([test](../../tests/known_bugs/launching/static-mpi-runs-copies)) is not covered.
 A wrapper that clears `LD_PRELOAD` has [its own page](cleared-preload-runs-as-copies.md).
 A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127 ([test](../../tests/known_bugs/launching/fortran-with-open-mpi-in-rpath-fails)).
 
-Reproducers: other-mpi-runs-as-copies
+Reproducers: other-mpi-runs-as-copies, blank-in-path-runs-copies

@@ -61,10 +61,11 @@ void put_our_library_first(std::vector<std::string>& environment) {
   const std::string folders = take_value(environment, "LD_LIBRARY_PATH");
   environment.push_back(
       fmt::format("LD_LIBRARY_PATH={}{}{}", folder, folders.empty() ? "" : ":", folders));
-  if (folder.find(' ') != std::string::npos) return;  // LD_PRELOAD has no way to quote a blank.
+  // LD_PRELOAD has no way to quote a blank, but a bare name is searched for.
+  const std::string place = folder.find(' ') == std::string::npos ? folder + '/' : "";
   const std::string preloaded = take_value(environment, "LD_PRELOAD");
-  environment.push_back(fmt::format("LD_PRELOAD={}{}{}/libtocsin-preload.so", preloaded,
-                                    preloaded.empty() ? "" : ":", folder));
+  environment.push_back(fmt::format("LD_PRELOAD={}{}{}libtocsin-preload.so", preloaded,
+                                    preloaded.empty() ? "" : ":", place));
 }
 
 std::string audit_library() { return installation_folder() / "lib" / "libtocsin-audit.so"; }

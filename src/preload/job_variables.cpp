@@ -17,15 +17,30 @@
 #include <cstring>
 #include <span>
 #include <string_view>
+#include <type_traits>
 #include <utility>
 
 namespace {
 
 constexpr std::string_view preload_prefix = "LD_PRELOAD=";
+constexpr std::string_view search_prefix = "LD_LIBRARY_PATH=";
 constexpr std::string_view size_prefix = "TOCSIN_SIZE=";
 constexpr std::string_view channel_prefix = "TOCSIN_CHANNEL=";
 
-const char* own_path = nullptr;
+// An entry that a variable's list must have.
+struct Listed {
+  std::string_view prefix;
+  std::string_view entry;  // Empty if none is needed.
+
+  [[nodiscard]] bool is_in(const char* variable) const {
+    return std::string_view(variable != nullptr ? variable : "").find(entry) !=
+           std::string_view::npos;
+  }
+};
+
+// LD_PRELOAD cannot hold a blank. If our folder has one, it gets the bare name, which is searched
+// for.
+std::array<Listed, 2> way_to_library{{{preload_prefix, {}}, {search_prefix, {}}}};
 std::atomic<bool> awaits_init = false;  // This process is part of a rank that has yet to attach.
 // Copies of the TOCSIN_ variables with which it began, since setting a title for ps overwrites
 // those.
@@ -49,22 +64,26 @@ template <typename Start>
 auto with_job_variables(char* const* environment, Start start) {
   if (!awaits_init) return start(environment);
   const std::span<char* const> entries = entries_of(environment);
-  char* const preload = find_entry(entries, preload_prefix);
-  const bool has_library = preload != nullptr && std::strstr(preload, own_path) != nullptr;
+  const bool has_library = std::ranges::all_of(way_to_library, [&](const Listed& listed) {
+    return listed.is_in(find_entry(entries, listed.prefix));
+  });
   // A wrapper that drops the channel alone wants a job of one, as for a tool that uses MPI.
   const bool has_variables = find_entry(entries, size_prefix) != nullptr;
   if (has_library && has_variables) return start(environment);
 
-  auto** const mended =
-      static_cast<char**>(alloca((entries.size() + job_entry_count + 2) * sizeof(char*)));
-  char** end = std::ranges::remove_copy(entries, mended, has_library ? nullptr : preload).out;
+  auto** const mended = static_cast<char**>(
+      alloca((entries.size() + job_entry_count + way_to_library.size() + 1) * sizeof(char*)));
+  char** end = std::ranges::copy(entries, mended).out;
   if (!has_variables) end = std::copy_n(job_entries.begin(), job_entry_count, end);
-  if (!has_library) {
-    const char* others = preload != nullptr ? preload + preload_prefix.size() : "";
-    const std::size_t size =
-        preload_prefix.size() + std::strlen(others) + std::strlen(own_path) + 2;
-    *end = static_cast<char*>(alloca(size));
-    std::snprintf(*end++, size, "LD_PRELOAD=%s%s%s", others, *others != '\0' ? ":" : "", own_path);
+  for (const Listed& listed : way_to_library) {
+    char* const old = find_entry(entries, listed.prefix);
+    if (listed.is_in(old)) continue;
+    const std::string_view head = old != nullptr ? old : listed.prefix;
+    end = std::remove(mended, end, old);
+    *end = static_cast<char*>(alloca(head.size() + listed.entry.size() + 2));
+    char* rest = std::ranges::copy(head, *end++).out;
+    if (head != listed.prefix) *rest++ = ':';
+    *std::ranges::copy(listed.entry, rest).out = '\0';
   }
   *end = nullptr;
   return start(mended);
@@ -91,6 +110,7 @@ struct Next {
 
   decltype(&::execve) execve = find(::execve, "execve");
   decltype(&::execvpe) execvpe = find(::execvpe, "execvpe");
+  decltype(&::fexecve) fexecve = find(::fexecve, "fexecve");
   decltype(&::posix_spawn) posix_spawn = find(::posix_spawn, "posix_spawn");
   decltype(&::posix_spawnp) posix_spawnp = find(::posix_spawnp, "posix_spawnp");
   decltype(&::system) system = find(::system, "system");
@@ -103,8 +123,9 @@ const Next& next() {
   return functions;
 }
 
-// Collects the arguments of execl or execlp.
-int execute_list(decltype(&::execv) execute, const char* path, const char* first, va_list rest) {
+// Collects the arguments of execl, execle or execlp.
+template <typename Execute>
+int execute_list(Execute execute, const char* path, const char* first, va_list rest) {
   va_list counted;
   va_copy(counted, rest);
   std::size_t count = 1;
@@ -113,7 +134,11 @@ int execute_list(decltype(&::execv) execute, const char* path, const char* first
   auto** const arguments = static_cast<char**>(alloca((count + 1) * sizeof(char*)));
   arguments[0] = const_cast<char*>(first);
   for (char*& argument : std::span(arguments + 1, count)) argument = va_arg(rest, char*);
-  return execute(path, arguments);
+  if constexpr (std::is_invocable_v<Execute, const char*, char**, char**>) {
+    return execute(path, arguments, va_arg(rest, char* const*));
+  } else {
+    return execute(path, arguments);
+  }
 }
 
 [[gnu::constructor]] void note_job_variables(int /*count*/, char** /*arguments*/,
@@ -123,8 +148,11 @@ int execute_list(decltype(&::execv) execute, const char* path, const char* first
   const char* size = find_entry(entries, size_prefix);
   const char* channel = find_entry(entries, channel_prefix);
   Dl_info own{};
-  if (size == nullptr || channel == nullptr || ::dladdr(&own_path, &own) == 0) return;
-  own_path = own.dli_fname;
+  if (size == nullptr || channel == nullptr || ::dladdr(&job_entries, &own) == 0) return;
+  const char* const slash = std::strrchr(own.dli_fname, '/');
+  const bool has_blank = slash != nullptr && std::strchr(own.dli_fname, ' ') != nullptr;
+  way_to_library[0].entry = has_blank ? slash + 1 : own.dli_fname;
+  if (has_blank) way_to_library[1].entry = {own.dli_fname, slash};
   for (char* entry : entries) {
     if (!std::string_view(entry).starts_with("TOCSIN_") || job_entry_count == job_entries.size())
       continue;
@@ -152,6 +180,11 @@ int execvpe(const char* file, char* const* arguments, char* const* environment) 
       environment, [&](char* const* mended) { return next().execvpe(file, arguments, mended); });
 }
 
+int fexecve(int file, char* const* arguments, char* const* environment) noexcept {
+  return with_job_variables(
+      environment, [&](char* const* mended) { return next().fexecve(file, arguments, mended); });
+}
+
 int execv(const char* path, char* const* arguments) noexcept {
   return execve(path, arguments, environ);
 }
@@ -164,6 +197,14 @@ int execl(const char* path, const char* first, ...) noexcept {
   va_list rest;
   va_start(rest, first);
   const int result = execute_list(execv, path, first, rest);
+  va_end(rest);
+  return result;
+}
+
+int execle(const char* path, const char* first, ...) noexcept {
+  va_list rest;
+  va_start(rest, first);
+  const int result = execute_list(execve, path, first, rest);
   va_end(rest);
   return result;
 }

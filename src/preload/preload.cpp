@@ -93,6 +93,8 @@ int preload_ours_if_other(dl_phdr_info* object, std::size_t /*size*/, void* /*da
   const Path ours = path_in(own_folder(), name);
   if (!exists(ours) || is_same_file(ours.data(), object->dlpi_name)) return 0;
   save_preload();
+  // LD_PRELOAD cannot hold a blank, which leaves only the search path.
+  if (std::strchr(ours.data(), ' ') != nullptr) return 0;
   add_to("LD_PRELOAD", ours.data(), false);
   // If ours is a link, it has another soname. An empty library then stands in for this one.
   const Path stand_in = path_in(own_folder(), name, "/tocsin/names/");

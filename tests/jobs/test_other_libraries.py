@@ -5,7 +5,7 @@ import subprocess
 import sysconfig
 
 import pytest
-from harness import SANITIZED
+from harness import BUILD, SANITIZED
 
 SYSTEM = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
 RPATH = f"-Wl,--disable-new-dtags,-rpath,{SYSTEM}"
@@ -70,7 +70,10 @@ def test_a_program_with_address_sanitizer_still_starts(run, tmp_path):
     ["/usr/bin/python3", "-c", "import subprocess, sys; subprocess.run(sys.argv[1], env={})"],
     ["/usr/bin/python3", "-c", "import os, sys; os.environ.clear(); os.system(sys.argv[1])"],
     ["perl", "-e", '$0 = "a title for ps"; %ENV = (); exec @ARGV'],
-], ids=["unset", "cleared", "replaced", "subprocess", "system", "retitled"])
+    ["/usr/bin/python3", "-c", "import ctypes, sys; path = sys.argv[1].encode(); "
+                               "ctypes.CDLL(None).execle(path, path, None, (ctypes.c_char_p * 1)())"],
+    ["/usr/bin/python3", "-c", "import os, sys; os.execve(os.open(sys.argv[1], os.O_RDONLY), sys.argv[1:], {})"],
+], ids=["unset", "cleared", "replaced", "subprocess", "system", "retitled", "execle", "fexecve"])
 def test_a_wrapper_may_clear_the_environment(run, tmp_path, wrapper):
     subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
     job = run(*wrapper, tmp_path / "program", ranks=2)
@@ -81,3 +84,22 @@ def test_what_a_rank_runs_gets_the_environment_that_it_is_given(run):
     job = run("/usr/bin/python3", "-c", BY_NAME + "import subprocess; subprocess.run('/usr/bin/env', env={})",
               "libmpich.so.12", ranks=2)
     assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+@pytest.mark.parametrize("wrapper, flags, is_one_job", [
+    ([], [], True), (["env", "-i"], [], True), (["env", "LD_LIBRARY_PATH=/nowhere"], [], True), (MODULE_LOAD, [], True), ([], [RPATH], False),
+], ids=["plain", "cleared", "replaced", "module", "rpath"])
+def test_tocsins_own_path_may_have_a_blank(tmp_path, wrapper, flags, is_one_job):
+    prefix = tmp_path / "my tools"
+    (prefix / "bin").mkdir(parents=True)
+    (prefix / "lib").mkdir()
+    shutil.copy(BUILD / "bin/mpiexec", prefix / "bin")
+    for library in (BUILD / "lib").glob("*.so*"):
+        (prefix / "lib" / library.name).symlink_to(library)
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", *flags, "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
+    job = subprocess.run([prefix / "bin/mpiexec", "-n", "2", *wrapper, tmp_path / "program"], stdin=subprocess.DEVNULL,
+                         capture_output=True, text=True, timeout=120)
+    if is_one_job:
+        assert (job.returncode, job.stdout) == (0, "2\n2\n") and "preloaded" not in job.stderr
+    else:
+        assert job.returncode != 0 and "on another MPI" in job.stderr
