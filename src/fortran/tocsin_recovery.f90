@@ -20,15 +20,6 @@ module tocsin_recovery
     integer(c_int) :: role, recoveries
   end type
 
-  abstract interface
-    integer(c_int) function restoration(comm, version) bind(C)
-      import
-      integer(c_int), value :: comm
-      integer(c_int64_t), intent(out) :: version
-    end function
-  end interface
-  procedure(restoration), bind(C) :: tocsin_restore, tocsin_restore_older
-
   interface
     integer(c_int) function start(policy, folder, comm) bind(C, name='tocsin_start')
       import
@@ -52,6 +43,17 @@ module tocsin_recovery
     end function
     integer(c_int) function tocsin_unprotect_all() bind(C)
       import
+    end function
+    ! These two share no abstract interface, since gfortran then forgets `value` after the first call.
+    integer(c_int) function tocsin_restore(comm, version) bind(C)
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), intent(out) :: version
+    end function
+    integer(c_int) function tocsin_restore_older(comm, version) bind(C)
+      import
+      integer(c_int), value :: comm
+      integer(c_int64_t), intent(out) :: version
     end function
     integer(c_int) function tocsin_checkpoint(comm, version) bind(C)
       import

@@ -23,6 +23,7 @@ program recovery_module
   if (tocsin_restore(comm, version) /= MPI_SUCCESS) stop 6
   if (tocsin_checkpoint(comm, 1_c_int64_t) /= MPI_SUCCESS) stop 7
   if (tocsin_wait(comm, TOCSIN_ON_DISK) /= MPI_SUCCESS) stop 8
+  if (tocsin_restore(comm, version) /= MPI_SUCCESS .or. version /= 1) stop 12
   call MPI_Finalize(error)
   print '(a)', 'passed'
 end program
