@@ -12,7 +12,7 @@ program writes_a_file
   call MPI_Comm_size(MPI_COMM_WORLD, ranks)
   call MPI_File_open(MPI_COMM_WORLD, 'missing', MPI_MODE_RDONLY, MPI_INFO_NULL, file, error)
   if (error /= MPI_ERR_NO_SUCH_FILE .or. file /= MPI_FILE_NULL) error stop 1
-  call MPI_File_open(MPI_COMM_WORLD, 'data  ', MPI_MODE_CREATE + MPI_MODE_RDWR, MPI_INFO_NULL, file)
+  call MPI_File_open(MPI_COMM_WORLD, ' data  ', MPI_MODE_CREATE + MPI_MODE_RDWR, MPI_INFO_NULL, file)
   if (file%MPI_VAL <= 0) error stop 3
   call MPI_File_set_view(file, 0_MPI_OFFSET_KIND, MPI_INTEGER, MPI_INTEGER, 'external32', MPI_INFO_NULL)
   call MPI_File_write_ordered(file, rank, 1, MPI_INTEGER, MPI_STATUS_IGNORE)

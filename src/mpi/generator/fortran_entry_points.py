@@ -39,7 +39,7 @@ def argument(call, parameter):
     if kind == "buffer":
         return Argument("void*", f"to_buffer({name})")
     if kind == "string" and is_input:
-        trim = "trimmed" if call.name.startswith("Info") else "without_padding"
+        trim = "trimmed" if call.name.startswith(("Info", "File")) else "without_padding"
         return Argument("const char*", f"{trim}({name}, {name}_length).c_str()")
     if kind == "string":
         room = parameter.length if parameter.length.startswith("MPI") else f"*{parameter.length}"

@@ -85,7 +85,7 @@ def argument(call, parameter, families, is_c):
         length = "resultlen" if any(p.name == "resultlen" for p in call.parameters) else "nullptr"
         return declared, f"ShortString({name}, {limit}, {length}).data()" if limit else name
     if kind == "string" and is_input:
-        trim = "trimmed" if call.name.startswith("Info") else "without_padding"
+        trim = "trimmed" if call.name.startswith(("Info", "File")) else "without_padding"
         return declared, f"fortran::{trim}({name}, {name}_length).c_str()"
     if kind == "string":
         room = parameter.length if parameter.length.startswith("MPI") else f"*{parameter.length}"
