@@ -64,6 +64,11 @@ def test_no_rank_waits_for_the_file_lock_of_an_evicted_node(job, lock, is_revoke
     job.wait_for_output("^passed", count=2)
 
 
+def test_a_shrunken_job_does_not_wait_for_the_file_lock_of_an_evicted_node(job):
+    freeze_the_holder(job, "holder_of_a_lock_is_lost_before_a_shrink", ATOMIC_MODE)
+    job.wait_for_output("^passed", count=2)
+
+
 def test_a_restarted_job_does_not_wait_for_the_file_lock_of_an_evicted_node(job):
     freeze_the_holder(job, "holder_of_a_lock_is_lost_before_a_restart", ATOMIC_MODE, flags=["--max-restarts", 1])
     job.wait_for_output("^passed", count=3)

@@ -438,6 +438,18 @@ void holder_of_a_lock_is_lost() {
   CHECK(is_fault(MPI_File_close(&file)));
 }
 
+void holder_of_a_lock_is_lost_before_a_shrink() {
+  MPI_File file = open_and_stop_in_a_lock();
+  CHECK_EQ(write_under_a_lock(file), MPIX_ERR_PROC_FAILED);
+  CHECK(is_fault(MPI_File_close(&file)));
+  MPI_Comm rest = shrunk(MPI_COMM_WORLD);
+  CHECK_OK(MPI_File_open(rest, "data", MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+  CHECK_OK(MPI_File_set_atomicity(file, 1));
+  CHECK_OK(write_under_a_lock(file));
+  CHECK_OK(MPI_File_close(&file));
+  CHECK_OK(MPI_Comm_free(&rest));
+}
+
 void holder_of_a_lock_is_lost_before_a_restart() {
   MPI_Comm_set_errhandler(MPI_COMM_WORLD, MPI_ERRORS_ARE_FATAL);
   MPI_File_set_errhandler(MPI_FILE_NULL, MPI_ERRORS_ARE_FATAL);
@@ -626,6 +638,7 @@ int main(int argc, char** argv) {
                        SCENARIO(threads_append_at_once),
                        SCENARIO(appends_while_rank_0_computes),
                        SCENARIO(holder_of_a_lock_is_lost),
+                       SCENARIO(holder_of_a_lock_is_lost_before_a_shrink),
                        SCENARIO(holder_of_a_lock_is_lost_before_a_restart),
                        SCENARIO(ranks_share_a_region),
                        SCENARIO(external32_displacements),

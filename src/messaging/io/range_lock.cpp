@@ -22,16 +22,21 @@ constexpr Duration patience_after_death = 2s;
 constexpr Duration pause_min = 20us;
 constexpr Duration pause_max = 20ms;
 
-// A lock may lie beyond the end of the file. Each attempt has a petabyte of offsets to itself.
-Extent shifted_for(Generation attempt, Extent range) {
+// A lock may lie beyond the end of the file. Each attempt, and each death within it, moves the
+// locks on by a petabyte.
+Extent shifted_for(Generation attempt, std::uint64_t deaths, Extent range) {
   constexpr std::int64_t spacing = std::int64_t{1} << 50;
-  constexpr int attempts_apart = 1024;
-  return {range.offset + attempt % attempts_apart * spacing, range.size};
+  constexpr int attempts_apart = 32;
+  constexpr int deaths_apart = 127;  // A prime, since a node's ranks all die at once.
+  const auto place =
+      static_cast<std::int64_t>(attempt % attempts_apart * deaths_apart + deaths % deaths_apart);
+  return {range.offset + place * spacing, range.size};
 }
 
 }  // namespace
 
-Locks::Locks(messaging::Communicator& comm, bool by_messages) : comm_(comm) {
+Locks::Locks(messaging::Communicator& comm, bool by_messages, std::uint64_t deaths)
+    : comm_(comm), deaths_(deaths) {
   if (by_messages) go_by_messages();
 }
 
@@ -55,7 +60,9 @@ void Locks::unlock_at_server() {
 }
 
 RangeLock::RangeLock(Locks& locks, int file, Extent range, bool is_exclusive)
-    : locks_(locks), file_(file), range_(shifted_for(locks.comm_.engine().self().attempt, range)) {
+    : locks_(locks),
+      file_(file),
+      range_(shifted_for(locks.comm_.engine().self().attempt, locks.deaths_, range)) {
   if (range_.size == 0) return;
   outcome_ = locks.window_ ? Outcome{.status = locks.lock_at_server()}
                            : take(is_exclusive ? F_WRLCK : F_RDLCK);

@@ -13,7 +13,8 @@ namespace tocsin::io {
 // that any member's death fails it.
 class Locks {
  public:
-  Locks(messaging::Communicator& comm, bool by_messages);
+  // `deaths` is the same at every member: how many one of them knew of when they opened the file.
+  Locks(messaging::Communicator& comm, bool by_messages, std::uint64_t deaths);
 
   // Every member has to call this at once, while none of them holds an fcntl lock.
   void go_by_messages();
@@ -25,6 +26,7 @@ class Locks {
   void unlock_at_server();
 
   messaging::Communicator& comm_;
+  std::uint64_t deaths_;
   std::optional<messaging::one_sided::MessageWindow> window_;
   bool is_busy_ = false;  // Some thread of this process holds the window's lock, or waits for it.
 };
@@ -33,8 +35,8 @@ class Locks {
 //
 // The kernel releases the lock of a process that dies. But a process on an evicted node may be
 // stopped, or cut off, and keep its lock for good. So the wait ends with an error at a revoke, or
-// soon after a member's death is known, and a restarted job locks other bytes than its last
-// attempt.
+// soon after a member's death is known, and a job that has restarted, or has opened the file since
+// a death, locks other bytes than before.
 class RangeLock {
  public:
   RangeLock(Locks& locks, int file, Extent range, bool is_exclusive);

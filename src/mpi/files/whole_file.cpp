@@ -65,7 +65,7 @@ int open_here(File& file, bool may_create) {
 
 // Collective. The file system may be mounted differently on each node. `restores` is this process's
 // count of them from before it opened the file.
-messaging::Status examine_file_system(File& file, std::uint64_t restores) {
+messaging::Status examine_file_system(File& file, std::uint64_t restores, std::uint64_t deaths) {
   constexpr std::int64_t cached = 1;
   constexpr std::int64_t locks_are_local = 2;
   constexpr std::int64_t restored = 4;
@@ -79,7 +79,7 @@ messaging::Status examine_file_system(File& file, std::uint64_t restores) {
   // A restore may move ranks to hosts that cache it, and this cannot change within a collective.
   const bool may_move = file.comm->engine().agent_client().startup_info().is_protected;
   file.is_cached_anywhere = (traits & cached) != 0 || (may_move && spans_nodes);
-  file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0);
+  file.locks = std::make_unique<io::Locks>(*file.comm, (traits & locks_are_local) != 0, deaths);
   if ((traits & restored) != 0 || is_restored()) adapt_to_restore(file);
   return status;
 }
@@ -90,6 +90,7 @@ struct Opening {
   int error = 0;
   std::int64_t size = 0;
   std::uint64_t nonce = 0;  // Names the file of the shared pointer.
+  std::uint64_t deaths = 0;
 };
 
 // The ranks then wait for each other, so that a slow one's earlier write cannot undo a truncation.
@@ -146,6 +147,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (comm.rank() == 0) {
     opening.error = open_here(*file, true);
     opening.size = io::size_of(file->descriptor.get()).size;
+    opening.deaths = comm.engine().agent_client().board().failures().size();
     std::random_device random;
     opening.nonce = std::uniform_int_distribution<std::uint64_t>()(random);
   }
@@ -157,7 +159,7 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
-  status = examine_file_system(*file, restores);
+  status = examine_file_system(*file, restores, opening.deaths);
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(
