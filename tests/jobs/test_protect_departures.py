@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
-from harness import processes, program
+from harness import processes, program, tool
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -271,3 +271,12 @@ def test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on(job):
     for _ in range(3):
         assert tocsin(job, "checkpoint").returncode == 0
     finish_with_no_step_twice(job, 4)
+
+
+@pytest.mark.parametrize("failure", ["MPI_Abort(MPI_COMM_WORLD, 85)", "MPI_Finalize(); return 85"])
+def test_a_program_that_fails_with_85_does_not_pass_for_saved(job, failure):
+    subprocess.run([tool("mpicc"), "-xc", "-", "-o", job.folder / "model"], check=True, text=True,
+                   input=f"#include <mpi.h>\nint main(void) {{ MPI_Init(0, 0); {failure}; }}")
+    job.start("./model", flags=[*ON_DEMAND, "--checkpoint-dir", "saved"])
+    assert job.wait() == 1 and "85" in job.stderr
+    assert not (job.folder / "saved" / ".tocsin-stopped").exists()

@@ -43,7 +43,7 @@ void FailureAttribution::on_exit_record(const ExitRecord& record) {
                           : record.rank ? fmt::format("the replacement for rank {}", *record.rank)
                                         : "a spawned process";
   const FailureReport report =
-      make_report(record.time_ns, record.job_status(),
+      make_report(record.time_ns, of_program(record.job_status()),
                   fmt::format("{} (pid {} on {}) {}, {} into the run", who, record.pid,
                               context_.name_of(record.process.node), record.cause(),
                               in_words(Clock::now() - context_.started)));
@@ -88,8 +88,8 @@ void FailureAttribution::on_leftover_killed(const std::string& name) {
 }
 
 void FailureAttribution::abort(const board::Abort& request) {
-  FailureReport report = make_report(wall_clock_ns(), static_cast<std::uint8_t>(request.status),
-                                     request.reason.substr(0, 4096));
+  FailureReport report =
+      make_report(wall_clock_ns(), of_program(request.status), request.reason.substr(0, 4096));
   report.victim = request.victim;
   report.has_grace = request.has_grace;
   publish(key_of(Topic::abort), report);
@@ -236,6 +236,12 @@ protocol::AnnouncementKey FailureAttribution::key_of(Topic topic, ProcessId subj
       topic == Topic::stop || topic == Topic::lost_output || topic == Topic::input;
   subject.attempt = outlasts_attempt ? 0 : attempt_;
   return key_for(topic, subject);
+}
+
+// PETSc, for one, fails with the status that has a batch script run the job again.
+std::uint8_t FailureAttribution::of_program(int status) const {
+  const bool looks_saved = status == saved_status && has_checkpoint_folder(context_.settings);
+  return looks_saved ? 1 : static_cast<std::uint8_t>(status);
 }
 
 FailureAttribution::FailureReport FailureAttribution::make_report(std::int64_t time_ns,

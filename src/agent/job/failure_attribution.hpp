@@ -89,6 +89,8 @@ class FailureAttribution {
   };
 
   [[nodiscard]] protocol::AnnouncementKey key_of(Topic topic, ProcessId subject = {}) const;
+  // The job's status, if the program has failed with this one.
+  [[nodiscard]] std::uint8_t of_program(int status) const;
   [[nodiscard]] FailureReport make_report(std::int64_t time_ns, std::uint8_t status,
                                           std::string text) const;
   void publish(protocol::AnnouncementKey key, const FailureReport& report);
