@@ -18,6 +18,10 @@ pytestmark = needs_images
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 PROGRAM = [ORDINARY, "counts_aloud"]
 LIBRARY = BUILD / "lib" / "libmpi.so"
+WAITS_IN_MPI = f"""mpi = ctypes.CDLL("{LIBRARY}")
+mpi.MPI_Init(None, None)
+while not os.path.exists("go"): time.sleep(0.005)
+mpi.MPI_Finalize()"""
 
 
 def start(job, script, shell="sh", flags=PROTECT, **options):
@@ -578,6 +582,29 @@ def test_a_wrapper_that_stays_stopped_is_killed(job, flags, victim):
     job.wait_until(lambda: job.events("death"), "the death")
     assert "stayed stopped" in job.events("death")[0]["cause"]
     assert end(job) == (0 if flags else 128 + signal.SIGKILL)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="needs root")
+@pytest.mark.parametrize("change", ["os.setegid(65534)", "os.setresuid(65534, 0, 0)", "libc.unshare(0x10000000) and print('no namespace')"],
+                         ids=["group", "user", "user namespace"])
+def test_a_rank_that_runs_as_another_user_is_named(job, change):
+    job.start(sys.executable, "-c", f"import ctypes, os, time\nlibc = ctypes.CDLL(None)\n{change}\n{WAITS_IN_MPI}", flags=PROTECT)
+    job.wait_until(lambda: not job.running() or any(event["state"] == "saved" for event in job.events("checkpoint")), "a checkpoint")
+    (job.folder / "go").touch()
+    status = job.wait()
+    if "no namespace" in job.stdout:
+        pytest.skip("user namespaces are not allowed")
+    assert status == 1 and "rank 0 runs as another user or group" in job.stderr
+
+
+def test_a_rank_may_be_a_fork_of_the_process_that_has_loaded_mpi(job):
+    forks = f"import ctypes, os, time\nctypes.CDLL('{LIBRARY}')\nif os.fork(): exit(os.wait()[1] != 0)"
+    job.start(sys.executable, "-c", f"{forks}\n{WAITS_IN_MPI}", ranks=2, flags=PROTECT)
+    for rank in range(2):
+        await_checkpoint(job)
+        assert kill_rank(job, rank)["version"] > 0
+    (job.folder / "go").touch()
+    assert job.wait() == 0 and generation(job) == 2
 
 
 def test_a_wrapper_that_cannot_be_saved_is_named(job, tmp_path):

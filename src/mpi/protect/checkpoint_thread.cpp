@@ -22,6 +22,7 @@
 #include "snapshot/family/rank.hpp"
 #include "snapshot/image/image.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/start.hpp"
 #include "transport/shared_memory/shared_region.hpp"
 
 namespace tocsin::mpi {
@@ -205,6 +206,7 @@ void serve(messaging::Engine& engine, const board::CheckpointChannel& orders,
 }  // namespace
 
 void start_checkpoint_thread(messaging::Engine& engine) {
+  image::start.pid = image::real_pid();  // It may be a fork of the process that loaded this.
   auto [own_end, agent_end] = board::Channel::make_pair();
   engine.agent_client().send(board::OpenCheckpointChannel{}, std::array{agent_end.get()});
   agent_end.reset();

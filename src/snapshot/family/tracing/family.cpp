@@ -20,6 +20,9 @@ using Kind = Exchange::Kind;
 
 constexpr std::string_view container_text =
     "runs in a container that a rollback could not make again; start mpiexec inside the container";
+constexpr std::string_view user_text =
+    "runs as another user or group than mpiexec, which a rollback could not keep; start mpiexec as "
+    "that user";
 
 // Unlike a process's signals to its own threads, it names a sender.
 void send_park_signal(pid_t process, void* stack = nullptr) {
@@ -115,12 +118,14 @@ std::optional<Family::Hindrance> Family::park() {
   if (hindrance_) return hindrance_;
   if (auto hindrance = await_requested_ends()) return hindrance;
   if (is_in_container(rank_)) return Hindrance{Kind::refused, std::string(container_text)};
+  if (has_changed_user(rank_)) return Hindrance{Kind::refused, std::string(user_text)};
   std::optional<Hindrance> found;
   for (auto& [pid, process] : processes_) {
     if (pid == rank_ || process.stage == Process::Stage::parked) continue;
     if (process.is_stopped) return hindrance_in(pid, Kind::postponed, "is stopped");
     if (process.stage == Process::Stage::running) {
       if (is_in_container(pid)) return hindrance_in(pid, Kind::refused, container_text);
+      if (has_changed_user(pid)) return hindrance_in(pid, Kind::postponed, user_text);
       process.stage = Process::Stage::signalled;
       send_park_signal(pid);
     }

@@ -161,6 +161,22 @@ bool is_in_container(pid_t process) {
   });
 }
 
+bool has_changed_user(pid_t process) {
+  const auto identity_of = [](pid_t each) {
+    std::string identity;
+    std::ifstream lines(ShortText("/proc/{}/status", each).c_str());
+    for (std::string line; std::getline(lines, line);) {
+      if (line.starts_with("Uid:") || line.starts_with("Gid:")) identity += line;
+    }
+    return std::array{identity, link_of(each, "ns/user")};
+  };
+  // What cannot be read, as of a process that is ending, is no difference.
+  const auto is_same = [](const std::string& theirs, const std::string& own) {
+    return theirs.empty() || theirs == own;
+  };
+  return !std::ranges::equal(identity_of(process), identity_of(::getpid()), is_same);
+}
+
 Manifest survey_members(std::vector<pid_t> processes, pid_t first, pid_t rank) {
   const auto is_alive = [&](pid_t process) { return std::ranges::count(processes, process) > 0; };
   if (!is_alive(first)) {

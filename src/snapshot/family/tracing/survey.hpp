@@ -17,6 +17,8 @@ namespace tocsin::snapshot::family {
 [[nodiscard]] pid_t parent_of(pid_t process);
 // Whether it has other mounts, another root or other pids than this process.
 [[nodiscard]] bool is_in_container(pid_t process);
+// Or its group, or its user namespace. A restore would give it those of mpiexec.
+[[nodiscard]] bool has_changed_user(pid_t process);
 
 // The rest are for a family that is parked, and throw Error with words that follow "rank N ".
 
