@@ -2,6 +2,7 @@
 
 import ctypes
 import os
+import shutil
 import signal
 import socket
 import subprocess
@@ -144,3 +145,18 @@ def test_input_follows_rank_0_to_another_host(new_site, job):
     job.wait_for_exit(launcher)
     site.wait_until_clean()
     assert finish(job, 3) == 300
+
+
+def test_a_rollback_does_not_use_a_newer_installation(job):
+    prefix = job.folder / "prefix"
+    shutil.copytree(BUILD / "lib", prefix / "lib", symlinks=True, ignore=shutil.ignore_patterns("*.a"))
+    (prefix / "bin").mkdir()
+    for name in "tocsin", "mpiexec":
+        shutil.copy(BUILD / "bin" / name, prefix / "bin", follow_symlinks=False)
+    job.launch(prefix / "bin" / "mpiexec", "-n", 2, "--events", "events.jsonl", *PROTECT, ORDINARY, "counts_aloud")
+    await_checkpoint(job)
+    for name in "bin/tocsin", "lib/libtocsin-family.so":
+        (prefix / name).unlink()
+        (prefix / name).write_text("another build")
+    kill_rank(job, 1)
+    finish(job, 2)

@@ -34,14 +34,14 @@ void HostRestore::prepare(Handler done) {
 
 void HostRestore::fetch_roster(bool recheck) {
   const Roster world{services_.context.settings.rank_count};
-  services_.store.fetch({version_, world.own_shard()}, recheck, lifetime_,
-                        [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
-                          if (!error.empty()) return give_up_version(error);
-                          if (const std::optional<Roster> roster = read_roster(shard))
-                            return start(*roster);
-                          if (!recheck) return fetch_roster(true);
-                          give_up_version("the checkpoint's list of processes is damaged");
-                        });
+  services_.store.fetch(
+      {version_, world.own_shard()}, recheck, lifetime_,
+      [this, recheck](const ImageStore::Shard& shard, const std::string& error) {
+        if (!error.empty()) return give_up_version(error);
+        if (const std::optional<Roster> roster = read_roster(shard)) return start(*roster);
+        if (!recheck) return fetch_roster(true);
+        give_up_version("the checkpoint's list of processes is damaged, or from another build");
+      });
 }
 
 void HostRestore::start(const Roster& roster) {

@@ -56,11 +56,25 @@ Descriptor open_executable(const Member& member, const image::Description& image
   return {};
 }
 
+// The library that lies beside another build of `tocsin` could not read this one's images. A
+// program's first page has its build ID.
+bool is_still_installed(int own) {
+  const auto first_page = [](int file) {
+    std::array<char, image::page_size> page{};
+    std::ignore = ::pread(file, page.data(), page.size(), 0);
+    return page;
+  };
+  const auto path = std::filesystem::path(library_path()).parent_path() / "../bin/tocsin";
+  const Descriptor installed(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
+  return !installed || first_page(installed.get()) == first_page(own);
+}
+
 void execute_under_audit(int executable, const std::string& name) {
   const Descriptor own(::open("/proc/self/exe", O_RDONLY | O_CLOEXEC));
   const std::string path = library_path();
   const Descriptor library(::open(path.c_str(), O_RDONLY));
   if (!library || dynamic_linker_of(executable) != dynamic_linker_of(own.get())) return;
+  if (!is_still_installed(own.get())) return;
 
   // The first of two settings counts. If the library fails to load, the second variable keeps the
   // linker from running the program.
