@@ -21,7 +21,14 @@ too: `test_a_resume_that_is_refused_for_an_open_output_undoes_nothing_and_marks_
 A tester found that this refused a job which had itself moved such a file by way of a bind mount. Any rename or removal of a name on its path now leaves the verdict to the undo:
 `test_nor_is_one_that_it_has_moved_by_way_of_another_mount`.
 
-**Left.** Some refusals still follow the undo, since only that can tell: for an output that has grown or has several names ([test](../../tests/known_bugs/undo/late-refusal-removes-results)), and any by a host with an empty disk of its own for
-`--checkpoint-dir`.
+**Then.** That left many refusals behind the undo: for an output that had grown, had several names, shared a name with anything that the job had moved, or had been edited before the job wrote to it again;
+for a change on the second of two file systems; for a user's file in a folder that the job had made; for a working folder or a read-write input that had gone; and any by a host with an empty disk.
 
-Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results, late-refusal-still-removes-results, output-moved-through-second-mount-blocks-resume
+Each output is now judged by one rule before and after the undo. Beforehand it is seen through the records, as the undo will leave it (`snapshot/files/undo/preview.hpp`). One host also audits each journal
+before any is undone. A host with an empty disk finds the journals by the checkpoint's list of outputs. The tests are in `tests/jobs/test_protect_refusals.py`.
+A resume now reads and audits the records twice, and each host that has an open output which differs reads them once more. It fences the earlier run even if it is then refused.
+
+**Left.** Where the records do not show for certain which file will be at the path, the verdict is left to the undo, since a wrong guess would refuse a sound job for good: after an interrupted undo, an exchange, a move by way of another
+mount, or the removal of one of several names ([test](../../tests/known_bugs/undo/late-refusal-for-a-removed-link)). The audit catches any change after the job's own, so that takes an edit while the job ran.
+
+Reproducers: refused-resume-removes-results, resume-refused-for-an-output-removes-results, late-refusal-still-removes-results, output-moved-through-second-mount-blocks-resume, late-refusal-removes-results, namesake-makes-refusal-late

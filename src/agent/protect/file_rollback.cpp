@@ -143,8 +143,9 @@ void FileRollback::undo(const protocol::Plan& plan, JobId saver, const Lifetime&
   ask(describe_undo(plan, saver), caller, std::move(done));
 }
 
-void FileRollback::foresee_undo(JobId saver, const Lifetime& caller, Handler done) {
-  ask(files::Foresee{saver, refresh_}, caller, std::move(done));
+void FileRollback::foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,
+                                Handler done) {
+  ask(files::Foresee{describe_undo(plan, saver), refresh_}, caller, std::move(done));
 }
 
 void FileRollback::check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller,

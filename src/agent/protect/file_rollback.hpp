@@ -46,7 +46,7 @@ class FileRollback {
   void note_missing_disks() { lacks_disks_ = true; }
   // Of the version that is being restored. `refresh` checks them.
   void expect(const std::vector<HostFiles>& outputs, const protocol::Placement& placement);
-  void foresee_undo(JobId saver, const Lifetime& caller, Handler done);
+  void foresee_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void check_undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void undo(const protocol::Plan& plan, JobId saver, const Lifetime& caller, Handler done);
   void refresh(const Lifetime& caller, Handler done);

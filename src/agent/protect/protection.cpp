@@ -113,8 +113,8 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
   if (stamp != settled_.stamp) return on_unavailable("the nodes disagree on the newest checkpoint");
   if (plan.generation > 0 || stamp != 0)
     attempt.local_processes().program().renew_inherited_files(plan.generation);
-  const auto on_held = [this, done](const PhaseResult& result) {
-    result.kind == PhaseResult::Kind::ok ? inspect(done) : on_unavailable(result.reason);
+  const auto on_held = [this, plan, done](const PhaseResult& result) {
+    result.kind == PhaseResult::Kind::ok ? inspect(plan, done) : on_unavailable(result.reason);
   };
   files_.quiesce({stamp}, current_->lifetime, unless_failed(done, [=, this] {
                    stamp == 0 ? done({})
@@ -126,9 +126,9 @@ void Protection::prepare(const protocol::Plan& plan, Attempt& attempt,
 }
 
 // Once an undo has begun, there is nothing left to spare, and other hosts' caches may be stale.
-void Protection::inspect(const std::function<void(PhaseResult)>& done) {
+void Protection::inspect(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done) {
   if (has_undone_ || settled_.job == context_.settings.job) return done({});
-  files_.foresee_undo(settled_.job, current_->lifetime,
+  files_.foresee_undo(plan, settled_.job, current_->lifetime,
                       unless_failed(done, [this, done] { current_->restore->inspect(done); }));
 }
 

@@ -56,7 +56,7 @@ class Protection final : public Rollback {
   void begin_run(const std::function<void(std::uint64_t)>& done);
   void prepare(const protocol::Plan& plan, Attempt& attempt,
                const std::function<void(PhaseResult)>& done);
-  void inspect(const std::function<void(PhaseResult)>& done);
+  void inspect(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   void undo(const protocol::Plan& plan, const std::function<void(PhaseResult)>& done);
   bool on_request(Process& process, board::AgentRequest& request,
                   std::span<Descriptor> descriptors);

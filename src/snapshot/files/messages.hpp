@@ -135,13 +135,13 @@ struct Refresh {
   }
 };
 
-// May follow Quiesce, for a version of an earlier job. It fails if `refresh` is sure to. Until the
-// undo, the processes may then ask which paths it will change (image/inspection.hpp).
+// May follow Quiesce, for a version of an earlier job. It fails if either of these is sure to.
+// Until the undo, the processes may then ask which paths it will change (image/inspection.hpp).
 struct Foresee {
-  JobId saver{};
+  Undo undo;
   Refresh refresh;
 
-  static auto fields(auto& self) { return std::tie(self.saver, self.refresh); }
+  static auto fields(auto& self) { return std::tie(self.undo, self.refresh); }
 };
 
 // Adds another host's journals to this one's list.

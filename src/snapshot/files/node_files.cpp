@@ -14,7 +14,6 @@
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/place.hpp"
 #include "snapshot/files/undo/renewals.hpp"
-#include "snapshot/files/undo/undo.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 
@@ -267,16 +266,22 @@ NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
 }
 
 NodeFiles::Work NodeFiles::on(const Foresee& foresee) {
-  const Refresh& refresh = foresee.refresh;
-  forecast_.emplace(journals_, foresee.saver, quiesced_version_,
-                    refresh.has_outputs() ? OutputStates::journals_since(refresh.first_outputs())
-                                          : std::vector<ListEntry>());
-  outputs_.states().check_open_files(refresh, std::bind_front(&Forecast::may_change, &*forecast_));
+  const auto& [request, refresh] = foresee;
+  if (refresh.has_outputs()) for_each_to_undo(request, rehearse_undo);
+  Forecast::Hints hints{.of_outputs = OutputStates::journals_of(refresh)};
+  if (refresh.has_outputs()) hints.later = OutputStates::journals_since(refresh.first_outputs());
+  forecast_.emplace(journals_, request.saver, request.version, std::move(hints));
+  outputs_.states().check_ahead(refresh, *forecast_);
   return {};
 }
 
 NodeFiles::Work NodeFiles::on(const Undo& request) {
   forecast_.reset();
+  for_each_to_undo(request, undo);
+  return {};
+}
+
+void NodeFiles::for_each_to_undo(const Undo& request, decltype(undo)& action) {
   if (!request.outputs.empty()) {
     outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));
@@ -284,10 +289,9 @@ NodeFiles::Work NodeFiles::on(const Undo& request) {
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {
-    undo(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_),
-         !request.outputs.empty() && journal.has_run_unknown_to(journals_.home()));
+    action(journal, job_, request, std::bind_front(&Journals::is_ignored, &journals_),
+           !request.outputs.empty() && journal.has_run_unknown_to(journals_.home()));
   }
-  return {};
 }
 
 NodeFiles::Work NodeFiles::on(const Refresh& refresh) {

@@ -7,6 +7,7 @@
 #include "snapshot/files/tracing/nameless_files.hpp"
 #include "snapshot/files/tracing/tracer.hpp"
 #include "snapshot/files/undo/forecast.hpp"
+#include "snapshot/files/undo/undo.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -52,6 +53,7 @@ class NodeFiles {
   Work on(const Leave& leave);
   Work on(const Finish& finish);
 
+  void for_each_to_undo(const Undo& request, decltype(undo)& action);
   [[nodiscard]] Bytes save_outputs();
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);

@@ -34,13 +34,15 @@ struct Lane {
 
 bool needs_whole_journal(const Request& request) {
   return std::holds_alternative<Quiesce>(request) || std::holds_alternative<Undo>(request) ||
-         std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request);
+         std::holds_alternative<Leave>(request) || std::holds_alternative<Finish>(request) ||
+         std::holds_alternative<Foresee>(request);
 }
 
 // The job cannot go on if one of these fails.
 bool is_essential(const Request& request) {
   return std::holds_alternative<Cut>(request) || std::holds_alternative<Quiesce>(request) ||
-         std::holds_alternative<Undo>(request) || std::holds_alternative<Refresh>(request);
+         std::holds_alternative<Foresee>(request) || std::holds_alternative<Undo>(request) ||
+         std::holds_alternative<Refresh>(request);
 }
 
 class TracerProcess {

@@ -28,7 +28,7 @@ void check_unless_undone(const std::string& path, const auto& check) {
   }
 }
 
-void check_input(const OpenFile& file, const std::string& path) {
+void check_open_file(const OpenFile& file, const std::string& path) {
   struct stat status {};
   if (::stat(path.c_str(), &status) != 0) throw_system_error(fmt::format("open {} again", path));
   if (!S_ISREG(status.st_mode)) return;
@@ -38,10 +38,13 @@ void check_input(const OpenFile& file, const std::string& path) {
   check_edition(file, path, opened.get());
 }
 
-// The others may be the new job's to give, or have checks of their own as outputs.
-bool is_input(const OpenFile& file, const std::string& path) {
-  return file.kind == OpenFile::Kind::named && file.other == -1 &&
-         (file.status_flags & O_ACCMODE) == O_RDONLY && !path.starts_with("/proc/");
+// One that is inherited may be the new job's to give.
+bool is_opened_again(const OpenFile& file, const std::string& path) {
+  return file.kind == OpenFile::Kind::named && file.other == -1 && !path.starts_with("/proc/");
+}
+
+void check_folder(const std::string& path) {
+  checked(::access(path.c_str(), F_OK), fmt::format("work in {} again", path));
 }
 
 }  // namespace
@@ -58,15 +61,23 @@ void inspect(const Description& image) {
   check_processor(image, this_processor());
   const std::vector<bool> is_written = find_written_mappings(image);
   for (std::size_t index = 0; index < image.mapped_files.size(); ++index) {
-    if (is_written[index]) continue;
     const MappedFile& file = image.mapped_files[index];
     const std::string path = image.text(file.path);
-    check_unless_undone(path, [&] { std::ignore = open_unchanged(path, file.identity); });
+    check_unless_undone(path, [&] {
+      if (is_written[index]) {
+        checked(::access(path.c_str(), F_OK), fmt::format("open {} again", path));
+      } else {
+        std::ignore = open_unchanged(path, file.identity);
+      }
+    });
   }
   for (const OpenFile& file : image.open_files) {
     const std::string path = image.text(file.path);
-    if (is_input(file, path)) check_unless_undone(path, [&] { check_input(file, path); });
+    if (is_opened_again(file, path))
+      check_unless_undone(path, [&] { check_open_file(file, path); });
   }
+  const std::string folder = image.text(image.header.working_folder);
+  check_unless_undone(folder, [&] { check_folder(folder); });
 }
 
 }  // namespace tocsin::image

@@ -36,9 +36,9 @@ namespace tocsin::snapshot::files {
 //   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
-//   claim.JOB.ROUND          Whoever creates it does that round's undo.
-//   progress.WRITER.ROUND    How far an undo has come.
-//   locks.JOB/               See recording/name_locks.hpp.
+//   claim.JOB.ROUND          Whoever creates it does that round's undo. Another is for its
+//   rehearsal. progress.WRITER.ROUND    How far an undo has come. locks.JOB/               See
+//   recording/name_locks.hpp.
 //
 // No tracer ever blocks on another, since that one may be frozen.
 class Journal {

@@ -28,14 +28,17 @@ constexpr std::uint64_t whole_size_max = sample_count * sample_size;
 
 // Of the file's first `size` bytes: all of them, or samples from the first to the last. Zero if it
 // cannot be read.
-std::uint64_t fingerprint_of(const std::string& path, std::uint64_t size) {
-  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  if (!file) return 0;
-  if (size <= whole_size_max) return checksum(read_at(file.get(), 0, size, path));
+std::uint64_t fingerprint_of(const Preview& file, std::uint64_t size) {
+  if (size <= whole_size_max) {
+    const std::optional<Bytes> bytes = file.read(0, size);
+    return bytes ? checksum(*bytes) : 0;
+  }
   RunningChecksum sum;
   const std::uint64_t stride = (size - sample_size) / (sample_count - 1);
   for (std::uint64_t index = 0; index < sample_count; ++index) {
-    sum.add(read_at(file.get(), index * stride, sample_size, path));
+    const std::optional<Bytes> bytes = file.read(index * stride, sample_size);
+    if (!bytes) return 0;
+    sum.add(*bytes);
   }
   return sum.finish();
 }
@@ -47,18 +50,19 @@ constexpr std::string_view since_doubted_checkpoint =
 // time of which there are no records it may be the work of a later run, which is `perhaps_ahead`.
 enum class Difference : std::uint8_t { none, longer, perhaps_ahead, time, contents, gone };
 
-Difference compare(const OutputState& state, const std::vector<TimeRange>& unrecorded) {
-  const std::optional<Status> status = status_of(state.path);
-  if (!status || !status->is_regular()) return Difference::gone;
+Difference compare(const OutputState& state, const Preview& file,
+                   const std::vector<TimeRange>& unrecorded) {
+  const std::optional<Stamp>& stamp = file.stamp();
+  if (!stamp) return Difference::gone;
   const std::uint64_t size = state.stamp.size;
-  if (status->stamp.size < size) return Difference::contents;
+  if (stamp->size < size) return Difference::contents;
   // The size and the time may be right only because an undo has set them.
-  const bool has_stamp = status->stamp == state.stamp;
-  const std::uint64_t fingerprint = fingerprint_of(state.path, size);
+  const bool has_stamp = *stamp == state.stamp;
+  const std::uint64_t fingerprint = fingerprint_of(file, size);
   const bool is_unreadable = fingerprint == 0 || state.fingerprint == 0;
   if (is_unreadable ? !has_stamp : fingerprint != state.fingerprint) return Difference::contents;
   if (has_stamp) return Difference::none;
-  if (status->stamp.size > size) {
+  if (stamp->size > size) {
     const auto is_later = [&](const TimeRange& gap) {
       return gap.first_ns > state.stamp.modified_ns;
     };
@@ -66,6 +70,35 @@ Difference compare(const OutputState& state, const std::vector<TimeRange>& unrec
                                                      : Difference::longer;
   }
   return size <= whole_size_max ? Difference::none : Difference::time;
+}
+
+Difference compare(const OutputState& state, const std::vector<TimeRange>& unrecorded) {
+  return compare(state, Preview(state.path), unrecorded);
+}
+
+using StatesByPath = std::multimap<std::string_view, const OutputState*>;
+
+StatesByPath index_by_path(const std::vector<OutputState>& states) {
+  StatesByPath by_path;
+  for (const OutputState& state : states) by_path.emplace(state.path, &state);
+  return by_path;
+}
+
+// Hosts that write one file each see it at their cut. Only the last sees all of the writes, and
+// even its cache may have old bytes.
+bool is_as_left(const StatesByPath& by_path, const std::string& path, const Preview& file) {
+  const auto [first, last] = by_path.equal_range(path);
+  const bool has_many_writers = by_path.count(path) > 1;
+  return std::any_of(first, last, [&](const auto& each) {
+    return (has_many_writers && file.stamp() == each.second->stamp) ||
+           compare(*each.second, file, {}) == Difference::none;
+  });
+}
+
+bool may_go_on(const OutputState& state, Difference difference) {
+  return (state.use == Use::closed ||
+          (state.use == Use::appending && difference == Difference::longer)) &&
+         Journal::has_writer(state.journal, state.writer);
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
@@ -239,7 +272,7 @@ bool OutputStates::bring_up_to_date(Known& known) {
   if (!status || !status->is_regular()) return false;
   if (std::exchange(known.is_stale, false) || status->stamp != state.stamp) {
     state.stamp = status->stamp;
-    state.fingerprint = fingerprint_of(state.path, state.stamp.size);
+    state.fingerprint = fingerprint_of(Preview(state.path), state.stamp.size);
   }
   return true;
 }
@@ -317,24 +350,32 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
   }
 }
 
-void OutputStates::check_open_files(
-    const Refresh& refresh, const std::function<bool(const std::string&)>& may_be_undone) const {
-  const std::vector<OutputState> own = decode(refresh.outputs);
-  const std::vector<OutputState> others = decode(refresh.other_outputs);
-  for (const OutputState& state : own) {
-    const bool is_open = state.use == Use::appending || state.use == Use::writing;
-    if (!is_open || journals_.is_ignored(state.path)) continue;
-    const Difference difference = compare(state, {});
-    if (difference == Difference::none || difference == Difference::longer) continue;
-    // Another host may have seen more of it, and the job may have changed it under another name.
-    const Status status = status_of(state.path).value_or(Status{});
-    const auto has_seen_it_so = [&](const OutputState& other) {
-      return &other != &state && other.path == state.path &&
-             (other.stamp == status.stamp || compare(other, {}) == Difference::none);
+std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
+  std::set<std::string> journals;
+  for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
+    for (OutputState& state : decode(*parts)) journals.insert(std::move(state.journal));
+  }
+  return journals;
+}
+
+void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const {
+  std::vector<OutputState> states = decode(refresh.outputs);
+  const std::size_t own_count = states.size();
+  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  const StatesByPath by_path = index_by_path(states);
+  const std::vector<TimeRange> unrecorded = unrecorded_times(refresh);
+  for (const OutputState& state : states | std::views::take(own_count)) {
+    if (state.use == Use::changed || journals_.is_ignored(state.path) ||
+        may_go_on(state, Difference::gone)) {
+      continue;
+    }
+    const auto will_do = [&](const Preview& file) {
+      return is_as_left(by_path, state.path, file) ||
+             may_go_on(state, compare(state, file, unrecorded));
     };
-    if (status.links <= 1 && std::ranges::none_of(own, has_seen_it_so) &&
-        std::ranges::none_of(others, has_seen_it_so) && !may_be_undone(state.path))
-      refuse(state, difference);
+    if (will_do(Preview(state.path))) continue;
+    const std::optional<Preview> undone = forecast.preview(state.path);
+    if (undone && !will_do(*undone)) refuse(state, compare(state, *undone, unrecorded));
   }
 }
 
@@ -342,28 +383,14 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
   std::vector<OutputState> states = decode(refresh.outputs);
   const std::size_t own_count = states.size();
   std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
-  std::multimap<std::string_view, const OutputState*> by_path;
-  for (const OutputState& state : states) by_path.emplace(state.path, &state);
-  // Hosts that write one file each see it at their cut. Only the last sees all of the writes, and
-  // even its cache may have old bytes.
-  const auto is_as_left = [&](const std::string& path) {
-    const auto [first, last] = by_path.equal_range(path);
-    const bool has_many_writers = by_path.count(path) > 1;
-    return std::any_of(first, last, [&](const auto& each) {
-      const std::optional<Status> status = has_many_writers ? status_of(path) : std::nullopt;
-      return (status && status->stamp == each.second->stamp) ||
-             compare(*each.second, unrecorded_) == Difference::none;
-    });
-  };
+  const StatesByPath by_path = index_by_path(states);
 
-  // The job may come to a file from such a time only in a later run, or on another host.
+  unrecorded_ = unrecorded_times(refresh);
   doubtful_inputs_.clear();
   for (const Bytes& part : refresh.outputs) {
     const HostOutputs host = decode_host(part);
-    for (const TimeRange& gap : host.unrecorded) add_unrecorded_time(gap);
     doubtful_inputs_.insert(host.doubtful_inputs.begin(), host.doubtful_inputs.end());
   }
-  if (refresh.resumes && refresh.has_outputs()) note_unrecorded_time(refresh);
   known_.clear();
   doubts_.clear();
   has_doubted_inode_ = false;
@@ -377,7 +404,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     // Another host's file matters only if this one shares its disk.
     if (!is_own && (is_open || !needs_look || !Journal::has_writer(state.journal, state.writer)))
       continue;
-    const bool differs = needs_look && !is_as_left(state.path);
+    const bool differs = needs_look && !is_as_left(by_path, state.path, Preview(state.path));
     if (differs && is_own && state.use != Use::changed) check(state, warnings);
     // An empty file may be only a mark, which the user may well remove.
     if (differs && !is_open &&
@@ -398,12 +425,23 @@ void OutputStates::on_run_begun() {
   if (std::exchange(signs_other_registers_, false)) register_.sign_others();
 }
 
-void OutputStates::add_unrecorded_time(const TimeRange& gap) {
-  if (std::ranges::count(unrecorded_, gap) == 0) unrecorded_.push_back(gap);
+// The job may come to a file from such a time only in a later run, or on another host.
+std::vector<TimeRange> OutputStates::unrecorded_times(const Refresh& refresh) const {
+  std::vector<TimeRange> gaps = unrecorded_;
+  const auto add = [&](const TimeRange& gap) {
+    if (std::ranges::count(gaps, gap) == 0) gaps.push_back(gap);
+  };
+  for (const Bytes& part : refresh.outputs) {
+    const HostOutputs host = decode_host(part);
+    std::ranges::for_each(host.unrecorded, add);
+  }
+  if (!refresh.resumes || !refresh.has_outputs()) return gaps;
+  if (const std::optional<TimeRange> gap = unrecorded_time_before_run(refresh)) add(*gap);
+  return gaps;
 }
 
 // A file server's clock may be ahead of the hosts', so the files' own times count too.
-void OutputStates::note_unrecorded_time(const Refresh& refresh) {
+std::optional<TimeRange> OutputStates::unrecorded_time_before_run(const Refresh& refresh) const {
   const RunRegister::Receipt receipt = decode_host(refresh.first_outputs()).receipt;
   bool has_all_records = true;
   std::int64_t cut_ns = 0;
@@ -425,15 +463,14 @@ void OutputStates::note_unrecorded_time(const Refresh& refresh) {
     }
   }
   const std::optional<Status> began = status_of(join(home_, "home." + writer_));
-  if (began && !has_all_records) add_unrecorded_time({cut_ns + 1, began->stamp.modified_ns - 1});
+  if (!began || has_all_records) return std::nullopt;
+  return TimeRange{cut_ns + 1, began->stamp.modified_ns - 1};
 }
 
 // For a file that differs from `state`.
 void OutputStates::check(const OutputState& state, std::vector<std::string>& warnings) const {
   const Difference difference = compare(state, unrecorded_);
-  const bool may_go_on =
-      state.use == Use::closed || (state.use == Use::appending && difference == Difference::longer);
-  if (!may_go_on || !Journal::has_writer(state.journal, state.writer)) refuse(state, difference);
+  if (!may_go_on(state, difference)) refuse(state, difference);
   if (difference != Difference::longer) return;
   warnings.push_back(fmt::format("somebody else has added to {} since the checkpoint", state.path));
 }

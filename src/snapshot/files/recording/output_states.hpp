@@ -1,6 +1,5 @@
 #pragma once
 
-#include <functional>
 #include <map>
 #include <ranges>
 #include <set>
@@ -8,6 +7,7 @@
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/run_register.hpp"
 #include "snapshot/files/recording/changes.hpp"
+#include "snapshot/files/undo/forecast.hpp"
 
 namespace tocsin::snapshot::files {
 
@@ -36,7 +36,7 @@ struct OutputState {
 // journal cannot tell, since it knows only what was changed after the checkpoint.
 //
 // A checkpoint holds the state of the outputs that are open, and of those written last. A job that
-// resumes compares them, once the undo is done:
+// resumes compares them as the undo will leave them, and again once that is done:
 //
 //   changed or gone, and open or its journal is gone    the job ends
 //   changed or gone, and closed                         the job ends only if it opens the file to
@@ -95,16 +95,17 @@ class OutputStates {
   void on_run_begun();
   // Before the job resumes from `version`, which holds this. Throws Error, as told above.
   void check_no_lost_run(const Bytes& saved, std::uint64_t version);
-  // Before the undo. Throws Error for an open output that `restore` is sure to refuse.
-  void check_open_files(const Refresh& refresh,
-                        const std::function<bool(const std::string&)>& may_be_undone) const;
+  // The journals that the outputs were written under. Throws Error.
+  [[nodiscard]] static std::set<std::string> journals_of(const Refresh& refresh);
+  // Before the undo. Throws Error for an output that `restore` is sure to refuse.
+  void check_ahead(const Refresh& refresh, Forecast& forecast) const;
   // Takes over the files of the ranks that now run here. Returns warnings. Throws Error.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh);
 
  private:
   [[nodiscard]] static bool bring_up_to_date(Known& known);
-  void add_unrecorded_time(const TimeRange& gap);
-  void note_unrecorded_time(const Refresh& refresh);
+  [[nodiscard]] std::vector<TimeRange> unrecorded_times(const Refresh& refresh) const;
+  [[nodiscard]] std::optional<TimeRange> unrecorded_time_before_run(const Refresh& refresh) const;
   [[nodiscard]] bool is_unlisted(const std::string& path) const;
   [[nodiscard]] const TimeRange* gap_of(const std::string& path) const;
   void check_not_written_later(const std::string& path) const;

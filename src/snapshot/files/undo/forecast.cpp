@@ -5,50 +5,87 @@
 #include <ranges>
 
 #include "snapshot/files/undo/foreign_changes.hpp"
+#include "snapshot/files/undo/undo.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
-// The job may have reached the file, or a folder above it, by way of another mount.
-bool has_moved_a_namesake(const History& history, const std::string& path) {
-  return std::ranges::any_of(history.steps, [&](const History::Step& step) {
-    const auto is_on_path = [&](const std::string& moved) {
-      return (path + "/").find(moved.substr(moved.rfind('/') + 1).insert(0, "/") + "/") !=
-             path.npos;
-    };
-    if (const auto* renamed = std::get_if<Renamed>(&step.entry))
-      return is_on_path(renamed->path) || is_on_path(renamed->to);
-    const auto* removed = std::get_if<Removed>(&step.entry);
-    return removed != nullptr && is_on_path(removed->path);
-  });
+// The user may have moved a folder since, and left a link to it.
+std::string real_path_of(const std::string& path) {
+  std::error_code error;
+  std::string real = std::filesystem::weakly_canonical(path, error);
+  if (error) throw LookupError(path, error.value());
+  return real;
+}
+
+bool may_touch(const History& history, const std::string& path, const std::string& real) {
+  return is_changed_by_job(history, path) || is_changed_by_job(history, real) ||
+         std::ranges::any_of(history.steps, [&](const History::Step& step) {
+           return moves_a_namesake(step, real);
+         });
 }
 
 }  // namespace
 
+// A host with an empty disk may have yet to learn of the journals from the others.
+bool Forecast::lacks_list() const {
+  const auto is_savers = [this](const std::string& writer) {
+    return writer.starts_with(job_name(saver_));
+  };
+  return !journals_.is_home_shared() && std::ranges::none_of(journals_.home().writers(), is_savers);
+}
+
+bool Forecast::has_journal_for(const std::string& path) const {
+  std::string folder = parent_of(path);
+  std::optional<Status> status;
+  while (!(status = cached_status_of(folder)) && folder != "/") folder = parent_of(folder);
+  const Journal* journal = status ? journals_.find_on(status->id.device) : nullptr;
+  return journal != nullptr && journal != &journals_.home();
+}
+
+const std::vector<History>& Forecast::histories() {
+  if (histories_) return *histories_;
+  journals_.listing().add(hints_.later);
+  journals_.open_listed();
+  if (lacks_list()) {
+    for (const std::string& folder : hints_.of_outputs) {
+      if (!folder.ends_with("/undo")) journals_.open(folder);  // That is another host's home.
+    }
+  }
+  std::vector<History> histories;
+  for (const Journal& journal : journals_.opened() | std::views::values) {
+    if (has_waiver(journal, version_)) continue;
+    histories.push_back(read_history(journal, version_));
+    // This corrects the paths of the steps.
+    std::ignore = Lineage(histories.back(), std::bind_front(&Journals::is_ignored, &journals_));
+  }
+  return histories_.emplace(std::move(histories));
+}
+
 bool Forecast::may_change(const std::string& path) {
   try {
-    if (!histories_) {
-      // A host with an empty disk may have yet to learn of the journals from the others.
-      const auto is_savers = [this](const std::string& writer) {
-        return writer.starts_with(job_name(saver_));
-      };
-      if (std::ranges::none_of(journals_.home().writers(), is_savers)) return true;
-      journals_.listing().add(later_);
-      journals_.open_listed();
-      std::vector<History> histories;
-      for (const Journal& journal : journals_.opened() | std::views::values)
-        histories.push_back(read_history(journal, version_));
-      histories_ = std::move(histories);
-    }
-    // The user may have moved a folder since, and left a link to it.
-    std::error_code error;
-    const std::string real = std::filesystem::weakly_canonical(path, error);
-    return error || std::ranges::any_of(*histories_, [&](const History& history) {
-             return is_changed_by_job(history, path) || is_changed_by_job(history, real) ||
-                    has_moved_a_namesake(history, real);
-           });
+    const std::string real = real_path_of(path);
+    const auto touches = [&](const History& history) { return may_touch(history, path, real); };
+    return std::ranges::any_of(histories(), touches) || (lacks_list() && !has_journal_for(real));
   } catch (const Error&) {
     return true;  // The undo will say what is wrong.
+  }
+}
+
+std::optional<Preview> Forecast::preview(const std::string& path) {
+  try {
+    const std::string real = real_path_of(path);
+    const std::optional<Status> status = look_up(path);
+    const History* found = nullptr;
+    for (const History& history : histories()) {
+      const auto is_twin = [&](const History::Step& step) { return may_write_twin(step, *status); };
+      if (status && std::ranges::any_of(history.steps, is_twin)) return std::nullopt;
+      if (!may_touch(history, path, real)) continue;
+      if (std::exchange(found, &history) != nullptr || real != path) return std::nullopt;
+    }
+    return found == nullptr ? Preview(path) : Preview::after_undo(*found, path);
+  } catch (const Error&) {
+    return std::nullopt;
   }
 }
 

@@ -1,25 +1,38 @@
 #pragma once
 
 #include "snapshot/files/journal/journals.hpp"
-#include "snapshot/files/undo/history.hpp"
+#include "snapshot/files/undo/preview.hpp"
 
 namespace tocsin::snapshot::files {
 
-// Which paths an undo that is still to come may change. When in doubt, any.
+// What an undo that is still to come will do. The journals are read only at the first question,
+// which most jobs never ask.
 class Forecast {
  public:
-  // `later` lists the journals that the job has begun to use since `saver` saved that version.
-  Forecast(Journals& journals, JobId saver, std::uint64_t version, std::vector<ListEntry> later)
-      : journals_(journals), saver_(saver), version_(version), later_(std::move(later)) {}
+  // What the checkpoint and the register of runs know of the journals.
+  struct Hints {
+    std::set<std::string> of_outputs;
+    std::vector<ListEntry> later;  // Those that the job has begun to use since.
+  };
 
-  // The journals are read only at the first call, which most jobs never make.
+  Forecast(Journals& journals, JobId saver, std::uint64_t version, Hints hints)
+      : journals_(journals), saver_(saver), version_(version), hints_(std::move(hints)) {}
+
+  // True when in doubt.
   [[nodiscard]] bool may_change(const std::string& path);
+  // For an output of the checkpoint. Empty when in doubt.
+  [[nodiscard]] std::optional<Preview> preview(const std::string& path);
 
  private:
+  // These throw Error.
+  const std::vector<History>& histories();
+  [[nodiscard]] bool lacks_list() const;
+  [[nodiscard]] bool has_journal_for(const std::string& path) const;
+
   Journals& journals_;
   JobId saver_;
   std::uint64_t version_;
-  std::vector<ListEntry> later_;
+  Hints hints_;
   std::optional<std::vector<History>> histories_;
 };
 

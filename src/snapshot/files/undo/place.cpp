@@ -75,4 +75,8 @@ void throw_changed_by_others(const std::string& path) {
                   shown(path)));
 }
 
+void throw_folder_in_use(const std::string& entry) {
+  throw Error(fmt::format("somebody else has made {}, in a folder that has to be removed", entry));
+}
+
 }  // namespace tocsin::snapshot::files

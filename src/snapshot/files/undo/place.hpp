@@ -33,5 +33,6 @@ class Place {
 [[nodiscard]] Status status_through(int handle, const std::string& path);
 
 [[noreturn]] void throw_changed_by_others(const std::string& path);
+[[noreturn]] void throw_folder_in_use(const std::string& entry);
 
 }  // namespace tocsin::snapshot::files

@@ -140,8 +140,7 @@ void reverse(const Created& record) {
   if (!place.status() || std::remove(place.c_str()) == 0 || errno == ENOENT) return;
   if (errno != ENOTEMPTY && errno != EEXIST) throw_system_error("remove " + record.path);
   const std::vector<std::string> names = list_folder(place.c_str());
-  throw Error(fmt::format("somebody else has made {}, in a folder that has to be removed",
-                          join(record.path, names.empty() ? "" : names.front())));
+  throw_folder_in_use(join(record.path, names.empty() ? "" : names.front()));
 }
 
 void reverse(const Removed& record) {

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 #include <fmt/format.h>
 
+#include <ranges>
+
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/foreign_changes.hpp"
@@ -14,8 +16,8 @@ namespace {
 
 constexpr std::string_view waiver_prefix = "waived.";
 
-bool claim(const Journal& journal, JobId job, std::uint64_t round) {
-  const std::string path = journal.path(fmt::format("claim.{}.{}", job_name(job), round));
+bool claim(const Journal& journal, JobId job, std::uint64_t round, std::string_view part = "") {
+  const std::string path = journal.path(fmt::format("claim.{}.{}{}", job_name(job), round, part));
   const Descriptor claimed(::open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR));
   if (!claimed && errno == EEXIST) return false;
   if (!claimed) throw_system_error("make " + journal.name_of(path));
@@ -67,11 +69,30 @@ std::set<FileId> find_kept_by_others(const Journal& journal, const Lineage& line
   return kept;
 }
 
-std::string describe_cure(const std::string& waiver) {
+// A folder that the job has made cannot be removed while it holds something else. The job may have
+// made that by way of another mount, so only its last name counts.
+void check_made_folders(const Lineage& lineage) {
+  std::set<std::string_view> known;
+  for (const std::string_view path : lineage.names() | std::views::keys)
+    known.insert(path.substr(path.rfind('/') + 1));
+  for (const auto& [path, name] : lineage.names()) {
+    if (!name.is_sure || name.file == nullptr || name.file->is_old) continue;
+    if (name.file->last.type() != S_IFDIR || ::access(path.c_str(), R_OK) != 0) continue;
+    for (const std::string& entry : list_folder(path)) {
+      if (!known.contains(entry)) throw_folder_in_use(join(path, entry));
+    }
+  }
+}
+
+std::string waiver_in(const Journal& journal, std::uint64_t version) {
+  return journal.path(fmt::format("{}{}", waiver_prefix, version));
+}
+
+std::string describe_cure(const Journal& journal, std::uint64_t version) {
   return fmt::format(
       "\n  The job has run with another checkpoint folder: use that. Or put back all that it has "
       "changed on that file system since this checkpoint, and then run `touch {}`.",
-      waiver);
+      journal.name_of(waiver_in(journal, version)));
 }
 
 void drop_records(const Journal& journal, History history, const Undo& request) {
@@ -87,19 +108,58 @@ void remove_waivers(const Journal& journal) {
   if (!waivers.empty()) sync_path(journal.path());
 }
 
+// Returns whether the user has waived the records.
+bool check_reach(const Journal& journal, std::uint64_t version, bool has_strangers) {
+  journal.check_fence();
+  // In this order, since another node may be dropping the records.
+  if (has_strangers && has_waiver(journal, version)) return true;
+  if (!journal.has_forgotten(version)) return false;
+  throw Error(fmt::format("{} no longer has the records of that checkpoint{}", journal.folder(),
+                          has_strangers ? describe_cure(journal, version) : ""));
+}
+
+void check_no_call_under_way(const History& history, const std::set<std::string>& may_wake) {
+  if (const std::optional<std::string> path = find_call_under_way(history, may_wake)) {
+    throw Error(fmt::format(
+        "a node was lost in the midst of changing {}, and may yet wake and finish that", *path));
+  }
+}
+
+// Returns the stamps of the files that it has looked at.
+std::map<FileId, Stamp> audit(const Journal& journal, History& history, const Lineage& lineage,
+                              std::uint64_t version, bool has_strangers) {
+  std::map<FileId, Stamp> stamps;
+  while (const auto path = find_foreign_change(journal, history, lineage, stamps)) {
+    if (drop_changed_marks(history)) continue;
+    if (!has_strangers) throw_changed_by_others(*path);
+    throw Error(fmt::format("{} is not as the job's last run left it{}", *path,
+                            describe_cure(journal, version)));
+  }
+  return stamps;
+}
+
 }  // namespace
+
+bool has_waiver(const Journal& journal, std::uint64_t version) {
+  return status_of(waiver_in(journal, version)).has_value();
+}
+
+void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+                   bool has_strangers) {
+  const bool is_waived = check_reach(journal, request.version, has_strangers);
+  if (is_waived || !claim(journal, job, request.round, ".rehearsal")) return;
+  const std::set<std::string> may_wake = fence(journal, job, request.lost);
+  History history = read_history(journal, request.version);
+  if (!history.interruptions.empty()) return;  // The files are in between states already.
+  check_no_call_under_way(history, may_wake);
+  const Lineage lineage(history, is_ignored);
+  audit(journal, history, lineage, request.version, has_strangers);
+  check_made_folders(lineage);
+}
 
 void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
           bool has_strangers) {
-  journal.check_fence();
-  const std::string waiver = journal.path(fmt::format("{}{}", waiver_prefix, request.version));
-  const std::string cure = has_strangers ? describe_cure(journal.name_of(waiver)) : "";
-  // In this order, since another node may be dropping the records.
-  const bool is_waived = has_strangers && status_of(waiver);
-  if (!is_waived && journal.has_forgotten(request.version)) {
-    throw Error(
-        fmt::format("{} no longer has the records of that checkpoint{}", journal.folder(), cure));
-  }
+  const bool is_waived = check_reach(journal, request.version, has_strangers);
   if (request.only_checks || !claim(journal, job, request.round)) return;
   std::set<std::string> may_wake = fence(journal, job, request.lost);
   break_name_locks(journal);
@@ -108,18 +168,9 @@ void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_
   if (has_strangers) remove_waivers(journal);
   if (history.logs.empty() && history.interruptions.empty()) return;
 
-  if (const std::optional<std::string> path = find_call_under_way(history, may_wake)) {
-    throw Error(fmt::format(
-        "a node was lost in the midst of changing {}, and may yet wake and finish that", *path));
-  }
+  check_no_call_under_way(history, may_wake);
   const Lineage lineage(history, is_ignored);
-  std::map<FileId, Stamp> stamps;
-  while (const auto path = find_foreign_change(journal, history, lineage, stamps)) {
-    if (drop_changed_marks(history)) continue;
-    if (has_strangers)
-      throw Error(fmt::format("{} is not as the job's last run left it{}", *path, cure));
-    throw_changed_by_others(*path);
-  }
+  std::map<FileId, Stamp> stamps = audit(journal, history, lineage, request.version, has_strangers);
   // A file server that is also a node sees its folder as local, while the others cache it.
   publish_paths(journal, history, request);
   Pass(journal, history, request.version, request.round, std::move(may_wake), std::move(stamps),

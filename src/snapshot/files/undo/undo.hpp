@@ -16,4 +16,12 @@ namespace tocsin::snapshot::files {
 void undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
           bool has_strangers = false);
 
+// Throws as `undo` would, but changes none of the job's files. A refusal in one journal must not
+// come after another has been undone.
+void rehearse_undo(Journal& journal, JobId job, const Undo& request, const IsIgnored& is_ignored,
+                   bool has_strangers);
+
+// Whether the user has given that word.
+[[nodiscard]] bool has_waiver(const Journal& journal, std::uint64_t version);
+
 }  // namespace tocsin::snapshot::files

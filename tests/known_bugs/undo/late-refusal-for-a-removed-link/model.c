@@ -1,5 +1,5 @@
-// Every rank keeps `log` open. Once the file `go` is there, rank 0 writes the result, and the job
-// waits for `end`.
+// Every rank keeps `log` open. Once the file `go` is there, rank 0 removes it and writes the result,
+// and the job waits for `end`.
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
@@ -15,6 +15,7 @@ int main(void) {
   if (rank == 0) {
     puts("running"), fflush(stdout);
     while (access("go", F_OK) != 0) usleep(10000);
+    unlink("log");
     FILE* file = fopen("result", "w");
     fputs("42\n", file), fclose(file);
     puts("written"), fflush(stdout);
