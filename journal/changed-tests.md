@@ -541,3 +541,7 @@ the bounds of dynamic thread-local storage, which is now turned off. The crash w
 
 `harness/job.py`, **after `test_a_node_that_loses_most_packets_takes_nobody_with_it` failed once**: jobs on libfabric may leak the provider's two records of a silent connection,
 and nothing else ([why](bugs/silent-connection-fails-sanitized-job.md)).
+
+`test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended` is **stricter**: it let a resume pass unasked after a finished run, if the checkpoint knew no output, which [was a bug](bugs/resume-over-a-lost-run.md).
+`late-refusal-removes-results`, `backup-put-back-by-differences`, `finished-run-leaves-no-trace` and `touch-against-purge-blocks-resume` hold. `test_protect_refusals.py` and `test_protect_lost_runs.py` replace them,
+and two narrower cases show what is left.

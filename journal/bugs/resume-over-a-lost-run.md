@@ -22,13 +22,17 @@ A tester found two needless refusals in that. A `chgrp -R` after a crash made th
 **Cost.** One `touch` by hand after such a restore, also where the files had been put back too, and after a folder has been moved to another disk following a crash, or the register removed by hand.
 One host lists the working folder, and the one that holds the checkpoint folder, when a run starts. What a checkpoint holds has changed.
 
-**Left.** A run that finishes removes the register. If the checkpoint knows no output in the working folder, that looks like a scratch folder that the site has emptied, and a job must
-resume after that unattended. So only the guards apply (`tests/known_bugs/undo/finished-run-leaves-no-trace`). To keep the register would leave a hidden folder behind for good.
+**Then.** Three holes were left.
 
-A backup of a running job that is put back by its differences alone, as `rsync -a --delete` does, may only remove records, and touch no mark
-(`tests/known_bugs/undo/backup-put-back-by-differences`). The run is one that the folder knows, so the register does not tell either. It would have to hold how far each run has come,
-which takes a write to the working folder at each checkpoint, and still misses the time since the last. That has not been tried.
+| Hole | Fix | Cost |
+|---|---|---|
+| A backup of a running job that is put back by its differences, as by `rsync -a --delete`, touches no mark, and its run is one that the folder knows | Each node keeps how far its records go in the name of a mark in the register. A folder that has less needs the user's word | One `rename` for each record that is synced |
+| A `touch` of the folder's files after a crash made it pass for a backup | The marks' times no longer count if the register vouches for all records | |
+| A run that finishes removes the register. If the checkpoint knows no output in the working folder, that looked like a folder that the site has emptied | A run that may have a second checkpoint folder leaves an extended attribute on the working folder (`snapshot/files/journal/finish_trace.hpp`). Where there are none, anything in that folder from before the checkpoint shows that it was not emptied | That attribute stays, with at most 512 bytes. Without attributes, a register that was removed by hand needs the user's word |
 
-**Open.** A tester found that a `touch` of the folder's files after a crash now makes it pass for a backup. The wrong answer was worse, so the fix stays. ([test](../../tests/known_bugs/undo/touch-against-purge-blocks-resume))
+**Left.** A folder without attributes that has only newer files may have been emptied and staged again, after which a job must resume unattended. So only the guards apply
+([test](../../tests/known_bugs/undo/finished-run-without-attributes)), as they do if the attribute cannot be set. Only a file could tell the two apart, and promise 14 allows none to stay.
 
-Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, backup-put-back-in-place-passes-for-original, job-that-renamed-its-folder-cannot-resume
+The register's marks are not synced, so a loss of power may hide that a backup lacks the last few seconds.
+
+Reproducers: backup-renames-later-runs-file, backup-repeats-in-file-that-was-empty, backup-sees-later-runs-files, restored-rank-reads-on-in-later-runs-file, fresh-run-between-repeats-records, chgrp-after-crash-blocks-resume, backup-put-back-in-place-passes-for-original, job-that-renamed-its-folder-cannot-resume, backup-put-back-by-differences, touch-against-purge-blocks-resume, finished-run-leaves-no-trace

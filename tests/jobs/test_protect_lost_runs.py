@@ -3,8 +3,9 @@
 import subprocess
 
 import pytest
+from harness import tool
 from protecting import needs_images
-from test_protect_resuming import ON_DISK, STEPS, go_on, insist, kill_all, save_at, stop_at
+from test_protect_resuming import ON_DISK, STEPS, go_on, insist, kill_all, needs_root, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -138,3 +139,75 @@ def test_a_backup_that_is_copied_into_the_folder_itself_does_need_it(start, clea
     kill_all(job)
     shell(job, f"sleep 0.1; rm -r saved/undo/[0-9]* {clearing} -f; cp -r backup/. saved; touch b")
     insist(start(*steps))
+
+
+@pytest.mark.parametrize("earlier", ["0:true", "0:echo 1 > early"], ids=["first-records", "later-records"])
+@pytest.mark.parametrize("restoring", [
+    "rm -r saved/undo/[0-9]*; cp -a backup/saved/undo/clock backup/saved/undo/[0-9]* saved/undo",
+    "cp -a backup/. .",
+], ids=["by-differences", "over-the-register"])
+def test_and_so_does_one_that_touches_no_mark(start, earlier, restoring):
+    steps = "0:echo 0 > log", "@a", earlier, "@b", TAKE_FIRST_FREE_NAME, "@c"
+    job = start(*steps)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    shell(job, "mkdir backup; cp -a saved .tocsin-undo-* backup")
+    go_on(job, "b", to="c")
+    kill_all(job)
+    shell(job, restoring)
+    insist(start(*steps))
+    shell(job, "rm -f part-1 early")
+    accepted = start(*steps)
+    accepted.wait_for_output("^at c")
+    kill_all(accepted)
+    shell(job, "touch c")
+    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+
+
+def test_files_that_were_touched_to_keep_them_from_a_purge_are_no_backup(start):
+    steps = "@a", TAKE_FIRST_FREE_NAME, "@b"
+    job = start(*steps)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    for _ in range(2):
+        kill_all(job)
+        shell(job, "sleep 0.1; find saved .tocsin-undo-* -exec touch -h {} +")
+        job = start(*steps)
+        job.wait_for_output("^at b")
+    shell(job, "touch b")
+    assert job.wait() == 0 and not (job.folder / "part-2").exists()
+
+
+@pytest.mark.parametrize("stand_in", ["cp -a away saved", "true"], ids=["copy", "afresh"])
+def test_a_run_that_has_finished_with_another_folder_is_noticed_without_any_output(start, stand_in):
+    steps = "@a", TAKE_FIRST_FREE_NAME
+    job = start(*steps)
+    stop_at(job, "a")
+    shell(job, f"mv saved away; sleep 0.1; {stand_in}")
+    assert start(*steps).wait() == 0 and not list(job.folder.glob(".tocsin-*"))
+    shell(job, "rm -r saved; mv away saved")
+    insist(start(*steps))
+    shell(job, "rm part-1")
+    assert start(*steps).wait() == 0 and not (job.folder / "part-2").exists()
+
+
+@pytest.mark.parametrize("file_system", [None, pytest.param("ramfs", marks=needs_root)], ids=["with-attributes", "without"])
+@pytest.mark.parametrize("is_emptied", [False, True])
+def test_that_is_told_from_a_working_folder_that_the_site_has_emptied(job, file_system, is_emptied):
+    script = f"""
+        {f"mount -t {file_system} disk work" if file_system else ""}
+        run() {{ "$@" --wdir work {STEPS} @../a "$STEP"; }}
+        touch work/input
+        run "$@"; touch a
+        if {str(is_emptied).lower()}; then
+          find work -mindepth 1 -delete; sleep 0.1; touch work/input
+        else
+          mv saved away; sleep 0.1; cp -a away saved; run "$@"; rm -r saved; mv away saved
+        fi
+        run "$@"
+    """
+    (job.folder / "work").mkdir()
+    job.launch(*(["unshare", "--mount"] if file_system else []), "env", f"STEP={TAKE_FIRST_FREE_NAME}", "sh", "-c", script, "sh",
+               tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
+    save_at(job, "../a", "--stop")
+    assert (job.wait() == 0) == is_emptied and ("has no records of that" in job.stderr) != is_emptied

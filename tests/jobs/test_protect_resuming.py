@@ -451,10 +451,8 @@ def test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_append
     right = processes.text_of(job.folder / "log")
     assert job.launch("sh", "-c", "mv saved original; cp -a original saved").wait() == 0
     end(start())
-    has_finished = (job.folder / "saved/.tocsin-finished").exists()
     assert job.launch("sh", "-c", "rm -r saved; sleep 0.1; mv original saved; touch b").wait() == 0
-    if first or not has_finished:
-        insist(start())
+    insist(start())
     for _ in range(2):
         refused = start()
         assert refused.wait() == 1 and f"{job.folder}/log has" in refused.stderr and "a later run" in refused.stderr

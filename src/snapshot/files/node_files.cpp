@@ -139,7 +139,9 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                .may_be_undone =
                    [this](const std::string& path) {
                      return !forecast_ || forecast_->may_change(path);
-                   }}) {}
+                   }}) {
+  journals_.home().on_commit(std::bind_front(&OutputStates::on_home_commit, &outputs_.states()));
+}
 
 bool NodeFiles::can_serve(const Request& request) const {
   return tracer_.is_idle() ||

@@ -91,6 +91,13 @@ void Journal::commit() {
   commit(*log_);
   if (size_note_)
     write_log_size(size_note_.get(), log_->committed(), sibling_of(log_->path(), "size"));
+  if (on_commit_) on_commit_({version_, time_});
+}
+
+// An undo empties a version's folder, but does not remove it.
+bool Journal::has_reached(Reach reach) const {
+  return look_up(path("clock")).value_or(Status()).stamp.size >= reach.time &&
+         (look_up(path(std::to_string(reach.version))) || has_forgotten(reach.version));
 }
 
 // A node that undoes sets the fence and then reads the logs. This node writes its log and then
@@ -295,7 +302,6 @@ std::uint64_t Journal::identity(const std::string& writer) const {
     const std::optional<Status> status = status_of(handle.get());
     traits.push_back(status ? generation_of(handle.get(), *status) : 0);
     if (traits.back() == 0) return 0;
-    if (status->is_regular()) traits.push_back(status->stamp.modified_ns);
   }
   return checksum(wire::encode(traits));
 }

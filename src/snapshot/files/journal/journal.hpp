@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <set>
 
 #include "base/error.hpp"
@@ -23,6 +24,7 @@ namespace tocsin::snapshot::files {
 //   home.WRITER              This is that node's home journal.
 //   ended.WRITER             In a durable home journal: that node's tracer has ended in good order.
 //   other.*, used.*          In a home journal, the list of all (listing.hpp).
+//   reached.WRITER.VERSION.TIME  In a register of runs: how far that node's records go.
 //   register.KEY             In a home journal, leads to a register of runs (run_register.hpp).
 //   accepted.KEY             In a home journal that may be incomplete: the job is to resume anyway.
 //   VERSION/log.WRITER.N     What that node changed after that version.
@@ -43,6 +45,12 @@ namespace tocsin::snapshot::files {
 // No tracer ever blocks on another, since that one may be frozen.
 class Journal {
  public:
+  // How far a node's records go: the version that the last comes after, and its time.
+  struct Reach {
+    std::uint64_t version = 0;
+    std::uint64_t time = 0;
+  };
+
   Journal(JournalFolder folder, std::string writer, bool durable);
 
   // These are JournalFolder's. Paths that other members return are under `path()`.
@@ -70,6 +78,10 @@ class Journal {
   // After this the recorded changes may go ahead. It fails if this node is fenced.
   void commit();
   void commit(LogWriter& log) const;
+  // It is called after each such commit, and before the changes.
+  void on_commit(std::function<void(Reach)> handler) { on_commit_ = std::move(handler); }
+  // False if this is a backup, made before those records.
+  [[nodiscard]] bool has_reached(Reach reach) const;
   // Records are undone on the assumption that all changes by path before the last one happened. So
   // a durable journal syncs this folder before its next commit.
   void on_folder_changed(std::string folder);
@@ -118,8 +130,8 @@ class Journal {
   // Tells this home journal from any copy, even one of hard links, and the mark of `writer` from
   // one that has been copied into it. Zero if the file system cannot.
   [[nodiscard]] std::uint64_t identity(const std::string& writer) const;
-  // For one that `is_copy` doubts: whether only its modes, owners or links have been touched since
-  // it had that identity.
+  // For one that `is_copy` doubts: whether its files are still the ones that had that identity.
+  // They may have been touched, or overwritten in place.
   [[nodiscard]] bool is_original(const std::string& writer, std::uint64_t earlier_identity) const;
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
 
@@ -140,6 +152,7 @@ class Journal {
   Descriptor size_note_;
   Descriptor sign_of_life_;
   std::set<std::string> unsynced_;
+  std::function<void(Reach)> on_commit_;
 };
 
 }  // namespace tocsin::snapshot::files

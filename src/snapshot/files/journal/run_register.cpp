@@ -3,15 +3,19 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <cstdio>
 
 #include "base/checksum.hpp"
 #include "base/mark_file.hpp"
+#include "snapshot/files/journal/finish_trace.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::string_view note_prefix = "register.";
 constexpr const char* made_way_mark = "register.removed";
+constexpr const char* second_folder_mark = "register.shared";
+constexpr std::string_view reach_prefix = "reached.";
 constexpr std::string_view lister_prefix = "writer.";
 constexpr std::string_view suffix = ".runs";
 constexpr std::uint32_t naming_attempt = UINT32_MAX;  // No journal has this one.
@@ -24,6 +28,17 @@ std::string job_in(const std::string& path) {
 
 std::optional<JournalFolder> open_register(const std::string& name) {
   return !name.empty() && status_of(name) ? JournalFolder::open(name) : std::nullopt;
+}
+
+// Other nodes may be renaming their marks meanwhile.
+void remove_register(const JournalFolder& folder) {
+  constexpr int tries_max = 100;
+  for (int tries = 0; tries < tries_max; ++tries) {
+    const std::vector<std::string> marks = Journal::files_in(folder.path(), reach_prefix);
+    if (marks.empty()) break;
+    for (const std::string& mark : marks) ::unlink(mark.c_str());
+  }
+  folder.remove();
 }
 
 }  // namespace
@@ -62,6 +77,7 @@ void RunRegister::for_each_nearby(const std::function<void(const JournalFolder&)
 
 void RunRegister::sign_others() const {
   for_each_nearby([this](const JournalFolder& folder) {
+    if (!status_of(note_for(folder.name()))) note_second_folder();
     std::ignore = leave_mark(folder.path(), receipt_.signature) && leave_note(folder.name());
   });
 }
@@ -70,22 +86,33 @@ void RunRegister::remove_unnoted() const {
   if (!journals_.is_home_shared()) for_each_nearby(&JournalFolder::remove);
 }
 
+void RunRegister::note_second_folder() const {
+  std::ignore = leave_mark(home_.path(), second_folder_mark);
+}
+
+std::string RunRegister::note_for(const std::string& name) const {
+  return home_.path(fmt::format("{}{:016x}", note_prefix, checksum(wire::encode(name))));
+}
+
 bool RunRegister::leave_note(const std::string& name) const {
-  const std::string note = fmt::format("{}{:016x}", note_prefix, checksum(wire::encode(name)));
-  return ::symlink(name.c_str(), home_.path(note).c_str()) == 0 || errno == EEXIST;
+  return ::symlink(name.c_str(), note_for(name).c_str()) == 0 || errno == EEXIST;
 }
 
 // A job that cannot sign is only doubted later, so it goes on.
 bool RunRegister::sign_at(const std::string& name) {
   try {
     if (!leave_note(name)) return false;
-    const std::optional<JournalFolder> folder = JournalFolder::make(name);
+    std::optional<JournalFolder> folder = JournalFolder::make(name);
     if (!folder || !leave_mark(folder->path(), receipt_.signature)) return false;
     if (!journals_.is_home_shared())
       std::ignore = leave_mark(folder->path(), std::string(lister_prefix) + home_.writer());
     sync_path(parent_of(name));
     receipt_.stranger_count = count_strangers(*folder);
     receipt_.folder = name;
+    // Only a home journal that all hosts share has the records, and goes into a backup with them.
+    const bool has_mark = journals_.is_home_shared() && leave_mark(folder->path(), reach_name({}));
+    reach_mark_ = has_mark ? folder->path(reach_name({})) : "";
+    signed_ = std::move(folder);
     return true;
   } catch (const Error&) {
     return false;
@@ -107,6 +134,44 @@ std::optional<std::uint64_t> RunRegister::strangers_since(const Receipt& receipt
   return std::max(count_strangers(*folder), receipt.stranger_count) - receipt.stranger_count;
 }
 
+std::string RunRegister::reach_name(Journal::Reach reach) const {
+  return fmt::format("{}{}.{}.{}", reach_prefix, home_.writer(), reach.version, reach.time);
+}
+
+// It is not synced: one that lags only misses a backup from the last moments before a power loss.
+void RunRegister::note_reach(Journal::Reach reach) {
+  if (reach_mark_.empty()) return;
+  const std::string mark = signed_.value().path(reach_name(reach));
+  if (mark == reach_mark_) return;
+  // A file server that has lost its answer reports an error when it is asked again.
+  if (::rename(reach_mark_.c_str(), mark.c_str()) == 0 || status_of(mark)) reach_mark_ = mark;
+}
+
+std::vector<std::string> RunRegister::earlier_reach_marks(const JournalFolder& folder) const {
+  const std::string own = folder.path(std::string(reach_prefix) + job_in(home_.writer()));
+  std::vector<std::string> marks = Journal::files_in(folder.path(), reach_prefix);
+  std::erase_if(marks, [&](const std::string& mark) { return mark.starts_with(own); });
+  return marks;
+}
+
+std::map<std::string, Journal::Reach> RunRegister::reaches_in(const Receipt& receipt) const {
+  std::map<std::string, Journal::Reach> reaches;
+  const std::optional<JournalFolder> folder = open_register(receipt.folder);
+  if (!folder) return reaches;
+  for (const std::string& mark : earlier_reach_marks(*folder)) {
+    const std::size_t last = mark.rfind('.');
+    reaches[mark.substr(mark.rfind('/') + 1)] = {
+        std::strtoull(&mark[mark.rfind('.', last - 1) + 1], nullptr, 10),
+        std::strtoull(&mark[last + 1], nullptr, 10)};
+  }
+  return reaches;
+}
+
+void RunRegister::drop_earlier_reaches() const {
+  if (!signed_) return;
+  for (const std::string& mark : earlier_reach_marks(*signed_)) ::unlink(mark.c_str());
+}
+
 // Listings hide it from the program. Without it, later runs are only doubted.
 void RunRegister::make_way(const std::string& folder, bool is_moved) const {
   if (!is_at_or_under(parent_of(places_.front()), folder) &&
@@ -119,7 +184,7 @@ void RunRegister::make_way(const std::string& folder, bool is_moved) const {
     const auto found = is_at_or_under(name, folder) ? open_register(name) : std::nullopt;
     if (!found) continue;
     std::ignore = leave_mark(home_.path(), made_way_mark);
-    found->remove();
+    remove_register(*found);
   }
 }
 
@@ -150,9 +215,13 @@ bool RunRegister::lists_journals_of(const Receipt& receipt, const std::string& w
 }
 
 void RunRegister::remove_all(const Journal& home) {
+  std::vector<std::string> names;
   for (const std::string& note : Journal::files_in(home.path(), note_prefix)) {
-    const std::optional<std::string> name = read_link(note);
-    if (const auto folder = open_register(name.value_or(""))) folder->remove();
+    if (std::optional<std::string> name = read_link(note)) names.push_back(std::move(*name));
+  }
+  if (status_of(home.path(second_folder_mark))) leave_finish_trace(names);
+  for (const std::string& name : names) {
+    if (const auto folder = open_register(name)) remove_register(*folder);
   }
 }
 

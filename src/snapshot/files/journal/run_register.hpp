@@ -10,6 +10,10 @@
 // A *stranger* is a run that the home journal does not know. One that began afresh has a register
 // of its own, and signs those of the same two folders too.
 //
+// A backup that is put back in place may lack only the later records of a run that it knows. So
+// each node keeps the *reach* of its records here, in the name of a mark, which no backup that is
+// copied over the register takes back.
+//
 // A host that the job has lost hears of no journal that is made afterwards, and yet its disk may be
 // the only one that a later run has. So hosts that share no home journal also list theirs here, as
 // in listing.hpp. The mark `writer.WRITER` says that a host does so.
@@ -40,6 +44,14 @@ class RunRegister {
   void sign_others() const;
   // How many strangers have signed since that run. Empty if the register lacks it. Throws Error.
   [[nodiscard]] std::optional<std::uint64_t> strangers_since(const Receipt& receipt) const;
+  // The home journal has committed records.
+  void note_reach(Journal::Reach reach);
+  // Of the nodes of earlier runs, by the names of their marks. Throws Error.
+  [[nodiscard]] std::map<std::string, Journal::Reach> reaches_in(const Receipt& receipt) const;
+  // Once this run has signed, since it is then a stranger to any older backup. Throws Error.
+  void drop_earlier_reaches() const;
+  // Another checkpoint folder may lead to these registers too (finish_trace.hpp).
+  void note_second_folder() const;
   // Removes the register if it would keep the job from removing or moving that folder.
   void make_way(const std::string& folder, bool is_moved) const;
   // In any run that the home journal knows.
@@ -57,6 +69,9 @@ class RunRegister {
  private:
   // For each register of the same two folders, in the places where this run might make one.
   void for_each_nearby(const std::function<void(const JournalFolder&)>& action) const;
+  [[nodiscard]] std::vector<std::string> earlier_reach_marks(const JournalFolder& folder) const;
+  [[nodiscard]] std::string reach_name(Journal::Reach reach) const;
+  [[nodiscard]] std::string note_for(const std::string& name) const;
   [[nodiscard]] bool leave_note(const std::string& name) const;
   [[nodiscard]] bool sign_at(const std::string& name);
   [[nodiscard]] std::uint64_t count_strangers(const JournalFolder& folder) const;
@@ -65,6 +80,8 @@ class RunRegister {
   const Journal& home_;
   std::vector<std::string> places_;  // For a new register, the best first.
   Receipt receipt_;
+  std::optional<JournalFolder> signed_;
+  std::string reach_mark_;  // Its path in `signed_`. Empty if there is none.
 };
 
 }  // namespace tocsin::snapshot::files

@@ -9,6 +9,7 @@
 #include "base/checksum.hpp"
 #include "base/mark_file.hpp"
 #include "base/time.hpp"
+#include "snapshot/files/journal/finish_trace.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -142,6 +143,16 @@ HostOutputs decode_host(const Bytes& part) {
   auto decoded = wire::decode<HostOutputs>(part);
   if (!decoded) throw Error("a checkpoint's list of files is damaged");
   return std::move(*decoded);
+}
+
+// A run that finishes removes the register. A site that empties the folder takes the outputs too.
+bool seems_finished(const HostOutputs& host) {
+  const std::string& listed_in = host.receipt.folder;
+  const auto is_beside = [&](const OutputState& state) {
+    return is_at_or_under(state.path, parent_of(listed_in)) && status_of(state.path);
+  };
+  return !listed_in.empty() &&
+         (std::ranges::any_of(host.states, is_beside) || has_finish_trace(listed_in, host.cut_ns));
 }
 
 std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
@@ -321,32 +332,43 @@ void OutputStates::check_no_lost_run(const Bytes& saved, std::uint64_t version) 
   const Journal& home = journals_.home();
   const HostOutputs host = decode_host(saved);
   const std::optional<std::uint64_t> strangers = register_.strangers_since(host.receipt);
-  const bool is_copy = Journal::is_copy(home_, host.writer, host.last_ns()) &&
-                       !home.is_original(host.writer, host.home_identity);
-  // A run that finishes removes the register. A site that empties the folder takes the outputs too.
-  const std::string& listed_in = host.receipt.folder;
-  const bool may_have_finished =
-      !strangers && !listed_in.empty() && !register_.has_made_way() &&
-      std::ranges::any_of(host.states, [&](const OutputState& state) {
-        return is_at_or_under(state.path, parent_of(listed_in)) && status_of(state.path);
-      });
-  if (!is_copy && !may_have_finished && strangers.value_or(0) == 0) return;
+  const std::map<std::string, Journal::Reach> reaches = register_.reaches_in(host.receipt);
+  std::string missed;
+  for (const auto& [name, reach] : reaches) {
+    if (reach.time > 0 && !home.has_reached(reach)) missed += name;
+  }
+  lacks_records_ = !missed.empty();
+  // A mark that has been written may be a backup's, or have been touched to keep it from a purge.
+  const Status mark = status_of(home.path("home." + host.writer)).value_or(Status{});
+  const bool is_vouched_for =
+      (strangers == 0 && !reaches.empty()) || mark.stamp.modified_ns <= host.last_ns();
+  const bool may_be_copy = Journal::is_copy(home_, host.writer, host.last_ns());
+  const bool is_copy =
+      may_be_copy && !(is_vouched_for && home.is_original(host.writer, host.home_identity));
+  if (may_be_copy || lacks_records_ || strangers > 0) register_.note_second_folder();
+  const bool may_have_finished = !strangers && !register_.has_made_way() && seems_finished(host);
+  if (!is_copy && !lacks_records_ && !may_have_finished && strangers.value_or(0) == 0) return;
 
   // The answer holds for this copy of the folder, and for the runs that there have been so far.
   std::int64_t copied_ns = 0;
   for (const std::string& label : Journal::files_in(home.path(), "name."))
     copied_ns = status_of(label).value_or(Status{}).changed_ns;
-  const std::string consent =
+  const std::string lasting =
       fmt::format("accepted.{:x}.{:x}.{}", version, copied_ns, strangers.value_or(0));
-  if (strangers == 0 && journals_.have_earlier_runs_ended()) {
-    std::ignore = leave_mark(home.path(), consent);
-  } else if (!status_of(home.path(consent))) {
+  // The register forgets what was missed once this run has begun.
+  const std::string consent =
+      lacks_records_ ? fmt::format("{}.{:x}", lasting, checksum(wire::encode(missed))) : lasting;
+  const bool is_whole = strangers == 0 && !lacks_records_ && journals_.have_earlier_runs_ended();
+  if (is_whole || status_of(home.path(consent))) {
+    std::ignore = leave_mark(home.path(), lasting);
+  } else {
     has_checked_runs_ = false;
     throw Error(fmt::format(
         "the job {} since this checkpoint, and {} has no records of that\n"
         "  Use the folder that it last ran with. If it is this one, or once the files are back as "
         "they were at the checkpoint, run `touch {}`.",
-        strangers > 0 ? "has run on" : "may have run on", parent_of(home_), join(home_, consent)));
+        strangers > 0 || lacks_records_ ? "has run on" : "may have run on", parent_of(home_),
+        join(home_, consent)));
   }
 }
 
@@ -422,7 +444,9 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
 }
 
 void OutputStates::on_run_begun() {
-  if (std::exchange(signs_other_registers_, false)) register_.sign_others();
+  if (!std::exchange(signs_other_registers_, false)) return;
+  register_.sign_others();
+  register_.drop_earlier_reaches();
 }
 
 // The job may come to a file from such a time only in a later run, or on another host.
@@ -443,7 +467,7 @@ std::vector<TimeRange> OutputStates::unrecorded_times(const Refresh& refresh) co
 // A file server's clock may be ahead of the hosts', so the files' own times count too.
 std::optional<TimeRange> OutputStates::unrecorded_time_before_run(const Refresh& refresh) const {
   const RunRegister::Receipt receipt = decode_host(refresh.first_outputs()).receipt;
-  bool has_all_records = true;
+  bool has_all_records = !lacks_records_;
   std::int64_t cut_ns = 0;
   for (const auto* parts : {&refresh.outputs, &refresh.other_outputs}) {
     for (const Bytes& part : *parts) {

@@ -49,8 +49,8 @@ struct OutputState {
 // the job builds on nothing that was written then, since that may be its own work.
 //
 // But a program also learns from which files there are, and no call of that kind is trapped. So it
-// takes the user's word to resume at all if a run is known to be missing from the records, or if
-// they were copied from a run that had not ended.
+// takes the user's word to resume at all if a run, or part of one, is missing from the records, or
+// if they were copied from a run that had not ended.
 class OutputStates {
   struct Known {
     OutputState state;
@@ -73,6 +73,7 @@ class OutputStates {
   void on_change(const Journal& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
   void on_new_journal(const NewJournal& made) const { register_.list(made.entries); }
+  void on_home_commit(Journal::Reach reach) { register_.note_reach(reach); }
   // Throws Error if the job would go on with a file that has been changed.
   void before_open(const change::Open& open);
   // The same for a call that writes through that descriptor in /proc.
@@ -121,6 +122,7 @@ class OutputStates {
   std::uint64_t home_identity_;
   bool signs_other_registers_;
   bool has_checked_runs_ = false;
+  bool lacks_records_ = false;  // That the register knows of.
   std::uint64_t change_count_ = 0;
   std::map<std::string, Known> known_;
   std::map<std::string, Doubt> doubts_;  // By the path that the checkpoint has.

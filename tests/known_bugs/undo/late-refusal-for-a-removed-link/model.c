@@ -1,5 +1,5 @@
-// Every rank keeps `log` open. Once the file `go` is there, rank 0 removes it and writes the result,
-// and the job waits for `end`.
+// Every rank keeps `log` open. Once the file `go` is there, rank 0 removes it and writes the
+// result, and the job waits for `end`.
 #include <mpi.h>
 #include <stdio.h>
 #include <unistd.h>
