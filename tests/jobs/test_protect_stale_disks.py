@@ -5,7 +5,7 @@ import shutil
 
 import pytest
 from protecting import await_rollback, needs_images
-from test_protect_resuming import ON_DEMAND, go_on, kill_all, own_folder, save_at, start_hosts
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, own_folder, save_at, start_hosts, stop_at
 from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -75,3 +75,23 @@ def test_a_register_that_only_a_lost_host_knew_of_goes_when_the_job_finishes(nex
     job.wait()
     assert [launcher.returncode for launcher in job.launchers[1:]] == [0, 0]
     assert not list(job.folder.glob(".tocsin-*"))
+
+
+def test_that_of_a_job_with_the_same_paths_on_other_hosts_stays(next_run):
+    def start(name):
+        mount = f'mkdir -p -m 700 {name}$0 saved && mount --bind {name}$0 saved && exec "$@"'
+        job = next_run().plan(STEPS, f"@{name}", f"0:echo {name} >> summary", ranks=2, nodes=2, flags=ON_DISK)
+        for node in range(2):
+            job.start_node(node, [], ["unshare", "--mount", "sh", "-c", mount, str(node)])
+        return job
+
+    if os.geteuid() != 0:
+        pytest.skip("mounting needs root")
+    first = start("a")
+    first.wait_for_output("^at a")
+    second = start("b")
+    second.wait_for_output("^at b")
+    stop_at(second, "b")
+    (first.folder / "a").touch()
+    assert first.wait() == 0
+    assert start("b").wait() == 0 and (first.folder / "summary").read_text() == "a\nb\n"

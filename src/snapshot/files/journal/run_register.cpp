@@ -83,7 +83,11 @@ void RunRegister::sign_others() const {
 }
 
 void RunRegister::remove_unnoted() const {
-  if (!journals_.is_home_shared()) for_each_nearby(&JournalFolder::remove);
+  if (journals_.is_home_shared()) return;
+  // Another job may have the same two paths, on other hosts.
+  for_each_nearby([this](const JournalFolder& folder) {
+    if (status_of(folder.path(receipt_.signature))) remove_register(folder);
+  });
 }
 
 void RunRegister::note_second_folder() const {
