@@ -17,6 +17,8 @@ old code only if nothing syncs the disk meanwhile.
 
 **Cost.** The format of images has changed. An open input that was replaced, on a host that has since been rebooted, is now refused.
 
-**Left.** Clones of one disk image that have kept one name believe a file that was in the image, and has been overwritten in place: that is what a reboot looks like.
+**Then.** Clones of one disk image that had kept one name believed a file that was in the image, and had been overwritten in place: that is what a reboot looks like. But on one disk, a file's ctime is
+either the one that the sample saw, or later than the sample. Any other now has the contents compared (`test_a_namesake_is_noticed_between_clones_of_one_disk`). The format of images has changed again.
+A clone's file that is overwritten after the checkpoint counts as an input that was edited in place, as it would on the old host.
 
 Reproducers: namesake-on-hosts-with-one-name, namesake-mapped-shared-from-rdwr, stale-digest-of-mapped-output-ends-job

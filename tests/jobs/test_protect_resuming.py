@@ -7,7 +7,7 @@ import signal
 import subprocess
 
 import pytest
-from harness import processes, program
+from harness import processes, program, tool
 from harness.power import PoweredDisk
 from harness.shared_folder import Mount
 from protecting import await_rollback, kill_rank, needs_images, tocsin
@@ -741,6 +741,26 @@ def test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device(job, ope
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "a").touch()
     assert job.wait() != 0 and "own/part here is another file" in job.stderr
+
+
+@needs_root
+@pytest.mark.parametrize("is_clone", [True, False], ids=["clone", "edit-after-reboot"])
+def test_a_namesake_is_noticed_between_clones_of_one_disk(job, is_clone):
+    """Both runs have one host name and one device, and kernels that seem to differ."""
+    script = f"""
+        truncate -s 16M disk; mkfs.ext4 -q -I 256 disk; mkdir own
+        device=$(losetup --find --show disk); exec 9<$device; losetup --detach $device  # Once it is closed.
+        stage() {{ mount $device own; echo $1 > own/part; umount own; sleep 0.05; }}
+        boot() {{ cat /proc/sys/kernel/random/uuid > $1; mount --bind $1 /proc/sys/kernel/random/boot_id; mount $device own; }}
+        run() {{ "$@" sh -c 'exec 7<own/part; exec {STEPS} @a' 9<&-; }}
+        stage first; cp $device image; stage other; cp $device clone; cp image $device; stage own
+        boot once; run "$@"; umount own; touch a
+        {"cp clone $device" if is_clone else "stage edited"}
+        boot again; run "$@"
+    """
+    job.launch("unshare", "--mount", "sh", "-c", script, "sh", tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
+    save_at(job, "a", "--stop")
+    assert (job.wait() != 0) == is_clone and ("own/part here is another file" in job.stderr) == is_clone
 
 
 @needs_root

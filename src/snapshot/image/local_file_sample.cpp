@@ -66,6 +66,10 @@ LocalFileSample locate(int file, const struct stat& status) {
       .identity = hash_of("/proc/sys/kernel/hostname", {status.st_dev, status.st_ino, born_ns})};
 }
 
+std::int64_t nanoseconds_of(const timespec& time) {
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
 bool is_on_local_disk(int file) {
   struct statfs system {};
   return raw::fstatfs(file, &system) == 0 && std::ranges::count(local_types, system.f_type) > 0;
@@ -108,6 +112,8 @@ InputDigest ask_for_digest(int file) {
 }
 
 LocalFileSample LocalFileSample::of(int file) {
+  timespec now{};
+  system_call(SYS_clock_gettime, CLOCK_REALTIME_COARSE, &now);  // As files get their times.
   struct stat status {};
   if (raw::fstat(file, &status) < 0 || !S_ISREG(status.st_mode) || !is_on_local_disk(file))
     return {};
@@ -117,6 +123,8 @@ LocalFileSample LocalFileSample::of(int file) {
   LocalFileSample sample = locate(file, status);
   sample.size = length;
   sample.checksum = *sum;
+  sample.changed_ns = nanoseconds_of(status.st_ctim);
+  sample.taken_ns = nanoseconds_of(now);
   return sample;
 }
 
@@ -130,12 +138,16 @@ bool LocalFileSample::is_namesake(int file) const {
   struct stat status {};
   if (place == 0 || raw::fstat(file, &status) < 0) return false;
   const LocalFileSample found = locate(file, status);
-  if (found.place == place || found.identity == identity) return false;
+  // Clones of one disk image have one identity for a file in it. But if this were the same file, it
+  // could not have been changed last at another time before the sample.
+  const std::int64_t found_changed_ns = nanoseconds_of(status.st_ctim);
+  const bool has_same_past = found_changed_ns == changed_ns || found_changed_ns >= taken_ns;
+  if (found.place == place || (found.identity == identity && has_same_past)) return false;
   if (checksum_of_pieces(file, size) != checksum) return true;
   if (digest.covered == 0) return false;
   // Through a file server it may be the very same file, and have grown.
   if (std::cmp_not_equal(status.st_size, size) && is_on_local_disk(file)) return true;
-  const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+  const std::int64_t modified_ns = nanoseconds_of(status.st_mtim);
   return (digest.covered < size && modified_ns != digest.modified_ns) || !starts_with(file, digest);
 }
 

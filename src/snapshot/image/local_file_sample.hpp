@@ -39,6 +39,8 @@ struct LocalFileSample {
   std::uint64_t size = 0;
   std::uint64_t checksum = 0;  // Of a few pieces. An output has no more than this.
   InputDigest digest;
+  std::int64_t changed_ns = 0;  // Its ctime.
+  std::int64_t taken_ns = 0;
 
   // Without the digest. Empty unless it is a regular file on a host's own disk, and open for
   // reading. Allocates nothing.
@@ -49,7 +51,8 @@ struct LocalFileSample {
   [[nodiscard]] bool is_namesake(int file) const;
 
   static auto fields(auto& self) {
-    return std::tie(self.place, self.identity, self.size, self.checksum, self.digest);
+    return std::tie(self.place, self.identity, self.size, self.checksum, self.digest,
+                    self.changed_ns, self.taken_ns);
   }
 };
 
