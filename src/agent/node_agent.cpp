@@ -462,6 +462,8 @@ void NodeAgent::on_signal(int signal) {
     const bool is_leaving = leave_timeout_.running() && signal != SIGINT;
     if (exit_deadline_.running()) return;
     exit_deadline_.start(is_leaving ? leave_timeout(context_.settings) : exit_deadline);
+  } else if (resources_.singleton && job_.attempt().local_processes().processes().size() <= 1) {
+    // It was sent to the program's process group. The job ends if the program does.
   } else if (signal == save_signal && has_checkpoint_folder(context_.settings)) {
     protection_->demands().ask_to_terminate("it got SIGTERM");
   } else if (signal == SIGTERM && saves_on_sigterm(context_.settings)) {

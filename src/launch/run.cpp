@@ -286,6 +286,10 @@ int adopt_singleton(pid_t pid) {
   agent::Resources resources = bind_node(settings.nodes, NodeId{});
   resources.singleton = agent::Resources::Singleton{pid, std::move(channel)};
   agent::block_signals();
+  sigset_t quit;  // Like Ctrl-C, it is meant for the program.
+  ::sigemptyset(&quit);
+  ::sigaddset(&quit, SIGQUIT);
+  ::pthread_sigmask(SIG_BLOCK, &quit, nullptr);
   const int status = agent::run(settings, std::move(resources)).status;
   if (agent::has_other_threads()) agent::close_all_and_exit(status);
   return status;

@@ -134,3 +134,17 @@ def test_an_abort_leaves_no_file_of_a_shared_pointer(job):
     subprocess.run([tool("mpicc"), "-xc", "-", "-o", "aborts"], input=ABORTS_WITH_A_FILE_OPEN, text=True, cwd=job.folder, check=True)
     assert job.start("./aborts", ranks=2, nodes=2).wait() == 3
     assert (job.folder / "records").read_text() == "xx" and not hidden_files(job)
+
+
+@pytest.mark.parametrize("name", ["INT", "TERM"])
+@pytest.mark.parametrize("is_handled", [True, False])
+def test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means(job, name, is_handled):
+    number = signal.Signals["SIG" + name]
+    handling = f"--ignore-signal={name}" if is_handled else f"--default-signal={name}"
+    job.launch("env", handling, program("file_steps"), "@a", "0:sleep 0.5", "@b")
+    job.wait_for_output("^at a")
+    os.killpg(job.launchers[0].pid, number)
+    for gate in "ab":
+        (job.folder / gate).touch()
+    job.wait_until(lambda: not job.running() and not job.pids(), "the program and its agent to end")
+    assert job.launchers[0].returncode == (0 if is_handled else -number)
