@@ -13,4 +13,6 @@ the job as somebody else's.
 
 **Cost.** The removal of a folder takes four more system calls.
 
-**Left.** A file that is replaced by a copy loses its flags ([test](../../tests/known_bugs/undo/copy-loses-chattr-flags)). Project ids, which `FS_IOC_FSSETXATTR` sets, do not go back.
+**Then.** A file that was replaced by a copy still lost its flags. The copy now gets them while it is empty: `test_a_copy_has_the_flags_of_the_file_that_it_replaces`. Reproducer: copy-loses-chattr-flags.
+
+**Left.** Project ids, which `FS_IOC_FSSETXATTR` sets, do not go back.

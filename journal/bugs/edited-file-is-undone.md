@@ -20,6 +20,11 @@ attributes now notes the state in which it left the inode. A later ctime, with a
 that a backup or a `chmod` does not. Tests: `test_an_edit_that_keeps_the_size_and_the_time` and `test_a_later_ctime_alone_is_no_edit`. It costs a look at the
 file after each rename or `chmod`, and longer records. Somebody's change of an extended attribute, or a link that they make and remove, now counts as an edit.
 
-**Left.** Such an edit is missed on a file server, in a file with hard links, or together with a new mode ([test](../../tests/known_bugs/undo/edit-of-linked-file-is-undone)).
+A link or a new mode still hid such an edit. The undo now compares the file with the checksum of the job's last write, if there is one: `test_a_link_or_a_new_mode_hides_no_edit`.
+That costs a rollback one reading of each such file.
+
+**Left.** Such an edit is missed on a file server. In a file with hard links, or together with a new mode, it is missed if the job has written again since, or [there is no checksum](idle-chmod-makes-checkpoint-useless.md)
+([test](../../tests/known_bugs/undo/edit-of-linked-file-is-undone)), or that is an earlier job's, which may have lost its last bytes with its power. The inode then looks just as it does
+after a backup by hard links, which must not end a job.
 
 Reproducers: edited-file-is-undone, change-in-renamed-folder-is-undone, edit-that-keeps-the-time-is-undone

@@ -12,6 +12,7 @@ the folder. A folder or a symbolic link that is made anew gets its old time, and
 A time that is set back leaves the ctime later, as a rename does. So a plugin's folder would have [passed for moved](log-beside-plugin-ends-job.md). The process now asks its tracer whether the ctime is an undo's.
 
 **Then.** A tester found that this hid a file that somebody else had added, from Python's importer, which lists a folder again only if its time has moved. A call's end now has the time that it left, and an undo keeps any later one.
+Another found that left out where the job had set the folder's time itself, as `cp -a` does. There an undo keeps any other time: `test_it_does_so_if_the_job_had_set_its_time`.
 
 **Test.** `test_the_times_of_folders_and_links_go_back`, `test_a_folder_keeps_the_time_of_somebody_elses_change` and `test_a_rollback_of_such_a_log_does_not_either`. The random and the racing tests of the undo now compare the times of folders and links too.
 
@@ -19,4 +20,4 @@ A time that is set back leaves the ctime later, as a rename does. So a plugin's 
 
 **Left.** Only a folder's owner can set its time. Somebody else's change does not keep its time if it falls within a call of the job's on that folder, or in the same tick of the file system's clock.
 
-Reproducers: restored-folder-looks-newest, folder-time-hides-outsiders-file
+Reproducers: restored-folder-looks-newest, folder-time-hides-outsiders-file, touched-folder-hides-outsiders-file

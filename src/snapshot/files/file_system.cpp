@@ -169,6 +169,15 @@ void set_flags(const char* path, const std::string& flags) {
   if (wanted != now) ::ioctl(file.get(), FS_IOC_SETFLAGS, &wanted);
 }
 
+void copy_flags(int from, int to) {
+  int flags = 0;
+  int now = 0;
+  if (::ioctl(from, FS_IOC_GETFLAGS, &flags) < 0 || ::ioctl(to, FS_IOC_GETFLAGS, &now) < 0) return;
+  const int wanted =
+      (now & layout_flags) | (flags & ~(layout_flags | FS_APPEND_FL | FS_IMMUTABLE_FL));
+  if (wanted != now) ::ioctl(to, FS_IOC_SETFLAGS, &wanted);
+}
+
 bool is_networked(const std::string& path) {
   constexpr long xfs = 0x58465342;
   constexpr long zfs = 0x2fc12fc1;

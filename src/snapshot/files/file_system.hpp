@@ -103,6 +103,8 @@ inline constexpr std::string_view flags_attribute = "flags";
 // The first is empty if the file has none. The second does what it is allowed to.
 [[nodiscard]] std::optional<std::string> flags_of(const char* path);
 void set_flags(const char* path, const std::string& flags);
+// To a file that is still empty, as Btrfs needs. Not those that would forbid filling it.
+void copy_flags(int from, int to);
 
 // Whether other hosts may have the file system of `path` too, each with a cache of its own.
 [[nodiscard]] bool is_networked(const std::string& path);

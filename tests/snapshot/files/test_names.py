@@ -173,6 +173,32 @@ def test_the_flags_of_chattr_go_back(new_cluster, folder, change):
     assert flags() == before
 
 
+def test_a_copy_has_the_flags_of_the_file_that_it_replaces(new_cluster, folder):
+    if subprocess.run("touch result; chattr +d result", shell=True, cwd=folder).returncode != 0:
+        pytest.skip("needs chattr, and a file system with its flags")
+    before = subprocess.check_output(["lsattr", folder / "result"]), (folder / "result").stat().st_ino
+    cluster = new_cluster(2)
+    cluster[1].worker()("held[0] = open('result', 'r+b'); fcntl.flock(held[0], fcntl.LOCK_EX)")
+    cluster[1].signal(signal.SIGSTOP)
+    cluster.evict(cluster[1], may_wake=True)
+    cluster.roll_back(0)
+    assert subprocess.check_output(["lsattr", folder / "result"]) == before[0]
+    assert (folder / "result").stat().st_ino != before[1]
+
+
+@pytest.mark.parametrize("call, error", [
+    ("os.rmdir('restart')", errno.ENOTDIR),
+    ("os.rmdir('restart', dir_fd=os.open('.', 0))", errno.ENOTDIR),
+    ("os.rename('d', 'restart')", errno.ENOTDIR),
+    ("if libc.renameat2(-100, b'draft', -100, b'restart', 1): raise OSError(ctypes.get_errno(), '')", errno.EEXIST),
+])
+def test_a_call_that_cannot_remove_a_file_leaves_its_ctime(new_cluster, folder, call, error):
+    subprocess.run("mkdir d; touch draft restart; sleep 0.02", shell=True, cwd=folder, check=True)
+    before = (folder / "restart").stat().st_ctime_ns
+    assert new_cluster()[0].worker()(call) == f"errno {error}"
+    assert (folder / "restart").stat().st_ctime_ns == before
+
+
 @pytest.mark.parametrize("linked", ["before the cut", "after the cut"])
 @pytest.mark.parametrize("then", ["", "rm restart.old"])
 def test_a_file_that_still_has_a_name_gets_no_further_link(new_cluster, folder, linked, then):
@@ -321,5 +347,16 @@ def test_a_folder_keeps_the_time_of_somebody_elses_change(new_cluster, folder, t
     subprocess.run(f"sleep 0.02; {theirs}; sleep 0.02", shell=True, cwd=folder, check=True)
     changed = (folder / "d").stat().st_mtime_ns
     cluster[1].shell(then)
+    cluster.roll_back(0)
+    assert (folder / "d").stat().st_mtime_ns == changed
+
+
+@pytest.mark.parametrize("ours", ["touch d", "touch -d 2001-01-01 d", "touch -d 2101-01-01 d"])
+def test_it_does_so_if_the_job_had_set_its_time(new_cluster, folder, ours):
+    (folder / "d").mkdir()
+    cluster = new_cluster()
+    cluster[0].shell(ours)
+    subprocess.run("sleep 0.02; touch d/answer", shell=True, cwd=folder, check=True)
+    changed = (folder / "d").stat().st_mtime_ns
     cluster.roll_back(0)
     assert (folder / "d").stat().st_mtime_ns == changed

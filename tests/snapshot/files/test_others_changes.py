@@ -338,6 +338,20 @@ def test_a_later_ctime_alone_is_no_edit(new_cluster, folder, ours, theirs):
     assert (folder / "out").read_text() == "old\n"
 
 
+@pytest.mark.parametrize("is_edited", [False, True])
+@pytest.mark.parametrize("before, after", [("ln out ../twin", ":"), (":", "ln out ../backup"), (":", "chmod 600 out")])
+def test_a_link_or_a_new_mode_hides_no_edit(new_cluster, folder, before, after, is_edited):
+    subprocess.run(f"echo old > out; {before}", shell=True, cwd=folder, check=True)
+    cluster = new_cluster()
+    cluster[0].shell("echo ours > out; mv out aside; mv aside out")  # That ends the burst.
+    (overwrite_and_keep_the_time if is_edited else move_only_the_ctime)(folder / "out")
+    subprocess.run(after, shell=True, cwd=folder, check=True)
+    if is_edited:
+        return check_named(cluster, folder, "out")
+    cluster.roll_back(0)
+    assert (folder / "out").read_text() == "old\n"
+
+
 def move_only_the_ctime(path):
     before = path.stat()
     while path.stat().st_ctime_ns <= before.st_ctime_ns + 2 * 10**7:

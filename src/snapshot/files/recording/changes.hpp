@@ -65,12 +65,14 @@ struct Create {
 
 struct Remove {
   std::string path;
+  bool needs_folder = false;
 };
 
 struct Rename {
   std::string path;
   std::string to;
   bool exchanges = false;
+  bool may_replace = true;
 };
 
 // Of the mode or the owner.

@@ -34,10 +34,19 @@ Claim claim_created(const change::Create& create, Journals& journals) {
   return claim;
 }
 
-Claim claim_existing(const std::string& file, bool removes, Journals& journals) {
+Claim claim_existing(const std::string& file, Journals& journals) {
   if (journals.is_ignored(file)) return {};  // So is any descriptor.
-  const Status status = require(file);
-  return {journals.journal_for(file), {file}, removes && involves_others(status)};
+  require(file);
+  return {journals.journal_for(file), {file}};
+}
+
+// This and `claim_renamed` fail the calls that cannot remove their file, since the link that would
+// keep it for an undo moves its ctime.
+Claim claim_removed(const change::Remove& remove, Journals& journals) {
+  if (journals.is_ignored(remove.path)) return {};
+  const Status status = require(remove.path);
+  if (remove.needs_folder && !status.is_folder()) throw LookupError(remove.path, ENOTDIR);
+  return {journals.journal_for(remove.path), {remove.path}, involves_others(status)};
 }
 
 Claim claim_opened(const change::Open& open, Journals& journals) {
@@ -53,6 +62,10 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
   if (journals.is_ignored(rename.path) && journals.is_ignored(rename.to)) return {};
   const Status moved = require(rename.path);
   const std::optional<Status> replaced = look_up(rename.to);
+  if (replaced && !replaced->is_folder() && replaced->id.device == moved.id.device) {
+    if (!rename.may_replace) throw LookupError(rename.to, EEXIST);
+    if (moved.is_folder() && !rename.exchanges) throw LookupError(rename.to, ENOTDIR);
+  }
   const Journal* journal = journals.journal_for(rename.to);
   return {journal != nullptr ? journal : journals.journal_for(rename.path),
           {rename.path, rename.to},
@@ -63,17 +76,16 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
 
 Claim find_claim(const change::Change& change, Journals& journals) {
   using namespace change;
-  return std::visit(
-      Overloaded{
-          [](const Write&) { return Claim(); },
-          [](const Unprotect&) { return Claim(); },
-          [&](const Open& open) { return claim_opened(open, journals); },
-          [&](const Create& made) { return claim_created(made, journals); },
-          [&](const Remove& remove) { return claim_existing(remove.path, true, journals); },
-          [&](const Rename& rename) { return claim_renamed(rename, journals); },
-          [&](const auto& other) { return claim_existing(other.file, false, journals); },
-      },
-      change);
+  return std::visit(Overloaded{
+                        [](const Write&) { return Claim(); },
+                        [](const Unprotect&) { return Claim(); },
+                        [&](const Open& open) { return claim_opened(open, journals); },
+                        [&](const Create& made) { return claim_created(made, journals); },
+                        [&](const Remove& remove) { return claim_removed(remove, journals); },
+                        [&](const Rename& rename) { return claim_renamed(rename, journals); },
+                        [&](const auto& other) { return claim_existing(other.file, journals); },
+                    },
+                    change);
 }
 
 }  // namespace tocsin::snapshot::files

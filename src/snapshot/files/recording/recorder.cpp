@@ -419,6 +419,7 @@ void Recorder::record(const change::SetTimes& set, Call& call) {
         found->attributes.owner == ::geteuid() ? find_target(set.file, journals_) : std::nullopt;
     if (!target) return;
     start_call(*target->journal, target->path, call);
+    if (target->status.is_folder()) call.folders.push_back(target->path);
     return call.journal->append(OldTime{target->path, sighting_of(target->status)}, call.number);
   }
   call.written = contents_.before_write({set.file, [] { return change::to_the_end; }});

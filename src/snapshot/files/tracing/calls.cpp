@@ -149,7 +149,7 @@ Decoded rename(const Tracee& t, bool at, int flags = 0) {
   if (!from) return std::nullopt;
   const Path to = at ? path_at(t, 2, keep) : path(t, 1, keep);
   if (!to) return std::nullopt;
-  return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0};
+  return Rename{*from, *to, (flags & RENAME_EXCHANGE) != 0, flags != RENAME_NOREPLACE};
 }
 
 Decoded link(const Tracee& t, bool at) {
@@ -277,8 +277,8 @@ constexpr auto calls = std::to_array<WatchedCall>({
     {SYS_linkat, DECODE(link(t, true))},
     {SYS_bind, bind},
     {SYS_unlink, DECODE(make<Remove>(path(t, 0, keep)))},
-    {SYS_unlinkat, DECODE(make<Remove>(path_at(t, 0, keep)))},
-    {SYS_rmdir, DECODE(make<Remove>(path(t, 0, keep)))},
+    {SYS_unlinkat, DECODE(make<Remove>(path_at(t, 0, keep), t.integer(2) == AT_REMOVEDIR))},
+    {SYS_rmdir, DECODE(make<Remove>(path(t, 0, keep), true))},
     {SYS_rename, DECODE(rename(t, false))},
     {SYS_renameat, DECODE(rename(t, true))},
     {SYS_renameat2, DECODE(rename(t, true, t.integer(4)))},

@@ -70,7 +70,8 @@ class Audit {
     if (name.is_sure && !is_continued_) {
       if (!status) return !name.is_needed;
       return name.file != nullptr && is_same(*name.file, *status) && is_own(*name.file, *status) &&
-             !has_hidden_edit(*name.file, *status, path);
+             !has_hidden_edit(*name.file, *status, path) &&
+             !has_other_bytes(*name.file, *status, path);
     }
     // The name may lead to what it did before the last call, or to a file that an undo has made.
     if (!status || !status->is_regular() || status->stamp.size == 0) return true;
@@ -160,6 +161,35 @@ class Audit {
     return is_written && now.hides_change_since(*latest) &&
            !(checksum &&
              checksum_of_file(Place(journal_.reach(path)).handle().get(), now) == checksum);
+  }
+
+  // The same, where a link or a new mode accounts for the ctime. Only a checksum of what the job's
+  // last write has left tells then. An earlier job may have lost power, and those bytes with it.
+  [[nodiscard]] bool has_other_bytes(const File& file, const Status& status,
+                                     const std::string& path) const {
+    if (file.is_untracked || history_.is_networked) return false;
+    std::vector<const BurstEnd*> writes;
+    for (const Step* step : file.bursts) {
+      const BurstEnd* end = end_of(*step);
+      if (end == nullptr || !end->left || history_.is_of_earlier_job(*step)) return false;
+      if (end->has_written) writes.push_back(end);
+    }
+    if (writes.empty()) return false;
+    const auto time_of = [](const BurstEnd* end) { return end->left->changed_ns; };
+    const BurstEnd* last = std::ranges::max(writes, {}, time_of);
+    // Several nodes may have written in one tick of the clock.
+    const auto is_rival = [&](const BurstEnd* end) {
+      return time_of(end) == time_of(last) && end->checksum != last->checksum;
+    };
+    const InodeState now = inode_state_of(status);
+    const auto explains_it = [&](const Step* step) { return step->left == now; };
+    if (!last->checksum || now.inode != last->left->inode || now.stamp != last->left->stamp ||
+        now.changed_ns <= time_of(last) || std::ranges::any_of(writes, is_rival) ||
+        std::ranges::any_of(file.steps, explains_it)) {
+      return false;
+    }
+    const auto checksum = checksum_of_file(Place(journal_.reach(path)).handle().get(), now);
+    return checksum && checksum != last->checksum;
   }
 
   // Nodes on one host see each other's writes.

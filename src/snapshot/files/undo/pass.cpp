@@ -124,6 +124,7 @@ void Pass::undo(const Step& step) {
                    undo_by_path(step, created);
                    renewals_.on_removed(created.path);
                  },
+                 [&](const OldTime& old) { undo_time(step, old); },
                  [&](const Removed& removed) { undo_removal(step, removed); },
                  [&](const Renamed& renamed) { undo_rename(step, renamed); },
                  [&](const auto& record) {
@@ -148,6 +149,15 @@ void Pass::undo_bytes(const Step& step) {
   // The lineage may have corrected the step's path.
   undo_contents(step, journal_.reach(path_of(step.entry)), UINT64_MAX,
                 [&](int file) { reverse(*old, file); });
+}
+
+// As in `folder_without`. The job may have set any time, so an earlier one is somebody else's too.
+void Pass::undo_time(const Step& step, OldTime old) {
+  const std::optional<Status> now =
+      step.folders_left_ns && predecessors_.empty() ? status_of(old.path) : std::nullopt;
+  if (now && now->stamp.modified_ns != *step.folders_left_ns) old.seen = sighting_of(*now);
+  undo_by_path(step, old);
+  renewals_.on_touched(old.path, old.seen);
 }
 
 void Pass::undo_removal(const Step& step, Removed removed) {

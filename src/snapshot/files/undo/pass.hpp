@@ -31,6 +31,7 @@ class Pass {
   void undo(const History::Step& step);
   void undo_burst(const History::Step& step, const BurstStart& burst);
   void undo_bytes(const History::Step& step);
+  void undo_time(const History::Step& step, OldTime old);
   void undo_removal(const History::Step& step, Removed removed);
   void copy_back(const History::Step& step, Removed removed);
   void undo_rename(const History::Step& step, Renamed renamed);

@@ -199,6 +199,7 @@ Status make_copy(int handle, const Place& place, std::uint64_t size) {
   const Descriptor original = open_file(path_through(handle), O_RDONLY);
   const Status status = status_through(original.get(), place.name());
   const Descriptor copy = create(place);
+  copy_flags(original.get(), copy.get());
   copy_bytes(original.get(), copy.get(), std::min(size, status.stamp.size), place.name());
   copy_extended_attributes(original.get(), copy.get());
   set_attributes(copy.get(), status.attributes, place.name());
