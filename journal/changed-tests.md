@@ -547,3 +547,5 @@ and nothing else ([why](bugs/silent-connection-fails-sanitized-job.md)).
 and two narrower cases show what is left.
 `known_bugs/undo/edit-of-linked-file-is-undone`, **after its file came to have a checksum**: the file is now too large for one, so that the case shows [what is left](bugs/edited-file-is-undone.md)
 every time. `test_a_link_or_a_new_mode_hides_no_edit` has the small file.
+`test_a_slow_input_is_compared_before_a_job_goes_on`, **after [data files came to name variables](bugs/case-in-data-file-called-finished.md)**: it passed each run's exit status in a variable that only
+a data file named, which now makes another case. The status is written into that file instead.

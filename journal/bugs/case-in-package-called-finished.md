@@ -19,6 +19,6 @@ The second missed a module of constants, so one that quotes a word in capitals i
 
 **Cost.** Each node reads the source of each installed module once. A changed variable that only some library reads now gets a run refused, with the way to go on.
 
-**Left.** A variable is missed if only a data file names it, or code in `/usr/bin` or `/usr/lib`, or if its name is computed. `-x NAME` makes any count.
+**Left.** [Data files](case-in-data-file-called-finished.md) were still not looked at.
 
 Reproducers: case-below-usr-called-finished, case-in-cached-python-module-called-finished, case-in-compiled-python-extension-called-finished, resume-from-another-terminal-refused, case-named-in-module-without-environ-called-finished

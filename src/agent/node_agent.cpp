@@ -50,7 +50,7 @@ NodeAgent::NodeAgent(const AgentSettings& settings, Resources resources)
                      .on_new_journal =
                          [this](const auto& made) { protection_->files().on_new_journal(made); },
                      .on_home_failed = std::bind_front(&NodeAgent::on_home_failed, this),
-                     .on_code_used = [this](const auto& used) { code_record_.add(used.path); },
+                     .on_code_used = [this](const auto& used) { code_record_.add(used); },
                      .on_out_of_room =
                          [this] {
                            if (!is_over()) protection_->on_out_of_room();

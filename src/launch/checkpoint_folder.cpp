@@ -100,6 +100,8 @@ class CheckedFolder {
     const std::vector<std::string> code = read_notes(route(), agent::CodeRecord::prefix);
     std::optional<std::string> name =
         find_named(changed, code, options_.job.command, options_.working_folder);
+    if (!name)
+      name = find_listed(changed, read_notes(route(), agent::CodeRecord::variables_prefix));
     // What is gone may have named any. A job that goes on has its programs, or cannot be restored.
     const auto is_readable = [](const std::string& path) {
       return ::access(path.c_str(), R_OK) == 0;

@@ -240,4 +240,14 @@ std::optional<std::string> find_named(const VariableNames& names,
   return search.found().empty() ? std::nullopt : std::optional(*search.found().begin());
 }
 
+std::optional<std::string> find_listed(const VariableNames& names,
+                                       const std::vector<std::string>& lists) {
+  for (const std::string& list : lists) {
+    for (const std::string& name : lines_of(list)) {
+      if (names.contains(name)) return name;
+    }
+  }
+  return std::nullopt;
+}
+
 }  // namespace tocsin::launch

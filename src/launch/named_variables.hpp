@@ -29,5 +29,8 @@ using VariableNames = std::set<std::string, std::less<>>;
                                                     const std::vector<std::string>& code,
                                                     const std::vector<std::string>& command,
                                                     const std::string& folder);
+// One of `names` that is a line of one of `lists`.
+[[nodiscard]] std::optional<std::string> find_listed(const VariableNames& names,
+                                                     const std::vector<std::string>& lists);
 
 }  // namespace tocsin::launch

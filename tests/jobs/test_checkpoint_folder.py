@@ -164,10 +164,10 @@ def test_a_run_that_failed_for_want_of_input_may_be_given_some(job):
 @needs_images
 def test_a_slow_input_is_compared_before_a_job_goes_on(job):
     def run_case(case, status):
-        return job.wait_for_exit(job.launch("sh", "-c", f'{{ sleep 1; echo $0; }} | STATUS={status} "$@"', case,
+        (job.folder / "end").write_text(f"sleep 1; exit {status}")
+        return job.wait_for_exit(job.launch("sh", "-c", '{ sleep 1; echo $0; } | "$@"', case,
                                             tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat; . ./end"))
 
-    (job.folder / "end").write_text("sleep 1; exit $STATUS")
     assert [run_case("one", 3), run_case("two", 0), run_case("one", 0)] == [3, 1, 0]
     assert job.stdout == "one\n" + MARK.format("the start") + "one\n"
 
@@ -281,6 +281,17 @@ def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
         subprocess.run(["cc", "-x", "c", "-", *flags], input=source, text=True, cwd=job.folder / "bin", check=True)
     command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", script]
     statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)]
+    assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
+
+
+@needs_images
+@pytest.mark.parametrize("line", ["input = $STORM/wind", "input: ${STORM}", "variable s getenv STORM", "input: ${oc.env:STORM}"])
+def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
+    """Its other words do not count, and nor do the files of a login."""
+    (job.folder / ".bashrc").write_text(": $RUN")
+    (job.folder / "settings.cfg").write_text(f"# Set up the env\nRUN = 3\n{line}\n")
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg .b*"]
+    statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"RUN={run}", *command)) for run, case in enumerate((1, 2, 1))]
     assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
 
 

@@ -32,24 +32,25 @@ bool is_worth_a_note(const std::string& path) {
   return false;
 }
 
-bool note(const std::string& folder, const std::string& path) {
-  return !is_worth_a_note(path) || leave_note(folder, CodeRecord::prefix, path);
+bool note(const std::string& folder, const snapshot::files::CodeUsed& used) {
+  if (used.path.empty()) return leave_note(folder, CodeRecord::variables_prefix, used.variables);
+  return !is_worth_a_note(used.path) || leave_note(folder, CodeRecord::prefix, used.path);
 }
 
 }  // namespace
 
-void CodeRecord::add(const std::string& path) {
-  unsaved_.insert(path);
+void CodeRecord::add(const snapshot::files::CodeUsed& used) {
+  unsaved_.insert(used);
   if (!thread_) thread_.emplace(context_.loop, "code");
   thread_->submit("record a program", [this, folder = context_.settings.protect->checked_folder,
-                                       path](const store::DiskThread::Context& task) {
-    if (note(folder, path)) task.post([this, path] { unsaved_.erase(path); });
+                                       used](const store::DiskThread::Context& task) {
+    if (note(folder, used)) task.post([this, used] { unsaved_.erase(used); });
   });
 }
 
 bool CodeRecord::sync() const {
-  return std::ranges::all_of(unsaved_, [this](const std::string& path) {
-    return note(context_.settings.protect->checked_folder, path);
+  return std::ranges::all_of(unsaved_, [this](const snapshot::files::CodeUsed& used) {
+    return note(context_.settings.protect->checked_folder, used);
   });
 }
 

@@ -1,19 +1,25 @@
 #include "snapshot/files/recording/code_in_use.hpp"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
+#include <cctype>
 
 #include "base/script_name.hpp"
-#include "snapshot/files/file_system.hpp"
+#include "snapshot/files/journal/journals.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::size_t reported_max = 1024;  // A job may write a script for each of its tasks.
 constexpr std::size_t modules_max = 32768;  // One import may bring a thousand.
+constexpr std::size_t scanned_max = 1024;
+constexpr std::size_t scanned_size_max = 256 << 10;
+constexpr std::size_t variables_max = 512;
+constexpr std::size_t name_size_max = 64;
 
 // Sites keep their users' files elsewhere below /usr.
 bool belongs_to_system(const std::string& path) {
@@ -44,6 +50,36 @@ bool is_code(std::string_view name, const Attributes& attributes) {
   return (attributes.mode & S_IXUSR) != 0 || is_name_of_script(name) || name.ends_with(".pyc");
 }
 
+// The site's files, and those of a login such as .bashrc, refer to many variables that make none.
+bool may_set_up_a_case(const std::string& path, const Status& status) {
+  return status.attributes.owner == ::geteuid() && status.stamp.size > 0 &&
+         status.stamp.size <= scanned_size_max && path[path.rfind('/') + 1] != '.' &&
+         path.find("-packages/") == path.npos && !is_kernel_interface(path);
+}
+
+// As in $NAME, ${NAME} and $(NAME), or after a word that asks for one: `getenv NAME`, `env:NAME`.
+std::vector<std::string_view> references_in(std::string_view text) {
+  const auto is_in_name = [](unsigned char letter) {
+    return std::isalnum(letter) != 0 || letter == '_';
+  };
+  constexpr auto requests =
+      std::to_array<std::string_view>({"ENV", "GETENV", "env", "env_var", "environ", "getenv"});
+  std::vector<std::string_view> names;
+  std::string_view previous;
+  for (const auto* next = text.begin(); next != text.end();) {
+    const auto* const first = std::find_if(next, text.end(), is_in_name);
+    const std::string_view gap(next, first);
+    next = std::find_if_not(first, text.end(), is_in_name);
+    const std::string_view word(first, next);
+    const bool is_asked_for =
+        std::ranges::count(requests, previous) > 0 && gap.find('\n') == gap.npos;
+    if (is_asked_for || gap.ends_with('$') || gap.ends_with("${") || gap.ends_with("$("))
+      names.push_back(word);
+    previous = word;
+  }
+  return names;
+}
+
 }  // namespace
 
 void CodeInUse::on_executed(pid_t process) {
@@ -59,7 +95,25 @@ void CodeInUse::on_opened(const std::string& path) {
   if (!source || !is_news(*source)) return;
   const std::optional<Status> status = cached_status_of(path);
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
-  if (status && status->is_regular() && is_code(name, status->attributes)) report(*source);
+  if (!status || !status->is_regular()) return;
+  is_code(name, status->attributes) ? report(*source) : scan(path, *status);
+}
+
+void CodeInUse::scan(const std::string& path, const Status& status) {
+  if (!may_set_up_a_case(path, status) || scanned_.size() == scanned_max ||
+      !scanned_.insert(path).second) {
+    return;
+  }
+  const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  std::string text(status.stamp.size, '\0');
+  text.resize(std::max<ssize_t>(::read(file.get(), text.data(), text.size()), 0));
+  if (text.find('\0') != text.npos) return;
+  CodeUsed used;
+  for (const std::string_view name : references_in(text)) {
+    if (name.empty() || name.size() > name_size_max || variables_.size() == variables_max) continue;
+    if (variables_.emplace(name).second) used.variables += fmt::format("{}\n", name);
+  }
+  if (!used.variables.empty()) on_used_(used);
 }
 
 bool CodeInUse::is_news(const std::string& path) const {

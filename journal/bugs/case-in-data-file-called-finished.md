@@ -1,0 +1,17 @@
+# A case was called finished if only a data file named its variable
+
+**Showed.** A program's settings had `input = $STORM/wind`. With no fault, a second case that differed in `STORM` exited with 0 and never ran.
+
+**Found by** the author of [an earlier fix](case-in-package-called-finished.md), who left it open.
+
+**Cause.** Only programs and scripts were searched for the variables that had changed.
+
+**Fix.** The tracer reads the user's small text files as the job opens them, and the agent notes the names that they refer to: after a `$`, or after a word such as `getenv`. Other words do not count, nor do
+hidden files, or a resume from another terminal would be refused.
+
+**Test.** `test_a_data_file_may_refer_to_the_variables_of_its_case`.
+
+**Cost.** With `--checkpoint-dir`, each node reads up to 1,024 files of up to 256 KiB once more. Format: `.tocsin-referred.*`, and a message of the tracer's.
+
+**Left.** A variable is missed if its name is computed ([test](../../tests/known_bugs/launching/computed-variable-case-called-finished)), or stands only in standard input, in another data file, or in
+code below `/usr/bin` or `/usr/lib`. A process reads its environment from its own memory, so nothing shows which variables it has used. And to compare them all would refuse every requeued job. `-x NAME` makes any count.
