@@ -109,7 +109,7 @@ int Run::write_output(MPI_Comm comm) {
 }
 
 std::uint64_t Run::setup() const {
-  std::uint64_t hash = 0;
+  std::uint64_t hash = scenario_.coast;
   for (const int number : {options_.grid.columns, options_.grid.rows, options_.tile_side}) {
     hash = scramble(hash + number);
   }

@@ -20,8 +20,8 @@ def values(path, variable):
     return [float(word) for word in text.split(f" {variable} =")[-1].strip("};\n ").split(",")]
 
 
-def make_netcdf(path, declarations, data):
-    text = f"netcdf coast {{ dimensions: lat = 2; lon = 2; variables: {declarations} data: {data} }}"
+def make_netcdf(path, declarations, data, side=2):
+    text = f"netcdf coast {{ dimensions: lat = {side}; lon = {side}; variables: {declarations} data: {data} }}"
     subprocess.run(["ncgen", "-o", path], input=text, text=True, check=True)
     return path
 
@@ -73,3 +73,14 @@ def test_a_checkpoint_of_another_grid_is_refused(run, tmp_path):
     job = run(tool("flood"), "--grid", "32x64", *folder, ranks=2)
     assert job.status == 1
     assert "another grid" in job.stderr
+
+
+def test_a_checkpoint_of_a_coast_that_differs_in_one_corner_is_refused(run, tmp_path):
+    def flood(corner):
+        coast = make_netcdf(tmp_path / "coast.nc", "double lat(lat), lon(lon); float z(lat, lon);",
+                            f"lat = 0, 1, 2, 3; lon = 0, 1, 2, 3; z = -9, -9, -9, {corner}{', -9' * 12};", side=4)
+        return run(tool("flood"), "--grid", "8x8", "--steps", 100, "--no-output", "--bathymetry", coast,
+                   "--checkpoint-dir", tmp_path / "saved", ranks=2)
+
+    assert checksum(flood(-9)) == checksum(flood(-9))
+    assert "another grid or coast" in flood(9).stderr

@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <array>
+#include <bit>
 #include <cmath>
 #include <numbers>
 #include <vector>
 
 #include "files/netcdf_library.hpp"
+#include "physics/scramble.hpp"
 
 namespace flood {
 namespace {
@@ -123,10 +125,21 @@ Scenario read_bathymetry(const std::string& path) try {
     width *= std::round(metres_per_degree * std::cos(latitude));
     height *= metres_per_degree;
   }
-  return storm_surge(width, height,
-                     [raster = std::move(raster), width, height](double x, double y) {
-                       return raster.interpolate(x / width, y / height);
-                     });
+  std::uint64_t coast = raster.x.count;
+  const auto add = [&](double number) {
+    coast = scramble(coast + std::bit_cast<std::uint64_t>(number));
+  };
+  for (const double number :
+       {width, height, raster.x.last - raster.x.first, raster.y.last - raster.y.first})
+    add(number);
+  for (const float elevation : raster.elevations) add(elevation);
+
+  Scenario scenario =
+      storm_surge(width, height, [raster = std::move(raster), width, height](double x, double y) {
+        return raster.interpolate(x / width, y / height);
+      });
+  scenario.coast = coast;
+  return scenario;
 } catch (const std::runtime_error& error) {
   throw std::runtime_error("cannot use the bathymetry in " + path + ": " + error.what());
 }

@@ -2,6 +2,7 @@
 // such as exp() differ between processors, and a rank may be restarted on another one.
 #pragma once
 
+#include <cstdint>
 #include <functional>
 #include <optional>
 
@@ -23,6 +24,7 @@ struct Scenario {
   double height = 0;
   std::function<double(double x, double y)> bed;  // Above sea level.
   std::function<Water(double x, double y, double bed)> initial_water;
+  std::uint64_t coast = 0;  // Tells one `bed` that was read from a file from another.
   bool friction = false;
   // With a storm, the edges that lie below sea level are open to the ocean. All others are walls.
   std::optional<Storm> storm;
