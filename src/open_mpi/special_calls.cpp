@@ -117,6 +117,9 @@ void mpi_buffer_detach_(void* /*buffer*/, int* size, int* ierror) {
   void* address = nullptr;
   *ierror = conclude(core::Buffer_detach(&address, size));
 }
+
+// An opaque call is enough to make the compiler assume that the buffer has changed.
+void mpi_f_sync_reg_(void* /*buffer*/) {}
 }
 
 }  // namespace tocsin::open_mpi

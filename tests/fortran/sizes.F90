@@ -6,6 +6,7 @@ program sizes
   integer :: bytes, error
 
   call MPI_Init(error)
+  call MPI_F_sync_reg(bytes)
   CHECK('a')
   CHECK([.true.])
   CHECK(1_1)
