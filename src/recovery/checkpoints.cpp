@@ -57,6 +57,7 @@ std::int64_t Checkpoints::restore(Communicator& comm, RestoreScope scope) {
   shared_.forget();
   const bool all_repeat = prepare_restore(comm, repeats);
   history_ = recovery::restore(comm, server_, blocks_, scope, history_, all_repeat);
+  first_stamp_ = history_.next_stamp;
   restored_on_ = comm.context_id();
   savers_ = comm.group();
   has_recovered_since_ = false;

@@ -29,6 +29,12 @@ class Checkpoints {
   [[nodiscard]] store::Watermarks watermarks() {
     return server_.call(store::GetStatus{}).response.status;
   }
+  // Watermarks only advance, so they go on naming a version that a restore has gone back past.
+  [[nodiscard]] std::int64_t label_unless_abandoned(const store::Version& version) const {
+    const bool is_abandoned =
+        version.stamp > history_.restored.stamp && version.stamp < first_stamp_;
+    return is_abandoned ? store::Version{}.label : version.label;
+  }
 
   // Returns the label of the restored version.
   [[nodiscard]] std::int64_t restore(Communicator& comm, RestoreScope scope);
@@ -63,6 +69,7 @@ class Checkpoints {
   messaging::GroupRef savers_;        // That communicator's members.
   bool has_recovered_since_ = false;  // Since they last saved or restored.
   RankHistory history_;
+  store::Stamp first_stamp_ = 0;  // No version since the last restore has a lower one.
   bool saved_since_restore_ = false;
   std::uint64_t replication_failures_ = 0;
   store::DiskWarnings disk_warnings_;

@@ -327,9 +327,10 @@ int tocsin_wait(MPI_Comm comm, int level) {
 int tocsin_get_status(tocsin_status* status) {
   return enter(__func__, [&] {
     require(status != nullptr, "status is null");
-    const store::Watermarks watermarks = state().checkpoints.watermarks();
-    *status = {.in_memory = watermarks.in_memory.version.label,
-               .on_disk = watermarks.on_disk.version.label,
+    Checkpoints& checkpoints = state().checkpoints;
+    const store::Watermarks watermarks = checkpoints.watermarks();
+    *status = {.in_memory = checkpoints.label_unless_abandoned(watermarks.in_memory.version),
+               .on_disk = checkpoints.label_unless_abandoned(watermarks.on_disk.version),
                .role = state().role,
                .recoveries = state().recoveries};
   });

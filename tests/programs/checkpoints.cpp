@@ -113,6 +113,7 @@ int restore(MPI_Comm comm) {
 
   tocsin_status status{};
   tocsin_get_status(&status);
+  check(status.in_memory <= step && status.on_disk <= step, "no abandoned version is named");
   std::printf("restored rank=%d size=%d node=%s version=%ld role=%d recoveries=%d pid=%d\n", rank,
               size, std::getenv("TOCSIN_NODE"), step, status.role, status.recoveries, ::getpid());
   if (step == TOCSIN_NO_VERSION) step = 0;
