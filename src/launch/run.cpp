@@ -28,6 +28,7 @@
 #include "launch/ports.hpp"
 #include "launch/resident_code.hpp"
 #include "launch/supervisor/supervisor.hpp"
+#include "protocol/links/packet.hpp"
 
 namespace tocsin::launch {
 namespace {
@@ -84,7 +85,7 @@ std::vector<agent::JobParameter> parameters_of(const agent::AgentSettings& job) 
   const auto seconds = [](Duration duration) {
     return fmt::format("{}", std::chrono::duration<double>(duration));
   };
-  return {{"the version", TOCSIN_VERSION},
+  return {{"the version", fmt::format("{}, protocol {}", TOCSIN_VERSION, protocol::wire_version)},
           {"the number of nodes", std::to_string(job.nodes.size())},
           {"-n", std::to_string(job.rank_count)},
           {"--spare-nodes", std::to_string(job.spare_nodes)},

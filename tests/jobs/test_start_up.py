@@ -98,6 +98,17 @@ def test_every_node_names_a_difference_in_the_flags(job, flag, value, message):
     assert job.stderr.count(f"the nodes disagree: {message}") == 3
 
 
+def test_builds_of_one_version_that_speak_different_protocols_refuse_each_other(job):
+    other = job.folder / "bin" / "mpiexec"
+    other.parent.mkdir()
+    other.write_bytes(tool("mpiexec").read_bytes().replace(b"{}, protocol {}", b"{},protocol 9{}"))
+    other.chmod(0o700)
+    job.plan("true", ranks=2, nodes=2).start_node(0)
+    job.start_node(1, prefix=["sh", "-c", 'shift; exec "$0" "$@"', other])
+    assert statuses(job) == [1, 1]
+    assert job.stderr.count("the nodes disagree: the version is") == 2
+
+
 def test_an_unknown_host_is_named(job, new_network):
     job.plan("true", ranks=1, nodes=1, network=new_network(1))
     job.start_node(0, flags=["--hosts", "localhost,no-such-host.invalid"])
