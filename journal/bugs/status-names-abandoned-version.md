@@ -8,7 +8,7 @@
 
 **Fix.** A version that is newer than the restored one, and older than that restore, is given as `TOCSIN_NO_VERSION`.
 
-**Test.** `tests/programs/checkpoints.cpp` checks it after every restore.
+**Test.** `test_a_job_that_begins_afresh_is_not_told_that_the_lost_version_is_safe`. Its program checks this after every restore, in the other tests too.
 
 **Cost.** None.
 

@@ -174,6 +174,15 @@ def test_losing_every_copy_is_an_error_and_not_a_fresh_start(job):
     assert "3 of its 9 shards have no good copy" in job.stderr
 
 
+def test_a_job_that_begins_afresh_is_not_told_that_the_lost_version_is_safe(job):
+    job.start(*checkpoints(older=1), ranks=9, nodes=9)
+    wait_for_checkpoint(job)
+    job.freeze_nodes(0, 3, 6)
+    job.kill_nodes(0, 3, 6)
+    assert wait_until_running_without(job, 0, 3, 6)[0]["version"] == -1
+    finish(job, 9)
+
+
 def shards_in_memory(job, node):
     shards = []
     for entry in os.scandir(f"/proc/{job.agent_pid(node)}/fd"):
