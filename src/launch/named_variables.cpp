@@ -112,6 +112,25 @@ bool reads_variables_in_fortran(std::string_view binary) {
   return std::ranges::any_of(functions, [&](std::string_view name) { return has(binary, name); });
 }
 
+// Any large binary has these letters somewhere.
+bool is_set_by_modules(std::string_view name) {
+  constexpr auto names =
+      std::to_array<std::string_view>({"AR", "AS", "CC", "FC", "LD", "NM", "TZ"});
+  return name.size() == 2 && std::ranges::count(names, name) > 0;
+}
+
+// A compiler may build a std::string in place, and leave out its literal. The first 16 bytes are
+// then a vector's constant, or the first 8 the operand of a movabs.
+bool has_inlined(std::string_view binary, std::string_view name) {
+  if (name.size() >= 16 && has(binary, name.substr(0, 16))) return true;
+  if (name.size() < 8) return false;
+  const std::string_view piece = name.substr(0, 8);
+  for (auto at = binary.find(piece, 2); at != binary.npos; at = binary.find(piece, at + 1)) {
+    if ((binary[at - 2] & 0xfe) == 0x48 && (binary[at - 1] & 0xf8) == 0xb8) return true;
+  }
+  return false;
+}
+
 class Search {
  public:
   Search(VariableNames wanted, fs::path folder)
@@ -170,15 +189,15 @@ class Search {
     return paths;
   }
 
-  // Short names would turn up by chance.
+  // A short name turns up by chance. That costs a refusal, where missing NX would cost the answer.
   void add_binary(std::string_view text) {
-    constexpr std::size_t name_size_min = 3;
     for_each_word(text, is_in_name, [&](std::string_view word) {
-      if (word.size() >= name_size_min) add_name(word);
+      if (!is_set_by_modules(word)) add_name(word);
     });
-    if (!reads_variables_in_fortran(text)) return;
+    const bool is_fortran = reads_variables_in_fortran(text);
     for (const std::string& name : wanted_) {
-      if (name.size() >= name_size_min && has(text, name)) found_.insert(name);
+      if (is_set_by_modules(name)) continue;
+      if ((is_fortran && has(text, name)) || has_inlined(text, name)) found_.insert(name);
     }
   }
 

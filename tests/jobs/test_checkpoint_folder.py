@@ -296,6 +296,18 @@ def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
 
 
 @needs_images
+@pytest.mark.parametrize("name, literal", [
+    ("NX", '"NX"'), ("REYNOLDS_NUMBER", 'std::string("REYNOLDS_NUMBER").c_str()'),
+    ("NUMBER_OF_STORMS_PER_YEAR", 'std::string("NUMBER_OF_STORMS_PER_YEAR").c_str()')], ids=["short", "in a register", "in a vector"])
+def test_a_binary_may_name_a_variable_of_the_case_by_less_than_a_word(job, name, literal):
+    source = f'#include <cstdlib>\n#include <string>\nconst char* by_chance = "CC";\nint main() {{ return !std::getenv({literal}); }}'
+    subprocess.run(["c++", "-O2", "-x", "c++", "-", "-o", job.folder / "model"], input=source, text=True, check=True)
+    command = [tool("mpiexec"), *on_disk("saved"), "./model"]
+    statuses = [job.wait_for_exit(job.launch("env", f"{name}={case}", f"CC={run}", *command)) for run, case in enumerate((1, 2, 1))]
+    assert statuses == [0, 1, 0] and f"another value of {name}" in job.stderr
+
+
+@needs_images
 @pytest.mark.parametrize("name", ["SLURM_JOB_NAME", "TEMP", "JOB_CASE", "FLUX_SCHEME", "TERMS", "LINES"])
 def test_a_variable_of_the_case_may_be_named_like_one_of_the_site(job, name):
     command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", f": ${name} $TMP $JOB_ID"]
