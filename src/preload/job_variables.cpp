@@ -20,6 +20,8 @@
 #include <type_traits>
 #include <utility>
 
+#include "base/mpi_blockers.hpp"
+
 namespace {
 
 constexpr std::string_view preload_prefix = "LD_PRELOAD=";
@@ -89,6 +91,23 @@ auto with_job_variables(char* const* environment, Start start) {
   return start(mended);
 }
 
+// The same for a program that may not load this library.
+template <typename Start>
+auto with_blockers(char* const* environment, Start start) {
+  return with_job_variables(environment, [&](char* const* mended) {
+    const std::span<char* const> entries = entries_of(mended);
+    if (!awaits_init || find_entry(entries, channel_prefix) == nullptr) return start(mended);
+    auto** const shown = static_cast<char**>(alloca((entries.size() + 1) * sizeof(char*)));
+    *std::ranges::copy(entries, shown).out = nullptr;
+    for (const tocsin::MpiBlocker& blocker : tocsin::mpi_blockers) {
+      char* const hidden = find_entry(entries, blocker.hidden_entry);
+      if (hidden != nullptr && find_entry(entries, blocker.prefix()) == nullptr)
+        std::replace(shown, shown + entries.size(), hidden, const_cast<char*>(blocker.entry));
+    }
+    return start(shown);
+  });
+}
+
 // For the C library's calls that pass `environ` to a shell by themselves.
 template <typename Start>
 auto with_job_environ(Start start) {
@@ -141,10 +160,24 @@ int execute_list(Execute execute, const char* path, const char* first, va_list r
   }
 }
 
+// They are not removed, since some programs look for the auxiliary vector after the last entry. And
+// a shell writes to its entries.
+void hide_blockers(std::span<char*> entries) {
+  static std::array<std::array<char, 32>, tocsin::mpi_blockers.size()> hidden;
+  for (std::size_t index = 0; index < hidden.size(); ++index) {
+    char* const shown = find_entry(entries, tocsin::mpi_blockers[index].entry);
+    if (shown == nullptr) continue;
+    std::ranges::copy(std::string_view(tocsin::mpi_blockers[index].hidden_entry),
+                      hidden[index].begin());
+    std::ranges::replace(entries, shown, hidden[index].data());
+  }
+}
+
 [[gnu::constructor]] void note_job_variables(int /*count*/, char** /*arguments*/,
                                              char** environment) {
   next();
   const std::span<char* const> entries = entries_of(environment);
+  hide_blockers({environment, entries.size()});
   const char* size = find_entry(entries, size_prefix);
   const char* channel = find_entry(entries, channel_prefix);
   Dl_info own{};
@@ -171,17 +204,17 @@ extern "C" {
 void tocsin_forget_job_variables() { awaits_init = false; }
 
 int execve(const char* path, char* const* arguments, char* const* environment) noexcept {
-  return with_job_variables(
-      environment, [&](char* const* mended) { return next().execve(path, arguments, mended); });
+  return with_blockers(environment,
+                       [&](char* const* mended) { return next().execve(path, arguments, mended); });
 }
 
 int execvpe(const char* file, char* const* arguments, char* const* environment) noexcept {
-  return with_job_variables(
+  return with_blockers(
       environment, [&](char* const* mended) { return next().execvpe(file, arguments, mended); });
 }
 
 int fexecve(int file, char* const* arguments, char* const* environment) noexcept {
-  return with_job_variables(
+  return with_blockers(
       environment, [&](char* const* mended) { return next().fexecve(file, arguments, mended); });
 }
 
@@ -220,7 +253,7 @@ int execlp(const char* file, const char* first, ...) noexcept {
 int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,
                 const posix_spawnattr_t* attributes, char* const* arguments,
                 char* const* environment) {
-  return with_job_variables(environment, [&](char* const* mended) {
+  return with_blockers(environment, [&](char* const* mended) {
     return next().posix_spawn(pid, path, actions, attributes, arguments, mended);
   });
 }
@@ -228,7 +261,7 @@ int posix_spawn(pid_t* pid, const char* path, const posix_spawn_file_actions_t* 
 int posix_spawnp(pid_t* pid, const char* file, const posix_spawn_file_actions_t* actions,
                  const posix_spawnattr_t* attributes, char* const* arguments,
                  char* const* environment) {
-  return with_job_variables(environment, [&](char* const* mended) {
+  return with_blockers(environment, [&](char* const* mended) {
     return next().posix_spawnp(pid, file, actions, attributes, arguments, mended);
   });
 }

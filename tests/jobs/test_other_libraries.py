@@ -80,6 +80,21 @@ def test_a_wrapper_may_clear_the_environment(run, tmp_path, wrapper):
     assert (job.status, job.stdout) == (0, "2\n2\n")
 
 
+@pytest.mark.parametrize("before", [[], ["bash", "-c", '"$@"', "wrapper"], ["env", "-i", "PATH=/usr/bin"]], ids=["first", "after a shell", "after env"])
+@pytest.mark.parametrize("compiler", ["mpicc.mpich", "mpicc.openmpi"])
+def test_no_rank_runs_alone_behind_a_wrapper_that_loses_the_linkers_variables(run, tmp_path, compiler, before):
+    """As one does that is setuid."""
+    wrapper = b"""#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) { unsetenv("LD_PRELOAD"), unsetenv("LD_LIBRARY_PATH"); return execv(words[1], words + 1); }"""
+    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", tmp_path / "wrapper"], input=wrapper, check=True)
+    subprocess.run([compiler, "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
+    job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=2)
+    assert job.status != 0 and job.stdout == "" and "before MPI_Init" in job.stderr
+    job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=1)
+    assert (job.status, job.stdout) == (0, "1\n")
+
+
 def test_what_a_rank_runs_gets_the_environment_that_it_is_given(run):
     job = run("/usr/bin/python3", "-c", BY_NAME + "import subprocess; subprocess.run('/usr/bin/env', env={})",
               "libmpich.so.12", ranks=2)

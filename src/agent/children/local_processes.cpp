@@ -13,6 +13,7 @@
 #include "agent/limits.hpp"
 #include "base/error.hpp"
 #include "base/logical_node.hpp"
+#include "base/mpi_blockers.hpp"
 #include "base/pipe.hpp"
 #include "base/signal_name.hpp"
 #include "board/checkpoint_channel.hpp"
@@ -269,6 +270,9 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
+  if (context_.settings.rank_count > 1) {
+    for (const MpiBlocker& blocker : mpi_blockers) variables.emplace_back(blocker.entry);
+  }
   if (context_.settings.protect && !rank) {
     variables.push_back(
         fmt::format("{}={}", logical_node_variable, index_of(names_.for_ranks(process.id()).node)));
