@@ -13,11 +13,16 @@ A time that is set back leaves the ctime later, as a rename does. So a plugin's 
 
 **Then.** A tester found that this hid a file that somebody else had added, from Python's importer, which lists a folder again only if its time has moved. A call's end now has the time that it left, and an undo keeps any later one.
 Another found that left out where the job had set the folder's time itself, as `cp -a` does. There an undo keeps any other time: `test_it_does_so_if_the_job_had_set_its_time`.
+That still missed a change in the same tick of the file system's clock as a call of the job's. An undo now ends by looking for files that were born among those calls and are not the job's:
+`test_it_does_so_if_their_new_file_fell_in_the_same_tick_as_a_call_of_the_jobs`. It costs up to 4,096 looks at a file.
 
 **Test.** `test_the_times_of_folders_and_links_go_back`, `test_a_folder_keeps_the_time_of_somebody_elses_change` and `test_a_rollback_of_such_a_log_does_not_either`. The random and the racing tests of the undo now compare the times of folders and links too.
 
 **Cost.** Format: records of names are about 50 bytes longer for each folder. Each such call looks at its folder twice, which on a file server is two more round trips, and its undo sets a time.
+To set the time of a folder now needs a record, as it does for a file, so on a full disk it ends the job.
 
-**Left.** Only a folder's owner can set its time. Somebody else's change does not keep its time if it falls within a call of the job's on that folder, or in the same tick of the file system's clock.
+**Left.** Only a folder's owner can set its time. A change of somebody else's in the same tick as a call of the job's is still missed if it is a removal or a rename
+([test](../../tests/known_bugs/undo/same-tick-removal-loses-its-time)), if the folder is large, or if files have no times of birth. Only a listing from before would show those, and
+every node would have to take one of every folder that it writes to, after each checkpoint. The time moves again as soon as the job repeats that call.
 
 Reproducers: restored-folder-looks-newest, folder-time-hides-outsiders-file, touched-folder-hides-outsiders-file

@@ -75,6 +75,50 @@ gate("b")""")
     assert job.wait() == 0
 
 
+def test_a_folder_that_has_been_given_such_a_number_keeps_the_one_that_it_goes_by(job, tmp_path):
+    """On a disk of its own, a new folder soon gets the number that `old` had before the first undo."""
+    with PoweredDisk(tmp_path / "disk") as disk:
+        tree = disk.view / "tree"
+        (tree / "old").mkdir(parents=True)
+        first = (tree / "old").stat().st_ino
+        job.plan(sys.executable, "-c", f"""{PRELUDE}
+tree = "{disk.folder}/tree"
+def numbers(): return {{name: os.stat(f"{{tree}}/{{name}}").st_ino for name in os.listdir(tree) if name != "old"}}
+def remove_old():
+    if os.path.exists("keep"): return
+    os.rmdir(f"{{tree}}/old")
+    print("removed", flush=True)
+    signal.pause()
+gate("a")
+remove_old()
+known = numbers()
+gate("b")
+remove_old()
+assert numbers() == known
+mpi.MPI_Finalize()""", ranks=1, nodes=1, flags=["--protect", "--checkpoint-every", "1h"])
+        job.start_node(0, prefix=disk.enter(job.folder))
+
+        def lose_old(gate, count):
+            save_at(job, gate)
+            held = os.open(tree / "old", os.O_RDONLY)  # So the undo gets another number.
+            (job.folder / "keep").unlink(missing_ok=True)
+            open_gate(job, gate)
+            job.wait_for_output("^removed", count=count)
+            (job.folder / gate).unlink()
+            open_gate(job, "keep")
+            kill_rank(job, 0)
+            os.close(held)
+
+        lose_old("a", 1)
+        for index in range(40):
+            (tree / str(index)).mkdir()
+        assert first in {path.stat().st_ino for path in tree.iterdir()}
+        open_gate(job, "a")
+        lose_old("b", 2)
+        open_gate(job, "b")
+        assert job.wait() == 0
+
+
 def test_a_new_file_is_not_taken_for_a_plugin_that_was_removed(job):
     """It shows on a file system that soon uses an inode again, as ext4 does."""
     subprocess.run([tool("mpicc"), "-shared", "-fPIC", "-x", "c", "-", "-o", job.folder / "model.so"], input=b"int value;", check=True)

@@ -42,18 +42,20 @@ constexpr std::size_t closed_count_max = 2 * renewals_max;
 
 Alias reservation_of(Inode known) { return {known, {known.device, known.number ^ reserved_bit}}; }
 
-Inode known_as(Inode real) {
-  const auto own = std::ranges::find(aliases, real, &Alias::real);
-  if (own != aliases.end()) return own->known;
+Inode known_in(std::span<const Alias> table, Inode real) {
+  const auto own = std::ranges::find(table, real, &Alias::real);
+  if (own != table.end()) return own->known;
   // Its number may stand for another file. It then takes that file's, which may do so in its turn.
   Inode known = real;
-  for (std::size_t step = 0; step < aliases.size(); ++step) {
-    const auto rival = std::ranges::find(aliases, known, &Alias::known);
-    if (rival == aliases.end()) break;
+  for (std::size_t step = 0; step < table.size(); ++step) {
+    const auto rival = std::ranges::find(table, known, &Alias::known);
+    if (rival == table.end()) break;
     known = rival->real;
   }
   return known;
 }
+
+Inode known_as(Inode real) { return known_in(aliases, real); }
 
 void add(const Note& note) {
   if (notes.size() == table_size) return;  // The image overflows too.
@@ -96,6 +98,11 @@ class NewAliases {
       return other.known == alias.known || other.real == alias.real;
     };
     if (std::ranges::none_of(table_.first(count_), is_rival)) add_distinct(alias);
+  }
+  // For a number that has had to stand back, and may have been given to a file meanwhile.
+  void keep_meaning_of(Inode real) {
+    const Inode known = known_as(real);
+    if (known_in(table_.first(count_), real) != known) add({known, real});
   }
   [[nodiscard]] std::span<Alias> finish() const {
     const auto idle = std::ranges::remove_if(
@@ -150,6 +157,8 @@ void renew_old_inodes() {
     if (alias.real == reservation_of(alias.known).real || closed_count++ < closed_count_max)
       renewed.add(alias);
   }
+  for (const Alias& alias : aliases.first(std::min(aliases.size(), closed_count_max)))
+    renewed.keep_meaning_of(alias.known);
   aliases = renewed.finish();
 }
 

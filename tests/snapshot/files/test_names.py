@@ -360,3 +360,18 @@ def test_it_does_so_if_the_job_had_set_its_time(new_cluster, folder, ours):
     changed = (folder / "d").stat().st_mtime_ns
     cluster.roll_back(0)
     assert (folder / "d").stat().st_mtime_ns == changed
+
+
+def test_it_does_so_if_their_new_file_fell_in_the_same_tick_as_a_call_of_the_jobs(new_cluster, folder):
+    """Ticks are too short here to aim at, so the time is put back as if it had not moved."""
+    (folder / "d").mkdir()
+    cluster = new_cluster()
+    cluster[0].shell("sleep 0.02; touch d/request")
+    before = (folder / "d").stat().st_mtime_ns
+    subprocess.run("sleep 0.02; touch d/answer; sleep 0.02", shell=True, cwd=folder, check=True)
+    os.utime(folder / "d", ns=(0, before))
+    if subprocess.check_output(["stat", "-c", "%W", folder / "d/answer"]) == b"0\n":
+        pytest.skip("needs a file system with times of birth")
+    cluster[0].shell("rm d/request")
+    cluster.roll_back(0)
+    assert (folder / "d").stat().st_mtime_ns >= before

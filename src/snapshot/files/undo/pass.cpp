@@ -68,6 +68,7 @@ void Pass::run() {
     if (step.outcome != History::Outcome::failed) undo(step);
     remainders_[step.log] = step.offset;
   }
+  renewals_.keep_times_of_others_files(journal_, version_);
   renewals_.publish(journal_, version_);
   by_path(journal_.folder(), [this] { remove_history(); });
   renewals_.keep_change_times(journal_, version_);
@@ -90,7 +91,11 @@ void Pass::undo_by_path(const Step& step, const Kind& record) {
     if constexpr (requires { record.to_folder; })
       folders[record.to] = folder_without(step, record.to, record.to_folder);
     reverse(record);
-    for (const auto& [path, folder] : folders) restore_folder(path, folder);
+    for (const auto& [path, folder] : folders) {
+      restore_folder(path, folder);
+      if (folder && step.folders_left_ns)
+        renewals_.on_call_in(parent_of(path), *step.folders_left_ns);
+    }
   });
   unsynced_.insert({record.path, parent_of(record.path)});
   predecessors_.clear();

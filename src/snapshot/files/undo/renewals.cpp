@@ -9,6 +9,7 @@
 #include "base/time.hpp"
 #include "snapshot/files/undo/lists.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -37,6 +38,10 @@ void follow_rename(std::map<std::string, Value>& by_path, const std::string& fro
   }
   by_path.merge(moved);
 }
+
+// For the search for other people's files, which must not make a rollback long.
+constexpr std::size_t examined_max = 4096;
+constexpr std::uint64_t folder_size_max = 64 << 10;
 
 // A ctime that an undo has left, and the one that the file would have without any.
 struct OldChangeTime {
@@ -89,6 +94,39 @@ void Renewals::on_replaced(const std::string& path, std::uint64_t old_inode) {
 void Renewals::on_touched(const std::string& path, const Sighting& seen) {
   std::optional<Sighting>& earliest = at(path).seen;
   if (!earliest || seen.changed_ns <= earliest->changed_ns) earliest = seen;
+}
+
+void Renewals::on_call_in(const std::string& folder, std::int64_t left_ns) {
+  std::optional<TimeRange>& calls = at(folder).calls;
+  if (!calls) calls = {left_ns, left_ns};
+  calls->add(left_ns);
+}
+
+void Renewals::keep_times_of_others_files(const Journal& journal, std::uint64_t version) const {
+  // What an undo to a later version has made anew was born among the job's calls too.
+  for (const std::string& later : journal.versions(version + 1)) {
+    if (!Journal::files_in(later, "undone.").empty()) return;
+  }
+  std::size_t examined = 0;
+  for (const auto& [folder, renewal] : by_path_) {
+    std::optional<Status> status = renewal.calls ? status_of(folder) : std::nullopt;
+    if (!status || status->stamp.modified_ns >= renewal.calls->last_ns ||
+        status->stamp.size > folder_size_max) {
+      continue;
+    }
+    const std::vector<FolderEntry> entries = read_entries(folder);
+    examined += entries.size();
+    if (examined > examined_max) return;
+    std::int64_t& time_ns = status->stamp.modified_ns;
+    for (const FolderEntry& entry : entries) {
+      const std::string path = join(folder, entry.name);
+      // A file server may be hiding one of the job's files there.
+      if (entry.name.starts_with('.') || by_path_.contains(path)) continue;
+      const std::int64_t born_ns = status_of(path).value_or(Status()).born_ns;
+      if (renewal.calls->contains(born_ns)) time_ns = std::max(time_ns, born_ns);
+    }
+    reverse(OldTime{folder, sighting_of(*status)});
+  }
 }
 
 void Renewals::note_order(const Journal& journal, const std::string& folder) {
