@@ -32,7 +32,9 @@ The moment can only be made shorter. To reserve each part first with `fallocate`
 | A small tmpfs, likewise | 8, 16, 6, 9, 11 | 4, 8, 4, 10, 7 |
 
 The last two take all that there is before they refuse, and NFS 3 has no such call. So it was dropped. `quotactl` would show the quotas of local disks, though
-not of NFS or Lustre. It has not been tried, for lack of a kernel with quota formats.
+not of NFS or Lustre. It has not been tried, for lack of a kernel with quota formats, or with the quotas of XFS or tmpfs.
+Two more ideas fall to the same argument, and were not built. A ballast that is given up at the refusal frees its room only after that moment. And to flush no more after one refusal would spare
+the later moments but not the first, and leave the job without checkpoints on disk once there was room again.
 
 Nor does the tracer see an error that a file server gives only to the program's `close`. It does sync each such file through a descriptor of its own, and ends the job if that fails. To repeat
 the write was rejected: NFS reports there that *earlier* bytes were lost, and a success would hide that. A version that fits keeps its room, like any other file.
