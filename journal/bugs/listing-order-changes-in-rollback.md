@@ -17,7 +17,8 @@ keep the kernel's places. A job without faults sees the kernel's order, as befor
 **Test.** `test_a_folder_lists_its_entries_in_one_order_through_rollbacks`, and `tests/snapshot/files/test_listing_order.py`. The latter also passed with 30 seeds each on tmpfs, Btrfs, XFS and overlayfs. NFS is untried.
 
 **Cost.** Format: a new kind of record, and `orders` in a journal. A node that removes or renames an old name lists its folder, once between two checkpoints, and logs 10 bytes for each entry.
-ext4 and Lustre are spared that, since they list by a hash of the name. After such a rollback, the tracer reads that folder whenever the job does.
+ext4 and Lustre are spared that, since they list by a hash of the name. After such a rollback, the tracer reads all of that folder whenever the job begins to list it, for the rest of the job.
+That takes 0.5 µs an entry on tmpfs, so a job that reads only the first of 100,000 entries each time pays 50 ms for it, and not 0.7. To stop once the shuffled entries have gone would let nodes disagree if one came back.
 
 **Left.** The order does not go back in a folder of over 400,000 entries, beyond a million in all, on a full disk, for the old `getdents`, or where an interrupted undo had dealt with the folder.
 Nor does it on FUSE, SMB or any shared file system but NFS: hosts that number a file differently would be shown different orders at one time, which is worse.

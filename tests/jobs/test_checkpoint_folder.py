@@ -308,6 +308,14 @@ def test_a_binary_may_name_a_variable_of_the_case_by_less_than_a_word(job, name,
 
 
 @needs_images
+@pytest.mark.parametrize("script", ["export STARTED=$(date)\necho $STARTED", "#!/bin/sh\nset -a\nSTARTED=$(date)\necho $STARTED"])
+def test_a_batch_script_that_the_job_copies_names_no_variable(job, script):
+    (job.folder / "job.slurm").write_text(script)
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cp *.slurm record"]
+    assert [job.wait_for_exit(job.launch("env", f"STARTED={run}", *command)) for run in range(2)] == [0, 0]
+
+
+@needs_images
 @pytest.mark.parametrize("name", ["SLURM_JOB_NAME", "TEMP", "JOB_CASE", "FLUX_SCHEME", "TERMS", "LINES"])
 def test_a_variable_of_the_case_may_be_named_like_one_of_the_site(job, name):
     command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", f": ${name} $TMP $JOB_ID"]
