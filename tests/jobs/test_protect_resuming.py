@@ -862,8 +862,9 @@ def test_a_resumed_rank_reads_on_only_in_the_edition_that_it_had_open(next_run):
     assert next_run().start(*READS_ON, flags=ON_DISK).wait() == 0 and (job.folder / "result").read_text() == "10 11\n"
 
 
-@pytest.mark.parametrize("replacing", ["sed -i 9000s/1/5/ forcing", "sed s/1/5/ forcing >new; rm forcing; cp new forcing"],
-                         ids=["one value", "same inode"])
+@pytest.mark.parametrize("replacing", ["sed -i 9000s/1/5/ forcing", "sed s/1/5/ forcing >new; rm forcing; cp new forcing",
+                                       "sed 9000s/1/5/ forcing >new; touch -r forcing new; mv new forcing"],
+                         ids=["one value", "same inode", "same time"])
 def test_an_edition_is_noticed_that_is_nearly_alike_or_has_the_old_inode(next_run, replacing):
     job = next_run()
     replace_forcing(job, "1\n" * 500000)

@@ -8,6 +8,7 @@
 
 #include "base/script_name.hpp"
 #include "snapshot/image/raw.hpp"
+#include "snapshot/image/renewals.hpp"
 #include "snapshot/image/system_call.hpp"
 
 namespace tocsin::image {
@@ -39,6 +40,14 @@ bool is_script(int file, std::string_view path) {
   std::array<char, 2> start{};
   raw::pread(file, start.data(), start.size(), 0);
   return start == std::array{'#', '!'} || is_name_of_script(path) || file == script_of_bash;
+}
+
+bool is_made_by_undo(const struct stat& status) {
+  bool is_found = false;
+  for_each_renewal([&](const Renewal& renewal) {
+    is_found |= renewal.has_new_inode() && renewal.after == Inode{status.st_dev, status.st_ino};
+  });
+  return is_found;
 }
 
 }  // namespace
@@ -75,9 +84,10 @@ bool InputEdition::is_replaced_by(int file) const {
   if (status.st_ino == inode && (born_ns == 0 || born_now_ns == 0 || born_now_ns == born_ns))
     return false;
   if (checksum_of_pieces(file, size) != checksum) return true;
-  // A copy with the old time is believed. An undo makes such, of files whose digest may be stale.
+  // An undo makes copies with the old time, of files whose digest may be stale.
   const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
-  if (digest.covered > 0 && modified_ns != digest.modified_ns && !starts_with(file, digest))
+  if (digest.covered > 0 && !(modified_ns == digest.modified_ns && is_made_by_undo(status)) &&
+      !starts_with(file, digest))
     return true;
   return needs_its_time && std::cmp_equal(status.st_size, size) &&
          status.st_mtim.tv_sec != modified_s;
