@@ -906,3 +906,16 @@ def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place
     (job.folder / name).write_text("# Check\n" + body + "# Done.\n" * 2)
     later = next_run().start("bash", name, STEPS, "@a", flags=ON_DISK)
     assert later.wait() != 0 and f"has replaced {job.folder}/{name}" in later.stderr
+
+
+@pytest.mark.parametrize("value", [b"@old", b"@new"], ids=["copied", "patched"])
+def test_a_library_is_not_known_by_its_build_id_alone(next_run, value):
+    job = next_run()
+    library = job.folder / "libtable.so"
+    subprocess.run(["cc", "-shared", "-fPIC", "-Wl,--build-id", "-x", "c", "-", "-o", library], check=True,
+                   input=b"const char table[2 << 20] = {[1000000] = '@', 'o', 'l', 'd'};")
+    command = ["sh", "-c", f'LD_PRELOAD={library} exec "$@"', "sh", STEPS, "@a"]
+    stop_at(job.start(*command, flags=ON_DISK), "a")
+    library.write_bytes(library.read_bytes().replace(b"@old", value))
+    resumed = next_run().start(*command, flags=ON_DISK)
+    assert (resumed.wait() == 0) == (value == b"@old") == ("libtable.so" not in resumed.stderr)

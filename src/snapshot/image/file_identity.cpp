@@ -30,6 +30,9 @@ bool has_build_id(std::string_view first_page) {
 
 class Fingerprint {
  public:
+  Fingerprint() = default;
+  explicit Fingerprint(off_t start) : offset_(start) {}
+
   // Goes on for about `portion` bytes. Returns zero until it has covered the file.
   std::uint64_t extend(int file, off_t size, off_t portion) {
     // The program may have opened the file with O_DIRECT.
@@ -97,11 +100,59 @@ std::uint64_t large_fingerprint(int file, std::string_view path, const struct st
   return vacant->fingerprint.extend(file, status.st_size, first_portion);
 }
 
+// Where the last segment ends, in a file that has a build ID. Zero for any other.
+off_t end_of_code(int file, off_t size) {
+  alignas(page_size) static std::array<char, page_size> page;
+  const ssize_t length = raw::pread(file, page.data(), page.size(), 0);
+  if (std::cmp_less(length, page.size()) || !has_build_id({page.data(), page.size()})) return 0;
+  Elf64_Ehdr header;
+  std::memcpy(&header, page.data(), sizeof header);
+  std::uint64_t end = 0;
+  Elf64_Phdr segment;
+  for (std::uint64_t index = 0, at = header.e_phoff;
+       index < header.e_phnum && at <= page.size() - sizeof segment;
+       ++index, at += sizeof segment) {
+    std::memcpy(&segment, &page[at], sizeof segment);
+    if (segment.p_type == PT_LOAD) end = std::max(end, segment.p_offset + segment.p_filesz);
+  }
+  return static_cast<off_t>(std::min<std::uint64_t>(end, size));
+}
+
+// From the second page on. Zero if there is none, or it cannot be read.
+std::uint64_t fingerprint_of_code(int file, off_t size) {
+  const off_t end = end_of_code(file, size);
+  return std::cmp_greater(end, page_size) ? Fingerprint(page_size).extend(file, end, end) : 0;
+}
+
+// It lies within one page, as a LargeFile does.
+struct alignas(16) KnownCode {
+  std::uint64_t key = 0;
+  std::uint64_t fingerprint = 0;
+};
+
+std::array<KnownCode, 1024> known_code;
+
+std::uint64_t remembered_code(int file, std::string_view path, const FileIdentity& identity) {
+  const std::uint64_t key =
+      (std::hash<std::string_view>()(path) + identity.fingerprint + 2 * identity.modified_ns) | 1;
+  for (KnownCode& known : known_code) {
+    if (known.key == key) return known.fingerprint;
+    if (known.key != 0) continue;
+    const std::uint64_t fingerprint = fingerprint_of_code(file, static_cast<off_t>(identity.size));
+    if (fingerprint != 0) known = {key, fingerprint};
+    return fingerprint;
+  }
+  return 0;
+}
+
 }  // namespace
 
 FileIdentity identify(int file, std::string_view path, const struct stat& status) {
   FileIdentity identity = identify_cheaply(file, status);
-  if (identity.fingerprint != 0) return identity;
+  if (identity.fingerprint != 0) {
+    identity.code = remembered_code(file, path, identity);
+    return identity;
+  }
   identity.fingerprint = large_fingerprint(file, path, status, identity);
   identity.place = LocalFileSample::of(file).place;
   return identity;
@@ -114,7 +165,11 @@ bool is_same_file(const FileIdentity& saved, int file) {
   if (saved.size != found.size) return false;
   const bool has_same_time = saved.modified_ns == found.modified_ns;
   if (saved.fingerprint == 0) return has_same_time;
-  if (found.fingerprint != 0) return saved.fingerprint == found.fingerprint;
+  if (found.fingerprint != 0) {
+    return saved.fingerprint == found.fingerprint &&
+           (has_same_time || saved.code == 0 ||
+            saved.code == fingerprint_of_code(file, status.st_size));
+  }
   // The parts of an input that were unpacked on several hosts may well have one time.
   return (has_same_time && (saved.place == 0 || saved.place == LocalFileSample::of(file).place)) ||
          saved.fingerprint == Fingerprint().extend(file, status.st_size, status.st_size);

@@ -87,6 +87,8 @@ struct FileIdentity {
   std::uint64_t modified_ns = 0;
   std::uint64_t fingerprint = 0;  // Zero if there is none.
   std::uint64_t place = 0;        // Of a large file. See LocalFileSample.
+  // Of all that is loaded from a file whose `fingerprint` covers only its headers and build ID.
+  std::uint64_t code = 0;
 };
 
 struct MappedFile {
