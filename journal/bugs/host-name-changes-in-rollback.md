@@ -14,6 +14,6 @@ status 0. A tester of client programs found it.
 **Then.** A second tester found that a worker which was spawned later had the new name. It now takes that of the restored ranks on its logical node. Test:
 `test_a_later_worker_has_its_nodes_old_name`.
 
-**Left.** `/proc/sys/kernel/hostname` has the real name ([test](../../tests/known_bugs/parking/proc-has-new-host-name)).
+A third found the real name in `/proc/sys/kernel/hostname`. The tracer now has that opened as a copy with the old one. Test: `test_it_does_in_proc_too`.
 
-Reproducers: host-name-changes-in-rollback, spawned-worker-gets-new-host-name
+Reproducers: host-name-changes-in-rollback, spawned-worker-gets-new-host-name, proc-has-new-host-name

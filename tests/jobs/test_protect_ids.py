@@ -85,6 +85,14 @@ def test_the_host_keeps_its_name(new_job):
     assert (job.folder / "name").read_text() == "first\n"
 
 
+@needs_root
+def test_it_does_in_proc_too(new_job):
+    script = '"$@" && cat /proc/sys/kernel/hostname >name'
+    job = stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=NAMED_HOSTS)
+    finish(job, 1)
+    assert (job.folder / "name").read_text() == "first\n"
+
+
 SPAWNS_AT_THE_END = """
 #include <mpi.h>
 #include <stdio.h>

@@ -149,6 +149,10 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
 // Ids after "/proc/./" are real, so a call that is made again is not translated twice.
 std::string NamedPids::real_path(pid_t thread, std::string_view path, bool only_reads,
                                  const IdView& view) {
+  if (only_reads && path == "/proc/sys/kernel/hostname") {
+    const std::string name = view.old_host_name();
+    return path_to_copy(thread, name.empty() ? "" : name + '\n').value_or(std::string(path));
+  }
   std::string_view rest = path;
   take_prefix(rest, "/proc/");
   const bool has_real_ids = take_prefix(rest, "./");
@@ -166,11 +170,13 @@ std::string NamedPids::real_path(pid_t thread, std::string_view path, bool only_
   real += rest;
   if (!only_reads || !take_prefix(rest, "/") || !shows_pids(rest) || !view.is_of_job(process))
     return real;
+  return path_to_copy(thread, read_with_known_pids(real, view.known_pid)).value_or(real);
+}
 
-  const std::string text = read_with_known_pids(real, view.known_pid);
+std::optional<std::string> NamedPids::path_to_copy(pid_t thread, const std::string& text) {
   Descriptor copy(::memfd_create("proc", MFD_CLOEXEC));
   if (text.empty() || ::write(copy.get(), text.data(), text.size()) != std::ssize(text))
-    return real;
+    return std::nullopt;
   return fmt::format("/proc/./{}/fd/{}", ::getpid(), (copies_[thread] = std::move(copy)).get());
 }
 

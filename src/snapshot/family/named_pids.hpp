@@ -26,6 +26,7 @@ struct IdView {
   std::function<pid_t(pid_t)> real_id;
   std::function<pid_t(pid_t)> known_pid;
   std::function<bool(pid_t)> is_of_job;
+  std::function<std::string()> old_host_name;  // Empty if it is to see the kernel's.
 };
 
 class NamedPids {
@@ -39,8 +40,11 @@ class NamedPids {
  private:
   [[nodiscard]] std::string real_path(pid_t thread, std::string_view path, bool only_reads,
                                       const IdView& view);
+  // A path that leads to a file with this text. Empty if the text is, or the file cannot be made.
+  [[nodiscard]] std::optional<std::string> path_to_copy(pid_t thread, const std::string& text);
 
-  // A file of /proc that shows pids is opened as a copy with the old ones. Each thread's newest.
+  // A file of /proc that shows pids or the host's name is opened as a copy with the old ones. Each
+  // thread's newest.
   std::map<pid_t, Descriptor> copies_;
 };
 

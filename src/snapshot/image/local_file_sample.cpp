@@ -34,7 +34,6 @@ constexpr std::size_t piece_count = 8;
 
 constexpr std::uint64_t is_mount_root = 0x2000;  // STATX_ATTR_MOUNT_ROOT, since Linux 5.8.
 
-// A restored process is shown its old host's name by uname, but not in /proc.
 std::uint64_t hash_of(const char* setting, const std::array<std::uint64_t, 3>& numbers) {
   LineReader lines(setting);
   const std::string_view text = lines.next().value_or("");
@@ -61,9 +60,10 @@ LocalFileSample locate(int file, const struct stat& status) {
   raw::fstatfs(file, &system);
   if (system.f_type == TMPFS_MAGIC) return {.place = place, .identity = place};
   const std::uint64_t born_ns = more.stx_btime.tv_sec * 1'000'000'000ULL + more.stx_btime.tv_nsec;
+  // Without the dot, the tracer would show a restored process its old host's name.
   return {
       .place = place,
-      .identity = hash_of("/proc/sys/kernel/hostname", {status.st_dev, status.st_ino, born_ns})};
+      .identity = hash_of("/proc/./sys/kernel/hostname", {status.st_dev, status.st_ino, born_ns})};
 }
 
 std::int64_t nanoseconds_of(const timespec& time) {

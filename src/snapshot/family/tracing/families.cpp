@@ -266,7 +266,8 @@ std::optional<IdView> Families::view_of(pid_t thread) const {
   if (family == nullptr || family->is_being_saved(process)) return std::nullopt;
   return IdView{.real_id = [this, family](pid_t known) { return real_id(*family, known); },
                 .known_pid = [this](pid_t real) { return known_pid(real); },
-                .is_of_job = [this](pid_t real) { return processes_.contains(real); }};
+                .is_of_job = [this](pid_t real) { return processes_.contains(real); },
+                .old_host_name = [family, thread] { return family->old_host_name_for(thread); }};
 }
 
 // One number may be an old id and a new one. The asker then means the process nearest to it.

@@ -5,6 +5,7 @@
 #include <sys/ptrace.h>
 #include <sys/stat.h>
 
+#include <filesystem>
 #include <ranges>
 
 #include "base/error.hpp"
@@ -79,6 +80,15 @@ void Family::show_old_host_name(pid_t thread, std::uint64_t address) const {
   if (old_host_name_ && read_remote<HostName>(thread, address) == real_host_name()) {
     write_remote(thread, address, old_host_name_->data(), old_host_name_->size());
   }
+}
+
+std::string Family::old_host_name_for(pid_t thread) const {
+  std::error_code ignored;
+  const bool is_shown =
+      old_host_name_ && old_host_name_ != real_host_name() &&
+      std::filesystem::read_symlink(fmt::format("/proc/{}/ns/uts", thread), ignored) ==
+          std::filesystem::read_symlink("/proc/self/ns/uts", ignored);
+  return is_shown ? old_host_name_->data() : "";
 }
 
 void Family::on_exchange(pid_t process, pid_t thread, std::uint64_t address) {

@@ -41,6 +41,8 @@ class Family {
   void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
   // For a call of uname that has filled the struct at `address`.
   void show_old_host_name(pid_t thread, std::uint64_t address) const;
+  // Empty if the host has that name still, or the thread has a namespace of its own.
+  [[nodiscard]] std::string old_host_name_for(pid_t thread) const;
 
   // `thread` is stopped in an exchange, whose struct is at `address`.
   void on_exchange(pid_t process, pid_t thread, std::uint64_t address);
