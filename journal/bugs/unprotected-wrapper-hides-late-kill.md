@@ -11,11 +11,14 @@ the status of its process, and the wrapper cannot reap the program until the age
 makes of it. An exit status is still the wrapper's to forgive. A mark set by an exit handler would have taken `_exit` and `exec` for kills,
 and tracing the program's own threads would have broken LeakSanitizer.
 
-**Test.** `test_a_wrapper_cannot_hide_a_kill_after_finalize` in tests/jobs/test_untold_deaths.py.
+A tester found that a program in a pid namespace started no such thread. It now names its namespace too, and the agent looks for the thread among the wrapper's descendants.
+
+**Test.** `test_a_wrapper_cannot_hide_a_kill_after_finalize` and `test_nor_can_one_in_a_pid_namespace` in tests/jobs/test_untold_deaths.py.
 
 **Cost.** One thread in each wrapped rank, from `MPI_Finalize` on. A script that itself kills its finalized program now fails the job.
-The message `Finalizing` has a new field.
+The message `Finalizing` has two new fields.
 
-**Left.** Where the agent may not trace (Yama's scopes 2 and 3, a debugger, or a wrapper that makes a pid namespace), the wrapper's status stands ([test](../../tests/known_bugs/launching/pid-namespace-hides-late-kill)).
+**Left.** Where the agent may not trace (Yama's scopes 2 and 3, or a debugger), nobody but the wrapper can learn the status, so the wrapper's stands.
+In a pid namespace it also stands for what the program goes on to execute.
 
-Reproducers: unprotected-wrapper-hides-late-kill
+Reproducers: unprotected-wrapper-hides-late-kill, pid-namespace-hides-late-kill

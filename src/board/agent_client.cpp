@@ -3,6 +3,7 @@
 #include <dlfcn.h>
 #include <fcntl.h>
 #include <poll.h>
+#include <sys/stat.h>
 
 #include <cstdlib>
 #include <thread>
@@ -128,9 +129,13 @@ void AgentClient::report_loaded_code() {
 void AgentClient::report_finalizing(bool departs) {
   // The channel was made by the agent, or by a singleton itself. Under --protect, the tracer sees
   // every exit.
-  const pid_t maker = same_user_peer_pid(channel_.descriptor()).value_or(0);
-  const bool is_wrapped = maker != 0 && maker != ::getppid() && maker != ::getpid();
-  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0, departs});
+  const std::optional<pid_t> maker = same_user_peer_pid(channel_.descriptor());
+  struct stat pid_namespace {};
+  // The agent has no pid in a namespace that a wrapper has made.
+  const bool is_wrapped = maker == 0 ? ::stat("/proc/self/ns/pid", &pid_namespace) == 0
+                                     : maker && maker != ::getppid() && maker != ::getpid();
+  send(Finalizing{is_wrapped && !startup_info_.is_protected ? start_exit_witness() : 0, departs,
+                  pid_namespace.st_ino});
 }
 
 std::vector<ProcessId> AgentClient::first_processes() const {

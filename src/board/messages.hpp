@@ -141,7 +141,11 @@ struct Spawn {
 struct Finalizing {
   std::int32_t witness = 0;  // See exit_witness.hpp. Zero if there is none.
   bool departs = false;      // It is connected to no other process, and need not wait for any.
-  static auto fields(auto& self) { return std::tie(self.witness, self.departs); }
+  // The inode of the pid namespace in which `witness` has that id. Zero if it is the agent's.
+  std::uint64_t pid_namespace = 0;
+  static auto fields(auto& self) {
+    return std::tie(self.witness, self.departs, self.pid_namespace);
+  }
 };
 
 struct Abort {

@@ -1,5 +1,6 @@
 """A death is handled only if a survivor was told of it, or a restart made up for it."""
 
+import os
 import subprocess
 import time
 
@@ -40,6 +41,13 @@ def test_a_node_with_only_spawned_processes_is_no_spare(job):
     ("kill", 137), ("kill_at_exit", 137), ("return", 0), ("_exit", 0), ("exec", 0), ("error", 0)])
 def test_a_wrapper_cannot_hide_a_kill_after_finalize(run, how, status):
     assert run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), how, ranks=4, nodes=2).status == status
+
+
+@pytest.mark.skipif(os.geteuid() != 0 or SANITIZED, reason="needs root, and a sanitizer needs its own pid in /proc")
+@pytest.mark.parametrize("how, status", [("kill", 137), ("return", 0), ("exec", 0), ("error", 0)])
+def test_nor_can_one_in_a_pid_namespace(run, how, status):
+    contained = ["unshare", "--pid", "--fork", "sh", "-c", '"$@"; true', "wrapper"]
+    assert run(*contained, program("ends_late"), how, ranks=4, nodes=2).status == status
 
 
 AWAITS_TRACER = "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$$/status && break; sleep 0.1; done"

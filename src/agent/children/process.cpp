@@ -189,8 +189,14 @@ void Process::note_exit(const snapshot::files::Exit& exit) {
   }
 }
 
-bool Process::watch_exit(pid_t witness) {
+bool Process::watch_exit(pid_t witness, ino_t pid_namespace) {
   if (child_ == 0) return true;
+  if (pid_namespace != 0) {
+    is_in_pid_namespace_ = true;
+    const pid_t thread = find_thread_below(child_, pid_namespace, witness);
+    if (thread != 0 && trace_thread(thread)) witness_ = thread;
+    return thread == 0 || witness_ != 0 || has_memory(thread);
+  }
   // An inner wrapper may have been left to the agent too.
   const pid_t ancestor = child_above(witness);
   if (ancestor != 0 && ancestor == child_above(pid()) && trace_thread(witness)) witness_ = witness;
@@ -203,7 +209,7 @@ void Process::on_witness_reaped(ExitStatus status) {
   const pid_t witness = std::exchange(witness_, 0);
   if (status.signal != 0) failure_behind_wrapper_ = status;
   // An exec ends the thread as a success would, and what follows it is still this process.
-  const bool may_go_on = status.as_number() == 0 && witness != pid();
+  const bool may_go_on = status.as_number() == 0 && witness != pid() && !is_in_pid_namespace_;
   const pid_t ancestor = may_go_on ? child_above(pid()) : 0;
   if (ancestor != 0 && ancestor != pid() && trace_thread(pid())) witness_ = pid();
 }
@@ -285,7 +291,9 @@ void Process::on_request(board::AgentRequest request, std::vector<Descriptor> de
                    end();
                  },
                  [&](const board::Finalizing& finalizing) {
-                   if (finalizing.witness != 0 && !watch_exit(finalizing.witness)) return;
+                   if (finalizing.witness != 0 &&
+                       !watch_exit(finalizing.witness, finalizing.pid_namespace))
+                     return;
                    is_disconnected_ = finalizing.departs;
                    exit_record_.stage = Stage::finalizing;
                    if (released_) release();

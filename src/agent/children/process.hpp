@@ -156,7 +156,7 @@ class Process {
   bool adopt(pid_t program);
   void note_exit(const snapshot::files::Exit& exit);
   // False if the program has died already.
-  [[nodiscard]] bool watch_exit(pid_t witness);
+  [[nodiscard]] bool watch_exit(pid_t witness, ino_t pid_namespace);
   void on_stalled();
   void on_liveness_lock_released();
   void start_wrapper_grace();
@@ -187,6 +187,7 @@ class Process {
   pid_t first_pid_ = 0;     // What `child_` was at first.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
   pid_t witness_ = 0;
+  bool is_in_pid_namespace_ = false;  // The pid that it has reported then means nothing here.
   Instant attached_at_;
   Duration stuck_for_{};
   Duration orphaned_for_{};  // While other ranks have called MPI_Init.

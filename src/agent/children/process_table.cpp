@@ -38,6 +38,7 @@ struct ProcStatus {
   char state = '?';
   pid_t process = 0;  // Of a thread.
   pid_t parent = 0;
+  pid_t inner_id = 0;  // In its own pid namespace.
   bool has_memory = false;
   bool is_dumping_core = false;
   std::uint64_t pending_signals = 0;  // Those sent to the whole process.
@@ -52,6 +53,7 @@ ProcStatus read_status(pid_t pid) {
     if (name == "State:") status.state = value[0];
     if (name == "Tgid:") status.process = std::atoi(value.c_str());
     if (name == "PPid:") status.parent = std::atoi(value.c_str());
+    if (name == "NSpid:") status.inner_id = std::atoi(&value[value.rfind('\t') + 1]);
     if (name == "VmSize:") status.has_memory = true;
     if (name == "ShdPnd:") status.pending_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "CoreDumping:") status.is_dumping_core = value == "1";
@@ -274,6 +276,21 @@ std::vector<pid_t> children_of_thread(pid_t thread) {
 }
 
 pid_t parent_of(pid_t pid) { return read_status(pid).parent; }
+
+pid_t find_thread_below(pid_t process, ino_t pid_namespace, pid_t inner_id) {
+  for (const pid_t thread : threads_of(process)) {
+    struct stat status {};
+    if (read_status(thread).inner_id == inner_id &&
+        ::stat(fmt::format("/proc/{}/ns/pid", thread).c_str(), &status) == 0 &&
+        status.st_ino == pid_namespace) {
+      return thread;
+    }
+    for (const pid_t child : children_of_thread(thread)) {
+      if (const pid_t found = find_thread_below(child, pid_namespace, inner_id)) return found;
+    }
+  }
+  return 0;
+}
 
 pid_t child_above(pid_t pid) {
   const pid_t self = ::getpid();

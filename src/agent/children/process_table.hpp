@@ -86,6 +86,9 @@ struct Activity {
 [[nodiscard]] std::vector<pid_t> threads_of(pid_t process);
 // Empty on a kernel without CONFIG_PROC_CHILDREN.
 [[nodiscard]] std::vector<pid_t> children_of_thread(pid_t thread);
+// The thread that has this id in that pid namespace, in `process` or a descendant. Zero if none
+// has.
+[[nodiscard]] pid_t find_thread_below(pid_t process, ino_t pid_namespace, pid_t inner_id);
 // Zero if it is gone.
 [[nodiscard]] pid_t parent_of(pid_t pid);
 // The child of ours that `pid` is or descends from, or 0 if there is none.
