@@ -1,9 +1,10 @@
 """MPI_Comm_spawn, with and without deaths."""
 
+import subprocess
 import sys
 
 import pytest
-from harness import BUILD, SANITIZED, program
+from harness import BUILD, SANITIZED, program, tool
 
 
 def passed(run, *scenario):
@@ -75,3 +76,26 @@ def test_an_argument_that_a_wrapper_is_named_after_is_no_script(job):
     wrapper.write_text(f'#!/bin/sh\n[ $# != 0 ] || set -- children_have_their_own_world 1\nexec {program("spawns")} "$@"\n')
     wrapper.chmod(0o700)
     assert job.start(f"./{wrapper.name}", ranks=2).wait() == 0 and len(job.records("passed")) == 5
+
+
+INTERPRETER = """
+#include <mpi.h>
+#include <stdio.h>
+int main(int count, char** words) {
+  MPI_Comm other;
+  MPI_Init(&count, &words);
+  MPI_Comm_get_parent(&other);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  if (other == MPI_COMM_NULL)
+    printf("spawn failed=%d\\n", !!MPI_Comm_spawn(words[0], (char*[]){"worker.jl", NULL}, 1, MPI_INFO_NULL, 0, MPI_COMM_SELF, &other, MPI_ERRCODES_IGNORE));
+  return MPI_Finalize();
+}
+"""
+
+
+@pytest.mark.skipif(SANITIZED, reason="the program is built without a sanitizer")
+@pytest.mark.parametrize("name, failed", [("julia", 1), ("model", 0)])
+def test_a_wrappers_script_counts_for_the_interpreter_of_its_language(job, name, failed):
+    subprocess.run([tool("mpicc"), "-x", "c", "-", "-o", job.folder / name], input=INTERPRETER.encode(), check=True)
+    assert job.start("sh", "-c", f'exec ./{name} manager.jl "$@"', "sh").wait() == 0
+    assert job.records("spawn") == [{"failed": failed}]

@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <array>
 #include <cerrno>
 #include <filesystem>
 #include <map>
@@ -132,15 +133,30 @@ std::optional<JoinMessage> prepare(Communicator& parents, const SpawnCommand& sp
                      .arguments = spawn_command.arguments};
 }
 
+// Any other program may take a script as mere input, which its children need too.
+bool is_in_our_language(std::string_view file) {
+  constexpr auto languages =
+      std::to_array<std::pair<std::string_view, std::string_view>>({{"python", ".py"},
+                                                                    {"pypy", ".py"},
+                                                                    {"julia", ".jl"},
+                                                                    {"perl", ".pl"},
+                                                                    {"ruby", ".rb"},
+                                                                    {"lua", ".lua"},
+                                                                    {"tclsh", ".tcl"}});
+  const std::string_view name = program_invocation_short_name;
+  return std::ranges::any_of(languages, [&](const auto& language) {
+    return name.starts_with(language.first) && file.ends_with(language.second);
+  });
+}
+
 }  // namespace
 
 std::optional<std::string> inescapable_script(Engine& engine) {
   const std::vector<std::string>& command = engine.agent_client().startup_info().command;
   const std::vector<std::string>& own = board::process_arguments();
   const std::size_t kept = replace_own_arguments(engine, {}).words_kept;
-  const bool is_python = std::string_view(program_invocation_short_name).starts_with("python");
   for (const std::string& word : std::span(own).first(own.size() - (command.size() - kept))) {
-    if (is_script_of(command[kept - 1], word) || (is_python && word.ends_with(".py"))) return word;
+    if (is_script_of(command[kept - 1], word) || is_in_our_language(word)) return word;
   }
   return std::nullopt;
 }
