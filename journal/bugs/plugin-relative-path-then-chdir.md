@@ -16,15 +16,14 @@ An attack found that the file by which a rank reads a server's clock was made ag
 loss of a node during that ended the job. Each folder is now tried once, and a protected rank makes no such file with a name.
 
 Another found that an image still knew a library by its build ID, so that a resume went on in one that had been patched. An image now holds a fingerprint of all that is
-loaded from it, which is compared if the file has another time (`snapshot/image/file_identity.cpp`).
+loaded from it (`snapshot/image/file_identity.cpp`).
 
 **Test.** tests/jobs/test_same_code.py, and `test_a_library_is_not_known_by_its_build_id_alone` in tests/jobs/test_protect_resuming.py.
 
 **Cost.** Each rank reads its program and libraries in `MPI_Init`, and each plugin once; so does each agent, in the background. That takes about 0.2 s for a
 gigabyte in the page cache. `dlclose` reads `/proc/self/maps`. The messages about code have changed, between rank and agent and among agents.
-Under `--protect` each process reads its code once more, at its first checkpoint, and the format of images has changed.
+Under `--protect` each process reads its code again at its first checkpoint and at each restore, and the format of images has changed.
 
-**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([test](../../tests/known_bugs/launching/restart-runs-edited-module)). Under `--protect`, a library that is patched between a stop and a resume
-is missed only if it is also given its old time back, to the nanosecond.
+**Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([test](../../tests/known_bugs/launching/restart-runs-edited-module)).
 
 Reproducers: plugin-relative-path-then-chdir, plugin-closed-by-plugin, plugin-exempt-after-chmod, plugin-patched-same-build-id, plugin-link-to-other-name, resume-runs-patched-library

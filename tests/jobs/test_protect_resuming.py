@@ -916,6 +916,8 @@ def test_a_library_is_not_known_by_its_build_id_alone(next_run, value):
                    input=b"const char table[2 << 20] = {[1000000] = '@', 'o', 'l', 'd'};")
     command = ["sh", "-c", f'LD_PRELOAD={library} exec "$@"', "sh", STEPS, "@a"]
     stop_at(job.start(*command, flags=ON_DISK), "a")
+    modified = library.stat().st_mtime_ns
     library.write_bytes(library.read_bytes().replace(b"@old", value))
+    os.utime(library, ns=(modified, modified))
     resumed = next_run().start(*command, flags=ON_DISK)
     assert (resumed.wait() == 0) == (value == b"@old") == ("libtable.so" not in resumed.stderr)

@@ -167,8 +167,7 @@ bool is_same_file(const FileIdentity& saved, int file) {
   if (saved.fingerprint == 0) return has_same_time;
   if (found.fingerprint != 0) {
     return saved.fingerprint == found.fingerprint &&
-           (has_same_time || saved.code == 0 ||
-            saved.code == fingerprint_of_code(file, status.st_size));
+           (saved.code == 0 || saved.code == fingerprint_of_code(file, status.st_size));
   }
   // The parts of an input that were unpacked on several hosts may well have one time.
   return (has_same_time && (saved.place == 0 || saved.place == LocalFileSample::of(file).place)) ||

@@ -13,7 +13,7 @@ namespace tocsin::image {
 // The fingerprint covers the headers of an ELF file that has a build ID, or else all of the file. A
 // large file is read only once, so it has none if it has changed since. Nor has one that `file`
 // cannot read, or a huge one until enough calls have each read a part of it.
-// A patch keeps the build ID, so the code is read too, once, and compared if the time differs.
+// A patch keeps the build ID, so the code is read too, once.
 [[nodiscard]] FileIdentity identify(int file, std::string_view path, const struct stat& status);
 
 [[nodiscard]] bool is_same_file(const FileIdentity& saved, int file);
