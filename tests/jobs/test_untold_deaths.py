@@ -43,11 +43,17 @@ def test_a_wrapper_cannot_hide_a_kill_after_finalize(run, how, status):
     assert run("sh", "-c", '"$@"; true', "wrapper", program("ends_late"), how, ranks=4, nodes=2).status == status
 
 
+AWAITS_OUTER_TRACER = ("read outer rest </proc/self/stat; "
+                       "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$outer/status && break; sleep 0.1; done")
+
+
 @pytest.mark.skipif(os.geteuid() != 0 or SANITIZED, reason="needs root, and a sanitizer needs its own pid in /proc")
-@pytest.mark.parametrize("how, status", [("kill", 137), ("return", 0), ("exec", 0), ("error", 0)])
+@pytest.mark.parametrize("how, status", [
+    (["kill"], 137), (["return"], 0), (["exec"], 0), (["error"], 0), (["exec_script", f"{AWAITS_OUTER_TRACER}; kill -9 $$"], 137),
+], ids=["kill", "return", "exec", "error", "kill after exec"])
 def test_nor_can_one_in_a_pid_namespace(run, how, status):
     contained = ["unshare", "--pid", "--fork", "sh", "-c", '"$@"; true', "wrapper"]
-    assert run(*contained, program("ends_late"), how, ranks=4, nodes=2).status == status
+    assert run(*contained, program("ends_late"), *how, ranks=4, nodes=2).status == status
 
 
 AWAITS_TRACER = "for try in $(seq 300); do grep -q 'TracerPid:.[1-9]' /proc/$$/status && break; sleep 0.1; done"

@@ -192,8 +192,8 @@ void Process::note_exit(const snapshot::files::Exit& exit) {
 bool Process::watch_exit(pid_t witness, ino_t pid_namespace) {
   if (child_ == 0) return true;
   if (pid_namespace != 0) {
-    is_in_pid_namespace_ = true;
     const pid_t thread = find_thread_below(child_, pid_namespace, witness);
+    outer_pid_ = process_of(thread);
     if (thread != 0 && trace_thread(thread)) witness_ = thread;
     return thread == 0 || witness_ != 0 || has_memory(thread);
   }
@@ -209,9 +209,10 @@ void Process::on_witness_reaped(ExitStatus status) {
   const pid_t witness = std::exchange(witness_, 0);
   if (status.signal != 0) failure_behind_wrapper_ = status;
   // An exec ends the thread as a success would, and what follows it is still this process.
-  const bool may_go_on = status.as_number() == 0 && witness != pid() && !is_in_pid_namespace_;
-  const pid_t ancestor = may_go_on ? child_above(pid()) : 0;
-  if (ancestor != 0 && ancestor != pid() && trace_thread(pid())) witness_ = pid();
+  const pid_t program = outer_pid_ != 0 ? outer_pid_ : pid();
+  const bool may_go_on = status.as_number() == 0 && witness != program;
+  const pid_t ancestor = may_go_on ? child_above(program) : 0;
+  if (ancestor != 0 && ancestor != program && trace_thread(program)) witness_ = program;
 }
 
 // No wrapper has seen this status, so none can forgive it.

@@ -187,7 +187,7 @@ class Process {
   pid_t first_pid_ = 0;     // What `child_` was at first.
   pid_t child_ = 0;         // Zero before it starts and after it is reaped.
   pid_t witness_ = 0;
-  bool is_in_pid_namespace_ = false;  // The pid that it has reported then means nothing here.
+  pid_t outer_pid_ = 0;  // Of a program in a pid namespace, once it has a witness.
   Instant attached_at_;
   Duration stuck_for_{};
   Duration orphaned_for_{};  // While other ranks have called MPI_Init.

@@ -277,6 +277,8 @@ std::vector<pid_t> children_of_thread(pid_t thread) {
 
 pid_t parent_of(pid_t pid) { return read_status(pid).parent; }
 
+pid_t process_of(pid_t thread) { return read_status(thread).process; }
+
 pid_t find_thread_below(pid_t process, ino_t pid_namespace, pid_t inner_id) {
   for (const pid_t thread : threads_of(process)) {
     struct stat status {};
