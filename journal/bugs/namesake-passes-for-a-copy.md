@@ -21,5 +21,6 @@ a huge one has been read, only a copy with the same time will do. The format of 
 
 **Left.** For the unread part of a huge file, eight samples and the time decide. A file that is opened only after the move is not compared: nothing says that
 the old host had another ([test](../../tests/known_bugs/undo/input-opened-after-move-is-a-namesake)).
+No fix was tried, since it is a redesign: each checkpoint would have to carry a checksum of every local file that the job had ever read, and a file that is first opened after the move would still be missed.
 
 Reproducers: mapped-namesake-with-same-time, direct-io-rank-reads-namesake, namesake-under-usr-or-var-lib, drain-ends-job-with-mapped-local-file

@@ -25,5 +25,7 @@ gigabyte in the page cache. `dlclose` reads `/proc/self/maps`. The messages abou
 Under `--protect` each process reads its code again at its first checkpoint and at each restore, and the format of images has changed.
 
 **Left.** [The manual](../../docs/running.md#when-files-change-during-a-run) lists what is not noticed ([test](../../tests/known_bugs/launching/restart-runs-edited-module)).
+We tried to compare every Python file beside the script. That caught an edited module, but an edit of a `plot.py` that the job never read then ended it at its next restart, so it was undone.
+To know which files an interpreter has read, the runtime would have to trace unprotected jobs, or call into each interpreter. That is a redesign, and was not tried.
 
 Reproducers: plugin-relative-path-then-chdir, plugin-closed-by-plugin, plugin-exempt-after-chmod, plugin-patched-same-build-id, plugin-link-to-other-name, resume-runs-patched-library
