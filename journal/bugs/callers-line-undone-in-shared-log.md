@@ -7,12 +7,13 @@
 **Cause.** Once nodes have often taken turns at a file, only the count of bytes shows somebody else's. A write at an offset accounted for all up to its end, and
 the caller had moved that offset.
 
-**Fix.** A write at an [inherited offset](offset-moved-by-job-or-caller.md) that is beyond the old contents, and leaves no hole, counts as appended: it accounts only for its own bytes.
+**Fix.** A write at an [inherited offset](offset-moved-by-job-or-caller.md) that is at the file's end counts as appended, and one inside it as adding nothing.
+At first one inside the new part counted as appended too, and a tester found that a record which was often rewritten then vouched for an outsider's line.
 
-**Test.** `test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone`, in `tests/jobs/test_protect_inherited_files.py`.
+**Test.** `test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undone` and the test after it, in `tests/jobs/test_protect_inherited_files.py`.
 
 **Cost.** That rollback now ends the job and names the file, as it does with one node or with `>>`. `--protect-ignore` cures that. One more `statx` for each such write.
 
-**Left.** By reading: after so many turns, an edit in place that the job has since written after is missed, as it is on a file server.
+**Left.** By reading: after so many turns, an edit in place that the job has since written after is missed, as it is on a file server. And bytes that are both appended at the offset and written by `pwrite` count twice, and can vouch for as many of an outsider's.
 
-Reproducers: callers-line-undone-in-shared-log
+Reproducers: callers-line-undone-in-shared-log, rewritten-record-hides-outsiders-line

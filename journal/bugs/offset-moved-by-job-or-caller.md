@@ -34,8 +34,7 @@ if the caller's lock was there from the start, a restart that finds the offset m
 `test_a_restart_leaves_the_offset_and_the_lock_of_a_file_that_only_the_caller_uses` on.
 
 **Cost.** Only for a job that has inherited a regular file: under `--protect` a read or a seek on that number now stops for the tracer, as each write does, even once the
-number is another file's. A parted job that is going to use the offset ends later than it did. After a restart, a rank that itself locks a descriptor
-which its caller has locked, and whose offset has moved, waits for the caller. The format of images has changed.
+number is another file's. A parted job that is going to use the offset ends later than it did. The format of images has changed.
 
 **Left.** A copy that has come through a socket is not watched for reads, so a locked file that is read only in that way does not go back. A read
 that pushes a racing overwrite on is not counted among the bytes under way.
@@ -45,4 +44,8 @@ no use ([test](../../tests/known_bugs/launching/restart-misses-quick-rewind)); t
 appears after the start may be a rank's, whose successor would wait for ever on a substitute, so the caller's offset goes back
 ([test](../../tests/known_bugs/launching/restart-rewinds-list-locked-later)).
 
-Reproducers: rewound-input-left-at-lost-attempts-offset, rollback-rewinds-callers-locked-list, resume-advances-callers-list, unused-descriptor-blocks-resume-on-two-hosts, restart-misses-quick-rewind, restart-rewinds-list-locked-later
+The cure for a lock that was there from the start has a bug of its own. If a rank locks that descriptor too, and the offset has moved, its successor waits for ever for the caller's lock
+([test](../../tests/known_bugs/launching/restarted-rank-waits-for-callers-lock)). Two descriptions cannot hold one exclusive lock, and to hand it over would let an outsider in. The cure stays,
+since a caller that is silently set back is the worse bug.
+
+Reproducers: restarted-rank-waits-for-callers-lock, rewound-input-left-at-lost-attempts-offset, rollback-rewinds-callers-locked-list, resume-advances-callers-list, unused-descriptor-blocks-resume-on-two-hosts, restart-misses-quick-rewind, restart-rewinds-list-locked-later

@@ -396,6 +396,21 @@ def test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undon
 
 
 @needs_images
+def test_a_record_that_nodes_rewrite_in_turn_does_not_vouch_for_somebody_elses_line(job):
+    rewrite = """perl -e 'sysseek STDOUT, 0, 0; syswrite STDOUT, "step\\n"' >&3"""
+    turns = [f"{turn % 2}:{rewrite}" for turn in range(60)]
+    job.start(STEPS, *turns, "@a", *turns[:2], "@b", ranks=2, nodes=2, flags=ON_DEMAND, under=redirecting("3>status"))
+    job.wait_for_output("^at a")
+    with open(job.folder / "status", "a") as status:
+        status.write("note\n")
+    (job.folder / "a").touch()
+    job.wait_for_output("^at b")
+    kill_rank(job, 1)
+    (job.folder / "b").touch()
+    assert job.wait() != 0 and "somebody else" in job.stderr and (job.folder / "status").read_text() == "step\nnote\n"
+
+
+@needs_images
 @pytest.mark.parametrize("has_checkpoint", [False, True])
 def test_what_a_lost_attempt_had_read_ahead_is_not_lost_to_the_caller(job, has_checkpoint):
     """As stdio does, the wrapper reads a block, and gives the rest back as it ends."""

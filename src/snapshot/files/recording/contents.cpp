@@ -58,16 +58,20 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   save(id, {begin, std::max(end, pushed_end)});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
+  const Writing appending{id, {.appended = write.size}, write.size};
+  if (begin == change::to_the_end) return start_writing(*file, appending);
+  Writing writing{id, {.end = end}, write.size, write.offset, end};
   // The caller of mpiexec moves an inherited offset too, so a write's end could vouch for the
-  // caller's bytes before it. Such a write accounts only for its own.
-  const auto leaves_no_hole = [&] {
-    const std::optional<Status> now = cached_status_of(file->handle.get());
-    return now && begin <= now->stamp.size;
-  };
-  if (begin == change::to_the_end ||
-      (write.pushed_by && begin >= file->first_size && leaves_no_hole()))
-    return start_writing(*file, {id, {.appended = write.size}, write.size});
-  return start_writing(*file, {id, {.end = end}, write.size, write.offset});
+  // caller's bytes before it. Such a write accounts only for what it adds.
+  const std::optional<Status> now =
+      write.pushed_by ? cached_status_of(file->handle.get()) : std::nullopt;
+  if (now && begin <= now->stamp.size) {
+    // If it seems to lie inside the file, another rank may just have pushed it on.
+    if (saturated_sum(begin, write.size) > now->stamp.size || write.offset() > begin)
+      return start_writing(*file, appending);
+    writing.growth = {};
+  }
+  return start_writing(*file, writing);
 }
 
 std::optional<Contents::Writing> Contents::before_truncation(const change::Truncate& truncate) {
@@ -114,7 +118,7 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   if (status) file.left = inode_state_of(*status);
   // Nodes on one machine share the offset of an inherited file, and another's write may have pushed
   // this one further on.
-  const std::uint64_t end = less(writing.growth.end);
+  const std::uint64_t end = less(writing.end);
   if (writing.offset && file.left.stamp.size > end && file.left.stamp.size > file.first_size) {
     const std::uint64_t offset = writing.offset();
     if (offset > end && offset != change::to_the_end)

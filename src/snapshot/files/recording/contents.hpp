@@ -34,6 +34,7 @@ class Contents {
     Growth growth;           // At most.
     std::uint64_t size = 0;  // Of a call that returns how many bytes it has written. Else zero.
     std::function<std::uint64_t()> offset;  // As in change::Write. Empty if it cannot move.
+    std::uint64_t end = 0;                  // Where such a write ends, unless it is pushed on.
   };
 
   // These save what is at risk. Unless the result is empty, pass it to `after_write` when the call
