@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import tool
 from protecting import needs_images
-from test_protect_resuming import ON_DISK, STEPS, go_on, insist, kill_all, needs_root, save_at, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, insist, kill_all, needs_root, save_at, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = needs_images
@@ -211,3 +211,28 @@ def test_that_is_told_from_a_working_folder_that_the_site_has_emptied(job, file_
                tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
     save_at(job, "../a", "--stop")
     assert (job.wait() == 0) == is_emptied and ("has no records of that" in job.stderr) != is_emptied
+
+
+@pytest.mark.parametrize("copying", ["tar c work | tar x -C backup", "cp -a work backup"], ids=["tar", "cp"])
+@pytest.mark.parametrize("is_edited", [False, True])
+def test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive(next_run, copying, is_edited):
+    def start():
+        return next_run().start(STEPS, "0:head -c 4096 /dev/zero > table; echo one > old", "0*table", "0+log", "0=one", "@../a",
+                                "0:mv old older; echo two > closed", "0!", "0=two", "@../b",
+                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved"])
+
+    work = next_run().folder / "work"
+    work.mkdir()
+    job = start()
+    save_at(job, "../a")
+    go_on(job, "a", to="../b")
+    kill_all(job)
+    shell(job, f"sleep 0.1; mkdir backup; {copying}; rm -r work; mv backup/work .; touch b")
+    insist(start())
+    if is_edited:
+        shell(job, "sed -i s/two/six/ work/closed")
+        refused = start()
+        assert refused.wait() == 1 and f"somebody else has changed {work}/closed" in refused.stderr
+    else:
+        assert start().wait() == 0
+        assert (work / "log").read_text() == "one\ntwo\n" and (work / "table").read_bytes()[0] == 1

@@ -107,11 +107,28 @@ class Audit {
             file.is_of_earlier_job || version_of(file.folder_of_logs) < newest_version_);
   }
 
+  // A time as a copy of the job's files has it.
+  [[nodiscard]] std::int64_t as_kept(std::int64_t time_ns) const {
+    return history_.has_whole_seconds ? time_ns - time_ns % 1'000'000'000 : time_ns;
+  }
+
+  [[nodiscard]] bool has_kept(const Status& status, Stamp left) const {
+    return status.stamp == left || status.stamp == Stamp{as_kept(left.modified_ns), left.size};
+  }
+
+  // For a burst that has a mark and no end, and so may have gone on a little.
+  [[nodiscard]] bool is_copy_of_unended(const Status& status, const Step& step) const {
+    const std::int64_t time_ns = status.stamp.modified_ns;
+    return history_.is_copy && status.born_ns > time_ns &&
+           time_ns >= as_kept(step.mark->so_far.after.modified_ns) &&
+           is_within(time_ns, step.marked_ns, step.mark->is_mapped ? mapping_slack : burst_slack);
+  }
+
   // Whether its contents are the job's work.
   [[nodiscard]] bool is_own(const File& file, const Status& status) const {
     if (!status.is_regular() || file.is_untracked || is_being_restored(status)) return true;
     const bool has_same_inode = status.id.inode == file.last.inode;
-    if (file.bursts.empty()) return has_same_inode || status.stamp == file.last.stamp;
+    if (file.bursts.empty()) return has_same_inode || has_kept(status, file.last.stamp);
     if (!is_continued_ && status.stamp.size > size_max(file)) return false;
     // The job saves bytes before it cuts them off.
     const std::uint64_t first_size = burst_of(*file.bursts.front()).before.size;
@@ -119,11 +136,12 @@ class Audit {
     return std::ranges::any_of(file.bursts | std::views::reverse, [&](const Step* step) {
       const BurstEnd* end = end_of(*step);
       if (end == nullptr && !has_same_inode && !history_.is_networked && !is_continued_) {
-        return step->mark && status.stamp == step->mark->so_far.after;
+        return step->mark &&
+               (has_kept(status, step->mark->so_far.after) || is_copy_of_unended(status, *step));
       }
       if (end == nullptr) return may_have_left(*step, status.stamp);
       const std::int64_t time_ns = status.stamp.modified_ns;
-      return status.stamp == end->after || (is_continued_ && end->times.contains(time_ns)) ||
+      return has_kept(status, end->after) || (is_continued_ && end->times.contains(time_ns)) ||
              (has_same_inode && history_.is_of_earlier_job(*step) && time_ns <= end->times.last_ns);
     });
   }

@@ -120,6 +120,18 @@ void read_log(const std::string& log, std::uint64_t remainder, History& history)
   }
 }
 
+void look_for_signs_of_copying(History& history) {
+  constexpr std::int64_t second = 1'000'000'000;
+  constexpr std::int64_t slack_ns = 20'000'000;
+  for (const std::string& log : history.logs) {
+    if (Journal::writer_of(log).starts_with(history.this_job)) continue;
+    const std::optional<Status> status = cached_status_of(log);
+    if (!status) continue;
+    history.is_copy |= status->born_ns > status->stamp.modified_ns + slack_ns;
+    history.has_whole_seconds |= status->stamp.modified_ns % second == 0;
+  }
+}
+
 // An undo removes the notes before the logs.
 void check_no_log_is_missing(const std::string& folder) {
   for (const std::string& note : Journal::files_in(folder, "size.")) {
@@ -149,6 +161,7 @@ History read_history(const Journal& journal, std::uint64_t version) {
       }
     }
   }
+  look_for_signs_of_copying(history);
   std::ranges::stable_sort(history.steps, {}, &History::Step::time);
   return history;
 }

@@ -46,6 +46,10 @@ struct History {
 
   std::uint32_t user = 0;  // Owns the files that we make, as this file system has it.
   bool is_networked = false;
+  // As the files of its logs show: they have been copied with their times, and by a tool that keeps
+  // only whole seconds, as tar does. The job's files may have come the same way.
+  bool is_copy = false;
+  bool has_whole_seconds = false;
   std::string this_job;  // Starts the names of its writers.
   std::vector<std::string> logs;
   std::vector<Step> steps;  // Oldest first. BurstEnd and CallEnd are folded into their starts.
