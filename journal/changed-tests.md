@@ -549,3 +549,6 @@ and two narrower cases show what is left.
 every time. `test_a_link_or_a_new_mode_hides_no_edit` has the small file.
 `test_a_slow_input_is_compared_before_a_job_goes_on`, **after [data files came to name variables](bugs/case-in-data-file-called-finished.md)**: it passed each run's exit status in a variable that only
 a data file named, which now makes another case. The status is written into that file instead.
+
+`tree` in `tests/snapshot/files/nodes.py`, **after `test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn` failed**: it leaves out the register of runs, as it does the journal. That hidden folder is
+Tocsin's own, and now changes with each record, by design. All of the job's files are compared as before.
