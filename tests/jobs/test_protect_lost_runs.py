@@ -230,7 +230,7 @@ def test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive(next_run, cop
     shell(job, f"sleep 0.1; mkdir backup; {copying}; rm -r work; mv backup/work .; touch b")
     insist(start())
     if is_edited:
-        shell(job, "sed -i s/two/six/ work/closed")
+        shell(job, "sed -i s/two/six/ work/closed; touch -d '1 minute' work/closed")
         refused = start()
         assert refused.wait() == 1 and f"somebody else has changed {work}/closed" in refused.stderr
     else:
