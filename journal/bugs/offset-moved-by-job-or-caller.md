@@ -34,7 +34,7 @@ if the caller's lock was there from the start, a restart that finds the offset m
 `test_a_restart_leaves_the_offset_and_the_lock_of_a_file_that_only_the_caller_uses` on.
 
 **Cost.** Only for a job that has inherited a regular file: under `--protect` a read or a seek on that number now stops for the tracer, as each write does, even once the
-number is another file's. A parted job that is going to use the offset ends later than it did. The format of images has changed.
+number is another file's. A tester measured small reads at 11 to 20 times their usual time, in a command that Python had started with that number free. A parted job that is going to use the offset ends later than it did. The format of images has changed.
 
 **Left.** A copy that has come through a socket is not watched for reads, so a locked file that is read only in that way does not go back. A read
 that pushes a racing overwrite on is not counted among the bytes under way.

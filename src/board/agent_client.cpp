@@ -10,6 +10,7 @@
 
 #include "base/coarse_clock.hpp"
 #include "base/error.hpp"
+#include "base/mpi_blockers.hpp"
 #include "base/same_user_peer.hpp"
 #include "board/channel_broker.hpp"
 #include "board/checkpoint_channel.hpp"
@@ -57,6 +58,13 @@ Descriptor find_channel() {
   void* const forget = ::dlsym(RTLD_DEFAULT, "tocsin_forget_job_variables");
   if (forget != nullptr) reinterpret_cast<void (*)()>(forget)();
   unsetenv(channel_variable);
+  // Without the preloaded library, nothing has hidden these.
+  for (const MpiBlocker& blocker : mpi_blockers) {
+    const std::string_view prefix = blocker.prefix();
+    const std::string name(prefix.substr(0, prefix.size() - 1));
+    const char* value = std::getenv(name.c_str());
+    if (value != nullptr && std::string(prefix) + value == blocker.entry) unsetenv(name.c_str());
+  }
   return claim_channel(locator);
 }
 

@@ -5,7 +5,7 @@ import subprocess
 import sysconfig
 
 import pytest
-from harness import BUILD, SANITIZED
+from harness import BUILD, SANITIZED, program
 
 SYSTEM = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
 RPATH = f"-Wl,--disable-new-dtags,-rpath,{SYSTEM}"
@@ -23,6 +23,9 @@ IN_C = """
 #include <stdio.h>
 int main(int size) { MPI_Init(0, 0), MPI_Comm_size(MPI_COMM_WORLD, &size), printf("%d\\n", size), MPI_Finalize(); }
 """
+LOSES_VARIABLES = b"""#include <stdlib.h>
+#include <unistd.h>
+int main(int count, char** words) { unsetenv("LD_PRELOAD"), unsetenv("LD_LIBRARY_PATH"); return execv(words[1], words + 1); }"""
 BY_NAME = """
 import ctypes, sys
 mpi, size = ctypes.CDLL(sys.argv[1]), ctypes.c_int()
@@ -84,14 +87,18 @@ def test_a_wrapper_may_clear_the_environment(run, tmp_path, wrapper):
 @pytest.mark.parametrize("compiler", ["mpicc.mpich", "mpicc.openmpi"])
 def test_no_rank_runs_alone_behind_a_wrapper_that_loses_the_linkers_variables(run, tmp_path, compiler, before):
     """As one does that is setuid."""
-    wrapper = b"""#include <stdlib.h>
-#include <unistd.h>
-int main(int count, char** words) { unsetenv("LD_PRELOAD"), unsetenv("LD_LIBRARY_PATH"); return execv(words[1], words + 1); }"""
-    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", tmp_path / "wrapper"], input=wrapper, check=True)
+    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", tmp_path / "wrapper"], input=LOSES_VARIABLES, check=True)
     subprocess.run([compiler, "-x", "c", "-", "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
     job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=2)
     assert job.status != 0 and job.stdout == "" and "before MPI_Init" in job.stderr
     job = run(*before, tmp_path / "wrapper", tmp_path / "program", ranks=1)
+    assert (job.status, job.stdout) == (0, "1\n")
+
+
+def test_a_rank_behind_such_a_wrapper_may_still_run_a_tool_on_another_mpi(run, tmp_path):
+    subprocess.run(["cc", "-static", "-x", "c", "-", "-o", tmp_path / "wrapper"], input=LOSES_VARIABLES, check=True)
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "tool"], input=IN_C.encode(), check=True)
+    job = run(tmp_path / "wrapper", program("file_steps"), f"0:{tmp_path}/tool", ranks=2)
     assert (job.status, job.stdout) == (0, "1\n")
 
 
