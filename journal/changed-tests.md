@@ -545,8 +545,8 @@ and nothing else ([why](bugs/silent-connection-fails-sanitized-job.md)).
 `test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended` is **stricter**: it let a resume pass unasked after a finished run, if the checkpoint knew no output, which [was a bug](bugs/resume-over-a-lost-run.md).
 `late-refusal-removes-results`, `backup-put-back-by-differences`, `finished-run-leaves-no-trace` and `touch-against-purge-blocks-resume` hold. `test_protect_refusals.py` and `test_protect_lost_runs.py` replace them,
 and two narrower cases show what is left.
-`known_bugs/undo/edit-of-linked-file-is-undone`, **after its file came to have a checksum**: the file is now too large for one, so that the case shows [what is left](bugs/edited-file-is-undone.md)
-every time. `test_a_link_or_a_new_mode_hides_no_edit` has the small file.
+`known_bugs/undo/edit-of-linked-file-is-undone`, **after it began to pass now and then**: its edit came 1.5 s after the write, and the checksum that [now clears or convicts such a file](bugs/edited-file-is-undone.md)
+is taken after 1 to 2 s. Its file is now too large for one, and `early-edit-of-linked-file-is-undone` edits the small file at once. Both fail every time. `test_a_link_or_a_new_mode_hides_no_edit` has a small file with a checksum.
 `test_a_slow_input_is_compared_before_a_job_goes_on`, **after [data files came to name variables](bugs/case-in-data-file-called-finished.md)**: it passed each run's exit status in a variable that only
 a data file named, which now makes another case. The status is written into that file instead.
 
