@@ -14,7 +14,8 @@ tool, and mix the two binary interfaces. An audit library that was always on wou
 every call on older C libraries.
 
 **Then.** An installation with a blank in its path preloaded nothing, since `LD_PRELOAD` cannot hold one. It now gives the bare name, and keeps its folder in `LD_LIBRARY_PATH`.
-There a program with another MPI in `DT_RPATH` still runs alone, but fails at its exit, and a rank's command that is given another `LD_LIBRARY_PATH` gets the linker's warning.
+There a program with another MPI in `DT_RPATH` still runs alone, but fails at its exit.
+A tester found that a rank's command with another `LD_LIBRARY_PATH` then printed the linker's warning. The folder is now added at its end, after `MPI_Init` too.
 
 **Test.** tests/jobs/test_other_libraries.py.
 
@@ -25,4 +26,4 @@ twice. A container that does not see Tocsin's folder gets a warning from the dyn
 A wrapper that clears `LD_PRELOAD` has [its own page](cleared-preload-runs-as-copies.md).
 A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127 ([test](../../tests/known_bugs/launching/fortran-with-open-mpi-in-rpath-fails)).
 
-Reproducers: other-mpi-runs-as-copies, blank-in-path-runs-copies
+Reproducers: other-mpi-runs-as-copies, blank-in-path-runs-copies, blank-in-path-pollutes-helpers-output

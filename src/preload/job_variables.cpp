@@ -64,13 +64,17 @@ char* find_entry(std::span<char* const> entries, std::string_view prefix) {
 // Calls `start` with the environment, or with a mended copy.
 template <typename Start>
 auto with_job_variables(char* const* environment, Start start) {
-  if (!awaits_init) return start(environment);
+  const auto& [preloaded, searched] = way_to_library;
+  if (!awaits_init && searched.entry.empty()) return start(environment);
   const std::span<char* const> entries = entries_of(environment);
+  // Even after MPI_Init the bare name needs its folder, or the dynamic linker would complain.
+  if (!awaits_init && !preloaded.is_in(find_entry(entries, preload_prefix)))
+    return start(environment);
   const bool has_library = std::ranges::all_of(way_to_library, [&](const Listed& listed) {
     return listed.is_in(find_entry(entries, listed.prefix));
   });
   // A wrapper that drops the channel alone wants a job of one, as for a tool that uses MPI.
-  const bool has_variables = find_entry(entries, size_prefix) != nullptr;
+  const bool has_variables = !awaits_init || find_entry(entries, size_prefix) != nullptr;
   if (has_library && has_variables) return start(environment);
 
   auto** const mended = static_cast<char**>(
@@ -181,11 +185,12 @@ void hide_blockers(std::span<char*> entries) {
   const char* size = find_entry(entries, size_prefix);
   const char* channel = find_entry(entries, channel_prefix);
   Dl_info own{};
-  if (size == nullptr || channel == nullptr || ::dladdr(&job_entries, &own) == 0) return;
+  if (::dladdr(&job_entries, &own) == 0) return;
   const char* const slash = std::strrchr(own.dli_fname, '/');
   const bool has_blank = slash != nullptr && std::strchr(own.dli_fname, ' ') != nullptr;
   way_to_library[0].entry = has_blank ? slash + 1 : own.dli_fname;
   if (has_blank) way_to_library[1].entry = {own.dli_fname, slash};
+  if (size == nullptr || channel == nullptr) return;
   for (char* entry : entries) {
     if (!std::string_view(entry).starts_with("TOCSIN_") || job_entry_count == job_entries.size())
       continue;

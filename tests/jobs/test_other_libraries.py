@@ -108,16 +108,31 @@ def test_what_a_rank_runs_gets_the_environment_that_it_is_given(run):
     assert (job.status, job.stdout) == (0, "2\n2\n")
 
 
-@pytest.mark.parametrize("wrapper, flags, is_one_job", [
-    ([], [], True), (["env", "-i"], [], True), (["env", "LD_LIBRARY_PATH=/nowhere"], [], True), (MODULE_LOAD, [], True), ([], [RPATH], False),
-], ids=["plain", "cleared", "replaced", "module", "rpath"])
-def test_tocsins_own_path_may_have_a_blank(tmp_path, wrapper, flags, is_one_job):
+def install_with_blank(tmp_path):
     prefix = tmp_path / "my tools"
     (prefix / "bin").mkdir(parents=True)
     (prefix / "lib").mkdir()
     shutil.copy(BUILD / "bin/mpiexec", prefix / "bin")
     for library in (BUILD / "lib").glob("*.so*"):
         (prefix / "lib" / library.name).symlink_to(library)
+    return prefix
+
+
+def test_a_blank_there_adds_nothing_to_the_output_of_a_ranks_commands(tmp_path):
+    script = BY_NAME + """
+import os, subprocess
+subprocess.run(["true"], env={**os.environ, "LD_LIBRARY_PATH": "/nowhere"})
+os.system("LD_LIBRARY_PATH=/nowhere env; env -i env | wc -l >&2")"""
+    job = subprocess.run([install_with_blank(tmp_path) / "bin/mpiexec", "-n", "1", "/usr/bin/python3", "-c", script, "libmpich.so.12"],
+                         stdin=subprocess.DEVNULL, capture_output=True, text=True, timeout=120)
+    assert (job.returncode, job.stderr) == (0, "0\n")
+
+
+@pytest.mark.parametrize("wrapper, flags, is_one_job", [
+    ([], [], True), (["env", "-i"], [], True), (["env", "LD_LIBRARY_PATH=/nowhere"], [], True), (MODULE_LOAD, [], True), ([], [RPATH], False),
+], ids=["plain", "cleared", "replaced", "module", "rpath"])
+def test_tocsins_own_path_may_have_a_blank(tmp_path, wrapper, flags, is_one_job):
+    prefix = install_with_blank(tmp_path)
     subprocess.run(["mpicc.mpich", "-x", "c", "-", *flags, "-o", tmp_path / "program"], input=IN_C.encode(), check=True)
     job = subprocess.run([prefix / "bin/mpiexec", "-n", "2", *wrapper, tmp_path / "program"], stdin=subprocess.DEVNULL,
                          capture_output=True, text=True, timeout=120)
