@@ -32,7 +32,7 @@ struct CodeFile {
   // began, as by a rename. The path is taken in its normal form.
   std::uint32_t changed_length = 0;
   // The same, but a new entry in a folder counts too. Zero unless another object's own search path
-  // names the file's folder.
+  // names the file's folder, and zero for a folder of the job's own.
   std::uint32_t package_length = 0;
 
   static auto fields(auto& self) {

@@ -140,6 +140,13 @@ bool is_in_run_path_of_another(const fs::path& file, const std::vector<RunPath>&
   });
 }
 
+// It holds the program or the working folder, so a new entry there is most likely the job's output.
+bool is_jobs_own_folder(const fs::path& folder) {
+  std::error_code ignored;
+  return is_at_or_under(path_of_executable(), folder) ||
+         is_at_or_under(fs::current_path(ignored), folder);
+}
+
 bool was_last_changed_by_undo(const struct stat& status) {
   UndoQuery query{status.st_ino, status.st_ctim.tv_sec * 1'000'000'000 + status.st_ctim.tv_nsec};
   if (std::getenv(protect_variable) != nullptr)
@@ -310,7 +317,7 @@ void LoadedCode::mark_recent(std::vector<CodeFile>& files, Instant job_start) {
     fs::path changed = fs::path(file.path).lexically_normal();
     while (changed.has_relative_path() && !ages_.has_changed_since(changed, job_start))
       changed = changed.parent_path();
-    if (is_in_run_path_of_another(file.path, run_paths))
+    if (is_in_run_path_of_another(file.path, run_paths) && !is_jobs_own_folder(changed))
       file.package_length = static_cast<std::uint32_t>(changed.native().size());
     while (changed.has_relative_path() && !(ages_.has_changed_since(changed, job_start) &&
                                             may_have_been_moved(changed, run_paths)))

@@ -458,16 +458,17 @@ def test_a_package_that_is_new_to_the_rank_may_have_a_log_and_libraries_of_its_o
     assert_runs_again(model)
 
 
-def test_the_programs_own_folder_may_get_output(model):
+@pytest.mark.parametrize("others", [[], ["./plugin.so"]], ids=["alone", "beside another"])
+def test_the_programs_own_folder_may_get_output(model, others):
     folder = model.job.folder
     compile_program(model, "plugin_list", "-Wl,-rpath,$ORIGIN/lib")
     model.build_library(10, folder.parent / f"{folder.name}-site" / "solver.so")
     model.build_library(11, folder / "lib/solver.so")
-    name_plugins(model, folder.parent / f"{folder.name}-site" / "solver.so")
+    name_plugins(model, *others, folder.parent / f"{folder.name}-site" / "solver.so")
     time.sleep(0.05)
     ranks = model.start("./plugin_list", flags=RESTART)
     time.sleep(0.05)
     (folder / "output").touch()
-    name_plugins(model, "lib/solver.so")
+    name_plugins(model, *others, "lib/solver.so")
     kill(ranks[1])
     assert_runs_again(model)

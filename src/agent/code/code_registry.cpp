@@ -40,7 +40,7 @@ bool may_have_moved_before(const CodeFile& old, const CodeFile& file, std::size_
 
 // The file may have come with a new release of a package that the rank was using, and then shadows
 // what that package used to find elsewhere. A package that is new to the rank shadows nothing.
-// Only plugins count, since the program's own folder is often where the job writes.
+// Only plugins count, since the libraries of the program itself are pinned.
 std::size_t length_of_changed_part(const CodeFile& file, const std::set<const CodeFile*>& had) {
   if (file.package_length <= file.changed_length) return file.changed_length;
   const std::string package = normal_path_of(file).substr(0, file.package_length) + '/';
