@@ -34,7 +34,8 @@ namespace {
 }  // namespace
 
 Arguments::Arguments(const char* strings, std::size_t length) {
-  for (; strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
+  for (strings = in_shared_block(strings);
+       strings != &mpiprivc_.argv_null && strings != &mpich_argv_null; strings += length) {
     std::string argument = trimmed(strings, length);
     if (argument.empty()) break;
     strings_.push_back(std::move(argument));
@@ -44,6 +45,7 @@ Arguments::Arguments(const char* strings, std::size_t length) {
 }
 
 int* to_array(int* array) {
+  array = in_shared_block(array);
   if (array == &mpifcmb5_ || array == &mpich_unweighted) return MPI_UNWEIGHTED;
   if (array == &mpifcmb9_ || array == &mpich_weights_empty) return MPI_WEIGHTS_EMPTY;
   return array == &mpipriv2_.errcodes_ignore || array == &mpich_errcodes_ignore

@@ -5,6 +5,7 @@
 
 #include <vector>
 
+#include "fortran/symbolic_copies.hpp"
 #include "mpi/attributes/fortran_keys.hpp"
 
 // A profiling tool overrides the weak `mpi_` names, and calls the library through the `pmpi_` ones.
@@ -63,11 +64,13 @@ int call_back(auto* callback, auto*... arguments) {
 }
 
 inline void* to_buffer(void* buffer) {
+  buffer = in_shared_block(buffer);
   if (buffer == &mpipriv1_.in_place || buffer == &mpich_in_place) return MPI_IN_PLACE;
   return buffer == &mpipriv1_.bottom || buffer == &mpich_bottom ? MPI_BOTTOM : buffer;
 }
 
 inline MPI_Status* to_status(MPI_Status* status) {
+  status = in_shared_block(status);
   const bool ignored = status == &mpipriv1_.status_ignore || status == &mpipriv2_.statuses_ignore ||
                        status == &mpich_status_ignore || status == &mpich_statuses_ignore;
   return ignored ? MPI_STATUS_IGNORE : status;

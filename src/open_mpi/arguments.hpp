@@ -8,6 +8,7 @@
 #include <span>
 #include <type_traits>
 
+#include "fortran/symbolic_copies.hpp"
 #include "open_mpi/core.hpp"
 #include "open_mpi/handles.hpp"
 
@@ -98,17 +99,19 @@ class ShortString {
 // For an address that is only a number, and so is never MPI_IN_PLACE.
 template <typename Void>
 Void* to_location(Void* location) {
-  return location == &mpi_fortran_bottom_ ? MPI_BOTTOM : location;
+  return fortran::in_shared_block(location) == &mpi_fortran_bottom_ ? MPI_BOTTOM : location;
 }
 
 template <typename Void>
 Void* to_buffer(Void* buffer) {
+  buffer = fortran::in_shared_block(buffer);
   if (buffer == reinterpret_cast<void*>(1) || buffer == &mpi_fortran_in_place_) return MPI_IN_PLACE;
   return to_location(buffer);
 }
 
 template <typename Int>
 Int* to_array(Int* array) {
+  array = fortran::in_shared_block(array);
   if (array == reinterpret_cast<int*>(2) || array == &mpi_fortran_unweighted_)
     return MPI_UNWEIGHTED;
   if (array == reinterpret_cast<int*>(3) || array == &mpi_fortran_weights_empty_) {
@@ -119,6 +122,7 @@ Int* to_array(Int* array) {
 
 template <typename Theirs>
 Theirs* unless_ignored(Theirs* status) {
+  status = fortran::in_shared_block(status);
   const bool ignored =
       status == &mpi_fortran_status_ignore_ || status == &mpi_fortran_statuses_ignore_;
   return ignored ? nullptr : status;

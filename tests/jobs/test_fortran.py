@@ -82,10 +82,12 @@ mpi.MPI_Finalize()
 @pytest.mark.parametrize("compiler, library", [
     (tool("mpifort"), "libmpi.so.12"), ("mpifort.mpich", "libmpich.so.12"), ("mpifort.openmpi", "libmpi.so.40")],
     ids=["ours", "mpich", "openmpi"])
-def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library):
+@pytest.mark.parametrize("first", [[], ["-Wl,-Bsymbolic"]], ids=["plain", "symbolic"])
+def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library, first):
     if SANITIZED or not shutil.which(compiler):
         pytest.skip(f"needs {compiler}, and no sanitizer")
     shutil.copy(compiled(compiler, "plugin.f90", job.folder, "-shared", "-fPIC"), job.folder / "another")
+    compiled(compiler, "plugin.f90", job.folder, "-shared", "-fPIC", *first)
     job.start("python3", "-c", OPENS_TWO_PLUGINS, library, ranks=2)
     assert (job.wait(), job.stdout.split()) == (0, ["2.0"] * 4)
 
