@@ -7,6 +7,7 @@
 #include <array>
 #include <filesystem>
 #include <set>
+#include <thread>
 #include <utility>
 
 #include "protocol/checkpoints/root.hpp"
@@ -197,11 +198,25 @@ void Checkpoints::wait(Communicator& comm, StorageLevel level) {
   if (level == StorageLevel::disk && server_.folder().empty()) {
     throw RecoveryError(TOCSIN_ERR_USAGE, "tocsin_start was given no folder");
   }
-  const auto watermarks = server_.call(store::Await{history_.latest, level}, &comm).response.status;
+  const store::Await request{
+      .version = history_.latest, .level = level, .needs_parity = level == StorageLevel::memory};
+  store::Response response = server_.call(request, &comm).response;
+  // A restore may have rebuilt the missing shards, which the root has yet to hear.
+  for (const Instant deadline = Clock::now() + 10s;
+       !response.failure_text.empty() && Clock::now() < deadline;) {
+    std::this_thread::sleep_for(10ms);
+    comm.engine().check_for_faults();
+    if (comm.revoked()) throw Interrupted{messaging::Status::revocation()};
+    if (!comm.failed().empty()) throw Interrupted{messaging::Status::death_of(comm.failed()[0])};
+    response = server_.call(request, &comm).response;
+  }
+  const store::Watermarks& watermarks = response.status;
   const VersionState state = watermarks.state_of(history_.latest, level);
-  if (state == VersionState::confirmed) return;
+  if (state == VersionState::confirmed && response.failure_text.empty()) return;
 
   const std::string prefix = fmt::format("checkpoint {} is not confirmed: ", history_.latest.label);
+  if (state == VersionState::confirmed)
+    throw RecoveryError(TOCSIN_ERR_SYSTEM, prefix + response.failure_text);
   if (state == VersionState::superseded) {
     throw RecoveryError(TOCSIN_ERR_LOST,
                         prefix + "it is older than one that was lost. Save a new one");

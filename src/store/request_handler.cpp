@@ -220,9 +220,7 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
     return is_ready ? std::optional(Reply{}) : std::nullopt;
   };
   const Overloaded visitor{
-      [&](const Await& request) {
-        return status_if(watermarks.state_of(request.version, request.level) != VersionState::open);
-      },
+      [&](const Await& request) { return answer_await(request); },
       [&](const Abandon& request) {
         return status_if(watermarks.rollback_settled >= request.rollback.next ||
                          !context_.holdings.has_abandoned(watermarks));
@@ -243,6 +241,28 @@ std::optional<Reply> RequestHandler::answer(const Operation& operation) const {
       [&](const Fetch& request) { return answer_fetch(request); },
       [&](const auto&) { return status_if(true); }};
   return std::visit(visitor, operation);
+}
+
+std::optional<Reply> RequestHandler::answer_await(const Await& request) const {
+  const Watermarks& watermarks = context_.watermarks();
+  const Version& version = request.version;
+  const VersionState state = watermarks.state_of(version, request.level);
+  if (state == VersionState::open) return std::nullopt;
+  if (state != VersionState::confirmed || !request.needs_parity ||
+      watermarks.in_memory.view >= context_.view.number()) {
+    return Reply{};
+  }
+  const Layout& committed = watermarks.committed;
+  if (committed.version() != version || watermarks.is_abandoned(version)) return Reply{};
+  if (watermarks.memory_failure.flush.version == version)
+    return Reply{{.failure_text = watermarks.memory_failure.reason}};
+  const bool is_being_coded = watermarks.encoding.id.view >= context_.view.number();
+  if (!is_being_coded &&
+      (committed.id == watermarks.damaged ||
+       !ParitySets(committed).can_restore(std::bind_front(&View::is_live, &context_.view)))) {
+    return Reply{{.failure_text = "some of it was lost with a node. Save a new one"}};
+  }
+  return std::nullopt;
 }
 
 std::optional<Reply> RequestHandler::answer_settle(const Settle& request) const {

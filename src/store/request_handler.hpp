@@ -56,6 +56,7 @@ class RequestHandler {
   // These are empty while the request has to wait.
   [[nodiscard]] std::optional<Reply> reserve(const Pending& pending);
   [[nodiscard]] std::optional<Reply> answer(const Operation& operation) const;
+  [[nodiscard]] std::optional<Reply> answer_await(const Await& request) const;
   [[nodiscard]] std::optional<Reply> answer_settle(const Settle& request) const;
   [[nodiscard]] std::optional<Reply> answer_load(const LoadFromDisk& request) const;
   [[nodiscard]] std::optional<Reply> answer_fetch(const Fetch& request) const;

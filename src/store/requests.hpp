@@ -60,7 +60,12 @@ struct Await {
   Version version;
   StorageLevel level = StorageLevel::memory;
   bool is_last = false;  // The program has finished, so a stalled disk is given less time.
-  static auto fields(auto& self) { return std::tie(self.version, self.level, self.is_last); }
+  // A version that was confirmed in memory before an eviction must have all its parity again. If
+  // that is in doubt, the answer has a `failure_text`.
+  bool needs_parity = false;
+  static auto fields(auto& self) {
+    return std::tie(self.version, self.level, self.is_last, self.needs_parity);
+  }
 };
 
 // Precedes the first Reserve after a restore that List chose. Answered once this node holds no

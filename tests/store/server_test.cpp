@@ -204,6 +204,20 @@ TEST_P(CheckpointServerTest, RedundancyIsRebuiltAfterEachLossOfTwoNodes) {
   EXPECT_TRUE(has_all(servers, 11, version(1, 12)));
 }
 
+TEST_P(CheckpointServerTest, AWaitAfterALossEndsOnlyWhenTwoMoreNodesCanBeLost) {
+  ServerCluster servers(9, "");
+  save(servers, version(1, 9));
+  ASSERT_EQ(servers.await(0, version(1, 9), memory), confirmed);
+  for (const std::size_t lost : {8, 7, 6}) {
+    const DecisionId before = servers.status(0).in_memory;
+    servers.evict(lost);
+    const Response response =
+        servers.ask(0, Await{.version = version(1, 9), .needs_parity = true}).response;
+    EXPECT_GT(response.status.in_memory.view, before.view);
+    EXPECT_EQ(response.failure_text, "");
+  }
+}
+
 TEST_P(CheckpointServerTest, ALossAtAnyMomentOfEncodingLeavesOneWholeVersion) {
   std::mt19937 random(1);
   for (std::size_t trial = 0; trial < 12; ++trial) {
