@@ -20,6 +20,7 @@ constexpr std::size_t scanned_max = 1024;
 constexpr std::size_t scanned_size_max = 256 << 10;
 constexpr std::size_t variables_max = 512;
 constexpr std::size_t name_size_max = 64;
+constexpr std::size_t value_size_max = 256;
 
 // Sites keep their users' files elsewhere below /usr.
 bool belongs_to_system(const std::string& path) {
@@ -58,7 +59,7 @@ bool may_set_up_a_case(const std::string& path, const Status& status) {
 }
 
 // As in $NAME, ${NAME} and $(NAME), or after a word that asks for one: `getenv NAME`, `env:NAME`.
-// Not those that the text exports itself: it may be the batch script, which the job only copies.
+// Not those that the text has set by then: it may be the batch script, which the job only copies.
 std::vector<std::string_view> references_in(std::string_view text) {
   const auto is_in_name = [](unsigned char letter) {
     return std::isalnum(letter) != 0 || letter == '_';
@@ -66,7 +67,7 @@ std::vector<std::string_view> references_in(std::string_view text) {
   constexpr auto requests =
       std::to_array<std::string_view>({"ENV", "GETENV", "env", "env_var", "environ", "getenv"});
   std::vector<std::string_view> names;
-  std::set<std::string_view> exported;
+  std::set<std::string_view> assigned;
   std::string_view previous;
   for (const auto* next = text.begin(); next != text.end();) {
     const auto* const first = std::find_if(next, text.end(), is_in_name);
@@ -75,12 +76,17 @@ std::vector<std::string_view> references_in(std::string_view text) {
     const std::string_view word(first, next);
     const bool is_asked_for =
         std::ranges::count(requests, previous) > 0 && gap.find('\n') == gap.npos;
-    if (is_asked_for || gap.ends_with('$') || gap.ends_with("${") || gap.ends_with("$("))
-      names.push_back(word);
-    if (previous == "export" || previous == "setenv") exported.insert(word);
+    const std::string_view rest(next, text.end());
+    if (is_asked_for || gap.ends_with('$') || gap.ends_with("${") || gap.ends_with("$(")) {
+      if (!assigned.contains(word)) names.push_back(word);
+    } else if (rest.starts_with('=') || previous == "setenv") {
+      // The value may come from the old one, as in NAME=${NAME:-1}.
+      const std::string_view value = rest.substr(0, value_size_max);
+      if (value.substr(0, value.find_first_of(";\n")).find(word) == value.npos)
+        assigned.insert(word);
+    }
     previous = word;
   }
-  std::erase_if(names, [&](std::string_view name) { return exported.contains(name); });
   return names;
 }
 
@@ -111,8 +117,7 @@ void CodeInUse::scan(const std::string& path, const Status& status) {
   const Descriptor file(::open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   std::string text(status.stamp.size, '\0');
   text.resize(std::max<ssize_t>(::read(file.get(), text.data(), text.size()), 0));
-  // A script that the job runs is reported as such. This one is only being copied or shown.
-  if (text.find('\0') != text.npos || text.starts_with("#!")) return;
+  if (text.find('\0') != text.npos) return;
   CodeUsed used;
   for (const std::string_view name : references_in(text)) {
     if (name.empty() || name.size() > name_size_max || variables_.size() == variables_max) continue;
