@@ -27,6 +27,7 @@ for a change on the second of two file systems; for a user's file in a folder th
 Each output is now judged by one rule before and after the undo. Beforehand it is seen through the records, as the undo will leave it (`snapshot/files/undo/preview.hpp`). One host also audits each journal
 before any is undone. A host with an empty disk finds the journals by the checkpoint's list of outputs. The tests are in `tests/jobs/test_protect_refusals.py`.
 A resume now reads and audits the records twice, and each host that has an open output which differs reads them once more. It fences the earlier run even if it is then refused.
+The preview walks the records once for each such output. A tester found it making look-ups at each step, 32 s for 500 outputs and 3,000 renames, so they are now remembered.
 
 **Left.** Where the records do not show for certain which file will be at the path, the verdict is left to the undo, since a wrong guess would refuse a sound job for good: after an interrupted undo, an exchange, a move by way of another
 mount, or the removal of one of several names ([test](../../tests/known_bugs/undo/late-refusal-for-a-removed-link)). The audit catches any change after the job's own, so that takes an edit while the job ran.

@@ -18,10 +18,11 @@ std::string real_path_of(const std::string& path) {
   return real;
 }
 
-bool may_touch(const History& history, const std::string& path, const std::string& real) {
+bool may_touch(const History& history, const std::string& path, const std::string& real,
+               InodeCache& cache) {
   return is_changed_by_job(history, path) || is_changed_by_job(history, real) ||
          std::ranges::any_of(history.steps, [&](const History::Step& step) {
-           return moves_a_namesake(step, real);
+           return moves_a_namesake(step, real, cache);
          });
 }
 
@@ -65,7 +66,9 @@ const std::vector<History>& Forecast::histories() {
 bool Forecast::may_change(const std::string& path) {
   try {
     const std::string real = real_path_of(path);
-    const auto touches = [&](const History& history) { return may_touch(history, path, real); };
+    const auto touches = [&](const History& history) {
+      return may_touch(history, path, real, inodes_);
+    };
     return std::ranges::any_of(histories(), touches) || (lacks_list() && !has_journal_for(real));
   } catch (const Error&) {
     return true;  // The undo will say what is wrong.
@@ -78,12 +81,14 @@ std::optional<Preview> Forecast::preview(const std::string& path) {
     const std::optional<Status> status = look_up(path);
     const History* found = nullptr;
     for (const History& history : histories()) {
-      const auto is_twin = [&](const History::Step& step) { return may_write_twin(step, *status); };
+      const auto is_twin = [&](const History::Step& step) {
+        return may_write_twin(step, *status, inodes_);
+      };
       if (status && std::ranges::any_of(history.steps, is_twin)) return std::nullopt;
-      if (!may_touch(history, path, real)) continue;
+      if (!may_touch(history, path, real, inodes_)) continue;
       if (std::exchange(found, &history) != nullptr || real != path) return std::nullopt;
     }
-    return found == nullptr ? Preview(path) : Preview::after_undo(*found, path);
+    return found == nullptr ? Preview(path) : Preview::after_undo(*found, path, inodes_);
   } catch (const Error&) {
     return std::nullopt;
   }

@@ -34,6 +34,7 @@ class Forecast {
   std::uint64_t version_;
   Hints hints_;
   std::optional<std::vector<History>> histories_;
+  InodeCache inodes_;
 };
 
 }  // namespace tocsin::snapshot::files

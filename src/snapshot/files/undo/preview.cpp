@@ -18,7 +18,7 @@ struct Trail {
   bool was_gone = false;           // The job has made a file at its place.
 
   // False if the trail is lost.
-  bool follow(const Step& step) {
+  bool follow(const Step& step, InodeCache& cache) {
     const bool has_run = step.outcome == Outcome::succeeded;
     if (const auto* renamed = std::get_if<Renamed>(&step.entry)) {
       if (is_at_or_under(place, renamed->to)) return false;
@@ -40,32 +40,40 @@ struct Trail {
     } else if (const auto* burst = std::get_if<BurstStart>(&step.entry)) {
       if (burst->path == place) inodes.insert(burst->inode);
     }
-    return !inodes.empty() || !moves_a_namesake(step, place);
+    return !inodes.empty() || !moves_a_namesake(step, place, cache);
   }
 };
 
-bool may_be_folder_above(const std::string& folder, std::string path) {
-  const std::optional<Status> status = cached_status_of(folder);
-  if (!status) return true;
+bool may_be_folder_above(const std::string& folder, std::string path, InodeCache& cache) {
+  const std::optional<std::uint64_t> inode = cache.inode_at(folder);
+  if (!inode) return true;
   while (path != "/") {
-    const std::optional<Status> above = cached_status_of(path = parent_of(path));
-    if (above && above->id.inode == status->id.inode) return true;
+    path = parent_of(path);
+    if (cache.inode_at(path) == inode) return true;
   }
   return false;
 }
 
 }  // namespace
 
+std::optional<std::uint64_t> InodeCache::inode_at(const std::string& path) {
+  const auto [known, is_new] = inodes_.try_emplace(path);
+  const std::optional<Status> status = is_new ? cached_status_of(path) : std::nullopt;
+  if (status) known->second = status->id.inode;
+  return known->second;
+}
+
 Preview::Preview(std::string path) : place_(std::move(path)) {
   const std::optional<Status> status = status_of(place_);
   if (status && status->is_regular()) stamp_ = status->stamp;
 }
 
-std::optional<Preview> Preview::after_undo(const History& history, const std::string& path) {
+std::optional<Preview> Preview::after_undo(const History& history, const std::string& path,
+                                           InodeCache& cache) {
   if (!history.interruptions.empty()) return std::nullopt;
   Trail trail{path};
   for (const Step& step : history.steps) {
-    if (step.outcome == Outcome::failed || trail.follow(step)) continue;
+    if (step.outcome == Outcome::failed || trail.follow(step, cache)) continue;
     return trail.was_gone ? std::optional(Preview()) : std::nullopt;
   }
   Preview preview(trail.place);
@@ -107,10 +115,11 @@ std::optional<Bytes> Preview::read(std::uint64_t offset, std::size_t size) const
   return bytes;
 }
 
-bool moves_a_namesake(const Step& step, const std::string& path) {
+bool moves_a_namesake(const Step& step, const std::string& path, InodeCache& cache) {
   const auto is_on_path = [&](const std::string& moved) {
     const std::string name = moved.substr(moved.rfind('/') + 1).insert(0, "/") + "/";
-    return (path + "/").find(name) != path.npos && may_be_folder_above(parent_of(moved), path);
+    return (path + "/").find(name) != path.npos &&
+           may_be_folder_above(parent_of(moved), path, cache);
   };
   if (const auto* renamed = std::get_if<Renamed>(&step.entry))
     return is_on_path(renamed->path) || is_on_path(renamed->to);
@@ -118,11 +127,10 @@ bool moves_a_namesake(const Step& step, const std::string& path) {
   return removed != nullptr && is_on_path(removed->path);
 }
 
-bool may_write_twin(const Step& step, const Status& file) {
+bool may_write_twin(const Step& step, const Status& file, InodeCache& cache) {
   const auto* burst = std::get_if<BurstStart>(&step.entry);
   if (burst == nullptr || !burst->has_other_names || burst->inode == file.id.inode) return false;
-  const std::optional<Status> written = status_of(burst->path);
-  return !written || written->id.inode != burst->inode;
+  return cache.inode_at(burst->path) != burst->inode;
 }
 
 }  // namespace tocsin::snapshot::files

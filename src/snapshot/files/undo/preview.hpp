@@ -1,8 +1,19 @@
 #pragma once
 
+#include <unordered_map>
+
 #include "snapshot/files/undo/history.hpp"
 
 namespace tocsin::snapshot::files {
+
+// The same few paths come up for each output and each record, so they are looked up only once.
+class InodeCache {
+ public:
+  [[nodiscard]] std::optional<std::uint64_t> inode_at(const std::string& path);
+
+ private:
+  std::unordered_map<std::string, std::optional<std::uint64_t>> inodes_;
+};
 
 // What will be at a path once a history has been undone, seen without changing anything.
 class Preview {
@@ -11,7 +22,8 @@ class Preview {
   explicit Preview(std::string path);
   // Empty unless the records leave no doubt. `history` must outlive it. Throws Error.
   [[nodiscard]] static std::optional<Preview> after_undo(const History& history,
-                                                         const std::string& path);
+                                                         const std::string& path,
+                                                         InodeCache& cache);
 
   // Empty unless it is a regular file.
   [[nodiscard]] const std::optional<Stamp>& stamp() const { return stamp_; }
@@ -28,8 +40,9 @@ class Preview {
 };
 
 // The job may have reached the file at `path`, or a folder above it, by way of another mount.
-[[nodiscard]] bool moves_a_namesake(const History::Step& step, const std::string& path);
+[[nodiscard]] bool moves_a_namesake(const History::Step& step, const std::string& path,
+                                    InodeCache& cache);
 // Or by another name, while the inodes had other numbers.
-[[nodiscard]] bool may_write_twin(const History::Step& step, const Status& file);
+[[nodiscard]] bool may_write_twin(const History::Step& step, const Status& file, InodeCache& cache);
 
 }  // namespace tocsin::snapshot::files
