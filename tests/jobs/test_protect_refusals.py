@@ -5,7 +5,7 @@ import subprocess
 
 import pytest
 from harness import processes
-from protecting import needs_images
+from protecting import await_rollback, kill_rank, needs_images
 from test_protect_resuming import ON_DISK, STEPS, go_on, kill_all, own_folder, save_at, start_hosts
 from test_protect_resuming import disk, next_run  # noqa: F401
 
@@ -120,3 +120,23 @@ def test_by_a_host_with_an_empty_disk(next_run, is_harmed):
         assert_harmless(start(), f"{job.folder}/log has")
     else:
         assert start().wait() == 0 and (job.folder / "log").read_text() == "one\ntwo\n"
+
+
+@pytest.mark.parametrize("resumes", [False, True], ids=["rollback", "resume"])
+def test_a_core_dump_in_such_a_folder_is_no_reason_to_refuse(start, resumes):
+    """Only its header is real, since hosts send their core dumps to all sorts of places."""
+    dump = b"\x7fELF".ljust(16, b"\0") + b"\4".ljust(48, b"\0")
+    steps = "@a", "0:mkdir stage stage/one", "@b"
+    job = start(*steps)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    (job.folder / "core").write_text("older")
+    (job.folder / "stage/one/core").write_bytes(dump)
+    if resumes:
+        kill_all(job)
+        job = start(*steps)
+    else:
+        await_rollback(job, lambda: kill_rank(job, 0))
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+    assert (job.folder / "core").read_text() == "older" and (job.folder / "core.1").read_bytes() == dump

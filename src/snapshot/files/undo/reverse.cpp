@@ -1,10 +1,12 @@
 #include "snapshot/files/undo/reverse.hpp"
 
+#include <elf.h>
 #include <fcntl.h>
 #include <fmt/format.h>
 #include <linux/limits.h>
 #include <sys/xattr.h>
 
+#include <algorithm>
 #include <cstdio>
 #include <cstring>
 
@@ -90,7 +92,33 @@ void copy_extended_attributes(int from, int to) {
   }
 }
 
+// The user will want to see why a rank has crashed. Returns whether it has moved any.
+bool move_core_dumps_out_of(const Place& folder) {
+  const std::vector<std::string> names = list_folder(folder.c_str());
+  const auto is_dump = [&](const std::string& name) {
+    return is_core_dump(join(folder.name(), name));
+  };
+  if (names.empty() || !std::ranges::all_of(names, is_dump)) return false;
+  return std::ranges::all_of(names, [&](const std::string& name) {
+    const Place dump(join(folder.name(), name));
+    std::string target = join(parent_of(folder.name()), name);
+    for (int count = 1; Place(target).status(); ++count)
+      target = join(parent_of(folder.name()), fmt::format("{}.{}", name, count));
+    return ::rename(dump.c_str(), Place(target).c_str()) == 0;
+  });
+}
+
 }  // namespace
+
+bool is_core_dump(const std::string& path) {
+  const Place place(path);
+  const std::optional<Status> status = place.status();
+  if (!status || !status->is_regular() || status->attributes.owner != ::geteuid()) return false;
+  const Descriptor file(::open(place.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  Elf64_Ehdr header{};
+  return ::read(file.get(), &header, sizeof header) == sizeof header &&
+         std::memcmp(&header.e_ident[0], ELFMAG, SELFMAG) == 0 && header.e_type == ET_CORE;
+}
 
 Descriptor open_to_undo(int handle, const std::string& path) {
   const std::string way = path_through(handle);
@@ -139,6 +167,7 @@ void reverse(const Created& record) {
   const Place place(record.path);
   if (!place.status() || std::remove(place.c_str()) == 0 || errno == ENOENT) return;
   if (errno != ENOTEMPTY && errno != EEXIST) throw_system_error("remove " + record.path);
+  if (move_core_dumps_out_of(place) && ::rmdir(place.c_str()) == 0) return;
   const std::vector<std::string> names = list_folder(place.c_str());
   throw_folder_in_use(join(record.path, names.empty() ? "" : names.front()));
 }

@@ -36,4 +36,8 @@ void reverse(const Renamed& record);
 Status make_copy(int handle, const Place& copy, std::uint64_t size);
 void make_pipe_like(const Status& status, const Place& place);
 
+// The kernel writes these, so they have no records. One does not keep its folder from being
+// removed.
+[[nodiscard]] bool is_core_dump(const std::string& path);
+
 }  // namespace tocsin::snapshot::files

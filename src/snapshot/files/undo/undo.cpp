@@ -10,6 +10,7 @@
 #include "snapshot/files/undo/foreign_changes.hpp"
 #include "snapshot/files/undo/pass.hpp"
 #include "snapshot/files/undo/place.hpp"
+#include "snapshot/files/undo/reverse.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -79,7 +80,8 @@ void check_made_folders(const Lineage& lineage) {
     if (!name.is_sure || name.file == nullptr || name.file->is_old) continue;
     if (name.file->last.type() != S_IFDIR || ::access(path.c_str(), R_OK) != 0) continue;
     for (const std::string& entry : list_folder(path)) {
-      if (!known.contains(entry)) throw_folder_in_use(join(path, entry));
+      if (!known.contains(entry) && !is_core_dump(join(path, entry)))
+        throw_folder_in_use(join(path, entry));
     }
   }
 }
