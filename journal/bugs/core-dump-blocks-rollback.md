@@ -12,4 +12,7 @@
 
 **Cost.** None.
 
+**Left.** A file that `--protect-ignore` names has no record either ([test](../../tests/known_bugs/undo/ignored-file-in-made-folder-ends-job)). It must stay where it is, and if its folder stayed too,
+the job's second `mkdir` would fail. No fix has been tried.
+
 Reproducers: core-file-in-made-folder-ends-job
