@@ -2,12 +2,13 @@
 
 import fcntl
 import os
+import re
 import signal
 import sys
 
 import pytest
-from harness import program
-from protecting import kill_nodes, kill_rank, needs_images, tocsin
+from harness import processes, program
+from protecting import await_rollback, kill_nodes, kill_rank, needs_images, tocsin
 
 STEPS = program("file_steps")
 ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
@@ -393,6 +394,24 @@ def test_a_line_that_the_caller_writes_among_those_of_several_nodes_is_not_undon
             assert job.wait() != 0 and "somebody else" in job.stderr and "note" in (job.folder / "log").read_text()
         else:
             assert job.wait() == 0 and records_in(job, "log") == sorted([*range(60), 0, 1])
+
+
+@needs_images
+def test_a_lost_nodes_write_that_was_pushed_on_is_not_taken_for_somebody_elses(job):
+    """Rank 1's write waits behind a long one, and lands while its tracer is stopped."""
+    log = job.folder / "log"
+    long_write = "dd bs=256M count=1 status=none if=/dev/zero >&3"
+    short_write = "until [ $(stat -c %s log) -gt 99 ]; do sleep 0.002; done; echo $$ >writer; echo line >&3"
+    first = f"if [ $TOCSIN_ATTEMPT != 0 ]; then true; elif [ $TOCSIN_RANK = 0 ]; then {long_write}; elif [ $TOCSIN_RANK = 1 ]; then {short_write}; fi"
+    job.start(*around_gate(first, "true"), ranks=3, nodes=3, flags=[*ON_DEMAND, "--protect-ignore", "writer"], under=redirecting("3>log"))
+    writer = job.wait_until(lambda: processes.text_of(job.folder / "writer").strip(), "rank 1 to write")
+    job.wait_until(lambda: ") D " in processes.read(int(writer), "stat") or log.stat().st_size >= 256 << 20, "its write to wait")
+    tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.read(int(writer), "status"))[1])
+    os.kill(tracer, signal.SIGSTOP)
+    job.wait_until(lambda: log.stat().st_size >= 256 << 20 and ") D " not in processes.read(int(writer), "stat"), "the writes to land")
+    await_rollback(job, lambda: os.kill(tracer, signal.SIGKILL))
+    pass_gate(job)
+    assert log.stat().st_size == 0
 
 
 @needs_images

@@ -60,7 +60,7 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
   const Writing appending{id, {.appended = write.size}, write.size};
   if (begin == change::to_the_end) return start_writing(*file, appending);
-  Writing writing{id, {.end = end}, write.size, write.offset, end};
+  Writing writing{id, {.end = end}, write.size, write.offset, end, write.pushed_by.has_value()};
   // The caller of mpiexec moves an inherited offset too, so a write's end could vouch for the
   // caller's bytes before it. Such a write accounts only for what it adds.
   const std::optional<Status> now =
@@ -87,6 +87,7 @@ Contents::Writing Contents::start_writing(File& file, Writing writing) {
   file.has_written = true;
   file.checksum.reset();
   file.growth_under_way.add(writing.growth);
+  if (writing.may_be_pushed) file.growth_under_way.add({.appended = writing.size});
   ++file.writes_under_way;
   try {
     update_mark(file, writing.id);
@@ -119,7 +120,10 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   // Nodes on one machine share the offset of an inherited file, and another's write may have pushed
   // this one further on.
   const std::uint64_t end = less(writing.end);
-  if (writing.offset && file.left.stamp.size > end && file.left.stamp.size > file.first_size) {
+  if (writing.may_be_pushed && !result) {
+    file.growth.add({.appended = writing.size});
+  } else if (writing.offset && file.left.stamp.size > end &&
+             file.left.stamp.size > file.first_size) {
     const std::uint64_t offset = writing.offset();
     if (offset > end && offset != change::to_the_end)
       file.growth.add({.appended = less(writing.size)});
