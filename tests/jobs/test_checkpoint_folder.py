@@ -286,7 +286,8 @@ def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
 
 @needs_images
 @pytest.mark.parametrize("line", ["input = $STORM/wind", "input: ${STORM}", "variable s getenv STORM", "input: ${oc.env:STORM}",
-                                  "export STORM=${STORM:-1}", "if [ -z $STORM ]; then\nSTORM=1\nfi"])
+                                  "export STORM=${STORM:-1}", "if [ -z $STORM ]; then\nSTORM=1\nfi",
+                                  "# usage: STORM=3 mpiexec\n# export STORM=3\n! STORM=3\ninput = $STORM"])
 def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
     """Its other words do not count, and nor do the files of a login."""
     (job.folder / ".bashrc").write_text(": $RUN")

@@ -69,6 +69,7 @@ std::vector<std::string_view> references_in(std::string_view text) {
   std::vector<std::string_view> names;
   std::set<std::string_view> assigned;
   std::string_view previous;
+  const auto* line = text.begin();  // From its first letter that is no blank.
   for (const auto* next = text.begin(); next != text.end();) {
     const auto* const first = std::find_if(next, text.end(), is_in_name);
     const std::string_view gap(next, first);
@@ -77,9 +78,14 @@ std::vector<std::string_view> references_in(std::string_view text) {
     const bool is_asked_for =
         std::ranges::count(requests, previous) > 0 && gap.find('\n') == gap.npos;
     const std::string_view rest(next, text.end());
+    if (const std::size_t end = gap.rfind('\n'); end != gap.npos)
+      line = gap.begin() + std::min(gap.find_first_not_of(" \t", end + 1), gap.size());
+    // A comment may show how to set it.
+    const std::string_view lead(line, first);
+    const bool may_set = lead.empty() || lead.starts_with("export ") || lead == "setenv ";
     if (is_asked_for || gap.ends_with('$') || gap.ends_with("${") || gap.ends_with("$(")) {
       if (!assigned.contains(word)) names.push_back(word);
-    } else if (rest.starts_with('=') || previous == "setenv") {
+    } else if (may_set && (rest.starts_with('=') || previous == "setenv")) {
       // The value may come from the old one, as in NAME=${NAME:-1}.
       const std::string_view value = rest.substr(0, value_size_max);
       if (value.substr(0, value.find_first_of(";\n")).find(word) == value.npos)
