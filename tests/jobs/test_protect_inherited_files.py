@@ -415,6 +415,22 @@ def test_a_lost_nodes_write_that_was_pushed_on_is_not_taken_for_somebody_elses(j
 
 
 @needs_images
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_ranks_of_one_node_that_write_at_one_offset_together_are_not_taken_for_somebody_else(job, nodes):
+    """Rank 0's writes are long, so that the others' begin in the midst of them."""
+    writes = "dd bs=$((TOCSIN_RANK == 0 ? 1 << 20 : 16)) count=32 status=none if=/dev/zero >&3"
+    wait = "echo waiting; until [ -e go ]; do sleep 0.002; done"
+    job.start(*around_gate(f"{wait}; {writes}", "true"), ranks=4, nodes=nodes, flags=ON_DEMAND, under=redirecting("3>log"))
+    job.wait_for_output("^waiting", count=4)
+    (job.folder / "go").touch()
+    for rank in range(3):
+        job.wait_for_output("^at a", count=rank + 1)
+        kill_rank(job, rank)
+    pass_gate(job)
+    assert (job.folder / "log").stat().st_size == 32 * ((1 << 20) + 3 * 16)
+
+
+@needs_images
 def test_a_record_that_nodes_rewrite_in_turn_does_not_vouch_for_somebody_elses_line(job):
     rewrite = """perl -e 'sysseek STDOUT, 0, 0; syswrite STDOUT, "step\\n"' >&3"""
     turns = [f"{turn % 2}:{rewrite}" for turn in range(60)]

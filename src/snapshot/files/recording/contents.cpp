@@ -58,20 +58,16 @@ std::optional<Contents::Writing> Contents::before_write(const change::Write& wri
   save(id, {begin, std::max(end, pushed_end)});
   file->bytes_under_way = bytes;
   if (write.grows_freely) return start_writing(*file, {id, {.end = UINT64_MAX}});
-  const Writing appending{id, {.appended = write.size}, write.size};
-  if (begin == change::to_the_end) return start_writing(*file, appending);
-  Writing writing{id, {.end = end}, write.size, write.offset, end, write.pushed_by.has_value()};
+  if (begin == change::to_the_end)
+    return start_writing(*file, {id, {.appended = write.size}, write.size});
   // The caller of mpiexec moves an inherited offset too, so a write's end could vouch for the
-  // caller's bytes before it. Such a write accounts only for what it adds.
+  // caller's bytes before it. Unless it leaves a hole, it adds no more than its own, wherever other
+  // ranks push it.
   const std::optional<Status> now =
       write.pushed_by ? cached_status_of(file->handle.get()) : std::nullopt;
-  if (now && begin <= now->stamp.size) {
-    // If it seems to lie inside the file, another rank may just have pushed it on.
-    if (saturated_sum(begin, write.size) > now->stamp.size || write.offset() > begin)
-      return start_writing(*file, appending);
-    writing.growth = {};
-  }
-  return start_writing(*file, writing);
+  if (now && begin <= now->stamp.size)
+    return start_writing(*file, {id, {.appended = write.size}, write.size, {}, now->stamp.size});
+  return start_writing(*file, {id, {.end = end}, write.size, write.offset});
 }
 
 std::optional<Contents::Writing> Contents::before_truncation(const change::Truncate& truncate) {
@@ -87,7 +83,6 @@ Contents::Writing Contents::start_writing(File& file, Writing writing) {
   file.has_written = true;
   file.checksum.reset();
   file.growth_under_way.add(writing.growth);
-  if (writing.may_be_pushed) file.growth_under_way.add({.appended = writing.size});
   ++file.writes_under_way;
   try {
     update_mark(file, writing.id);
@@ -107,23 +102,22 @@ void Contents::after_write(const Writing& writing, std::optional<long> result) {
   const auto less = [&](std::uint64_t bytes) {
     return bytes == UINT64_MAX ? bytes : bytes - std::min(bytes, unwritten);
   };
-  file.growth.add({less(writing.growth.appended), less(writing.growth.end)});
+  const int handle = file.handle.get();
+  const std::optional<Status> status =
+      has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
+  const bool has_added_nothing = status && status->stamp.size == writing.size_before;
+  if (!has_added_nothing)
+    file.growth.add({less(writing.growth.appended), less(writing.growth.end)});
   if (--file.writes_under_way == 0) {
     file.bytes_under_way = 0;
     file.growth_under_way = {};
   }
   file.last_write = Clock::now();
-  const int handle = file.handle.get();
-  const std::optional<Status> status =
-      has_met_moved_file_ ? status_of(handle) : cached_status_of(handle);
   if (status) file.left = inode_state_of(*status);
   // Nodes on one machine share the offset of an inherited file, and another's write may have pushed
   // this one further on.
-  const std::uint64_t end = less(writing.end);
-  if (writing.may_be_pushed && !result) {
-    file.growth.add({.appended = writing.size});
-  } else if (writing.offset && file.left.stamp.size > end &&
-             file.left.stamp.size > file.first_size) {
+  const std::uint64_t end = less(writing.growth.end);
+  if (writing.offset && file.left.stamp.size > end && file.left.stamp.size > file.first_size) {
     const std::uint64_t offset = writing.offset();
     if (offset > end && offset != change::to_the_end)
       file.growth.add({.appended = less(writing.size)});

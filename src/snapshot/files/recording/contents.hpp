@@ -34,9 +34,8 @@ class Contents {
     Growth growth;           // At most.
     std::uint64_t size = 0;  // Of a call that returns how many bytes it has written. Else zero.
     std::function<std::uint64_t()> offset;  // As in change::Write. Empty if it cannot move.
-    std::uint64_t end = 0;                  // Where such a write ends, unless it is pushed on.
-    // Other ranks share the offset. Until the call is seen to return, it may have added its bytes.
-    bool may_be_pushed = false;
+    // The file's, for a write that counts as appended but may turn out to have overwritten.
+    std::optional<std::uint64_t> size_before;
   };
 
   // These save what is at risk. Unless the result is empty, pass it to `after_write` when the call
