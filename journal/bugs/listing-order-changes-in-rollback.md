@@ -23,6 +23,4 @@ That takes 0.5 µs an entry on tmpfs, so a job that reads only the first of 100,
 **Left.** The order does not go back in a folder of over 400,000 entries, beyond a million in all, on a full disk, for the old `getdents`, or where an interrupted undo had dealt with the folder.
 Nor does it on FUSE, SMB or any shared file system but NFS: hosts that number a file differently would be shown different orders at one time, which is worse.
 
-**Cost.** None, since the attempt was undone.
-
 Reproducers: listing-order-changes-in-rollback
