@@ -6,6 +6,7 @@
 #include <array>
 #include <span>
 #include <string>
+#include <string_view>
 
 namespace tocsin::fortran {
 namespace {
@@ -40,6 +41,12 @@ int list_if_symbolic(dl_phdr_info* object, std::size_t /*size*/, void* paths) {
 
 }  // namespace
 
+bool SymbolicCopy::is_still_there() const {
+  Dl_info found{};
+  return ::dladdr(reinterpret_cast<const void*>(begin), &found) != 0 &&
+         found.dli_sname != nullptr && std::string_view(found.dli_sname) == name;
+}
+
 std::vector<SymbolicCopy> find_symbolic_copies() {
   std::vector<std::string> paths;
   ::dl_iterate_phdr(list_if_symbolic, &paths);
@@ -47,7 +54,6 @@ std::vector<SymbolicCopy> find_symbolic_copies() {
   for (const std::string& path : paths) {
     void* const library = ::dlopen(path.c_str(), RTLD_LAZY | RTLD_NOLOAD);
     if (library == nullptr) continue;
-    const std::size_t count = copies.size();
     for (const char* name : block_names) {
       const void* own = ::dlsym(library, name);
       const void* shared = ::dlsym(RTLD_DEFAULT, name);
@@ -58,9 +64,9 @@ std::vector<SymbolicCopy> find_symbolic_copies() {
         continue;
       copies.push_back({reinterpret_cast<std::uintptr_t>(own),
                         static_cast<Elf64_Sym*>(symbol)->st_size,
-                        reinterpret_cast<std::uintptr_t>(shared)});
+                        reinterpret_cast<std::uintptr_t>(shared), name});
     }
-    if (copies.size() == count) ::dlclose(library);
+    ::dlclose(library);
     ::dlerror();  // The program would take a missing name for an error of its own.
   }
   return copies;

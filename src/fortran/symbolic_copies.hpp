@@ -11,9 +11,13 @@ struct SymbolicCopy {
   std::uintptr_t begin;
   std::uintptr_t size;
   std::uintptr_t shared;
+  const char* name;
+
+  // Its library may have been closed since, and a real buffer have taken its place.
+  [[nodiscard]] bool is_still_there() const;
 };
 
-// Those of the libraries that are loaded now, which then stay loaded.
+// Those of the libraries that are loaded now.
 [[nodiscard]] std::vector<SymbolicCopy> find_symbolic_copies();
 
 [[nodiscard]] inline const std::vector<SymbolicCopy>& symbolic_copies() {
@@ -27,7 +31,8 @@ template <typename Type>
 [[nodiscard]] Type* in_shared_block(Type* address) {
   for (const SymbolicCopy& copy : symbolic_copies()) {
     const std::uintptr_t offset = reinterpret_cast<std::uintptr_t>(address) - copy.begin;
-    if (offset < copy.size) return reinterpret_cast<Type*>(copy.shared + offset);
+    if (offset < copy.size && copy.is_still_there())
+      return reinterpret_cast<Type*>(copy.shared + offset);
   }
   return address;
 }

@@ -92,6 +92,22 @@ def test_libraries_that_python_opens_can_reduce_in_place(job, compiler, library,
     assert (job.wait(), job.stdout.split()) == (0, ["2.0"] * 4)
 
 
+def test_a_library_that_is_linked_symbolically_can_still_be_closed(job):
+    if SANITIZED:
+        pytest.skip("needs no sanitizer")
+    compiled(tool("mpifort"), "plugin.f90", job.folder, "-shared", "-fPIC", "-Wl,-Bsymbolic")
+    job.start("python3", "-c", """
+import _ctypes, ctypes
+mpi = ctypes.CDLL("libmpi.so.12")
+mpi.MPI_Init(None, None)
+plugin = ctypes.CDLL("./program")
+plugin.add_up(ctypes.byref(ctypes.c_double()))
+_ctypes.dlclose(plugin._handle)
+print("/program" in open("/proc/self/maps").read())
+mpi.MPI_Finalize()""")
+    assert (job.wait(), job.stdout) == (0, "False\n")
+
+
 def test_the_fortran_example_survives_a_crash(run):
     example = BUILD / "examples" / "repair_fortran"
     calm, crashed = (run(example, *victim, ranks=8, nodes=4) for victim in ([], [5]))
