@@ -58,3 +58,22 @@ b32fbab against 08c11fd2, in the same way.
 | … creating and renaming | 902 (842 to 955) | **1,438** (1,383 to 1,568) |
 | A whole short job, 16 ranks on 4 nodes, ms | 22 (21 to 26) | **31** (30 to 32) |
 | … under `--protect` | 40 (39 to 44) | **109** (108 to 111) |
+
+## Before the release
+
+b32fbab against 22be57d0, in the same way.
+
+| | Before | After |
+|---|--:|--:|
+| Latency of 8 B within a node, µs | 0.17 (0.16 to 0.38) | 0.21 (0.16 to 0.41) |
+| Allreduce of 8 B, 16 ranks on 4 nodes, µs | 32 (26 to 33) | **38** (38 to 39) |
+| A collective write of 64 MiB in pieces of 4 KiB, 4 ranks on 2 nodes, ms | 108 (99 to 112) | 100 (100 to 116) |
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 26 (26 to 28) | **34** (33 to 34) |
+| A rollback of that job, ms | 54 (52 to 59) | **102** (102 to 107) |
+| Under `--protect`: an append, µs | 190 (188 to 198) | **236** (225 to 243) |
+| … reopening and appending | 330 (327 to 338) | **359** (350 to 391) |
+| … creating and renaming | 944 (926 to 1,063) | **1,418** (1,374 to 1,436) |
+| A whole short job, 16 ranks on 4 nodes, ms | 27 (26 to 35) | **38** (33 to 39) |
+| … under `--protect` | 47 (46 to 55) | **120** (113 to 120) |
+
+The allreduce was not slower in the earlier series, and no fix since then is on its path. Why it was here is not known.
