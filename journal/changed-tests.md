@@ -552,3 +552,7 @@ a data file named, which now makes another case. The status is written into that
 
 `tree` in `tests/snapshot/files/nodes.py`, **after `test_a_later_job_undoes_a_durable_journal_whose_tail_is_torn` failed**: it leaves out the register of runs, as it does the journal. That hidden folder is
 Tocsin's own, and now changes with each record, by design. All of the job's files are compared as before.
+
+
+`RoomCheck.PartsInOneFolderMustFitTogether`, **after it failed once**: it sized its parts by the room that a user has, but ran as root, who also has the reserve. On a disk that was
+nearly full a hundred such parts did fit. It now takes a quarter of its own user's room.

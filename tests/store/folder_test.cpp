@@ -50,7 +50,8 @@ TEST(Folder, AFlushThatManyNodesRemoveAtOnceGoesWhole) {
 TEST(RoomCheck, PartsInOneFolderMustFitTogether) {
   const fs::path scratch = ::mkdtemp((testing::TempDir() + "tocsin-XXXXXX").data());
   const OpenFolder folder = open_folder(scratch, FolderUse::write);
-  const std::uint64_t size = fs::space(scratch).available / 4;
+  const fs::space_info disk = fs::space(scratch);
+  const std::uint64_t size = (::geteuid() == 0 ? disk.free : disk.available) / 4;
   const auto fits = [&](std::size_t seat) {
     try {
       return RoomCheck(folder.handle.get(), node_at(seat), size, 100, "write").allowance(0) > 0;
