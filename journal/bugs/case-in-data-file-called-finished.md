@@ -10,7 +10,7 @@
 hidden files, or a resume from another terminal would be refused.
 
 **Then.** A tester's job kept a copy of its batch script, which exported a time stamp, and could not resume. A name that the file has set, at the start of a line and before it uses it, is now passed over.
-To pass over all that begins with `#!` was tried first, but missed a script that is run as `sh step`.
+To pass over all that begins with `#!` was tried first, but missed a script that is run as `sh step`. A virtual environment's `activate` refers to `PS1`, which got a resume from another terminal refused, so it is passed over too.
 
 **Test.** `test_a_data_file_may_refer_to_the_variables_of_its_case` and `test_a_batch_script_that_the_job_copies_names_no_variable`.
 
@@ -20,4 +20,4 @@ A run is refused, with the way to go on, for a changed variable to which such a 
 **Left.** A variable is missed if its name is computed ([test](../../tests/known_bugs/launching/computed-variable-case-called-finished)), or stands only in standard input, in another data file, or in
 code below `/usr/bin` or `/usr/lib`. A process reads its environment from its own memory, so nothing shows which variables it has used. And to compare them all would refuse every requeued job. `-x NAME` makes any count.
 
-Reproducers: copied-batch-script-blocks-resume, case-in-unexecutable-script-called-finished, usage-comment-hides-cases-variable
+Reproducers: copied-batch-script-blocks-resume, case-in-unexecutable-script-called-finished, usage-comment-hides-cases-variable, venv-prompt-blocks-resume

@@ -290,9 +290,10 @@ def test_whatever_the_job_has_run_names_the_variables_of_its_case(job, script):
                                   "# usage: STORM=3 mpiexec\n# export STORM=3\n! STORM=3\ninput = $STORM"])
 def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
     """Its other words do not count, and nor do the files of a login."""
-    (job.folder / ".bashrc").write_text(": $RUN")
+    for name in ".bashrc", "activate":
+        (job.folder / name).write_text(": $RUN")
     (job.folder / "settings.cfg").write_text(f"#!/bin/model\n# Set up the env\nRUN = 3\n{line}\n")
-    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg .b*"]
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg .b* act*"]
     statuses = [job.wait_for_exit(job.launch("env", f"STORM={case}", f"RUN={run}", *command)) for run, case in enumerate((1, 2, 1))]
     assert statuses == [0, 1, 0] and "another value of STORM" in job.stderr
 

@@ -51,11 +51,14 @@ bool is_code(std::string_view name, const Attributes& attributes) {
   return (attributes.mode & S_IXUSR) != 0 || is_name_of_script(name) || name.ends_with(".pyc");
 }
 
-// The site's files, and those of a login such as .bashrc, refer to many variables that make none.
+// The site's files, and those that set up a shell, as .bashrc and a virtual environment's
+// `activate` do, refer to many variables that make none.
 bool may_set_up_a_case(const std::string& path, const Status& status) {
+  const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
   return status.attributes.owner == ::geteuid() && status.stamp.size > 0 &&
-         status.stamp.size <= scanned_size_max && path[path.rfind('/') + 1] != '.' &&
-         path.find("-packages/") == path.npos && !is_kernel_interface(path);
+         status.stamp.size <= scanned_size_max && !name.starts_with('.') &&
+         !name.starts_with("activate") && path.find("-packages/") == path.npos &&
+         !is_kernel_interface(path);
 }
 
 // As in $NAME, ${NAME} and $(NAME), or after a word that asks for one: `getenv NAME`, `env:NAME`.
