@@ -5,10 +5,12 @@
 #include <fmt/format.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 
 #include <csignal>
 #include <cstdlib>
 
+#include "base/build_id.hpp"
 #include "base/error.hpp"
 #include "base/mapping.hpp"
 #include "board/checkpoint_channel.hpp"
@@ -56,17 +58,15 @@ Descriptor open_executable(const Member& member, const image::Description& image
   return {};
 }
 
-// The library that lies beside another build of `tocsin` could not read this one's images. A
-// program's first page has its build ID.
+// The library that lies beside another build of `tocsin` could not read this one's images. The file
+// is opened only if it has been replaced, since the tracer takes what is opened for the job's code.
 bool is_still_installed(int own) {
-  const auto first_page = [](int file) {
-    std::array<char, image::page_size> page{};
-    std::ignore = ::pread(file, page.data(), page.size(), 0);
-    return page;
-  };
-  const auto path = std::filesystem::path(library_path()).parent_path() / "../bin/tocsin";
+  struct stat status {};
+  if (::fstat(own, &status) != 0 || status.st_nlink > 0) return true;
+  const auto path =
+      std::filesystem::path(library_path()).parent_path().parent_path() / "bin/tocsin";
   const Descriptor installed(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
-  return !installed || first_page(installed.get()) == first_page(own);
+  return !installed || build_id_of_file(installed.get()) == build_id_of_file(own);
 }
 
 void execute_under_audit(int executable, const std::string& name) {
