@@ -257,6 +257,10 @@ std::optional<Reply> RequestHandler::answer_await(const Await& request) const {
   if (watermarks.memory_failure.flush.version == version)
     return Reply{{.failure_text = watermarks.memory_failure.reason}};
   const bool is_being_coded = watermarks.encoding.id.view >= context_.view.number();
+  const DecisionId& orphaned = watermarks.without_heirs;
+  if (!is_being_coded && orphaned.version == version && orphaned.view >= context_.view.number())
+    return Reply{
+        {.failure_text = "no node could rebuild the part of it that was lost. Save a new one"}};
   if (!is_being_coded &&
       (committed.id == watermarks.damaged ||
        !ParitySets(committed).can_restore(std::bind_front(&View::is_live, &context_.view)))) {

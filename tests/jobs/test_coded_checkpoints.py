@@ -7,7 +7,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import SANITIZED, processes
+from harness import SANITIZED, processes, program
 from recovering import checkpoints, confirmed, finish, restored, wait_until_running_without
 
 ERR_LOST, ERR_SYSTEM = -3, -6
@@ -128,3 +128,12 @@ def test_after_a_shrink_no_node_needs_room_for_the_whole_state(job, blocks, word
     assert job.wait_until(lambda: restored(job, 1), "a restore")[0]["version"] == 10
     finish(job, 23)
     assert job.status == 0
+
+
+@pytest.mark.parametrize("memory, result", [("64M", 0), ("9M", -6)], ids=["room", "no room"])
+def test_a_wait_after_a_loss_ends_whether_or_not_the_lost_shard_can_be_rebuilt(job, memory, result):
+    job.start(program("waits_after_restore"), ranks=6, nodes=6, flags=["--checkpoint-memory", memory, "--checkpoint-spill", "none"])
+    job.wait_for_output("^waited result=0", count=6)
+    job.kill_nodes(3)
+    job.wait()
+    assert result in [record["result"] for record in job.records("waited")[6:]]

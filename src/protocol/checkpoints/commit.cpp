@@ -67,7 +67,11 @@ void CommitProtocol::decide(RootStep& step) {
   if (watermarks_.is_searching()) {
     searches_.step(step);
   } else if (!watermarks_.history.voids(watermarks_.committed.version())) {
-    adopt_missing_shards(step, watermarks_.committed);
+    const DecisionId& layout = watermarks_.committed.id;
+    if (!adopt_missing_shards(step, watermarks_.committed)) {
+      const DecisionId now{step.view.number(), layout.stamp, layout.version};
+      watermarks_.without_heirs = std::max(watermarks_.without_heirs, now);
+    }
   }
   flushes_.step(step);
 }

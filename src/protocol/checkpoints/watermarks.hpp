@@ -173,7 +173,8 @@ struct Watermarks {
   VersionFailure memory_failure;  // Too few nodes have room for its parity.
   Crowding crowding;
   Adoption adoption;
-  DecisionId damaged;  // Some node could neither fetch nor rebuild a shard of that layout.
+  DecisionId damaged;        // Some node could neither fetch nor rebuild a shard of that layout.
+  DecisionId without_heirs;  // In that view, no node could take the version's missing shards.
   Rollback rollback;
   // Every node knew of that rollback. Its abandoned versions may be dropped.
   Stamp rollback_settled = 0;
@@ -210,14 +211,15 @@ struct Watermarks {
 
   friend bool operator==(const Watermarks&, const Watermarks&) = default;
   static auto fields(auto& self) {
-    return std::tie(
-        self.is_in_use, self.encoding, self.committed, self.in_memory, self.memory_failure,
-        self.crowding, self.adoption, self.damaged, self.rollback, self.rollback_settled,
-        self.claim_requested, self.claim_granted, self.world_requested, self.world_granted,
-        self.folder, self.flush_requested, self.last, self.flushing, self.written,
-        self.parts_written, self.written_settled, self.on_disk, self.degraded, self.flush_failure,
-        self.search, self.loading, self.search_result, self.resumed, self.reload_requested,
-        self.reload_begun, self.history, self.history_settled, self.history_recorded);
+    return std::tie(self.is_in_use, self.encoding, self.committed, self.in_memory,
+                    self.memory_failure, self.crowding, self.adoption, self.damaged,
+                    self.without_heirs, self.rollback, self.rollback_settled, self.claim_requested,
+                    self.claim_granted, self.world_requested, self.world_granted, self.folder,
+                    self.flush_requested, self.last, self.flushing, self.written,
+                    self.parts_written, self.written_settled, self.on_disk, self.degraded,
+                    self.flush_failure, self.search, self.loading, self.search_result, self.resumed,
+                    self.reload_requested, self.reload_begun, self.history, self.history_settled,
+                    self.history_recorded);
   }
 
   // Such a version is not to be committed.
