@@ -1,0 +1,1 @@
+../moved-plugin-folder-mixes-builds/model.c
