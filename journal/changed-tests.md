@@ -539,7 +539,7 @@ A second reader found it narrower in two ways, a log that is opened with `>` and
 the bounds of dynamic thread-local storage, which is now turned off. The crash was not reproduced, so the cause is inferred. Leaks are still looked for.
 
 
-`harness/job.py`, **after `test_a_node_that_loses_most_packets_takes_nobody_with_it` failed once**: jobs on libfabric may leak the provider's two records of a silent connection,
+`harness/job.py`, **after `test_a_node_that_loses_most_packets_takes_nobody_with_it` failed once**: jobs on libfabric may leak the provider's two records of each silent connection,
 and nothing else ([why](bugs/silent-connection-fails-sanitized-job.md)).
 
 `test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended` is **stricter**: it let a resume pass unasked after a finished run, if the checkpoint knew no output, which [was a bug](bugs/resume-over-a-lost-run.md).
@@ -556,3 +556,32 @@ Tocsin's own, and now changes with each record, by design. All of the job's file
 
 `RoomCheck.PartsInOneFolderMustFitTogether`, **after it failed once**: it sized its parts by the room that a user has, but ran as root, who also has the reserve. On a disk that was
 nearly full a hundred such parts did fit. It now takes a quarter of its own user's room.
+
+## The review from a0b980d4 on
+
+A second reader, who had made none of the changes, read every line that was changed in or removed from a test. The ten cases that have left `known_bugs` were each run once more, unchanged, on a2861995, and held.
+
+| Change | As strict? |
+|---|---|
+| `writes_a_file.f90`, `test_the_original_folder_does_not_repeat_what_a_run_from_its_copy_has_appended`, and more cases for the tests of cleared environments and of editions | Stricter |
+| `test_a_resume_that_would_part_an_offset_is_refused_before_the_undo`, `test_a_slow_input_is_compared_before_a_job_goes_on`, `RoomCheck.PartsInOneFolderMustFitTogether` | Yes: the assertions are the same |
+| Helpers in `test_flood_model.py`, `test_leases.py`, `test_protect_memories.py`, `test_protect_inherited_files.py` and `node.cpp` | Yes: their old callers get what they got |
+| `harness/job.py` | **Looser**, on libfabric. A leak there no longer changes a rank's status, so it shows only in a test that calls `Job.wait`, and only in the launcher's standard error. Blocks are judged by their mean size |
+| `tree` in `nodes.py` | Looser by the register alone. Tests in `tests/jobs` still check that a finished job leaves none |
+| `test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive` | **Looser** than its first form: 4cc45a41 moves the edit's time a minute on. An edit that keeps a file's size and second is [missed in such a copy](bugs/archive-of-crashed-job-is-refused.md), and no test shows that |
+
+| Case that is gone | Successor | As strict? |
+|---|---|---|
+| `listing-order-changes-in-rollback` | `test_a_folder_lists_its_entries_in_one_order_through_rollbacks`, `test_listing_order.py` | Stricter: they compare the order itself |
+| `restarted-program-sees-undos-ctime` | `test_a_program_that_starts_after_a_rollback_sees_the_old_ctimes` | Stricter |
+| `resume-advances-callers-list` | `test_a_resume_moves_its_caller_only_in_a_file_that_the_job_has_used` | Yes |
+| `rewound-input-left-at-lost-attempts-offset` | `test_an_input_that_the_job_reads_and_rewinds_is_left_rewound` | Yes |
+| `rollback-rewinds-callers-locked-list` | `test_a_rollback_leaves_the_offset_of_a_locked_file_that_only_the_caller_uses` | Yes |
+| `finished-run-leaves-no-trace` | `test_a_run_that_has_finished_with_another_folder_is_noticed_without_any_output` | Stricter |
+| `late-refusal-removes-results` | `test_for_an_open_output[linked]` | Its verdict is stricter. But one rank has the log open, not both, and the job is killed, not interrupted |
+| `backup-put-back-by-differences` | `test_and_so_does_one_that_touches_no_mark` | Its verdict is stricter. But its job always has an output before the checkpoint, where the old one had none |
+| `touch-against-purge-blocks-resume` | `test_files_that_were_touched_to_keep_them_from_a_purge_are_no_backup` | **Narrower**: it always touches the register too, not the folder's files alone, and has no output that is appended to across the checkpoint |
+| `unused-descriptor-blocks-resume-on-two-hosts` | `test_an_offset_may_be_parted_until_the_job_uses_it` | **Narrower**: its job is stopped at a checkpoint, so the resume has nothing to undo, and no output is compared. It adds a later rollback |
+
+Eight more cases came and went in this range. Their bugs' pages name the successors, of which two are narrower. `edition-with-old-time-is-spliced` rolled back, and its successor resumes.
+`copy-loses-chattr-flags` ran a whole job, and its successor runs the undo alone.

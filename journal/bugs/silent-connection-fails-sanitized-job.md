@@ -10,6 +10,6 @@
 
 **Test.** `test_a_connection_that_is_never_completed_leaves_a_clean_exit`, which failed 12 times of 12 under ASan before.
 
-**Cost.** None.
+**Cost.** A leak in libfabric no longer changes the status of a rank, so only a test that calls `Job.wait` sees one.
 
 Reproducers: the test.
