@@ -299,6 +299,13 @@ def test_a_data_file_may_refer_to_the_variables_of_its_case(job, line):
 
 
 @needs_images
+def test_a_data_file_may_be_named_much_like_a_virtual_environments_script(job):
+    (job.folder / "activated-sludge.cfg").write_text("input = $STORM\n")
+    command = [tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat *.cfg"]
+    assert [job.wait_for_exit(job.launch("env", f"STORM={case}", *command)) for case in (1, 2, 1)] == [0, 1, 0]
+
+
+@needs_images
 @pytest.mark.parametrize("name, literal", [
     ("NX", '"NX"'), ("REYNOLDS_NUMBER", 'std::string("REYNOLDS_NUMBER").c_str()'),
     ("NUMBER_OF_STORMS_PER_YEAR", 'std::string("NUMBER_OF_STORMS_PER_YEAR").c_str()')], ids=["short", "in a register", "in a vector"])

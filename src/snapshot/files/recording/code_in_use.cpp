@@ -56,9 +56,9 @@ bool is_code(std::string_view name, const Attributes& attributes) {
 bool may_set_up_a_case(const std::string& path, const Status& status) {
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
   return status.attributes.owner == ::geteuid() && status.stamp.size > 0 &&
-         status.stamp.size <= scanned_size_max && !name.starts_with('.') &&
-         !name.starts_with("activate") && path.find("-packages/") == path.npos &&
-         !is_kernel_interface(path);
+         status.stamp.size <= scanned_size_max && !name.starts_with('.') && name != "activate" &&
+         name != "activate.csh" && name != "activate.fish" &&
+         path.find("-packages/") == path.npos && !is_kernel_interface(path);
 }
 
 // As in $NAME, ${NAME} and $(NAME), or after a word that asks for one: `getenv NAME`, `env:NAME`.
