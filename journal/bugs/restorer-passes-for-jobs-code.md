@@ -6,7 +6,7 @@
 
 **Cause.** Every restore opened the installed program under the tracer, and compared its first page.
 
-**Fix.** It is opened only if the running one has been removed, and builds are compared by their IDs.
+**Fix.** It is opened only if it is not the file that runs, and builds are compared by their IDs.
 
 **Test.** `test_a_restore_does_not_make_tocsin_itself_part_of_the_jobs_code`.
 

@@ -147,7 +147,8 @@ def test_input_follows_rank_0_to_another_host(new_site, job):
     assert finish(job, 3) == 300
 
 
-def test_a_rollback_does_not_use_a_newer_installation(job):
+@pytest.mark.parametrize("keeps_a_link", [False, True])
+def test_a_rollback_does_not_use_a_newer_installation(job, keeps_a_link):
     prefix = job.folder / "prefix"
     shutil.copytree(BUILD / "lib", prefix / "lib", symlinks=True, ignore=shutil.ignore_patterns("*.a"))
     (prefix / "bin").mkdir()
@@ -155,6 +156,8 @@ def test_a_rollback_does_not_use_a_newer_installation(job):
         shutil.copy(BUILD / "bin" / name, prefix / "bin", follow_symlinks=False)
     job.launch(prefix / "bin" / "mpiexec", "-n", 2, "--events", "events.jsonl", *PROTECT, ORDINARY, "counts_aloud")
     await_checkpoint(job)
+    if keeps_a_link:
+        os.link(prefix / "bin" / "tocsin", job.folder / "old")
     for name in "bin/tocsin", "lib/libtocsin-family.so":
         (prefix / name).unlink()
         (prefix / name).write_text("another build")

@@ -61,10 +61,12 @@ Descriptor open_executable(const Member& member, const image::Description& image
 // The library that lies beside another build of `tocsin` could not read this one's images. The file
 // is opened only if it has been replaced, since the tracer takes what is opened for the job's code.
 bool is_still_installed(int own) {
-  struct stat status {};
-  if (::fstat(own, &status) != 0 || status.st_nlink > 0) return true;
   const auto path =
       std::filesystem::path(library_path()).parent_path().parent_path() / "bin/tocsin";
+  struct stat running {};
+  struct stat there {};
+  if (::fstat(own, &running) != 0 || ::stat(path.c_str(), &there) != 0) return true;
+  if (running.st_dev == there.st_dev && running.st_ino == there.st_ino) return true;
   const Descriptor installed(::open(path.c_str(), O_RDONLY | O_CLOEXEC));
   return !installed || build_id_of_file(installed.get()) == build_id_of_file(own);
 }
