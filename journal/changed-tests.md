@@ -585,3 +585,7 @@ A second reader, who had made none of the changes, read every line that was chan
 
 Eight more cases came and went in this range. Their bugs' pages name the successors, of which two are narrower. `edition-with-old-time-is-spliced` rolled back, and its successor resumes.
 `copy-loses-chattr-flags` ran a whole job, and its successor runs the undo alone.
+
+
+`test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means`, **after it failed under ASan**: it meant to wait for the program and its agent to end, but the wait that it used fails as soon as
+the program has. The agent can only end after that. It now waits for each in turn, with the same limit.

@@ -146,5 +146,8 @@ def test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means(j
     os.killpg(job.launchers[0].pid, number)
     for gate in "ab":
         (job.folder / gate).touch()
-    job.wait_until(lambda: not job.running() and not job.pids(), "the program and its agent to end")
-    assert job.launchers[0].returncode == (0 if is_handled else -number)
+    assert job.wait_for_exit(job.launchers[0]) == (0 if is_handled else -number)
+    deadline = time.monotonic() + HANG_LIMIT
+    while job.pids():  # The agent ends only when it has seen the program end.
+        assert time.monotonic() < deadline, "the agent was left behind"
+        time.sleep(0.02)
