@@ -5,6 +5,7 @@ import os
 import signal
 
 import pytest
+from harness import processes
 from harness.processes import text_of
 from harness.shared_folder import Mount
 from protecting import ORDINARY, PROTECT, await_fresh_checkpoint, needs_images
@@ -53,3 +54,16 @@ def test_sigint_ends_a_job_whose_tracers_wait_for_a_disk(job, mount, tmp_path, h
         job.wait_until(lambda: "writing" in job.stdout, "a write")
         job.launchers[1].send_signal(signal.SIGINT)
         assert [job.wait_for_exit(launcher) for launcher in job.launchers] == [128 + signal.SIGINT] * 3
+
+
+@pytest.mark.parametrize("wrapper", [[], ["unshare", "--pid", "--fork"]], ids=["plain", "pid_namespace"])
+def test_sigint_ends_a_job_whose_tracer_cannot_be_killed(job, mount, tmp_path, wrapper):
+    """The server has taken the tracer's request. So the tracer outlives SIGKILL, and nobody can reap what it traces."""
+    job.start(*wrapper, "sh", "-c", f"(echo > {tmp_path}/mounted/halt); true", ranks=1, flags=["--protect"], under=mount.enter(job.folder))
+    try:
+        job.wait_until(lambda: processes.state(mount.pid) == "T", "the server to stop")
+        job.launchers[0].send_signal(signal.SIGINT)
+        assert job.wait_for_exit(job.launchers[0]) == 128 + signal.SIGINT
+    finally:
+        os.kill(mount.pid, signal.SIGKILL)
+    assert job.stderr.count("cannot end until a call to the kernel returns") == 1

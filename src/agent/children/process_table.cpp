@@ -90,6 +90,14 @@ std::vector<pid_t> list_children() {
   return pids;
 }
 
+// For a process that has been killed: whether its end waits for more than a core. One that is
+// traced stays a zombie that we cannot reap for as long as its tracer is stuck.
+bool is_held_up(pid_t pid) {
+  return is_uninterruptible(pid) || std::ranges::none_of(threads_of(pid), [](pid_t thread) {
+           return read_status(thread).state == 'R';
+         });
+}
+
 }  // namespace
 
 void adopt_orphans() { checked(::prctl(PR_SET_CHILD_SUBREAPER, 1), "adopt orphaned processes"); }
@@ -134,13 +142,20 @@ std::vector<pid_t> end_children() {
   const timespec interval{.tv_nsec = 100'000'000};
 
   Instant deadline = Clock::now() + stuck_limit;
+  std::vector<pid_t> stuck;
   while (has_children()) {
     kill_children();
     if (::waitpid(-1, nullptr, WNOHANG) > 0) {
       deadline = Clock::now() + stuck_limit;
     } else if (::sigtimedwait(&child_ended, nullptr, &interval) < 0 && Clock::now() >= deadline) {
       std::vector<pid_t> left = list_children();
-      if (std::ranges::all_of(left, is_uninterruptible)) return left;
+      if (!std::ranges::all_of(left, is_held_up)) left.clear();
+      // It takes two looks, since one of them may be newly adopted, or have ended only just now.
+      if (!left.empty() && left == stuck) {
+        std::erase_if(left, std::not_fn(is_uninterruptible));
+        return left;
+      }
+      stuck = std::move(left);
     }
   }
   return {};

@@ -46,7 +46,8 @@ void pass_on_stop(pid_t thread);
 // descendant.
 std::size_t kill_children(const std::function<bool(pid_t)>& spared = nullptr);
 // Kills and reaps every descendant. It returns those that stay stuck in the kernel for some
-// seconds, as on a frozen file system, where no signal reaches them. SIGCHLD must be blocked.
+// seconds, as on a frozen file system, where no signal reaches them. It leaves those behind, and
+// any zombies that a tracer holds on to. SIGCHLD must be blocked.
 std::vector<pid_t> end_children();
 
 // Whether some thread of it is in a call that signals do not interrupt.
