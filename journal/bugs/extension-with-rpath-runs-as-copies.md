@@ -1,16 +1,20 @@
-# An extension that finds another MPI by its `DT_RPATH` runs as jobs of one rank
+# An extension that found another MPI by its `DT_RPATH` ran as jobs of one rank
 
 **Showed.** Python opened an extension that was built for MPICH, with `DT_RPATH`. Each rank ran alone, said so at its exit, and exited with 127. Behind `| tee log` the job's status was 0.
 
 **Found by.** An independent tester of the clients and connectors.
 
-**Cause.** The preloaded library puts our MPI in place of another only for what is loaded before `main`. `DT_RPATH` outranks `LD_LIBRARY_PATH`.
+**Cause.** The preloaded library put our MPI in place of another only for what is loaded before `main`. `DT_RPATH` outranks `LD_LIBRARY_PATH`.
 
-**Not fixed**, and no code was tried. To preload our MPI into every process cannot work, since the two interfaces define the same names. What is left is to stand in for `dlopen`,
-or to audit every process, and either would change how all programs load. `LD_PRELOAD` with our `libmpi.so.12` or `libmpi.so.40` gets round it, if that is the name that the extension needs.
+**Fix.** The dynamic linker does not search for a name that it has loaded. So the preloaded library takes `dlopen`, follows what the file needs, directly or not, and first opens ours under each name
+of an MPI that would lead elsewhere (`preload/opened_libraries.cpp`). It then jumps to the real `dlopen`, which still sees its caller's search path. To preload our MPI into every process
+cannot work, since the two interfaces define the same names.
 
-**Test.** [`extension-with-rpath-runs-copies`](../../tests/known_bugs/launching/extension-with-rpath-runs-copies), which is expected to fail.
+**Test.** tests/jobs/test_opened_libraries.py.
 
-**Cost.** None.
+**Cost.** Each `dlopen` of a new library looks up and reads its files twice. Such an extension now runs on our MPI in a job of one rank too, as a linked program does, so it may call only what we have.
+
+**Left.** The search leaves out `ld.so.cache`, `$LIB` and `$PLATFORM`. An MPI that is found only in those ways, or is opened by its own path, still fails the rank at its exit.
+A [Fortran program with Open MPI in its `DT_RPATH`](other-mpi-runs-as-copies.md) is not helped, since it is stopped before any code of ours runs.
 
 Reproducers: `extension-with-rpath-runs-as-copies`.

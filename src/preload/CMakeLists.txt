@@ -1,9 +1,13 @@
-add_library(tocsin-preload MODULE preload.cpp job_variables.cpp fortran_sentinels.cpp)
+add_library(tocsin-preload MODULE preload.cpp job_variables.cpp fortran_sentinels.cpp
+            opened_libraries.cpp)
 target_include_directories(tocsin-preload PRIVATE ${PROJECT_SOURCE_DIR}/src)
 # It is loaded into wrappers too, which have no sanitizer's runtime, and need no C++ library.
 target_compile_options(tocsin-preload PRIVATE -fno-sanitize=all -fno-exceptions -fno-threadsafe-statics)
 target_link_options(tocsin-preload PRIVATE -fno-sanitize=all LINKER:--as-needed)
 target_link_libraries(tocsin-preload PRIVATE ${CMAKE_DL_LIBS})
+# With a DT_RUNPATH, what it opens by name is not sought in the program's DT_RPATH.
+target_link_options(tocsin-preload PRIVATE LINKER:--enable-new-dtags)
+set_target_properties(tocsin-preload PROPERTIES BUILD_RPATH $ORIGIN)
 
 # Empty libraries, one for each name under which ours are only links.
 set(folder ${CMAKE_LIBRARY_OUTPUT_DIRECTORY}/tocsin/names)

@@ -6,52 +6,24 @@
 #include <dlfcn.h>
 #include <link.h>
 #include <sys/auxv.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <array>
-#include <climits>
 #include <cstdio>
 #include <cstdlib>
 #include <cstring>
 #include <string_view>
 
+#include "preload/own_libraries.hpp"
+
 namespace {
+
+using namespace tocsin::preload;
 
 // Set across the second execution only, to the LD_PRELOAD that the program's children are to get.
 constexpr const char* saved_variable = "TOCSIN_PRELOAD";
 constexpr std::array main_libraries{"libmpi.so.12", "libmpich.so.12", "libmpi.so.40"};
-
-using Path = std::array<char, PATH_MAX>;
-
-Path path_in(std::string_view folder, const char* name, const char* between = "/") {
-  Path path;
-  std::snprintf(path.data(), path.size(), "%.*s%s%s", static_cast<int>(folder.size()),
-                folder.data(), between, name);
-  return path;
-}
-
-std::string_view own_folder() {
-  Dl_info own{};
-  ::dladdr(reinterpret_cast<void*>(&own_folder), &own);
-  return {own.dli_fname, std::strrchr(own.dli_fname, '/')};
-}
-
-bool exists(const Path& path) { return ::access(path.data(), F_OK) == 0; }
-
-bool is_same_file(const char* first, const char* second) {
-  struct stat one {};
-  struct stat other {};
-  return ::stat(first, &one) == 0 && ::stat(second, &other) == 0 && one.st_dev == other.st_dev &&
-         one.st_ino == other.st_ino;
-}
-
-// The last part of the path, if that names one of an MPI's libraries.
-const char* name_in_mpi(const char* path) {
-  const char* slash = std::strrchr(path, '/');
-  return slash != nullptr && std::strncmp(slash, "/libmpi", 7) == 0 ? slash + 1 : nullptr;
-}
 
 void add_to(const char* variable, std::string_view entry, bool goes_first) {
   const char* old = std::getenv(variable);

@@ -1,0 +1,103 @@
+"""A library that is opened with dlopen runs on our MPI, wherever its DT_RPATH leads."""
+
+import shutil
+import subprocess
+import sysconfig
+
+import pytest
+from harness import SANITIZED
+
+SYSTEM = f"/usr/lib/{sysconfig.get_config_var('MULTIARCH')}"
+IN_C = """#include <mpi.h>
+int size(void) { int size; MPI_Init(0, 0), MPI_Comm_size(MPI_COMM_WORLD, &size), MPI_Finalize(); return size; }"""
+IN_FORTRAN = """integer function world_size() bind(c, name="size")
+include 'mpif.h'
+call MPI_Init(ierror)
+world_size = 1
+call MPI_Allreduce(MPI_IN_PLACE, world_size, 1, MPI_INTEGER, MPI_SUM, MPI_COMM_WORLD, ierror)
+call MPI_Finalize(ierror)
+end"""
+OPENS = """#include <dlfcn.h>
+#include <stdio.h>
+int main(int count, char** words) {
+  void* library = dlopen(words[1], RTLD_NOW);
+  if (!library) return puts(dlerror()), 0;
+  return printf("%d\\n", ((int (*)(void))dlsym(library, "size"))()), 0;
+}"""
+PYTHON = ["/usr/bin/python3", "-c", "import ctypes, sys; print(ctypes.CDLL(sys.argv[1]).size())"]
+
+pytestmark = pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.openmpi") or not shutil.which("mpicc.mpich"),
+                                reason="needs MPICH and Open MPI, and no sanitizer")
+
+
+def rpath(folders):
+    return f"-Wl,--disable-new-dtags,-rpath,{folders}"
+
+
+def build(output, text, *flags, compiler="cc"):
+    output.parent.mkdir(exist_ok=True)
+    source = output.with_suffix(".f90" if "fort" in compiler else ".c")
+    source.write_text(text)
+    shared = ["-shared", "-fPIC"] if output.suffix == ".so" else []
+    subprocess.run([compiler, source, *shared, "-o", output, *flags], check=True)
+    return output
+
+
+@pytest.mark.parametrize("flags", [[], ["--protect"]], ids=["plain", "protected"])
+@pytest.mark.parametrize("compiler", ["mpicc.mpich", "mpicc.openmpi", "mpifort.mpich", "mpifort.openmpi"])
+def test_an_extension_may_have_another_mpi_in_its_rpath(run, tmp_path, compiler, flags):
+    extension = build(tmp_path / "model.so", IN_FORTRAN if "fort" in compiler else IN_C, rpath(SYSTEM), compiler=compiler)
+    job = run(*PYTHON, extension, ranks=2, flags=flags)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+@pytest.mark.parametrize("owner", ["program", "extension", "library"])
+def test_the_rpath_may_be_that_of_any_object_on_the_way(run, tmp_path, owner):
+    """The program finds the extension by its own search path, and that finds a library, which uses MPI."""
+    def search(name, folder):
+        return rpath(f"$ORIGIN/{folder}:${{ORIGIN}}/../mpi") if name == owner else rpath(f"$ORIGIN/{folder}")
+
+    (tmp_path / "mpi").mkdir()
+    (tmp_path / "mpi/libmpich.so.12").symlink_to(f"{SYSTEM}/libmpich.so.12")
+    build(tmp_path / "lib/libsolver.so", IN_C, search("library", "."), compiler="mpicc.mpich")
+    build(tmp_path / "modules/model.so", "", f"-L{tmp_path}/lib", "-Wl,--no-as-needed", "-lsolver", search("extension", "../lib"))
+    job = run(build(tmp_path / "bin/opens", OPENS, "-ldl", search("program", "../modules")), "model.so", ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_a_library_that_opens_another_keeps_its_own_search_path(run, tmp_path):
+    build(tmp_path / "private/model.so", IN_C, rpath(SYSTEM), compiler="mpicc.mpich")
+    driver = build(tmp_path / "driver.so", """#include <dlfcn.h>
+        int size(void) { return ((int (*)(void))dlsym(dlopen("model.so", RTLD_NOW), "size"))(); }""",
+                   "-ldl", "-Wl,--enable-new-dtags,-rpath,$ORIGIN/private")
+    job = run(*PYTHON, driver, ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_an_extension_that_needs_no_mpi_gets_none(run, tmp_path):
+    extension = build(tmp_path / "plain.so", "", rpath(SYSTEM))
+    job = run("/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]); print(open('/proc/self/maps').read())", extension)
+    assert job.status == 0 and "plain.so" in job.stdout and "/libmpi" not in job.stdout
+
+
+@pytest.mark.parametrize("size", [0, 20, 100])
+def test_a_damaged_library_gets_the_linkers_own_error(run, tmp_path, size):
+    damaged = build(tmp_path / "damaged.so", "")
+    damaged.write_bytes(damaged.read_bytes()[:size])
+    command = [build(tmp_path / "opens", OPENS, "-ldl"), damaged]
+    job = run(*command, ranks=1)
+    assert (job.status, job.stdout) == (0, subprocess.check_output(command, text=True))
+
+
+def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
+    """For it, the next definition of any name is ours."""
+    tool = build(tmp_path / "tool.so", """#define _GNU_SOURCE
+        #include <dlfcn.h>
+        void* dlsym(void* library, const char* name) {
+          void* (*real)(void*, const char*) = dlvsym(RTLD_NEXT, "dlsym", "GLIBC_2.2.5");
+          void* volatile found = real(library, name);
+          return found;
+        }""", "-ldl")
+    extension = build(tmp_path / "model.so", IN_C, rpath(SYSTEM), compiler="mpicc.mpich")
+    job = run("sh", "-c", f'LD_PRELOAD={tool}:$LD_PRELOAD exec "$@"', "sh", *PYTHON, extension, ranks=2)
+    assert (job.status, job.stdout) == (0, "2\n2\n")
