@@ -22,7 +22,7 @@ A tester found that a rank's command with another `LD_LIBRARY_PATH` then printed
 **Cost.** Every process of a job loads one more small library. Where it steps in, the constructors of the program's libraries run
 twice. A container that does not see Tocsin's folder gets a warning from the dynamic linker.
 
-**Left.** A program with another MPI linked in statically ([test](../../tests/known_bugs/launching/static-mpi-runs-copies)) is not covered.
+**Left.** A program with another MPI linked in statically [now fails](static-mpi-runs-copies.md).
 A wrapper that clears `LD_PRELOAD` has [its own page](cleared-preload-runs-as-copies.md).
 A Fortran program with Open MPI's folder in `DT_RPATH` gets half of each MPI, and is still stopped by the dynamic linker, with status 127 ([test](../../tests/known_bugs/launching/fortran-with-open-mpi-in-rpath-fails)).
 

@@ -14,7 +14,7 @@ a tester found that it did where the library is missing, so `MPI_Init` removes t
 
 **Cost.** The job fails, in the other MPI's words. So does a serial tool on another MPI that a wrapper runs in that way, as in a container, unless the wrapper unsets `TOCSIN_CHANNEL` for it.
 
-**Left.** A program with MPICH linked in statically does load our library, and [so is not helped](../../tests/known_bugs/launching/static-mpi-runs-copies). Not to hide the variables was tried: that stops
+**Left.** A program with MPICH linked in statically does load our library, and so needed [another fix](static-mpi-runs-copies.md). Not to hide the variables was tried: that stops
 such a program, but takes the clear message from others, and would stop a tool of that kind that a rank runs on purpose.
 
 Reproducers: sg-wrapper-runs-copies, rank-behind-sg-cannot-run-mpi-tool

@@ -60,10 +60,9 @@ Descriptor find_channel() {
   unsetenv(channel_variable);
   // Without the preloaded library, nothing has hidden these.
   for (const MpiBlocker& blocker : mpi_blockers) {
-    const std::string_view prefix = blocker.prefix();
-    const std::string name(prefix.substr(0, prefix.size() - 1));
+    const std::string name(blocker.name());
     const char* value = std::getenv(name.c_str());
-    if (value != nullptr && std::string(prefix) + value == blocker.entry) unsetenv(name.c_str());
+    if (value != nullptr && name + '=' + value == blocker.entry) unsetenv(name.c_str());
   }
   return claim_channel(locator);
 }
