@@ -472,3 +472,21 @@ def test_the_programs_own_folder_may_get_output(model, others):
     name_plugins(model, *others, "lib/solver.so")
     kill(ranks[1])
     assert_runs_again(model)
+
+
+@pytest.mark.parametrize("kernel", [11, None], ids=["with a library", "without"])
+def test_a_new_release_of_the_working_folder_is_judged_as_any_package_is(model, kernel):
+    folder = model.job.folder
+    model.build_library(10, folder / "base/libkernel.so")
+    build_package(model, "package")
+    build_package(model, "staged", kernel=kernel)
+    for release in ("package", "staged"):
+        for name in ("go", "stop", *(f"plugins.{rank}" for rank in range(RANKS))):
+            (folder / release / name).symlink_to(folder / name)
+    name_plugins(model, folder / "package/plugin.so")
+    time.sleep(0.05)  # More than the resolution of a file's stamps.
+    ranks = model.start("sh", "-c", "cd package && exec ../plugin_list", flags=RESTART)
+    time.sleep(0.05)
+    subprocess.run("mv package old; mv staged package; touch package/log", shell=True, cwd=folder, check=True)
+    kill(ranks[1])
+    assert_ends_naming(model, "libkernel.so") if kernel else assert_runs_again(model)

@@ -184,6 +184,7 @@ void LocalProcesses::on_plan(std::uint32_t serial_limit, const StartPlan& plan) 
   is_checking_ = false;
   if (terminated_) return;
   program_.code().set_removed(plan.removed);
+  program_.code().set_swapped(plan.swapped);
   if (!plan.refusal.empty())
     return on_start_failure_({plan.refusal, changed_code_in_words(plan.refusal)});
   for (Start& start : unstarted_) {

@@ -41,13 +41,22 @@ bool may_have_moved_before(const CodeFile& old, const CodeFile& file, std::size_
 // The file may have come with a new release of a package that the rank was using, and then shadows
 // what that package used to find elsewhere. A package that is new to the rank shadows nothing.
 // Only plugins count, since the libraries of the program itself are pinned.
-std::size_t length_of_changed_part(const CodeFile& file, const std::set<const CodeFile*>& had) {
-  if (file.package_length <= file.changed_length) return file.changed_length;
-  const std::string package = normal_path_of(file).substr(0, file.package_length) + '/';
-  const bool was_in_use = std::ranges::any_of(had, [&](const CodeFile* old) {
-    return !old->is_linked && normal_path_of(*old).starts_with(package);
-  });
-  return was_in_use ? file.package_length : file.changed_length;
+std::size_t length_of_changed_part(const CodeFile& file, const std::set<const CodeFile*>& had,
+                                   const std::set<std::string>& swapped) {
+  const std::string path = normal_path_of(file);
+  const auto was_in_use = [&](const std::string& package) {
+    return std::ranges::any_of(had, [&](const CodeFile* old) {
+      return !old->is_linked && normal_path_of(*old).starts_with(package + '/');
+    });
+  };
+  std::size_t length = file.changed_length;
+  if (file.package_length > length && was_in_use(path.substr(0, file.package_length)))
+    length = file.package_length;
+  for (const std::string& folder : swapped) {
+    if (folder.size() > length && path.starts_with(folder + '/') && was_in_use(folder))
+      length = folder.size();
+  }
+  return length;
 }
 
 // The C library loads such modules as it needs them, to convert text or to look up a user.
@@ -172,7 +181,7 @@ bool CodeRegistry::displaces_from_elsewhere(const CodeFile& file, const Record& 
                                             const BuildSet& of_process, Role role,
                                             bool has_other_search_paths) const {
   if (file.kind == Kind::generated || generated_.contains(file)) return false;
-  const std::size_t changed_length = length_of_changed_part(file, record.files);
+  const std::size_t changed_length = length_of_changed_part(file, record.files, swapped_);
   return std::ranges::any_of(record.files, [&](const CodeFile* old) {
     const bool is_new_way = file.is_recent || has_other_search_paths;
     const bool may_have_any_name = role == Role::replacement ? is_new_way : file.has_new_link;

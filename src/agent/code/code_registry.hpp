@@ -50,6 +50,8 @@ class CodeRegistry {
   void expect(std::uint32_t rank) { programs_.expect(rank); }
   // The paths at which this host has found no file, just now.
   void set_removed(std::set<std::string> paths) { removed_ = std::move(paths); }
+  // The folders that this host has found to be others than those that plugins were loaded from.
+  void set_swapped(std::set<std::string> folders) { swapped_ = std::move(folders); }
   void on_announced(const protocol::Announcement& announcement);
 
   // Reported by a local process that has nothing to match: a first rank, or an image.
@@ -94,6 +96,7 @@ class CodeRegistry {
   std::size_t generated_count_ = 0;
   std::set<std::uint64_t> search_paths_;  // Of the first ranks.
   std::set<std::string> removed_;
+  std::set<std::string> swapped_;
   RankPrograms programs_;
 };
 

@@ -44,6 +44,14 @@ bool is_regular(const std::string& path) {
   return fs::is_regular_file(path, ignored);
 }
 
+std::vector<std::string> folders_above(const std::string& file) {
+  std::vector<std::string> folders;
+  for (fs::path path = fs::path(file).lexically_normal().parent_path(); path.has_relative_path();
+       path = path.parent_path())
+    folders.push_back(path);
+  return folders;
+}
+
 // Other files on the command line are the program's data, which it may well change.
 bool is_script(const std::string& word) {
   constexpr auto endings = std::to_array<std::string_view>(
@@ -93,7 +101,28 @@ void PinnedFiles::add_command(std::span<const std::string> command,
 }
 
 void PinnedFiles::add(const board::CodeFile& file) {
-  if (Entry* entry = track(file)) entry->loaded_checksums.insert(file.checksum);
+  Entry* entry = track(file);
+  if (entry == nullptr) return;
+  entry->loaded_checksums.insert(file.checksum);
+  if (!file.is_linked) note_folders_above(file.path);
+}
+
+// Once a folder has been written to, its times no longer show that it was moved into place.
+void PinnedFiles::note_folders_above(const std::string& path) {
+  for (const std::string& folder : folders_above(path)) {
+    struct stat status {};
+    if (!folders_.contains(folder) && ::stat(folder.c_str(), &status) == 0)
+      folders_[folder] = status.st_ino;
+  }
+}
+
+void PinnedFiles::find_swapped_folders_above(const std::string& path) {
+  for (const std::string& folder : folders_above(path)) {
+    const auto known = folders_.find(folder);
+    struct stat now {};
+    if (known != folders_.end() && ::stat(folder.c_str(), &now) == 0 && now.st_ino != known->second)
+      swapped_.insert(folder);
+  }
 }
 
 PinnedFiles::Entry* PinnedFiles::track(const board::CodeFile& file) {
@@ -160,6 +189,7 @@ StartPlan PinnedFiles::plan_start() {
   std::string redirections;
   for (auto& [path, entry] : entries_) {
     if (is_unchanged(path, entry.status)) continue;
+    if (entry.status) find_swapped_folders_above(path);
     if (!entry.pinned) {
       if (!is_regular(path)) plan.removed.insert(path);
       // If the file here never matched, the processes may see another file at this path, as in a
@@ -173,6 +203,7 @@ StartPlan PinnedFiles::plan_start() {
     redirections += fmt::format("{}\n{}\n", path, path_in_proc(entry.pinned));
     if (path == absolute_program_) plan.executable = path_in_proc(entry.pinned);
   }
+  plan.swapped = swapped_;
   if (!redirections.empty() && audit_library_) {
     plan.variables = {
         fmt::format("{}={}", redirection_variable, redirections),

@@ -23,6 +23,7 @@ struct StartPlan {
   std::vector<std::string> variables;  // NAME=VALUE.
   std::string refusal;                 // Why that is impossible. Empty if it is possible.
   std::set<std::string> removed;  // The paths of plugins and the like, at which there is no file.
+  std::set<std::string> swapped;  // The folders above plugins that others have taken the place of.
 };
 
 // This node's copies of the files that the job's code came from.
@@ -60,6 +61,8 @@ class PinnedFiles {
   };
 
   Entry* track(const board::CodeFile& file);
+  void note_folders_above(const std::string& path);
+  void find_swapped_folders_above(const std::string& path);
   // False if the file at `path` is a build that the job has not loaded.
   static bool verify(const std::string& path, Entry& entry);
   // Describes what is wrong with the pinned file. Empty if nothing is.
@@ -73,6 +76,8 @@ class PinnedFiles {
   std::string absolute_program_;  // Its key in `entries_`.
   Descriptor audit_library_;
   std::map<std::string, Entry> entries_;  // By path.
+  std::map<std::string, ino_t> folders_;  // Those above plugins, as first seen. In normal form.
+  std::set<std::string> swapped_;
 };
 
 }  // namespace tocsin::agent

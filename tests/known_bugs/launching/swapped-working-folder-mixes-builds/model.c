@@ -1,1 +1,0 @@
-../moved-plugin-folder-mixes-builds/model.c
