@@ -44,8 +44,6 @@ no use ([test](../../tests/known_bugs/launching/restart-misses-quick-rewind)); t
 appears after the start may be a rank's, whose successor would wait for ever on a substitute, so the caller's offset goes back
 ([test](../../tests/known_bugs/launching/restart-rewinds-list-locked-later)).
 
-The cure for a lock that was there from the start has a bug of its own. If a rank locks that descriptor too, and the offset has moved, its successor waits for ever for the caller's lock
-([test](../../tests/known_bugs/launching/restarted-rank-waits-for-callers-lock)). Two descriptions cannot hold one exclusive lock, and to hand it over would let an outsider in. The cure stays,
-since a caller that is silently set back is the worse bug.
+The cure for a lock that was there from the start had [a bug of its own](restarted-rank-waits-for-callers-lock.md).
 
-Reproducers: restarted-rank-waits-for-callers-lock, rewound-input-left-at-lost-attempts-offset, rollback-rewinds-callers-locked-list, resume-advances-callers-list, unused-descriptor-blocks-resume-on-two-hosts, restart-misses-quick-rewind, restart-rewinds-list-locked-later
+Reproducers: rewound-input-left-at-lost-attempts-offset, rollback-rewinds-callers-locked-list, resume-advances-callers-list, unused-descriptor-blocks-resume-on-two-hosts, restart-misses-quick-rewind, restart-rewinds-list-locked-later

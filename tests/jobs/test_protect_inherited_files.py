@@ -115,6 +115,21 @@ def test_a_restart_leaves_the_offset_and_the_lock_of_a_file_that_only_the_caller
         assert file.tell() == 4
 
 
+def test_a_restarted_rank_may_lock_the_descriptor_that_its_caller_has_locked(job):
+    """Another description of the file is still shut out."""
+    numbered_input(job)
+    locking = "flock --nonblock 3 && ! flock --nonblock --shared input true || exit 0; head -c 4 <&3 >>result"
+    with open(job.folder / "input", "rb", buffering=0) as file:
+        fcntl.flock(file, fcntl.LOCK_EX)
+        job.start(*around_gate(locking, "true"), ranks=1, flags=["--max-restarts", 2], **as_descriptor_3(file))
+        for count in (1, 2):
+            job.wait_for_output("^at a", count=count)
+            job.kill_rank(0)
+        job.wait_for_output("^at a", count=3)
+        pass_gate(job)
+    assert (job.folder / "result").read_bytes() == (job.folder / "input").read_bytes()[:4] * 3
+
+
 def test_an_input_that_a_restarted_job_reads_and_later_rewinds_is_left_rewound(job):
     """Nothing shows when the agent has looked at the offset, so it is given the time for many looks."""
     numbered_input(job)

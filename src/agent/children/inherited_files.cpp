@@ -9,6 +9,7 @@
 
 #include "base/error.hpp"
 #include "base/inherited_description.hpp"
+#include "base/lock_keeper.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -50,7 +51,8 @@ bool InheritedFiles::File::is_input() const {
 
 // A substitute lacks the locks, as after `flock FILE mpiexec`, and a rank that took one again would
 // wait for ever. But a restart cannot tell whether the job has moved an offset, so it must not set
-// the caller's back. A lock that the caller has brought stays with the supervisor.
+// the caller's back. A lock that the caller has brought stays with the supervisor, where
+// preload/kept_locks.cpp finds it.
 Descriptor InheritedFiles::open_substitute(const File& file) const {
   const bool must_spare_caller = !is_protected_ && file.was_locked && file.is_input() &&
                                  offset_of(file.descriptor()) != file.offset;
@@ -112,6 +114,7 @@ void InheritedFiles::renew(const File& file, Generation generation) const {
     Descriptor again = open_substitute(file);
     if (again) {
       file.use->has_substitute = true;
+      if (!is_protected_ && file.was_locked) set_lock_keeper(again.get(), supervisor_);
     } else {
       again.reset(checked(::fcntl(file.descriptor(), F_DUPFD_CLOEXEC, 0), "keep an input open"));
     }

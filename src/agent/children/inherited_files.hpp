@@ -1,6 +1,7 @@
 #pragma once
 
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <span>
 #include <vector>
@@ -72,6 +73,7 @@ class InheritedFiles {
   void renew(const File& file, Generation generation) const;
 
   bool is_protected_;
+  pid_t supervisor_ = ::getpid();
   mutable bool is_renewed_ = false;  // In this agent. Until then the offsets are the caller's.
   std::vector<File> files_;
   snapshot::files::OffsetTable uses_;
