@@ -10,9 +10,11 @@
 of an MPI that would lead elsewhere (`preload/opened_libraries.cpp`). It then jumps to the real `dlopen`, which still sees its caller's search path. To preload our MPI into every process
 cannot work, since the two interfaces define the same names.
 
+**Then.** That also stopped such an extension in a job of one rank, where it had been right. There it now keeps its own MPI.
+
 **Test.** tests/jobs/test_opened_libraries.py.
 
-**Cost.** Each `dlopen` of a new library looks up and reads its files twice. Such an extension now runs on our MPI in a job of one rank too, as a linked program does, so it may call only what we have.
+**Cost.** Each `dlopen` of a new library looks up and reads its files twice. Such an extension may now call only what we have, or it does not load: Debian's mpi4py, for one, needs `MPI_Unpublish_name`.
 
 **Left.** The search leaves out `ld.so.cache`, `$LIB` and `$PLATFORM`. An MPI that is found only in those ways, or is opened by its own path, still fails the rank at its exit.
 A [Fortran program with Open MPI in its `DT_RPATH`](other-mpi-runs-as-copies.md) is not helped, since it is stopped before any code of ours runs.

@@ -95,6 +95,14 @@ int is_of_other_mpi(dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) 
   return ours && !is_same_file(ours.get(), object->dlpi_name) ? 1 : 0;
 }
 
+// The only rank of a job is right on any MPI, and the other may have calls that ours lacks. A
+// spawned process has no rank.
+bool may_run_alone() {
+  const char* size = std::getenv("TOCSIN_SIZE");
+  const char* rank = std::getenv("TOCSIN_RANK");
+  return size == nullptr || (std::strcmp(size, "1") == 0 && (rank == nullptr || *rank != '\0'));
+}
+
 class Walk {
  public:
   Walk() = default;
@@ -144,7 +152,8 @@ class Walk {
 // Returns the dlopen that ours hides.
 extern "C" [[gnu::used, gnu::visibility("hidden")]] auto* tocsin_prepare_dlopen(
     const char* name, int flags, const void* return_address) {
-  if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || is_loaded(name)) return next_dlopen();
+  if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || may_run_alone() || is_loaded(name))
+    return next_dlopen();
   const Text program_path(::realpath("/proc/self/exe", nullptr));
   const Object program{program_path ? program_path.get() : "", nullptr};
   Dl_info info{};

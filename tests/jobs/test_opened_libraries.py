@@ -76,7 +76,7 @@ def test_a_library_that_opens_another_keeps_its_own_search_path(run, tmp_path):
 
 def test_an_extension_that_needs_no_mpi_gets_none(run, tmp_path):
     extension = build(tmp_path / "plain.so", "", rpath(SYSTEM))
-    job = run("/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]); print(open('/proc/self/maps').read())", extension)
+    job = run("/usr/bin/python3", "-c", "import ctypes, sys; ctypes.CDLL(sys.argv[1]); print(open('/proc/self/maps').read())", extension, ranks=2)
     assert job.status == 0 and "plain.so" in job.stdout and "/libmpi" not in job.stdout
 
 
@@ -85,8 +85,8 @@ def test_a_damaged_library_gets_the_linkers_own_error(run, tmp_path, size):
     damaged = build(tmp_path / "damaged.so", "")
     damaged.write_bytes(damaged.read_bytes()[:size])
     command = [build(tmp_path / "opens", OPENS, "-ldl"), damaged]
-    job = run(*command, ranks=1)
-    assert (job.status, job.stdout) == (0, subprocess.check_output(command, text=True))
+    job = run(*command, ranks=2)
+    assert (job.status, job.stdout) == (0, subprocess.check_output(command, text=True) * 2)
 
 
 def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
@@ -101,3 +101,9 @@ def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
     extension = build(tmp_path / "model.so", IN_C, rpath(SYSTEM), compiler="mpicc.mpich")
     job = run("sh", "-c", f'LD_PRELOAD={tool}:$LD_PRELOAD exec "$@"', "sh", *PYTHON, extension, ranks=2)
     assert (job.status, job.stdout) == (0, "2\n2\n")
+
+
+def test_the_only_rank_of_a_job_keeps_the_mpi_that_its_extension_asks_for(run, tmp_path):
+    with_a_call_that_we_lack = IN_C + "\nvoid MPIR_Err_create_code(void); void* address = MPIR_Err_create_code;"
+    job = run(*PYTHON, build(tmp_path / "model.so", with_a_call_that_we_lack, rpath(SYSTEM), compiler="mpicc.mpich"), ranks=1)
+    assert (job.status, job.stdout) == (0, "1\n")
