@@ -63,7 +63,11 @@ Checkpointer::Checkpointer(const ProtectServices& services, CheckpointInterval& 
 
 void Checkpointer::on_demand() {
   // The stop or the departure may have been refused. If another still stands, this halts again.
-  if (halted_at_ && services_.demands.refusal_count() != refusals_at_halt_ && !has_lost_ranks()) {
+  const bool is_refused = (halted_at_ || parked_since_) &&
+                          services_.demands.refusal_count() != refusals_at_halt_ &&
+                          !has_lost_ranks();
+  if (is_refused) parked_since_.reset();  // Other hosts may go on before this one can.
+  if (halted_at_ && is_refused) {
     halted_at_.reset();
     resume();
     is_resting_ = true;
@@ -217,6 +221,7 @@ void Checkpointer::on_saved(const std::optional<Obstacle>& obstacle) {
   }
   const bool is_saved = !obstacle && !is_spoilt_ && !is_past_finalize() && snapshot_->is_complete();
   refusals_at_halt_ = services_.demands.refusal_count();
+  parked_since_ = stamp_;
   const bool halts = must_halt() && (precedes_departure_ || services_.demands.is_stopping());
   vote({.flags = (is_saved ? has_saved : 0) | (halts ? knows_why_to_halt : 0),
         .notes = snapshot_->notes()});
@@ -311,6 +316,7 @@ void Checkpointer::on_confirmed(const store::Version& version, const std::string
 }
 
 void Checkpointer::resume() {
+  parked_since_.reset();
   snapshot_->resume();
   spawn_hold_.set_parked(false);
 }

@@ -46,6 +46,9 @@ class Checkpointer {
   [[nodiscard]] std::uint64_t next_stamp() const { return stamp_ + 1; }
   // Set once a checkpoint is confirmed whose processes stay parked, for a stop or a departure.
   [[nodiscard]] const std::optional<store::Version>& halted_at() const { return halted_at_; }
+  // The version since which no process has run. This is known before its confirmation, which a host
+  // that leaves may be the first to hear of.
+  [[nodiscard]] const std::optional<store::Stamp>& parked_since() const { return parked_since_; }
   // Why the ranks of the host that is to leave could not be restored elsewhere, or nothing.
   [[nodiscard]] const std::string& stranded() const { return stranded_; }
   // Whether the last try met an obstacle, on any host.
@@ -92,6 +95,7 @@ class Checkpointer {
   std::string stranded_;
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
+  std::optional<store::Stamp> parked_since_;
   std::optional<HostSnapshot> snapshot_;
   Roster roster_;
   bool shares_nameless_file_ = false;  // At the last try. Only all hosts together can tell.

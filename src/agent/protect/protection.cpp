@@ -48,8 +48,8 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
   if (!run_) return begin_run(done);
-  if (current_ && current_->checkpointer && current_->checkpointer->halted_at())
-    parked_since_ = current_->checkpointer->halted_at()->stamp;
+  if (current_ && current_->checkpointer && current_->checkpointer->parked_since())
+    parked_since_ = current_->checkpointer->parked_since();
   current_.reset();
   if (!frozen_at_) frozen_at_ = Clock::now();
   // An undo that was cut short must end before the next generation begins.
