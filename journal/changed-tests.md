@@ -589,3 +589,17 @@ Eight more cases came and went in this range. Their bugs' pages name the success
 
 `test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means`, **after it failed under ASan**: it meant to wait for the program and its agent to end, but the wait that it used fails as soon as
 the program has. The agent can only end after that. It now waits for each in turn, with the same limit.
+
+## Tests that read the event log too early
+
+An agent writes its events 20 ms late, and later on a busy disk. The job tests were run with that delay raised to as much as 400 ms, and with pauses in the agents' loops and in the tests.
+These either failed then, or were found by reading. No assertion and no limit has been dropped.
+
+| Test | What it assumed | Now |
+|---|---|---|
+| `test_all_nodes_turn_to_the_disk_each_time` (failed) | The log names a checkpoint once `tocsin checkpoint` has returned | It takes the number from that command, and looks for `bad_copy` after the job's end |
+| `test_a_full_disk_is_reported_and_the_last_good_version_stays` (failed) | The log is as recent as the output | It waits for an event that is newer than that output |
+| `test_a_wait_for_a_program_carries_over_to_the_next_replacement` (failed) | A process that runs has its `start` logged | It waits for that event |
+| `test_a_signal_from_the_job_does_not_vouch_for_the_schedulers`, `test_a_rollback_does_not_splice_two_editions_of_an_input`, `test_nodes_that_come_apart_do_not_overwrite_each_other`, `test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others` | The same, of a rank or an agent | They wait for it |
+| `test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked` | If no eviction is logged, the tracer was stopped in time | It was in time if it has stopped and the old rank still lives |
+| `Job.rank_pid` | A rank's lowest pid is its oldest process, though pids wrap around | It goes by the times of birth |

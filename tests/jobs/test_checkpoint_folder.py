@@ -447,8 +447,9 @@ def test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others(job, new_
     network = new_network(3)
     job.start_nodes(ORDINARY, "files", ranks=3, nodes=3, network=network, flags=ON_DEMAND)
     job.wait_for_output("^running", count=3)
+    identity = job.wait_until(lambda: job.events("agent_start"), "the job to form")[0]["job"]
     assert "in memory" in subprocess.run(
-        [*map(str, network.enter(0)), tool("tocsin"), "checkpoint", "--job", job.events("agent_start")[0]["job"],
+        [*map(str, network.enter(0)), tool("tocsin"), "checkpoint", "--job", identity,
          "--timeout", "3m"], capture_output=True, text=True).stdout
     network.isolate(2)
     job.launchers[2].send_signal(signal.SIGINT)

@@ -4,6 +4,7 @@ import os
 import shutil
 import stat
 import subprocess
+import time
 
 import pytest
 from harness import processes
@@ -224,6 +225,8 @@ def test_a_full_disk_is_reported_and_the_last_good_version_stays(job, resume, sm
     earlier_failures = len(job.records("undrained"))
     job.wait_for_output("did not reach the disk: .* No space left on device")
     job.wait_for_output("^undrained", count=earlier_failures + 3)
+    now = time.time_ns()
+    job.wait_until(lambda: any(event["time_ns"] > now for event in job.events("checkpoint")), "the log to catch up")
     good = confirmed(job, "on_disk")[-1]
     assert wait_for_checkpoint(job, "failed") > good
     (kept,) = folder.glob(f"version-{good}.*")

@@ -2,6 +2,7 @@
 
 import contextlib
 import os
+import re
 
 import pytest
 from protecting import ORDINARY, check_files, finish, kill_rank, needs_images, tocsin
@@ -26,12 +27,13 @@ def test_all_nodes_turn_to_the_disk_each_time(job, nodes):
               flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"])
     job.wait_until(lambda: (job.folder / "count").exists(), "a step")
     for rank in 3, 8:
-        assert tocsin(job, "checkpoint").returncode == 0
-        newest = max(event["version"] for event in job.events("checkpoint") if event["state"] == "saved")
+        command = tocsin(job, "checkpoint")
+        assert command.returncode == 0
+        newest = int(re.search(r"Checkpoint (\d+) is on disk", command.stdout)[1])
         job.wait_until(lambda: any(event["state"] == "on_disk" and event["version"] == newest
                                    for event in job.events("checkpoint")), "the disk")
         for node in range(nodes):
             damage_buffers(job.agent_pid(node))
         assert kill_rank(job, rank)["version"] == newest
-    assert any(event["state"] == "bad_copy" for event in job.events("checkpoint"))
     check_files(job, 10, finish(job, 10))
+    assert any(event["state"] == "bad_copy" for event in job.events("checkpoint"))

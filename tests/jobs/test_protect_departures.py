@@ -81,14 +81,16 @@ def test_of_three_drains_at_once_on_three_nodes_one_is_refused(job):
 
 def test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked(job, full_disk):
     start(job, *PATIENT, "--checkpoint-dir", full_disk / "saved", ranks=2, nodes=2)
-    tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.text_of(f"/proc/{pid_of(job, 0)}/status"))[1])
+    rank = pid_of(job, 0)
+    tracer = int(re.search(r"TracerPid:\s*(\d+)", processes.read(rank, "status"))[1])
     with ThreadPoolExecutor() as pool:
         drain = pool.submit(tocsin, job, "drain", 1)
         job.wait_until(lambda: any(event["state"] == "saved" for event in job.events("checkpoint")), "the checkpoint")
         # The rollback waits until the old rank is gone, which the agent learns only after its tracer.
         os.kill(tracer, signal.SIGSTOP)
         try:
-            is_in_time = not job.events("eviction")
+            job.wait_until(lambda: processes.state(tracer) == "T", "the tracer to stop")
+            is_in_time = processes.state(rank) not in ("", "Z", "X")
             assert not is_in_time or (drain.result().returncode == 0 and tocsin(job, "checkpoint", "--stop").returncode == 1)
         finally:
             os.kill(tracer, signal.SIGCONT)

@@ -166,7 +166,8 @@ def test_nodes_that_come_apart_do_not_overwrite_each_other(job, opening):
     job.start_node(1)
     job.wait_for_output("^at a")
     assert tocsin(job, "checkpoint").returncode == 0
-    os.kill(next(event["pid"] for event in job.events("agent_start") if event["node"] == 1), signal.SIGKILL)
+    (agent,) = job.wait_until(lambda: [event["pid"] for event in job.events("agent_start") if event["node"] == 1], "node 1 to start")
+    os.kill(agent, signal.SIGKILL)
     job.wait_until(lambda: job.events("eviction"), "the node to go")
     (job.folder / "a").touch()
     if ">>" in opening:

@@ -10,7 +10,7 @@ import time
 import pytest
 from harness import BUILD, processes, tool
 from harness.power import PoweredDisk
-from protecting import kill_rank, needs_images, tocsin
+from protecting import kill_rank, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
 
@@ -324,7 +324,7 @@ gate("a")
 assert signal.sigtimedwait([signal.SIGTERM], 0) is None
 mpi.MPI_Finalize()""", ranks=1, flags=["--protect", "--checkpoint-every", "1h", "--checkpoint-dir", "saved"])
     job.wait_for_output("^at a")
-    os.kill(job.events("start")[-1]["pid"], signal.SIGTERM)
+    os.kill(pid_of(job, 0), signal.SIGTERM)
     open_gate(job, "a")
     assert job.wait() == 0
 

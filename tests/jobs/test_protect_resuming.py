@@ -10,7 +10,7 @@ import pytest
 from harness import processes, program, tool
 from harness.power import PoweredDisk
 from harness.shared_folder import Mount
-from protecting import await_rollback, kill_rank, needs_images, tocsin
+from protecting import await_rollback, kill_rank, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="mounting needs root")
@@ -893,7 +893,7 @@ def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
     replace_forcing(job, "10\n11\n")
     save_at(job.start(*READS_ON, flags=ON_DEMAND), "a")
     replace_forcing(job, "20\n21\n")
-    os.kill(job.events("start")[0]["pid"], signal.SIGKILL)
+    os.kill(pid_of(job, 0), signal.SIGKILL)
     (job.folder / "a").touch()
     assert job.wait() != 0 and f"has replaced {job.folder}/forcing" in job.stderr
 

@@ -46,7 +46,7 @@ def test_a_wait_for_a_program_carries_over_to_the_next_replacement(model):
     model.start(nodes=4)
     with StalledOpens(model.library) as server:
         for killed in range(3):
-            starts = [event for event in job.events("start") if event["node"] == 1]
+            starts = job.wait_until(lambda: [event for event in job.events("start") if event["node"] == 1][killed:], "its start")
             os.kill(starts[-1]["pid"], signal.SIGKILL)
             job.wait_until(lambda: server.stalled > killed, "a replacement to stall")
             time.sleep(4)

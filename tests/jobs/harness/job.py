@@ -141,7 +141,7 @@ class Job:
     def rank_pid(self, rank):
         def found():
             pids = [pid for pid in self.pids() if processes.variable(pid, "TOCSIN_RANK") == str(rank)]
-            return pids and pids[0]
+            return pids and processes.oldest(pids)
 
         return self.wait_until(found, f"rank {rank} to start")
 

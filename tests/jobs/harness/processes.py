@@ -1,6 +1,7 @@
 """What /proc says of processes, any of which may be gone by the time that we look."""
 
 import contextlib
+import math
 import os
 import subprocess
 from pathlib import Path
@@ -20,6 +21,15 @@ def read(pid, name):
 def state(pid):
     """R, S, T for stopped, Z for a zombie and so on; empty if there is no such process."""
     return read(pid, "stat").rpartition(")")[2][1:2]
+
+
+def oldest(pids):
+    """Pids wrap around, so the lowest need not be it. Within one tick of the clock, a parent comes before its child."""
+    def birth(pid):
+        fields = read(pid, "stat").rpartition(")")[2].split()
+        return (int(fields[19]), int(fields[1]) in pids) if fields else (math.inf, False)
+
+    return min(pids, key=birth)
 
 
 def is_gone(pid):
