@@ -18,7 +18,7 @@ or replaced by a copy, and each restored process asks its tracer for that list (
 
 **Cost.** `stat` is diverted, at about 30 µs a call, after more rollbacks than before: any that has moved a rank to other copies of its libraries, or made a folder anew.
 
-**Left.** The list has room for the 4,096 that went first after the checkpoint ([test](../../tests/known_bugs/undo/many-renewed-folders-change-inodes)), and lacks those of an undo that was interrupted. A host that numbers its devices
+**Left.** The list [now has any length](many-renewed-folders-change-inodes.md), but lacks those of an undo that was interrupted. A host that numbers its devices
 otherwise shows its own number for a closed file: to translate whole devices would falsify the numbers by which ranks find each other's shared memory.
 
 Reproducers: dlopen-gives-removed-plugin, rmtree-fails-after-rollback, second-rollback-renumbers-untouched-folder

@@ -75,6 +75,33 @@ gate("b")""")
     assert job.wait() == 0
 
 
+def test_all_folders_of_a_large_tree_keep_their_inode_numbers(job):
+    """Handles keep the old numbers taken. The second rollback finds the new ones in the image alone."""
+    for index in range(4300):
+        (job.folder / f"tree/{index}").mkdir(parents=True)
+    last = [os.open(job.folder / f"tree/{index}", os.O_PATH) for index in range(4100, 4300)]
+    start(job, """def numbers(): return [os.stat(f"tree/{index}").st_ino for index in range(4300)]
+known = numbers()
+gate("a")
+if not os.path.exists("keep"):
+    for index in range(4300): os.rmdir(f"tree/{index}")
+gate("b")
+gate("c")
+assert numbers() == known""")
+    save_at(job, "a")
+    open_gate(job, "a")
+    job.wait_for_output("^at b")
+    open_gate(job, "keep")
+    kill_rank(job, 0)
+    open_gate(job, "b")
+    save_at(job, "c")
+    kill_rank(job, 0)
+    open_gate(job, "c")
+    assert job.wait() == 0
+    for handle in last:
+        os.close(handle)
+
+
 def test_a_folder_that_has_been_given_such_a_number_keeps_the_one_that_it_goes_by(job, tmp_path):
     """On a disk of its own, a new folder soon gets the number that `old` had before the first undo."""
     with PoweredDisk(tmp_path / "disk") as disk:

@@ -7,6 +7,7 @@
 #include <climits>
 #include <optional>
 
+#include "snapshot/image/inode_aliases.hpp"
 #include "snapshot/image/memory_map.hpp"
 #include "snapshot/image/proc.hpp"
 #include "snapshot/image/renewals.hpp"
@@ -21,41 +22,23 @@ struct Note {
   Inode known;
 };
 
-struct Alias {
-  Inode known;
-  Inode real;
-};
-
 // As many as an image holds descriptors. Only the pages in use cost memory.
 constexpr std::size_t table_size = 1 << 16;
 std::array<Note, table_size> note_table;
-std::array<std::array<Alias, table_size>, 2> alias_tables;  // Restores take them in turn.
 std::span<Note> notes;
-std::span<Alias> aliases;
+constinit std::array<InodeAliases, 2> alias_tables;  // Restores take them in turn.
+InodeAliases* aliases = alias_tables.data();
 bool is_suspended = false;
 
 // Code whose file had been removed comes back as plain memory, and no longer holds the inode. Its
 // number is reserved, by an alias for a file that cannot exist.
 constexpr std::uint64_t reserved_bit = 1ULL << 62;
-// Aliases of files that are closed by now are kept up to this count, since each slows `stat` down.
-constexpr std::size_t closed_count_max = 2 * renewals_max;
 
-Alias reservation_of(Inode known) { return {known, {known.device, known.number ^ reserved_bit}}; }
-
-Inode known_in(std::span<const Alias> table, Inode real) {
-  const auto own = std::ranges::find(table, real, &Alias::real);
-  if (own != table.end()) return own->known;
-  // Its number may stand for another file. It then takes that file's, which may do so in its turn.
-  Inode known = real;
-  for (std::size_t step = 0; step < table.size(); ++step) {
-    const auto rival = std::ranges::find(table, known, &Alias::known);
-    if (rival == table.end()) break;
-    known = rival->real;
-  }
-  return known;
+InodeAlias reservation_of(Inode known) {
+  return {known, {known.device, known.number ^ reserved_bit}};
 }
 
-Inode known_as(Inode real) { return known_in(aliases, real); }
+Inode known_as(Inode real) { return aliases->known_as(real); }
 
 void add(const Note& note) {
   if (notes.size() == table_size) return;  // The image overflows too.
@@ -90,29 +73,24 @@ void for_each_code(const auto& action) {
 // The aliases that come first have priority. Those that change nothing still hold their numbers.
 class NewAliases {
  public:
-  void add_distinct(const Alias& alias) {
-    if (count_ < table_size) table_[count_++] = alias;
-  }
-  void add(const Alias& alias) {
-    const auto is_rival = [&](const Alias& other) {
-      return other.known == alias.known || other.real == alias.real;
-    };
-    if (std::ranges::none_of(table_.first(count_), is_rival)) add_distinct(alias);
+  explicit NewAliases(std::size_t count_max) { table_.reset(count_max); }
+
+  void add_distinct(const InodeAlias& alias) { table_.add(alias); }
+  void add(const InodeAlias& alias) {
+    if (!table_.has_rival_of(alias)) table_.add(alias);
   }
   // For a number that has had to stand back, and may have been given to a file meanwhile.
   void keep_meaning_of(Inode real) {
     const Inode known = known_as(real);
-    if (known_in(table_.first(count_), real) != known) add({known, real});
+    if (table_.known_as(real) != known) add({known, real});
   }
-  [[nodiscard]] std::span<Alias> finish() const {
-    const auto idle = std::ranges::remove_if(
-        table_.first(count_), [](const Alias& alias) { return alias.known == alias.real; });
-    return table_.first(count_ - idle.size());
+  [[nodiscard]] InodeAliases* finish() const {
+    table_.drop_idle();
+    return &table_;
   }
 
  private:
-  std::span<Alias> table_ = alias_tables[aliases.data() == alias_tables[0].data() ? 1 : 0];
-  std::size_t count_ = 0;
+  InodeAliases& table_ = alias_tables[aliases == alias_tables.data() ? 1 : 0];
 };
 
 void add_code(NewAliases& renewed) {
@@ -142,7 +120,10 @@ void note_inode(int descriptor, Inode real) {
 void resume_old_inodes() { is_suspended = false; }
 
 void renew_old_inodes() {
-  NewAliases renewed;
+  std::size_t renewal_count = 0;
+  for_each_renewal(
+      [&](const Renewal& renewal) { renewal_count += renewal.has_new_inode() ? 1 : 0; });
+  NewAliases renewed(notes.size() + renewal_count + 2 * aliases->all().size());
   for (const Note& note : notes) {
     struct stat status {};
     if (system_call(SYS_fstat, note.descriptor, &status) == 0)
@@ -152,17 +133,12 @@ void renew_old_inodes() {
   for_each_renewal([&](const Renewal& renewal) {
     if (renewal.has_new_inode()) renewed.add({known_as(renewal.before), renewal.after});
   });
-  std::size_t closed_count = 0;
-  for (const Alias& alias : aliases) {
-    if (alias.real == reservation_of(alias.known).real || closed_count++ < closed_count_max)
-      renewed.add(alias);
-  }
-  for (const Alias& alias : aliases.first(std::min(aliases.size(), closed_count_max)))
-    renewed.keep_meaning_of(alias.known);
+  for (const InodeAlias& alias : aliases->all()) renewed.add(alias);
+  for (const InodeAlias& alias : aliases->all()) renewed.keep_meaning_of(alias.known);
   aliases = renewed.finish();
 }
 
-bool has_old_inodes() { return !aliases.empty(); }
+bool has_old_inodes() { return !aliases->all().empty(); }
 
 void show_old_inode(struct stat& status) {
   if (is_suspended) return;

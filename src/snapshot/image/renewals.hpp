@@ -19,7 +19,7 @@ struct Renewal {
   [[nodiscard]] bool has_new_inode() const { return before != after; }
   [[nodiscard]] bool has_new_change_time() const { return changed_before_ns != changed_after_ns; }
 };
-// Of each of those two kinds, on one file system.
+// Of those with a new ctime, on one file system.
 inline constexpr std::size_t renewals_max = 4096;
 
 // A process asks for them as it does with a NameQuery, one piece at a time.

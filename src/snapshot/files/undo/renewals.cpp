@@ -145,7 +145,7 @@ void Renewals::on_renamed(const std::string& from, const std::string& to) {
   follow_rename(orders_, from, to);
 }
 
-// If there are too many, those count that went soonest after the checkpoint.
+// If there are too many ctimes, those count that went soonest after the checkpoint.
 void Renewals::publish(const Journal& journal, std::uint64_t version) const {
   FolderOrders::publish(journal, orders_);
   if (by_path_.empty()) return;
@@ -154,12 +154,12 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
     for (const Listed& earlier : listed) indexes.emplace(earlier.path, indexes.size());
     std::map<std::uint64_t, std::string, std::greater<>> by_step;
     for (const auto& [path, renewal] : by_path_) by_step[renewal.step] = path;
-    const auto add = [&](auto Listed::*field, auto Renewal::*source) {
+    const auto add = [&](auto Listed::*field, auto Renewal::*source, std::size_t count_max) {
       std::size_t count =
           std::ranges::count_if(listed, [&](const Listed& each) { return bool(each.*field); });
       for (const auto& [step, path] : by_step) {
         const auto& value = by_path_.at(path).*source;
-        if (!value || count >= image::renewals_max) continue;
+        if (!value || count >= count_max) continue;
         const auto [index, is_new] = indexes.try_emplace(path, listed.size());
         if (is_new) listed.push_back({path});
         if (listed[index->second].*field) continue;
@@ -167,8 +167,8 @@ void Renewals::publish(const Journal& journal, std::uint64_t version) const {
         ++count;
       }
     };
-    add(&Listed::inode, &Renewal::old_inode);
-    add(&Listed::seen, &Renewal::seen);
+    add(&Listed::inode, &Renewal::old_inode, SIZE_MAX);
+    add(&Listed::seen, &Renewal::seen, image::renewals_max);
   });
 }
 
