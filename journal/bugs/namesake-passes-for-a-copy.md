@@ -19,8 +19,6 @@ on the same file system as `/usr` or its like. A drain lists mapped data too.
 **Cost.** Each such input is read once by each node, which pauses the job for up to 2 s a checkpoint until it is done, and again by each rank that moves. Until
 a huge one has been read, only a copy with the same time will do. The format of images has changed.
 
-**Left.** For the unread part of a huge file, eight samples and the time decide. A file that is opened only after the move is not compared: nothing says that
-the old host had another ([test](../../tests/known_bugs/undo/input-opened-after-move-is-a-namesake)).
-No fix was tried, since it is a redesign: each checkpoint would have to carry a checksum of every local file that the job had ever read, and a file that is first opened after the move would still be missed.
+**Left.** For the unread part of a huge file, eight samples and the time decide. Closed inputs [came later](reopened-input-is-a-namesake.md).
 
 Reproducers: mapped-namesake-with-same-time, direct-io-rank-reads-namesake, namesake-under-usr-or-var-lib, drain-ends-job-with-mapped-local-file

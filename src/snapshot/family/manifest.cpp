@@ -13,7 +13,7 @@ namespace tocsin::snapshot::family {
 namespace {
 
 struct Label {
-  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'F', 'a', 'm', '1'};
+  static constexpr std::array<char, 8> current_magic = {'T', 'o', 'c', 's', 'F', 'a', 'm', '2'};
   static constexpr std::uint64_t size_max = 1 << 20;
 
   std::array<char, 8> magic = current_magic;

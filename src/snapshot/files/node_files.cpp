@@ -118,6 +118,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                 [this](const Journal& journal, const std::string& path) {
                   inputs_.on_changed_by_job(path);
                   digests_.on_changed_by_job(path);
+                  tracer_.on_changed_by_job(path);
                   outputs_.on_change(journal, path);
                 }),
       name_locks_(settings.job),

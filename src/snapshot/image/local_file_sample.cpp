@@ -77,6 +77,11 @@ bool is_on_local_disk(int file) {
 
 }  // namespace
 
+bool is_on_local_disk(const std::string& path) {
+  const raw::File handle(raw::open(path.c_str(), O_PATH | O_CLOEXEC));
+  return is_on_local_disk(handle.get());
+}
+
 bool starts_with(int file, const InputDigest& digest) {
   struct alignas(piece_size) Block {
     std::array<std::byte, 64 * piece_size> bytes;

@@ -56,6 +56,8 @@ struct LocalFileSample {
   }
 };
 
+[[nodiscard]] bool is_on_local_disk(const std::string& path);
+
 // Of a few pieces of the first `size` bytes. Empty if the file is shorter, or cannot be read.
 [[nodiscard]] std::optional<std::uint64_t> checksum_of_pieces(int file, std::uint64_t size);
 

@@ -232,6 +232,12 @@ std::optional<Families::Ending> Families::on_ended(pid_t thread, int wait_status
   return Ending{family->first(), is_fault};
 }
 
+void Families::before_open(pid_t thread, const std::string& path) {
+  if (!samples_.is_local_input(path)) return;
+  const pid_t process = processes_.contains(thread) ? thread : status_field(thread, "Tgid:");
+  if (Family* family = find(process)) family->before_open(process, path);
+}
+
 bool Families::on_call(pid_t thread, user_regs_struct& registers) {
   if (!restored_.empty()) named_pids_.translate(thread, registers, [&] { return view_of(thread); });
   if (registers.orig_rax == SYS_write && static_cast<int>(registers.rdi) == image::IdQuery::address)

@@ -10,13 +10,17 @@
 #include "snapshot/family/manifest.hpp"
 #include "snapshot/family/tracing/injection.hpp"
 #include "snapshot/family/tracing/known_ids.hpp"
+#include "snapshot/family/tracing/local_inputs.hpp"
 
 namespace tocsin::snapshot::family {
 
 // The tracer's record of one family. It parks and saves the relatives when the rank asks.
 class Family {
  public:
-  Family(pid_t first, Duration grace) : first_(first), grace_(grace) { add(first); }
+  Family(pid_t first, Duration grace, LocalSamples& samples)
+      : first_(first), grace_(grace), inputs_(samples) {
+    add(first);
+  }
 
   void add(pid_t process) { processes_.try_emplace(process); }
   void on_executed(pid_t process);
@@ -37,6 +41,9 @@ class Family {
   [[nodiscard]] bool is_being_saved(pid_t process) const {
     return process == rank_ || processes_.at(process).stage == Process::Stage::saving;
   }
+
+  // See LocalInputs::before_open.
+  void before_open(pid_t process, const std::string& path);
 
   void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
   // For a call of uname that has filled the struct at `address`.
@@ -88,6 +95,7 @@ class Family {
 
   [[nodiscard]] std::optional<Hindrance> park();
   [[nodiscard]] std::optional<Hindrance> await_requested_ends() const;
+  void begin_restoring(pid_t process, int file);
   void begin_saving(Caller rank, int file);
   void save_next();
   void on_report(pid_t pid, Caller caller, const Exchange& report);
@@ -102,6 +110,8 @@ class Family {
   pid_t first_;     // The agent's child.
   pid_t rank_ = 0;  // From its first request to park until it releases the others.
   Duration grace_;
+  LocalInputs inputs_;
+  std::vector<LocalInput> saved_inputs_;  // Until the restore, which opens files too, is over.
   std::optional<KnownIds> known_ids_;
   std::optional<HostName> old_host_name_;  // Programs name files after it.
   std::optional<Endowment> endowment_;

@@ -1,5 +1,6 @@
 #include "snapshot/files/tracing/tracer.hpp"
 
+#include <fcntl.h>
 #include <sys/ptrace.h>
 #include <sys/user.h>
 #include <sys/wait.h>
@@ -71,6 +72,10 @@ bool is_ignored(pid_t thread, int signal) {
   const bool by_default =
       signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
   return by_default ? !is_in("SigCgt") : is_in("SigIgn");
+}
+
+bool may_read(const change::Open& open) {
+  return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0;
 }
 
 }  // namespace
@@ -256,12 +261,14 @@ void Tracer::on_watched_call(pid_t thread,
 }
 
 void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
+  const auto* open = std::get_if<change::Open>(&change);
+  if (open != nullptr && may_read(*open) && !recorder_.journals().is_ignored(open->file))
+    families_.before_open(thread, open->file);
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change);
-  const auto* open = std::get_if<change::Open>(&change);
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);
   }

@@ -64,6 +64,7 @@ class Tracer {
   // Looks again at the calls that wait, as for their journal.
   void retry_waiting();
 
+  void on_changed_by_job(const std::string& path) { families_.on_changed_by_job(path); }
   // Before a rollback.
   void on_ranks_gone() { offsets_.on_ranks_gone(); }
   // What the processes that are about to be restored will ask for.
