@@ -16,6 +16,6 @@ lock, so the other name cannot go meanwhile.
 **Then.** An older name in another folder was not found. The search now goes through the working folder, the nearest first, for up to 16,384 entries at each
 such removal. Test: `test_a_file_with_a_name_in_another_folder_gets_no_further_link`.
 
-**Left.** A name beyond that may be somebody's backup, and is not relied on. Such a file still gets the extra link ([test](../../tests/known_bugs/undo/distant-link-makes-gzip-refuse)).
+**Left.** A name beyond that may be somebody's backup, and is not relied on. Such a file still gets the extra link, which is [hidden from a program that opens it](distant-link-makes-gzip-refuse.md).
 
 Reproducers: kept-link-makes-gzip-refuse, link-in-another-folder-makes-gzip-refuse

@@ -20,7 +20,9 @@ class Families {
   // See Family::on_asked_to_end for `grace`.
   explicit Families(Duration grace) : grace_(grace) {}
 
-  void on_attached(pid_t first) { processes_[first] = {std::make_shared<Family>(first, grace_, samples_)}; }
+  void on_attached(pid_t first) {
+    processes_[first] = {std::make_shared<Family>(first, grace_, samples_)};
+  }
   // The two stops of a fork, which come in either order. The first is the parent's.
   void on_forked(pid_t thread, pid_t child);
   void on_started(pid_t process);
@@ -40,6 +42,10 @@ class Families {
   void on_signal_taken(pid_t thread, const siginfo_t& info);
   // True once for each number, in a process and its later children. See SignalReads.
   [[nodiscard]] bool begins_to_watch(pid_t thread, int descriptor);
+  // The same for the filter of files/tracing/link_counts.hpp.
+  [[nodiscard]] bool begins_to_count_links(pid_t thread);
+  // Whether the process has that filter. The code for images needs the kernel's counts.
+  [[nodiscard]] bool counts_links(pid_t thread) const;
   // For a signalfd that `thread` has just made or changed, if SIGTERM from outside is dropped.
   void shield_signal_descriptor(pid_t thread, int descriptor);
   // Whether the process has ever had one that could not be shielded. To close it is no trapped
@@ -93,6 +99,7 @@ class Families {
     bool has_revealed_sigterm = false;
     bool has_been_unshielded = false;
     std::set<int> watched_descriptors;
+    bool counts_links = false;
 
     void expect_sigterm(pid_t pid);
     [[nodiscard]] bool has_asked_for(int signal) const;

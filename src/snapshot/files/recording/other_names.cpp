@@ -80,18 +80,6 @@ class Searcher {
   std::deque<std::string> folders_;
 };
 
-// Versions that are being removed count too.
-std::uint64_t count_kept(FileId id, Journals& journals) {
-  std::uint64_t count = 0;
-  for (const Journal& journal : journals.opened() | std::views::values) {
-    for (const std::string& name : list_folder(journal.path())) {
-      const bool is_version = name.starts_with("removed.") || std::isdigit(name.front()) != 0;
-      count += is_version && leads_to(Journal::kept_path(journal.path(name), id.inode), id) ? 1 : 0;
-    }
-  }
-  return count;
-}
-
 bool is_numbered(std::string_view name, std::string_view prefix) {
   constexpr std::size_t digits_min = 16;
   return name.starts_with(prefix) && name.size() >= prefix.size() + digits_min &&
@@ -105,6 +93,17 @@ bool is_hidden_by_fuse(std::string_view name) { return is_numbered(name, ".fuse_
 bool is_hidden_until_closed(const std::string& path) {
   const std::string_view name = std::string_view(path).substr(path.rfind('/') + 1);
   return (is_numbered(name, ".nfs") || is_hidden_by_fuse(name)) && is_networked(parent_of(path));
+}
+
+std::uint64_t count_kept(FileId id, Journals& journals) {
+  std::uint64_t count = 0;
+  for (const Journal& journal : journals.opened() | std::views::values) {
+    for (const std::string& name : list_folder(journal.path())) {
+      const bool is_version = name.starts_with("removed.") || std::isdigit(name.front()) != 0;
+      count += is_version && leads_to(Journal::kept_path(journal.path(name), id.inode), id) ? 1 : 0;
+    }
+  }
+  return count;
 }
 
 bool has_own_name(FileId id, std::uint64_t links, const std::string& old_path, Journals& journals) {

@@ -8,6 +8,7 @@
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/change_times.hpp"
 #include "snapshot/files/tracing/inherited_offsets.hpp"
+#include "snapshot/files/tracing/link_counts.hpp"
 #include "snapshot/files/tracing/ordered_listings.hpp"
 #include "snapshot/files/tracing/room_waits.hpp"
 #include "snapshot/files/tracing/signal_reads.hpp"
@@ -90,6 +91,7 @@ class Tracer {
   void start_change(pid_t thread, change::Change change, bool has_locks);
   void release_names(pid_t thread);
   void on_call_returned(pid_t thread);
+  void hide_kept_links(pid_t thread, const user_regs_struct& call);
   void on_no_room(pid_t thread, const Recorder::Call& call, const user_regs_struct& registers);
   void on_signal(pid_t thread, int received);
   void on_signal_taken(pid_t thread, const user_regs_struct& registers, const siginfo_t& info);
@@ -121,6 +123,7 @@ class Tracer {
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;
+  LinkCounts link_counts_{recorder_.journals()};
   OrderedListings ordered_listings_{recorder_.orders(), processes_};
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.
   std::deque<pid_t> waiting_;              // Trapped, and behind another's call by path.
