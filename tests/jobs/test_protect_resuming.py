@@ -898,6 +898,25 @@ def test_a_rollback_does_not_splice_two_editions_of_an_input(job):
     assert job.wait() != 0 and f"has replaced {job.folder}/forcing" in job.stderr
 
 
+@pytest.mark.parametrize("byte", [b"a", b"b"], ids=["copy", "edition"])
+def test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet(job, byte):
+    """No tracer reads that far within one checkpoint."""
+    for name, value in ("forcing", b"a"), ("new", byte):
+        with (job.folder / name).open("wb") as file:
+            file.truncate(1 << 40)
+            os.pwrite(file.fileno(), value, 1000 << 30)
+        os.utime(job.folder / name, (1e9, 1e9))
+    try:
+        save_at(job.start("sh", "-c", 'exec "$@" 5<forcing', "sh", STEPS, "@a", flags=ON_DEMAND), "a")
+        (job.folder / "new").rename(job.folder / "forcing")
+        kill_rank(job, 0)
+        (job.folder / "a").touch()
+        assert (job.wait() == 0) == (byte == b"a") == ("has replaced" not in job.stderr)
+    finally:
+        for name in "forcing", "new":
+            (job.folder / name).unlink(missing_ok=True)
+
+
 @pytest.mark.parametrize("name", ["job.sh", "job"])
 def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place(next_run, name):
     job, body = next_run(), '"$@"\ntouch copied\ntouch removed\n'

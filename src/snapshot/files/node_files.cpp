@@ -137,6 +137,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
                .digest_of = std::bind_front(&InputDigests::of, &digests_),
+               .handle_of_input = std::bind_front(&InputDigests::handle_of, &digests_),
                .may_be_undone =
                    [this](const std::string& path) {
                      return !forecast_ || forecast_->may_change(path);

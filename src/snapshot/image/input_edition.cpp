@@ -2,11 +2,14 @@
 
 #include <fcntl.h>
 
+#include <algorithm>
 #include <array>
 #include <ctime>
 #include <utility>
+#include <vector>
 
 #include "base/script_name.hpp"
+#include "snapshot/image/proc.hpp"
 #include "snapshot/image/raw.hpp"
 #include "snapshot/image/renewals.hpp"
 #include "snapshot/image/system_call.hpp"
@@ -50,6 +53,46 @@ bool is_made_by_undo(const struct stat& status) {
   return is_found;
 }
 
+// Where the file next has data, or `end`.
+off_t skip_hole(int file, off_t offset, off_t end) {
+  const off_t data = raw::lseek(file, offset, SEEK_DATA);
+  if (data >= 0) return data;
+  return errno == ENXIO ? end : offset;
+}
+
+// False also if either cannot be read.
+bool differ_between(int first, int second, off_t offset, off_t end) {
+  constexpr off_t piece_size = 1 << 20;
+  std::vector<char> ours(piece_size);
+  std::vector<char> theirs(piece_size);
+  while ((offset = std::min(skip_hole(first, offset, end), skip_hole(second, offset, end))) < end) {
+    const off_t wanted = std::min(piece_size, end - offset);
+    const ssize_t size = std::min(raw::pread(first, ours.data(), wanted, offset),
+                                  raw::pread(second, theirs.data(), wanted, offset));
+    if (size <= 0) return false;
+    if (!std::equal(ours.begin(), ours.begin() + size, theirs.begin())) return true;
+    offset += size;
+  }
+  return false;
+}
+
+bool differs_from_held(const InputEdition& edition, int file, const struct stat& status) {
+  EditionQuery query{.device = status.st_dev, .inode = edition.inode};
+  std::ignore = raw::write(EditionQuery::address, &query, sizeof query);
+  if (query.holder == 0) return false;
+  const raw::File old(raw::open(ShortText("/proc/{}/fd/{}", query.holder, query.descriptor).c_str(),
+                                O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+  struct stat held {};
+  if (raw::fstat(old.get(), &held) < 0 || held.st_ino != edition.inode ||
+      held.st_mtim.tv_sec * 1'000'000'000 + held.st_mtim.tv_nsec != edition.digest.modified_ns)
+    return false;
+  // The program's own descriptor may have O_DIRECT.
+  const raw::File found(
+      raw::open(ShortText("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_CLOEXEC));
+  return differ_between(old.get(), found.get(), static_cast<off_t>(edition.digest.covered),
+                        static_cast<off_t>(edition.size));
+}
+
 }  // namespace
 
 InputEdition InputEdition::of(int file, std::string_view path, const struct stat& status,
@@ -89,8 +132,9 @@ bool InputEdition::is_replaced_by(int file) const {
   if (digest.covered > 0 && !(modified_ns == digest.modified_ns && is_made_by_undo(status)) &&
       !starts_with(file, digest))
     return true;
-  return needs_its_time && std::cmp_equal(status.st_size, size) &&
-         status.st_mtim.tv_sec != modified_s;
+  if (!needs_its_time) return false;
+  if (std::cmp_equal(status.st_size, size) && status.st_mtim.tv_sec != modified_s) return true;
+  return !is_made_by_undo(status) && differs_from_held(*this, file, status);
 }
 
 }  // namespace tocsin::image

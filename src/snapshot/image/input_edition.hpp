@@ -11,6 +11,17 @@
 
 namespace tocsin::image {
 
+// The tracer holds on to an input that it has not read to the end, so that a rollback can compare
+// all of it with a new edition. A process asks for it as it does with a NameQuery.
+struct EditionQuery {
+  static constexpr int address = -0x7c56;
+
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  pid_t holder = 0;  // Zero if there is none.
+  int descriptor = -1;
+};
+
 struct InputEdition {
   // For a script, which must not be edited in place either.
   static constexpr std::uint64_t no_inode = UINT64_MAX;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <ranges>
 #include <utility>
 
@@ -12,13 +13,17 @@ namespace {
 constexpr Duration time_per_checkpoint = 2s;
 // A file's first piece is read even if that time is up.
 constexpr std::uint64_t piece_size = 1 << 20;
+constexpr std::ptrdiff_t handles_max = 64;
 
 }  // namespace
 
 void InputDigests::start_version() {
   changed_before_ = std::exchange(changed_now_, {});
   std::erase_if(files_, [](const auto& entry) { return !entry.second.is_open; });
-  for (File& file : files_ | std::views::values) file.is_open = false;
+  for (File& file : files_ | std::views::values) {
+    file.is_open = false;
+    if (file.covered == file.stamp.size) file.handle.reset();
+  }
   time_left_ = time_per_checkpoint;
 }
 
@@ -36,7 +41,21 @@ image::InputDigest InputDigests::of(const std::string& link) {
   file.is_output |= changed_before_.contains(*path);
   if (file.is_output) return {};
   if (file.covered < file.stamp.size) read_on(link, file);
+  if (file.covered < file.stamp.size && !file.handle) hold(link, file);
   return {file.covered, file.sum.value(), file.stamp.modified_ns};
+}
+
+int InputDigests::handle_of(FileId id) const {
+  const auto found = files_.find(id);
+  return found != files_.end() ? found->second.handle.get() : -1;
+}
+
+// A file server would give a removed file a hidden name for as long as it is held.
+void InputDigests::hold(const std::string& link, File& file) {
+  const auto is_held = [](const File& each) { return static_cast<bool>(each.handle); };
+  if (std::ranges::count_if(files_ | std::views::values, is_held) < handles_max &&
+      image::is_on_local_disk(link))
+    file.handle.reset(::open(link.c_str(), O_PATH | O_CLOEXEC));
 }
 
 void InputDigests::read_on(const std::string& link, File& file) {

@@ -24,6 +24,8 @@ class InputDigests {
   void start_version();
   // `link` is a descriptor's path in /proc.
   [[nodiscard]] image::InputDigest of(const std::string& link);
+  // A descriptor of an input that had not been read to its end at the last checkpoint, or -1.
+  [[nodiscard]] int handle_of(FileId id) const;
 
  private:
   struct File {
@@ -33,9 +35,11 @@ class InputDigests {
     RunningChecksum sum;
     bool is_output = false;
     bool is_open = true;  // In this checkpoint.
+    Descriptor handle;    // It keeps the file, if a new edition takes its name.
   };
 
   void read_on(const std::string& link, File& file);
+  void hold(const std::string& link, File& file);
 
   const Journals& journals_;
   std::set<std::string> changed_now_;

@@ -17,6 +17,7 @@
 #include "snapshot/files/tracing/filter.hpp"
 #include "snapshot/files/tracing/listings.hpp"
 #include "snapshot/files/tracing/name_queries.hpp"
+#include "snapshot/image/input_edition.hpp"
 #include "snapshot/image/inspection.hpp"
 #include "snapshot/image/tracer_hooks.hpp"
 #include "snapshot/image/true_name.hpp"
@@ -75,7 +76,8 @@ bool is_ignored(pid_t thread, int signal) {
 }
 
 bool may_read(const change::Open& open) {
-  return (open.flags & O_ACCMODE) != O_WRONLY && (open.flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0;
+  return (open.flags & O_ACCMODE) != O_WRONLY &&
+         (open.flags & (O_TRUNC | O_EXCL | O_PATH | O_DIRECTORY)) == 0;
 }
 
 }  // namespace
@@ -181,6 +183,10 @@ void Tracer::on_trap(pid_t thread) {
       answer_digest_query(thread, r.rsi);
       return resume(thread);
     }
+    if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::EditionQuery::address) {
+      answer_edition_query(thread, r.rsi);
+      return resume(thread);
+    }
     if (watched->number == SYS_write && static_cast<int>(r.rdi) == image::RenewalQuery::address) {
       answer_renewal_query(thread, r.rsi);
       return resume(thread);
@@ -219,6 +225,14 @@ void Tracer::answer_digest_query(pid_t thread, std::uint64_t address) const {
   auto query = family::read_remote<image::DigestQuery>(thread, address);
   if (!query) return;
   query->digest = handlers_.digest_of(Tracee(thread, {}).descriptor(query->descriptor));
+  family::write_remote(thread, address, &*query, sizeof *query);
+}
+
+void Tracer::answer_edition_query(pid_t thread, std::uint64_t address) const {
+  auto query = family::read_remote<image::EditionQuery>(thread, address);
+  if (!query) return;
+  query->descriptor = handlers_.handle_of_input({query->device, query->inode});
+  if (query->descriptor >= 0) query->holder = ::getpid();
   family::write_remote(thread, address, &*query, sizeof *query);
 }
 

@@ -40,6 +40,7 @@ class Tracer {
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
     std::function<image::InputDigest(const std::string& link)> digest_of;
+    std::function<int(FileId)> handle_of_input;
     std::function<bool(const std::string& path)> may_be_undone;
   };
 
@@ -84,6 +85,7 @@ class Tracer {
   void on_stop(pid_t thread, int signal, int event);
   void on_trap(pid_t thread);
   void answer_digest_query(pid_t thread, std::uint64_t address) const;
+  void answer_edition_query(pid_t thread, std::uint64_t address) const;
   void answer_change_query(pid_t thread, std::uint64_t address) const;
   void answer_undo_query(pid_t thread, std::uint64_t address) const;
   void answer_renewal_query(pid_t thread, std::uint64_t address) const;
