@@ -37,6 +37,14 @@ def test_a_spawned_process_that_always_crashes_ends_a_protected_job(job, nodes):
 
 
 @needs_images
+def test_ranks_that_are_killed_in_turn_after_mpi_finalize_end_a_protected_job(job):
+    """Each outlives the other's death, so neither is ever killed twice in a row."""
+    script = '[ $((TOCSIN_ATTEMPT % 2)) != $TOCSIN_RANK ] || exec "$@" kill; exec "$@" pause'
+    job.start("sh", "-c", script, "sh", program("ends_late"), ranks=2, flags=["--protect", "--checkpoint-every", "1h"])
+    assert job.wait(limit=400) == 128 + signal.SIGKILL and "it has recovered" in job.stderr
+
+
+@needs_images
 @pytest.mark.parametrize("ranks, victims", [(2, [0, 1] * 6), (3, [0, 1, 2] * 4)], ids=["even", "uneven"])
 def test_kills_that_fall_evenly_on_the_ranks_exclude_no_node_beside_spares(job, ranks, victims):
     job.start(ORDINARY, "counts_aloud", ranks=ranks, nodes=6, flags=[*PROTECT, "--spare-nodes", 4])

@@ -13,6 +13,7 @@ int main(int argc, char** argv) {
   if (strcmp(argv[1], "kill") == 0) die();
   if (strcmp(argv[1], "kill_at_exit") == 0) atexit(die);
   if (strcmp(argv[1], "_exit") == 0) _exit(0);
+  if (strcmp(argv[1], "pause") == 0) pause();
   if (strcmp(argv[1], "exec") == 0) execlp("true", "true", (char*)NULL);
   if (strcmp(argv[1], "exec_script") == 0) execlp("sh", "sh", "-c", argv[2], (char*)NULL);
   return strcmp(argv[1], "error") == 0;

@@ -413,6 +413,7 @@ void Attempt::on_exit_record(const ExitRecord& record) {
   // limit soon enough, but kills on two nodes keep each other from being in a row.
   if (record.stage == ExitRecord::Stage::finalized && record.job_status() == 128 + SIGKILL)
     services_.host_health.on_death_here(record.rank, local_processes_.rank_count());
+  if (record.stage == ExitRecord::Stage::finalized) crash_loops_.on_death_notice();
   if (record.stage == ExitRecord::Stage::finalized && record.rank)
     services_.host_health.announce_late_death(number_, *record.rank);
   services_.host_health.on_exit_record(record);
