@@ -32,7 +32,7 @@ constexpr std::string_view drain_help = R"(Usage: tocsin drain NODE [FLAGS]
 
 Moves the ranks of a job that runs with --protect off one node, and waits until that node has left.
 No work is lost, unless the job can take no checkpoint for 30 s. NODE is its index or its name, as
-`tocsin status` shows them.
+`tocsin status` shows them. If several nodes have that name, all of them leave.
 
 {}
 Examples:
@@ -40,8 +40,8 @@ Examples:
       From any machine, before h17 is taken down.
 )";
 
-// Gives the order, and waits for its outcome. Throws Error unless the job says that it succeeded.
-void carry_out(StatusClient& client, Command command) {
+// Gives the order, and returns its outcome. Throws Error unless the job says that it succeeded.
+std::string carry_out(StatusClient& client, Command command) {
   std::random_device random;
   command.client = std::uniform_int_distribution<std::uint64_t>()(random);
   for (;; std::this_thread::sleep_for(poll_interval)) {
@@ -58,15 +58,21 @@ void carry_out(StatusClient& client, Command command) {
     if (result->failure.empty() && result->outcome.empty()) continue;
     std::ignore = client.order({.kind = Command::Kind::goodbye, .client = command.client});
     if (!result->failure.empty()) throw Error(result->failure);
-    return fmt::print("{}\n", result->outcome);
+    return result->outcome;
   }
 }
 
-NodeId find_node(const agent::status::StatusReply& job, const std::string& word) {
+// A host that was named several times has as many nodes, all of that name.
+std::vector<NodeId> find_nodes(const agent::status::StatusReply& job, const std::string& word) {
   const std::vector<agent::status::NodeEndpoint>& nodes = job.job_info->nodes;
-  const auto named = std::ranges::find(nodes, word, &agent::status::NodeEndpoint::name);
-  if (named != nodes.end()) return node_at(named - nodes.begin());
-  return node_at(launch::parse_number(word, 0, static_cast<std::uint32_t>(nodes.size() - 1)));
+  std::vector<NodeId> named;
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    if (nodes[index].name == word) named.push_back(node_at(index));
+  }
+  if (named.size() > 1 && named.size() == nodes.size())
+    throw Error("that host has all of the job's nodes, so their ranks have nowhere to go");
+  if (!named.empty()) return named;
+  return {node_at(launch::parse_number(word, 0, static_cast<std::uint32_t>(nodes.size() - 1)))};
 }
 
 }  // namespace
@@ -89,7 +95,7 @@ int run_checkpoint(launch::Words words) {
   }
 
   StatusClient client = status::find_job(choice);
-  carry_out(client, {stops ? Command::Kind::stop : Command::Kind::checkpoint});
+  fmt::print("{}\n", carry_out(client, {stops ? Command::Kind::stop : Command::Kind::checkpoint}));
   return EXIT_SUCCESS;
 }
 
@@ -107,7 +113,12 @@ int run_drain(launch::Words words) {
   if (!has_one_node) throw Error("name one node to drain\n  `tocsin status` lists them.");
 
   StatusClient client = status::find_job(choice);
-  carry_out(client, {Command::Kind::drain, find_node(client.latest(), rest.front())});
+  std::string outcome;
+  for (const NodeId node : find_nodes(client.latest(), rest.front())) {
+    outcome = carry_out(client, {Command::Kind::drain, node});
+    if (outcome != CommandResult::has_left) break;  // The job is over.
+  }
+  fmt::print("{}\n", outcome);
   return EXIT_SUCCESS;
 }
 

@@ -152,6 +152,15 @@ def test_a_drained_node_leaves_and_no_step_is_taken_twice(job):
     assert {event["subject"] for event in job.events("eviction")} == {0, 1}
 
 
+def test_a_host_that_was_named_twice_is_drained_of_both_its_nodes(job):
+    hosts = ",".join(f"127.0.0.{last}" for last in (3, 3, 4, 4, 5))
+    job.start(ORDINARY, "counts_aloud", ranks=5, flags=[*ON_DEMAND, "--hosts", hosts])
+    job.wait_for_output("^step")
+    assert "has left" in tocsin(job, "drain", "127.0.0.3").stdout
+    finish(job, 5)
+    assert {event["subject"] for event in job.events("eviction")} == {0, 1}
+
+
 def test_sigterm_drains_one_machine_and_stops_the_job_when_most_get_it(job):
     job.start_nodes(ORDINARY, "files", ranks=8, nodes=4, flags=[*ON_DEMAND, *ON_DISK])
     await_steps(job)

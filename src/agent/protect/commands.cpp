@@ -67,7 +67,7 @@ CommandResult Commands::outcome_of(const Command& command, const JobResult* end)
   const bool drains = command.kind == Command::Kind::drain;
   if (drains && index_of(command.node) >= context_.settings.nodes.size())
     return {"there is no such node"};
-  if (drains && context_.node.is_evicted(command.node)) return {.outcome = "The node has left."};
+  if (drains && context_.node.is_evicted(command.node)) return {.outcome = CommandResult::has_left};
   if (end != nullptr) {
     if (end->status == saved_status && demands_.is_stopping())
       return {.outcome = "The job has stopped."};

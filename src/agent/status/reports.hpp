@@ -130,6 +130,8 @@ struct Command {
 
 // If all is empty, the command is to ask again.
 struct CommandResult {
+  static constexpr const char* has_left = "The node has left.";  // The outcome of a drain.
+
   std::string failure;
   std::string outcome;                  // For the user, once it has succeeded.
   std::optional<std::uint64_t> ticket;  // The order has been taken.
