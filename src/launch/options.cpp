@@ -302,6 +302,21 @@ std::uint32_t count_ranks(const Given& given) {
   return given.ranks.value_or(static_cast<std::uint32_t>(filled));
 }
 
+// Other launchers take `: FLAGS PROGRAM`. But a colon may be a plain argument, as in `cut -d : -f
+// 1`.
+bool names_second_program(Words program) {
+  bool has_flags = false;  // After some colon.
+  for (std::size_t index = 0; index + 1 < program.size(); ++index) {
+    const std::string_view word = program[index];
+    const std::string_view next = program[index + 1];
+    if (word == ":" && (next.starts_with("-n") || next == "-wdir" || next == "-host")) return true;
+    has_flags = has_flags || (word == ":" && next.starts_with('-'));
+    const bool is_count = !next.empty() && next.find_first_not_of("0123456789") == next.npos;
+    if (has_flags && is_count && (word == "-n" || word == "-np" || word == "--np")) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Binding default_binding() {
@@ -325,10 +340,8 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
     throw Error(
         fmt::format("no program was named\n  Try `{0} -n 4 ./program`, or `{0} --help`.", command));
   }
-  const auto colon = std::ranges::find(program, ":");
-  if (colon != program.end() && colon + 1 != program.end() && colon[1].starts_with("-n")) {
+  if (names_second_program(program))
     throw Error("a job runs one program, so `:` cannot be followed by another");
-  }
   given.options.local_nodes = given.local_nodes.value_or(1);
   given.options.hosts =
       context.hosts.empty() && given.read_hosts ? given.read_hosts() : context.hosts;

@@ -64,10 +64,17 @@ TEST(Options, EachMistakeIsNamed) {
       {"-n 5 -ppn 2 --local-nodes 2 prog", "do not fit"},
       {"--checkpoint-every 1s prog", "needs --protect"},
       {"-n 1 one : -n 2 other", "one program"},
+      {"-n 1 one : -wdir . other", "one program"},
+      {"-n 1 one : -x A=1 --np 2 other", "one program"},
+      {"-n 1 cut -d : -f 1 : -n 2 other", "one program"},
   };
   for (const auto& [line, message] : mistakes) {
     EXPECT_THAT([&text = line] { parse(text); }, ThrowsMessage<Error>(HasSubstr(message))) << line;
   }
+}
+
+TEST(Options, AColonMayBeAnArgument) {
+  EXPECT_THAT(parse("-n 1 sort -t : -k 2 -n list").job.command, testing::SizeIs(7));
 }
 
 TEST(Slurm, TheTimeLeftHasThreeForms) {
