@@ -28,6 +28,8 @@ namespace {
 namespace fs = std::filesystem;
 
 constexpr const char* job_record = ".tocsin-job";
+// The job has finished, and its checkpoints have been removed.
+constexpr const char* cleared_mark = ".tocsin-cleared";
 constexpr std::string_view variables_prefix = ".tocsin-inherited.";
 
 // Hosts that are started one by one may each have values of their own.
@@ -219,6 +221,20 @@ void check_no_later_run(const CheckedFolder& folder, const RunOptions& options) 
   }
 }
 
+// Unpacking a backup sets the results back, but leaves the marks that the backup does not have. It
+// also leaves files that the job made later, so it cannot simply be resumed.
+void check_no_backup_put_back(const CheckedFolder& folder, const RunOptions& options) {
+  if (!folder.has(cleared_mark)) return;
+  store::PrivateFileTable files;
+  const std::vector<store::FoundFlush> found = store::Folder(folder.route(), files).list().flushes;
+  if (std::ranges::none_of(found, &store::FoundFlush::is_committed)) return;
+  throw Error(fmt::format(
+      "the job in {} had finished, but a checkpoint has since been put back there, as from a "
+      "backup\n  To go on from a backup, empty that folder and the working folder, and unpack it "
+      "again.",
+      options.job.protect->folder));
+}
+
 }  // namespace
 
 agent::InputDigest recorded_input(const RunOptions& options) {
@@ -251,6 +267,7 @@ bool has_finished(const RunOptions& options) {
   const CheckedFolder folder(options);
   if (!folder.has(agent::finished_mark) || !folder.difference().empty()) return false;
   check_no_later_run(folder, options);
+  check_no_backup_put_back(folder, options);
   return true;
 }
 
@@ -318,6 +335,8 @@ void remove_checkpoints_if_finished(const agent::ProtectSettings& settings) {
     store::PrivateFileTable files;
     const store::Folder folder(settings.checked_folder, files);
     for (const store::FoundFlush& found : folder.list().flushes) folder.remove(found.flush);
+    if (std::ranges::none_of(folder.list().flushes, &store::FoundFlush::is_committed))
+      std::ignore = leave_mark(settings.checked_folder, cleared_mark);
   } catch (const Error&) {
     // The job has succeeded all the same.
   }

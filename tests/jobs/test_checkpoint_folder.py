@@ -66,6 +66,19 @@ def test_a_file_of_the_users_inside_a_checkpoint_stays(job, new_job):
     assert set(os.listdir(version)) == names
 
 
+@needs_images
+def test_a_backup_that_is_unpacked_over_a_finished_job_is_not_called_finished(job, tmp_path):
+    def run_again():
+        return job.wait_for_exit(job.launch(tool("mpiexec"), "-n", 2, *on_disk("saved"), ORDINARY, "files"))
+
+    save(job, "saved")
+    subprocess.run(["tar", "cf", tmp_path / "backup.tar", "saved"], cwd=job.folder, check=True)
+    (job.folder / "stop").touch()
+    assert [run_again(), run_again()] == [0, 0]
+    subprocess.run(["tar", "xf", tmp_path / "backup.tar"], cwd=job.folder, check=True)
+    assert run_again() == 1 and "has since been put back" in job.stderr
+
+
 def test_a_folder_with_an_undo_of_the_users_is_refused(run, tmp_path):
     (tmp_path / "saved").mkdir(mode=0o700)
     (tmp_path / "saved/undo").mkdir()
