@@ -9,6 +9,7 @@
 #include <cstdlib>
 #include <filesystem>
 
+#include "agent/children/async_exec.hpp"
 #include "agent/children/input_spool.hpp"
 #include "agent/code/pinned_files.hpp"
 #include "base/checksum.hpp"
@@ -20,6 +21,7 @@ namespace tocsin::launch {
 namespace {
 
 constexpr std::size_t pipe_compared_max = agent::InputDigest::head_size;
+constexpr off_t inherited_compared_max = 64 << 20;
 constexpr Duration pipe_patience = 500ms;
 
 std::uint64_t checksum_of(const std::string& text) {
@@ -57,15 +59,13 @@ std::string start_of_input() {
   return text;
 }
 
-agent::InputDigest digest_of_input_file(std::uint64_t length_max) {
-  const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+agent::InputDigest digest_of(int file, off_t start, std::uint64_t length_max) {
   RunningChecksum hash;
   Bytes block(1 << 20);
   std::uint64_t length = 0;
   while (length < length_max) {
-    const ssize_t size =
-        ::pread(STDIN_FILENO, block.data(), std::min(block.size(), length_max - length),
-                start + static_cast<off_t>(length));
+    const ssize_t size = ::pread(file, block.data(), std::min(block.size(), length_max - length),
+                                 start + static_cast<off_t>(length));
     if (size <= 0) break;
     hash.add(ByteView(block).first(size));
     length += size;
@@ -79,9 +79,35 @@ void identify_input(Inherited& inherited) {
   if (S_ISCHR(status.st_mode) && agent::InputSpool().is_empty())
     inherited.input_digests = {{.is_whole = true}};
   if (!S_ISREG(status.st_mode)) return;
-  const agent::InputDigest whole = digest_of_input_file(UINT64_MAX);
-  inherited.input_digests = {digest_of_input_file(agent::InputDigest::head_size), whole};
+  const off_t start = ::lseek(STDIN_FILENO, 0, SEEK_CUR);
+  const agent::InputDigest whole = digest_of(STDIN_FILENO, start, UINT64_MAX);
+  inherited.input_digests = {digest_of(STDIN_FILENO, start, agent::InputDigest::head_size), whole};
   if (status.st_nlink > 0 && whole.length > 0) inherited.input = whole.checksum;
+}
+
+// `3<input` names a file, as an argument does. But it may as well be a lock or a list of the
+// caller's, so the same contents under another name will do too.
+std::optional<CaseMark> mark_inherited_input(int number) {
+  struct stat status {};
+  if ((::fcntl(number, F_GETFL) & (O_ACCMODE | O_PATH)) != O_RDONLY ||
+      ::fstat(number, &status) < 0 || !S_ISREG(status.st_mode)) {
+    return std::nullopt;
+  }
+  std::error_code ignored;
+  const std::uint64_t name =
+      checksum_of(std::filesystem::read_symlink(fmt::format("/proc/self/fd/{}", number), ignored));
+  const bool has_name = status.st_nlink > 0;
+  const std::uint64_t contents = has_name && status.st_size > inherited_compared_max
+                                     ? name
+                                     : digest_of(number, 0, UINT64_MAX).checksum;
+  const std::string kind = fmt::format("descriptor-{}", number);
+  CaseMark mark = make_mark(
+      kind, contents,
+      fmt::format("had another file on descriptor {0}\n  If the job does not read that, close it, "
+                  "as by `{0}<&-`.",
+                  number));
+  if (has_name) mark.alias = make_mark(kind, name, "").name;
+  return mark;
 }
 
 }  // namespace
@@ -113,6 +139,9 @@ std::vector<CaseMark> case_marks(const RunOptions& options) {
   marks.push_back(make_mark("transport", options.libfabric ? 1 : 0,
                             fmt::format("ran with --transport {}, and can go on only so",
                                         options.libfabric ? "tcp" : "libfabric")));
+  for (const int number : agent::inheritable_descriptors()) {
+    if (std::optional<CaseMark> mark = mark_inherited_input(number)) marks.push_back(*mark);
+  }
   const Inherited& inherited = options.inherited;
   if (inherited.input)
     marks.push_back(make_mark("input", *inherited.input, "had another standard input"));

@@ -19,6 +19,7 @@ struct CaseMark {
   std::string kind;  // What the names of all marks of its kind begin with.
   std::string name;
   std::string difference;  // For the user: how a run that left another mark differed.
+  std::string alias;       // Another name, if not empty. A run leaves both, and has to find either.
 };
 
 // What the launcher has inherited. Its hosts cannot see that for themselves.

@@ -86,7 +86,8 @@ class CheckedFolder {
   // Empty if the folder's case is this one.
   [[nodiscard]] std::string difference() const {
     for (const CaseMark& mark : case_marks(options_)) {
-      if (!has(mark.name) && count_names(route(), mark.kind) > 0) return mark.difference;
+      const bool is_found = has(mark.name) || (!mark.alias.empty() && has(mark.alias));
+      if (!is_found && count_names(route(), mark.kind) > 0) return mark.difference;
     }
     return difference_in_variables();
   }
@@ -317,8 +318,10 @@ void claim_checkpoint_folder(RunOptions& options, std::size_t first_node) {
     if (!store::is_locked(folder.get(), lock)) ::unlinkat(folder.get(), lock.c_str(), 0);
   }
 
-  for (const CaseMark& mark : case_marks(options))
+  for (const CaseMark& mark : case_marks(options)) {
     options.job.protect->case_marks.push_back(mark.name);
+    if (!mark.alias.empty()) options.job.protect->case_marks.push_back(mark.alias);
+  }
   if (options.host_index.value_or(0) == 0) {
     for (const agent::InputDigest& digest : options.inherited.input_digests)
       options.job.protect->case_marks.push_back(agent::InputRecord::name_of(digest));

@@ -168,6 +168,15 @@ def test_the_input_of_another_case_may_come_in_another_way(job, first, second):
 
 
 @needs_images
+def test_a_case_may_differ_in_an_inherited_file(job):
+    """The same name will do, as for a list of the caller's that has grown. So will the same contents, as for a lock."""
+    starts = ['echo 1 >one; "$@" 3<one', 'echo 2 >two; "$@" 3<two', 'echo 1 >copy; "$@" 3<copy', 'echo 3 >>one; "$@" 3<one']
+    statuses = [job.wait_for_exit(job.launch("sh", "-c", start, "sh", tool("mpiexec"), *on_disk("saved"), "sh", "-c", "cat <&3"))
+                for start in starts]
+    assert statuses == [0, 1, 0, 0] and job.stderr.count("had another file on descriptor 3") == 1
+
+
+@needs_images
 def test_a_run_that_failed_for_want_of_input_may_be_given_some(job):
     statuses = [job.wait_for_exit(job.launch("sh", "-c", start, "sh", tool("mpiexec"), *on_disk("saved"), "grep", "one"))
                 for start in ('"$@" </dev/null', 'echo one | "$@"')]
