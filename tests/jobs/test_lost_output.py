@@ -8,6 +8,7 @@ import time
 
 import pytest
 from harness import SANITIZED, program, tool
+from harness.processes import text_of
 from recovering import checkpoints, finish, latest_restore, wait_for_checkpoint
 
 PRINTER = program("printer")
@@ -85,6 +86,19 @@ def test_no_checkpoint_is_confirmed_while_earlier_lines_wait_on_the_node(job, ma
     readers = [job.launch("cat", stdin=launcher.stdout) for launcher in launchers]
     assert job.wait() == 0 and all(reader.returncode == 0 for reader in readers)
     assert lines(4000) <= set(job.stdout.splitlines())
+
+
+def test_a_job_empties_an_old_copy_but_not_that_of_a_job_that_runs(job):
+    def start(script):
+        return job.launch(tool("mpiexec"), "--output-dir", "logs", "sh", "-c", script)
+
+    copy = job.folder / "logs/node-0.out"
+    first = start("echo early; until [ -e end ]; do sleep 0.01; done; echo late")
+    job.wait_until(lambda: text_of(copy), "the first line")
+    assert job.wait_for_exit(start("true")) == 0
+    (job.folder / "end").touch()
+    assert job.wait_for_exit(first) == 0 and copy.read_text() == "early\nlate\n"
+    assert job.wait_for_exit(start("echo new")) == 0 and copy.read_text() == "new\n"
 
 
 @protected

@@ -2,7 +2,9 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <sys/file.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include <system_error>
 
@@ -25,6 +27,14 @@ bool is_file(int descriptor) {
   return ::fstat(descriptor, &status) == 0 && S_ISREG(status.st_mode);
 }
 
+// A job that is started twice by mistake must not empty the copy of the one that runs, so each
+// keeps a shared lock on its own. Where locks do not work, a copy passes for unused.
+bool claim(int file, bool empties) {
+  const bool is_unused = ::flock(file, LOCK_EX | LOCK_NB) == 0 || errno != EWOULDBLOCK;
+  ::flock(file, LOCK_SH | LOCK_NB);
+  return !empties || !is_unused || !is_file(file) || ::ftruncate(file, 0) == 0;
+}
+
 }  // namespace
 
 Sinks::Sinks(int output, int errors)
@@ -37,10 +47,9 @@ void Sinks::open_copies(const std::string& stem, bool appends) {
   writes_files_ = true;
   copies_[0].path = stem + ".out";
   copies_[1].path = stem + ".err";
-  const int flags = O_WRONLY | O_CREAT | O_CLOEXEC | (appends ? O_APPEND : O_TRUNC);
   for (Copy& copy : copies_) {
-    copy.file = open_file_by_trusted_links(copy.path, flags);
-    copy.open_error = copy.file ? 0 : errno;
+    copy.file = open_file_by_trusted_links(copy.path, O_WRONLY | O_CREAT | O_APPEND | O_CLOEXEC);
+    copy.open_error = copy.file && claim(copy.file.get(), !appends) ? 0 : errno;
     copy.sink = LineSink(copy.file.get());
   }
 }
