@@ -1,8 +1,14 @@
 """`mpiexec --protect` through the loss of whole nodes."""
 
+import contextlib
+import os
+import signal
+from pathlib import Path
+
 import pytest
+from harness import processes
 from protecting import (ORDINARY, PROTECT, await_checkpoint, await_fresh_checkpoint, await_rollback, check_files,
-                        finish, generation, kill_after_checkpoints, kill_nodes, kill_rank, needs_images)
+                        finish, generation, kill_after_checkpoints, kill_nodes, kill_rank, needs_images, pid_of)
 
 pytestmark = needs_images
 
@@ -75,3 +81,37 @@ def test_a_frozen_node_that_wakes_after_its_eviction_changes_no_file(job):
     job.thaw_nodes(1)
     job.wait_for_output("node 1 .* evicted")
     check_files(job, 6, finish(job, 6))
+
+
+def test_a_node_that_freezes_as_it_undoes_is_not_taken_for_another_program(job):
+    def is_writing(pid):
+        with contextlib.suppress(OSError):
+            return any(link.readlink() == data and link.lstat().st_mode & 0o200 for link in Path(f"/proc/{pid}/fd").iterdir())
+        return False
+
+    def freeze_the_undoer():
+        """Kills a rank, and returns the node that was caught with the file open before the ranks ran again, if any."""
+        runs = len(job.wait_for_output("^written"))
+        tracers = {pid: node for node in range(3) for pid in job.node_pids(node) if processes.read(pid, "comm") == "tocsin-tracer\n"}
+        os.kill(pid_of(job, 1), signal.SIGKILL)
+        while job.running() and job.stdout.count("written") == runs:
+            for tracer in filter(is_writing, tracers):
+                os.kill(tracer, signal.SIGSTOP)
+                job.wait_until(lambda: processes.state(tracer) == "T", "the tracer to stop")
+                if is_writing(tracer):
+                    job.freeze_nodes(tracers[tracer])
+                    return [tracers[tracer]]
+                os.kill(tracer, signal.SIGCONT)
+        return []
+
+    data = job.folder / "data"
+    data.write_bytes(b"a" * (16 << 20))
+    script = """[ $TOCSIN_RANK != 0 ] || { dd if=/dev/zero of=data bs=16K count=1K conv=notrunc status=none; echo written; }
+                exec "$0" counts_aloud >/dev/null"""
+    job.start("sh", "-c", script, ORDINARY, ranks=3, nodes=3, flags=["--protect", "--checkpoint-every", "1h", "--stall-timeout", "5s"])
+    (node,) = job.wait_until(freeze_the_undoer, "a node to be caught in its undo")
+    runs = job.stdout.count("written")
+    job.wait_until(lambda: job.events("eviction") and job.stdout.count("written") > runs, "the others to go on")
+    job.thaw_nodes(node)
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and data.read_bytes() == bytes(16 << 20)

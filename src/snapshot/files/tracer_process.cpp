@@ -219,7 +219,7 @@ int run_tracer() {
   ::sigfillset(&all);
   ::pthread_sigmask(SIG_BLOCK, &all, nullptr);
   ::prctl(PR_SET_PDEATHSIG, SIGKILL);
-  ::prctl(PR_SET_NAME, "tocsin-tracer");
+  ::prctl(PR_SET_NAME, tracer_name);
   board::raise_priority();
   TracerProcess().run();
   return EXIT_SUCCESS;

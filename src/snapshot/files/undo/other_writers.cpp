@@ -11,21 +11,35 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-// A tracer that is on its way out has no command line, and takes its processes with it.
-bool may_trace_for(const std::string& tracer, const std::vector<std::string>& writers) {
-  std::ifstream line("/proc/" + tracer + "/cmdline");
+std::vector<std::string> command_line_of(const std::string& process) {
+  std::ifstream line("/proc/" + process + "/cmdline");
   std::vector<std::string> words;
   for (std::string word; std::getline(line, word, '\0');) words.push_back(word);
-  if (words.empty()) return true;
+  return words;
+}
+
+bool is_tracer_for(const std::vector<std::string>& words, const std::vector<std::string>& writers) {
   return words.size() == 3 && words[1] == tracer_command &&
          std::ranges::any_of(writers, [&](const auto& each) { return each.starts_with(words[2]); });
 }
 
-// The job's processes are traced. Those of a lost node may be on their way out, with their tracer
-// gone: then they have SIGKILL pending, or no memory.
+// A tracer that is on its way out has no command line, and takes its processes with it.
+bool may_trace_for(const std::string& tracer, const std::vector<std::string>& writers) {
+  const std::vector<std::string> words = command_line_of(tracer);
+  return words.empty() || is_tracer_for(words, writers);
+}
+
+// The job's processes are traced, or are tracers, which open its files to undo. Those of a lost
+// node may be on their way out, with their tracer gone: then they have SIGKILL pending, or no
+// memory.
 bool is_outsider(pid_t process, const std::vector<std::string>& writers) {
   const std::string tracer = proc_field(process, "status", "TracerPid");
   if (tracer != "0" && may_trace_for(tracer, writers)) return false;
+  // The name comes first, since the command line of a process that is stuck may not be readable.
+  if (proc_field(process, "status", "Name") == tracer_name &&
+      is_tracer_for(command_line_of(std::to_string(process)), writers)) {
+    return false;
+  }
   const auto is_killed = [&](std::string_view set) {
     const auto bits = std::strtoull(proc_field(process, "status", set).c_str(), nullptr, 16);
     return (bits >> (SIGKILL - 1) & 1) != 0;
