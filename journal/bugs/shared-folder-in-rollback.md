@@ -7,12 +7,20 @@ If the other only has it as its working folder, it is removed and made anew, and
 
 **Cause.** The undo has to remove the folder, or the repeated `mkdir` would fail.
 
-**Not fixed**, and no code was tried. To leave the folder is right for `mkdir -p`, and gives a wrong answer with status 0 for a program that writes a header only into a folder that it has just made.
-To end the job whenever a process stands in the folder would do so for every user who watches from a shell, and cannot see other hosts. The right cure hides the folder from
-this job alone until it makes it again, which needs every lookup to be traced. A resume now refuses before it has undone anything.
+**Fix.** An empty folder that is the working folder of a process outside the job is [set aside](../../src/snapshot/files/journal/aside_folders.hpp): it is renamed to `.tocsin-aside-NAME`, which the job's listings leave out.
+So is one that holds only such folders. When the job makes `NAME` again, the tracer renames that folder back in place of the call. The job thus sees exactly what it would after a removal, and the other process keeps its folder.
+If the job ends without having made it, an empty one is removed, and any other gets its name back, with a number if that is taken.
 
-**Tests.** [`sibling-in-shared-folder-ends-job`](../../tests/known_bugs/undo/sibling-in-shared-folder-ends-job) and [`rollback-removes-siblings-working-folder`](../../tests/known_bugs/undo/rollback-removes-siblings-working-folder), which are expected to fail.
+To leave the folder in place is right for `mkdir -p`, but gives a wrong answer with status 0 for a program that writes a header only into a folder that it has just made.
+To end the job would do so for every user who watches from a shell.
 
-**Cost.** None.
+**Test.** `tests/jobs/test_protect_working_folders.py`.
+
+**Cost.** One more look-up for each `mkdir`. An undo that removes a folder reads `/proc` once.
+
+**Left.** Until the job has made the folder again, the other process cannot reach it by its full path, and `getcwd` gives the hidden name.
+Only this user's processes on the host that undoes are seen ([test](../../tests/known_bugs/undo/distant-siblings-working-folder-is-removed)).
+A folder that already holds somebody else's files still ends the job ([test](../../tests/known_bugs/undo/sibling-in-shared-folder-ends-job)), and a resume is refused before it has undone anything.
+The right cure for both leaves the folder in place, and hides it from this job alone, which needs every look-up to be traced.
 
 Reproducers: `sibling-job-in-shared-mkdir-ends-job`, `rollback-removes-siblings-working-folder`.

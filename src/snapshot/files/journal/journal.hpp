@@ -36,6 +36,7 @@ namespace tocsin::snapshot::files {
 //   VERSION/renewed          Those of them with a new inode or ctime (undo/renewals.hpp).
 //   ctimes                   What files had before any undo touched them (undo/renewals.hpp).
 //   orders                   Of the folders that undos have shuffled (undo/folder_orders.hpp).
+//   aside.KEY                Leads to a folder that an undo has set aside (aside_folders.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   claim.JOB.ROUND          Whoever creates it does that round's undo. Another is for its

@@ -7,6 +7,7 @@
 #include <cstdlib>
 
 #include "base/error.hpp"
+#include "snapshot/files/journal/aside_folders.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
@@ -18,9 +19,9 @@ constexpr std::string_view label_prefix = "name.";
 // journal.hpp says what these are.
 bool belongs_to_journal(std::string_view entry) {
   constexpr auto kinds = std::to_array<std::string_view>(
-      {"accepted", "claim",    "clock",   "ctimes", "ended", "home",   "locks",
-       "name",     "oldest",   "orders",  "other",  "place", "probe",  "progress",
-       "reached",  "register", "removed", "run",    "used",  "waived", "writer"});
+      {"accepted", "aside",   "claim",  "clock", "ctimes", "ended", "home",     "locks",
+       "name",     "oldest",  "orders", "other", "place",  "probe", "progress", "reached",
+       "register", "removed", "run",    "used",  "waived", "writer"});
   return std::ranges::count(kinds, entry.substr(0, entry.find('.'))) > 0 ||
          entry.find_first_not_of("0123456789") == entry.npos;
 }
@@ -102,6 +103,7 @@ void JournalFolder::remove() const {
   // What is left by a removal that is cut short must still count as a journal.
   std::ranges::partition(entries, [this](const std::string& entry) { return entry != label(); });
   for (const std::string& entry : entries) {
+    if (entry.starts_with(aside_note_prefix)) settle_set_aside(path(entry));
     if (belongs_to_journal(entry)) remove_entry(path(entry));
   }
   ::rmdir(read_link(path()).value_or(name_).c_str());  // Somebody may have renamed it.

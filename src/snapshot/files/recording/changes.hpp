@@ -61,6 +61,7 @@ struct Create {
   std::string path;
   int error_if_taken = EEXIST;
   std::string source;  // Of a hard link, if it is given by a path.
+  std::optional<mode_t> folder_mode;
 };
 
 struct Remove {

@@ -5,6 +5,7 @@
 #include <linux/limits.h>
 #include <sys/xattr.h>
 
+#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/undo/reverse.hpp"
 
@@ -293,6 +294,7 @@ void Recorder::record_removal(const std::string& path, Call& call, Keep keep) {
   if (status.is_regular() && !removed.kept) contents_.before_removal(path);
   if (status.is_regular()) contents_.let_go_of(status.id, path);
   if (status.is_folder()) contents_.await_hidden_files(path);
+  if (status.is_folder() && status.links != 2) remove_set_aside_in(path);
   if (!removed.kept && !is_new) {
     for (const std::string& name : extended_attribute_names(path)) {
       call.journal->append(OldExtendedAttribute{path, name, extended_attribute(path, name)},

@@ -6,6 +6,7 @@
 
 #include <cstring>
 
+#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/journal/names.hpp"
 #include "snapshot/files/recording/other_names.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
@@ -45,7 +46,7 @@ std::optional<std::string> as_shown(std::string_view entries,
 
 // FUSE may be keeping a removed file for another node's tracer.
 bool is_hidden_from_job(std::string_view name) {
-  return name.starts_with(journal_prefix) || is_hidden_by_fuse(name);
+  return name.starts_with(journal_prefix) || is_set_aside(name) || is_hidden_by_fuse(name);
 }
 
 // The shortest entry has 24 bytes, and one with any pid at most 32.

@@ -12,6 +12,7 @@
 #include "board/undo_query.hpp"
 #include "snapshot/family/tracing/remote.hpp"
 #include "snapshot/family/tracing/signal_descriptors.hpp"
+#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/tracing/calls.hpp"
 #include "snapshot/files/tracing/enlistment.hpp"
 #include "snapshot/files/tracing/filter.hpp"
@@ -43,9 +44,9 @@ std::optional<user_regs_struct> registers_of(pid_t thread) {
 }
 
 // The kernel skips a trapped call whose number is -1, and leaves its result as it finds it.
-void fail_call(pid_t thread, user_regs_struct registers, int error) {
+void skip_call(pid_t thread, user_regs_struct registers, long result) {
   registers.orig_rax = -1;
-  registers.rax = -error;
+  registers.rax = result;
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
   resume(thread);
 }
@@ -209,7 +210,7 @@ void Tracer::on_trap(pid_t thread) {
       if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
       on_watched_call(thread, [&] { return watched->decode(tracee); });
     } catch (const LookupError& error) {
-      fail_call(thread, r, error.number());
+      skip_call(thread, r, -error.number());
     } catch (const JournalUnknown&) {
       waiting_.push_back(thread);
     }
@@ -290,8 +291,12 @@ void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
     const bool has_kept_link = open != nullptr && link_counts_.on_open(thread, open->file);
     return has_kept_link ? resume_until_return(thread) : resume(thread);
   }
+  const auto* create = call.may_create ? std::get_if<change::Create>(&change) : nullptr;
   calls_.emplace(thread, std::move(call));
-  resume_until_return(thread);
+  if (create == nullptr || !create->folder_mode || !bring_back(create->path, *create->folder_mode))
+    return resume_until_return(thread);
+  const std::optional<user_regs_struct> registers = registers_of(thread);
+  if (complete_call(thread, 0) && registers) skip_call(thread, *registers, 0);
 }
 
 void Tracer::contend() {

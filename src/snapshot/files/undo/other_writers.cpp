@@ -66,6 +66,16 @@ std::map<std::string, pid_t> find_other_writers(const std::vector<std::string>& 
   return found;
 }
 
+std::set<std::string> find_others_working_folders(const std::vector<std::string>& writers) {
+  std::set<std::string> found;
+  for (const std::string& name : list_folder("/proc")) {
+    const pid_t process = std::atoi(name.c_str());
+    const auto path = process > 0 ? read_link("/proc/" + name + "/cwd") : std::nullopt;
+    if (path && !found.contains(*path) && is_outsider(process, writers)) found.insert(*path);
+  }
+  return found;
+}
+
 Holders find_holders(const std::string& path, const std::vector<std::string>& writers) {
   Holders found;
   const auto is_it = [&](const std::string& descriptor) { return read_link(descriptor) == path; };

@@ -10,6 +10,8 @@
 #include <cstdio>
 #include <cstring>
 
+#include "snapshot/files/journal/aside_folders.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -92,22 +94,6 @@ void copy_extended_attributes(int from, int to) {
   }
 }
 
-// The user will want to see why a rank has crashed. Returns whether it has moved any.
-bool move_core_dumps_out_of(const Place& folder) {
-  const std::vector<std::string> names = list_folder(folder.c_str());
-  const auto is_dump = [&](const std::string& name) {
-    return is_core_dump(join(folder.name(), name));
-  };
-  if (names.empty() || !std::ranges::all_of(names, is_dump)) return false;
-  return std::ranges::all_of(names, [&](const std::string& name) {
-    const Place dump(join(folder.name(), name));
-    std::string target = join(parent_of(folder.name()), name);
-    for (int count = 1; Place(target).status(); ++count)
-      target = join(parent_of(folder.name()), fmt::format("{}.{}", name, count));
-    return ::rename(dump.c_str(), Place(target).c_str()) == 0;
-  });
-}
-
 }  // namespace
 
 bool is_core_dump(const std::string& path) {
@@ -118,6 +104,21 @@ bool is_core_dump(const std::string& path) {
   Elf64_Ehdr header{};
   return ::read(file.get(), &header, sizeof header) == sizeof header &&
          std::memcmp(&header.e_ident[0], ELFMAG, SELFMAG) == 0 && header.e_type == ET_CORE;
+}
+
+void move_core_dumps_out_of(const Place& folder) {
+  const std::vector<std::string> names = list_folder(folder.c_str());
+  const auto is_dump = [&](const std::string& name) {
+    return is_core_dump(join(folder.name(), name));
+  };
+  if (!std::ranges::all_of(names, is_dump)) return;
+  for (const std::string& name : names) {
+    const Place dump(join(folder.name(), name));
+    std::string target = join(parent_of(folder.name()), name);
+    for (int count = 1; Place(target).status(); ++count)
+      target = join(parent_of(folder.name()), fmt::format("{}.{}", name, count));
+    ::rename(dump.c_str(), Place(target).c_str());
+  }
 }
 
 Descriptor open_to_undo(int handle, const std::string& path) {
@@ -167,7 +168,9 @@ void reverse(const Created& record) {
   const Place place(record.path);
   if (!place.status() || std::remove(place.c_str()) == 0 || errno == ENOENT) return;
   if (errno != ENOTEMPTY && errno != EEXIST) throw_system_error("remove " + record.path);
-  if (move_core_dumps_out_of(place) && ::rmdir(place.c_str()) == 0) return;
+  remove_set_aside_in(place.c_str());
+  move_core_dumps_out_of(place);
+  if (::rmdir(place.c_str()) == 0) return;
   const std::vector<std::string> names = list_folder(place.c_str());
   throw_folder_in_use(join(record.path, names.empty() ? "" : names.front()));
 }

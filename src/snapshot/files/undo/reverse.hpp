@@ -39,5 +39,7 @@ void make_pipe_like(const Status& status, const Place& place);
 // The kernel writes these, so they have no records. One does not keep its folder from being
 // removed.
 [[nodiscard]] bool is_core_dump(const std::string& path);
+// If it holds nothing else. The user will want to see why a rank has crashed.
+void move_core_dumps_out_of(const Place& folder);
 
 }  // namespace tocsin::snapshot::files

@@ -5,6 +5,7 @@
 
 #include <ranges>
 
+#include "snapshot/files/journal/aside_folders.hpp"
 #include "snapshot/files/recording/name_locks.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/foreign_changes.hpp"
@@ -80,7 +81,7 @@ void check_made_folders(const Lineage& lineage) {
     if (!name.is_sure || name.file == nullptr || name.file->is_old) continue;
     if (name.file->last.type() != S_IFDIR || ::access(path.c_str(), R_OK) != 0) continue;
     for (const std::string& entry : list_folder(path)) {
-      if (!known.contains(entry) && !is_core_dump(join(path, entry)))
+      if (!known.contains(entry) && !is_set_aside(entry) && !is_core_dump(join(path, entry)))
         throw_folder_in_use(join(path, entry));
     }
   }

@@ -1,0 +1,113 @@
+"""A rollback takes away the folders that the job has made, and somebody else may be working in one."""
+
+import contextlib
+import os
+import subprocess
+
+import pytest
+from protecting import kill_rank, needs_images
+from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, save_at
+from test_protect_resuming import next_run  # noqa: F401
+
+pytestmark = needs_images
+
+
+@contextlib.contextmanager
+def sibling_in(folder):
+    """Yields a function that has it write its result."""
+    with subprocess.Popen(["sh", "-c", "read _ && echo theirs > theirs"], cwd=folder, stdin=subprocess.PIPE) as sibling:
+        def write():
+            sibling.communicate(b"\n")
+            assert sibling.returncode == 0
+
+        yield write
+
+
+def go_back(job):
+    """Leaves the job at gate a, to which it has gone back from gate b."""
+    (job.folder / "a").unlink()
+    kill_rank(job, 0)
+    job.wait_until(lambda: any(event.get("state") == "restored" for event in job.events("checkpoint")), "the job to go on")
+    assert not (job.folder / "results").exists()
+
+
+def hidden_in(folder):
+    return list(folder.rglob(".tocsin-*"))
+
+
+@pytest.mark.parametrize("making, place", [
+    ("mkdir results", "results"),
+    ("mkdir results results/one; mkdir -m 700 results/one/two", "results/one/two"),
+    ("mkdir draft; mv draft results; mkdir later", "results"),
+], ids=["plain", "nested", "renamed"])
+@pytest.mark.parametrize("writes_meanwhile", [False, True])
+def test_the_job_makes_the_same_folder_again(job, making, place, writes_meanwhile):
+    is_unseen = "test ! -e results && ! ls -A | grep -e results -e draft"
+    job.start(STEPS, "@a", f"1:{is_unseen} && {making} && echo ours >> {place}/ours", "@b", ranks=2, nodes=2, flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    with sibling_in(job.folder / place) as write:
+        go_back(job)
+        if writes_meanwhile:
+            write()
+        (job.folder / "a").touch()
+        (job.folder / "b").touch()
+        assert job.wait() == 0
+        if not writes_meanwhile:
+            write()
+    assert {path.name: path.read_text() for path in (job.folder / place).iterdir()} == {"ours": "ours\n", "theirs": "theirs\n"}
+    assert hidden_in(job.folder) == []
+
+
+def test_a_core_dump_there_changes_nothing(job):
+    job.start(STEPS, "@a", "0:mkdir results", "@b", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    (job.folder / "results/core").write_bytes(b"\x7fELF".ljust(16, b"\0") + b"\4".ljust(48, b"\0"))
+    with sibling_in(job.folder / "results") as write:
+        kill_rank(job, 0)
+        (job.folder / "b").touch()
+        assert job.wait() == 0
+        write()
+    assert os.listdir(job.folder / "results") == ["theirs"] and (job.folder / "core").exists()
+
+
+def test_a_job_that_resumes_makes_the_same_folder_too(next_run):
+    def start():
+        return next_run().start(STEPS, "@a", "0:mkdir results", "@b", flags=ON_DISK)
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    with sibling_in(job.folder / "results") as write:
+        kill_all(job)
+        (job.folder / "b").touch()
+        assert start().wait() == 0
+        write()
+    assert os.listdir(job.folder / "results") == ["theirs"]
+
+
+@pytest.mark.parametrize("is_used", [False, True])
+def test_a_folder_that_the_job_does_not_make_again_stays_only_with_their_files(job, is_used):
+    job.start(STEPS, "@a", "0:test -e b || mkdir results results/one", "@b", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    with sibling_in(job.folder / "results/one") as write:
+        go_back(job)
+        if is_used:
+            write()
+        (job.folder / "b").touch()
+        (job.folder / "a").touch()
+        assert job.wait() == 0
+    assert (job.folder / "results").exists() == (job.folder / "results/one/theirs").exists() == is_used
+    assert hidden_in(job.folder) == []
+
+
+def test_such_a_folder_does_not_keep_the_job_from_removing_the_one_above(job):
+    job.start(STEPS, "0:mkdir scratch", "@a", "0:mktemp -d -p scratch", "@b", "0:rm -r scratch", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    with sibling_in(next((job.folder / "scratch").iterdir())):
+        kill_rank(job, 0)
+        (job.folder / "b").touch()
+        assert job.wait() == 0
