@@ -4,12 +4,14 @@
 
 **Found by.** An independent tester of jobs over ssh.
 
-**Cause.** By reading: the first host had taken over the lost ranks, and saved one list of outputs for both of its logical nodes. `FileRollback::expect` gives that list to every host that runs any of them.
+**Cause.** The first host had taken over the lost ranks, and saved one list of outputs for both of its logical nodes. Every host that resumed any of them looked for all of those files.
 
-**Fix.** None was tried; it was found too late. The list would have to say whose each output is.
+**Fix.** Each output's state names the logical nodes whose processes have changed it, have opened it for writing, or had it open at a cut. A host answers only for the outputs of the nodes that it runs.
 
-**Test.** [`local-log-after-node-loss-blocks-resume`](../../tests/known_bugs/undo/local-log-after-node-loss-blocks-resume), which is expected to fail.
+**Test.** `tests/jobs/test_protect_own_outputs.py`.
 
-**Cost.** None.
+**Cost.** A few bytes for each output in a checkpoint, whose format has changed.
 
-Reproducers: the test.
+**Left.** A rank that has written to the own disk of the host that took it over cannot go home without that file, and is refused as before. A file that a spawned process wrote before it ended counts as that of all its host's nodes.
+
+Reproducers: `local-log-after-node-loss-blocks-resume`.

@@ -127,12 +127,12 @@ void FileRollback::quiesce(const files::Quiesce& quiesce, const Lifetime& caller
 void FileRollback::expect(const std::vector<HostFiles>& outputs,
                           const protocol::Placement& placement) {
   refresh_ = {.lacks_disks = lacks_disks_};
+  for (const protocol::Placement::Block& block : placement.blocks()) {
+    if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
+  }
   for (const HostFiles& host : outputs) {
     if (host.states.empty()) continue;
-    const bool runs_here = std::ranges::any_of(placement.blocks(), [&](const auto& block) {
-      return block.host == context_.settings.self &&
-             std::ranges::count(host.logical_nodes, block.node) > 0;
-    });
+    const bool runs_here = refresh_.runs_any_of(host.logical_nodes);
     (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
     refresh_.resumes = host.job != context_.settings.job;
   }

@@ -85,7 +85,7 @@ std::optional<Obstacle> HostSnapshot::on_report(ProcessId process,
 }
 
 // Only now does nobody write to the shared regions, or to the files.
-void HostSnapshot::save(const snapshot::files::Cut& cut, Handler done) {
+void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
   begin_step(parts_.size() + 1, std::move(done));  // The images, and the cut.
   parking_timeout_.stop();
   // Once the input has ended, the image holds what is left of it.
@@ -99,6 +99,7 @@ void HostSnapshot::save(const snapshot::files::Cut& cut, Handler done) {
     CheckpointMessage order{Kind::save, placement().rank_of(id) == 0 ? position : 0};
     if (const Process* process = services_.attempt.local_processes().find(id)) {
       process->output.save_unfinished_lines(order.characters);
+      cut.families.push_back({process->pid(), placement().logical(id).node});
     }
     if (!services_.channels.send(id, order, std::array{part.buffer.file.get()})) {
       flush_output();

@@ -24,7 +24,7 @@ class HostSnapshot {
   // A process waits up to `patience` for an obstacle to pass.
   void park(Duration patience, Handler done);
   // Once every host has parked: has the processes write their images, and cuts the files.
-  void save(const snapshot::files::Cut& cut, Handler done);
+  void save(snapshot::files::Cut cut, Handler done);
   // The processes stay parked, and the job will go on from this checkpoint with nothing repeated.
   void halt() { withhold_unfinished_lines(true); }
   void resume();

@@ -2,6 +2,7 @@
 // that the others may overtake a Forget.
 #pragma once
 
+#include <algorithm>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -52,15 +53,24 @@ struct ListEntry {
   static auto fields(auto& self) { return std::tie(self.name, self.target); }
 };
 
+// A child of the agent, and the logical node that it and its descendants belong to.
+struct FamilyNode {
+  int first = 0;
+  NodeId node{};
+
+  static auto fields(auto& self) { return std::tie(self.first, self.node); }
+};
+
 // Changes from now on come after `version`. No rank may run until every node has answered. The
 // answer has a manifest, and outputs if the journal is durable.
 struct Cut {
   std::uint64_t version = 0;
   bool precedes_departure = false;  // This node signs each journal that it can reach.
   bool is_leaving = false;          // The answer has the paths that its processes hold.
+  std::vector<FamilyNode> families;
 
   static auto fields(auto& self) {
-    return std::tie(self.version, self.precedes_departure, self.is_leaving);
+    return std::tie(self.version, self.precedes_departure, self.is_leaving, self.families);
   }
 };
 
@@ -121,17 +131,21 @@ struct Refresh {
   // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
-  bool resumes = false;      // The version is an earlier job's, so its files are checked.
-  bool lacks_disks = false;  // Of the hosts that had saved the version that the job began from.
+  bool resumes = false;       // The version is an earlier job's, so its files are checked.
+  bool lacks_disks = false;   // Of the hosts that had saved the version that the job began from.
+  std::vector<NodeId> nodes;  // The logical ones that now run here.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
+  [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
+    return std::ranges::find_first_of(nodes, some) != nodes.end();
+  }
   // They name the register of runs that this host is to use.
   [[nodiscard]] const Bytes& first_outputs() const {
     return (outputs.empty() ? other_outputs : outputs).front();
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.resumes, self.lacks_disks);
+    return std::tie(self.outputs, self.other_outputs, self.resumes, self.lacks_disks, self.nodes);
   }
 };
 

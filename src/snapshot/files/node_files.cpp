@@ -134,7 +134,11 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      code_.on_opened(path);
                    },
                .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
-               .after_recording = std::bind_front(&Outputs::after_recording, &outputs_),
+               .after_recording =
+                   [this](const change::Change& change, pid_t thread) {
+                     outputs_.after_recording(change,
+                                              [&] { return tracer_.families().first_of(thread); });
+                   },
                .on_call_succeeded = [this] { outputs_.on_call_succeeded(); },
                .digest_of = std::bind_front(&InputDigests::of, &digests_),
                .handle_of_input = std::bind_front(&InputDigests::handle_of, &digests_),
@@ -173,7 +177,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   digests_.start_version();
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
-                     .outputs = save_outputs(),
+                     .outputs = save_outputs(cut),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>(),
                      .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes(), digests_)
@@ -193,20 +197,21 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
   return {};
 }
 
-Bytes NodeFiles::save_outputs() {
+Bytes NodeFiles::save_outputs(const Cut& cut) {
   if (!outputs_.is_durable()) return {};
   std::map<std::string, int> open_files;
   for (const pid_t process : tracer_.processes()) {
     for (const std::string& descriptor : descriptors_of(process)) {
       const std::optional<std::string> path = read_link(descriptor);
       if (!path || !outputs_.states().knows(*path)) continue;
+      outputs_.states().on_used(*path, tracer_.families().first_of(process));
       const int flags = flags_of(process, descriptor);
       // It counts as appended to only if it is through every descriptor that writes.
       const int use = (flags & O_ACCMODE) == O_RDONLY ? O_APPEND : flags;
       open_files.try_emplace(*path, use).first->second &= use;
     }
   }
-  return outputs_.states().save(open_files);
+  return outputs_.states().save(open_files, cut.families);
 }
 
 // What a process has open, mapped or locked, it keeps in the new version with no call that is

@@ -54,7 +54,7 @@ class NodeFiles {
   Work on(const Finish& finish);
 
   void for_each_to_undo(const Undo& request, decltype(undo)& action);
-  [[nodiscard]] Bytes save_outputs();
+  [[nodiscard]] Bytes save_outputs(const Cut& cut);
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
 

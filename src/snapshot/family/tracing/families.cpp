@@ -325,6 +325,11 @@ std::optional<int> Families::on_signal(pid_t thread, int signal) {
   return family != nullptr ? family->on_signal(thread, signal) : signal;
 }
 
+pid_t Families::first_of(pid_t thread) const {
+  const Family* family = find(processes_.contains(thread) ? thread : status_field(thread, "Tgid:"));
+  return family != nullptr ? family->first() : 0;
+}
+
 Family* Families::find(pid_t process) const {
   const auto found = processes_.find(process);
   return found != processes_.end() ? found->second.family.get() : nullptr;

@@ -63,6 +63,8 @@ class Families {
   // For a file that `thread` is about to open, and may read. Throws Error if it must not.
   void before_open(pid_t thread, const std::string& path);
   void on_changed_by_job(const std::string& path) { samples_.on_changed_by_job(path); }
+  // Of the family that `thread` is in. Zero if it has gone.
+  [[nodiscard]] pid_t first_of(pid_t thread) const;
 
   // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
   // is then continued from here.

@@ -164,6 +164,29 @@ std::vector<OutputState> decode(const std::vector<Bytes>& parts) {
   return states;
 }
 
+// All of them. The first so many are those of the ranks that now run here.
+std::pair<std::vector<OutputState>, std::size_t> states_in(const Refresh& refresh) {
+  std::vector<OutputState> states = decode(refresh.outputs);
+  const auto others = std::ranges::stable_partition(states, [&](const OutputState& state) {
+    return state.nodes.empty() || refresh.runs_any_of(state.nodes);
+  });
+  const std::size_t own_count = states.size() - others.size();
+  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  return {std::move(states), own_count};
+}
+
+// A family that has ended may have been of any node.
+void add_nodes(OutputState& state, const std::set<pid_t>& users,
+               const std::vector<FamilyNode>& families) {
+  const bool are_all_there = std::ranges::all_of(users, [&](pid_t user) {
+    return std::ranges::count(families, user, &FamilyNode::first) > 0;
+  });
+  for (const auto& [first, node] : families) {
+    if ((!are_all_there || users.contains(first)) && std::ranges::count(state.nodes, node) == 0)
+      state.nodes.push_back(node);
+  }
+}
+
 }  // namespace
 
 OutputStates::OutputStates(const Journals& journals, const Settings& settings)
@@ -179,10 +202,18 @@ OutputStates::OutputStates(const Journals& journals, const Settings& settings)
       signs_other_registers_(settings.durable && index_of(settings.host) == 0) {}
 
 void OutputStates::on_change(const Journal& journal, const std::string& path) {
-  known_[path] = {{path, journal.folder(), writer_}, ++change_count_};
+  Known& known = known_[path];
+  known = {.state = {path, journal.folder(), writer_, {}, {}, 0, std::move(known.state.nodes)},
+           .order = ++change_count_,
+           .families = std::move(known.families)};
   // The job has made it anew, and may yet remove it.
   if (const auto doubt = doubts_.find(path); doubt != doubts_.end() && !doubt->second.found)
     doubts_.erase(doubt);
+}
+
+void OutputStates::on_used(const std::string& path, pid_t family) {
+  if (const auto known = known_.find(path); known != known_.end())
+    known->second.families.insert(family);
 }
 
 // The call may yet fail, so the old names stay until `save` finds them gone.
@@ -288,7 +319,8 @@ bool OutputStates::bring_up_to_date(Known& known) {
   return true;
 }
 
-Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
+Bytes OutputStates::save(const std::map<std::string, int>& open_files,
+                         const std::vector<FamilyNode>& families) {
   std::vector<Known> newest_first;
   for (Known& known : known_ | std::views::values) newest_first.push_back(std::move(known));
   std::ranges::sort(newest_first, std::greater(), &Known::order);
@@ -303,6 +335,7 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files) {
     std::size_t& count = is_open ? open_count : closed_count;
     if (count == (is_open ? open_max_ : closed_max_) || !bring_up_to_date(known)) continue;
     ++count;
+    add_nodes(known.state, std::exchange(known.families, {}), families);
     known.state.use = !is_open                         ? Use::closed
                       : (open->second & O_APPEND) != 0 ? Use::appending
                                                        : Use::writing;
@@ -381,9 +414,7 @@ std::set<std::string> OutputStates::journals_of(const Refresh& refresh) {
 }
 
 void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const {
-  std::vector<OutputState> states = decode(refresh.outputs);
-  const std::size_t own_count = states.size();
-  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  const auto [states, own_count] = states_in(refresh);
   const StatesByPath by_path = index_by_path(states);
   const std::vector<TimeRange> unrecorded = unrecorded_times(refresh);
   for (const OutputState& state : states | std::views::take(own_count)) {
@@ -402,9 +433,7 @@ void OutputStates::check_ahead(const Refresh& refresh, Forecast& forecast) const
 }
 
 std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
-  std::vector<OutputState> states = decode(refresh.outputs);
-  const std::size_t own_count = states.size();
-  std::ranges::move(decode(refresh.other_outputs), std::back_inserter(states));
+  const auto [states, own_count] = states_in(refresh);
   const StatesByPath by_path = index_by_path(states);
 
   unrecorded_ = unrecorded_times(refresh);

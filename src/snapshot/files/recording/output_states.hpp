@@ -26,9 +26,13 @@ struct OutputState {
   Use use = Use::closed;
   Stamp stamp;
   std::uint64_t fingerprint = 0;
+  // The logical nodes that have used it. A host that has taken over another's ranks saves one list,
+  // and they may be apart again when the job resumes. Empty stands for all of that host's.
+  std::vector<NodeId> nodes;
 
   static auto fields(auto& self) {
-    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.fingerprint);
+    return std::tie(self.path, self.journal, self.writer, self.use, self.stamp, self.fingerprint,
+                    self.nodes);
   }
 };
 
@@ -54,8 +58,9 @@ struct OutputState {
 class OutputStates {
   struct Known {
     OutputState state;
-    std::uint64_t order = 0;  // Among the changes.
-    bool is_stale = true;     // The job has changed it since its fingerprint was taken.
+    std::uint64_t order = 0;   // Among the changes.
+    bool is_stale = true;      // The job has changed it since its fingerprint was taken.
+    std::set<pid_t> families;  // That have used it since the last cut.
   };
 
   // A closed output that is not as the job left it. Any host may be the next to open it.
@@ -71,6 +76,8 @@ class OutputStates {
   OutputStates(const Journals& journals, const Settings& settings);
 
   void on_change(const Journal& journal, const std::string& path);
+  // `family` is its first process.
+  void on_used(const std::string& path, pid_t family);
   void on_rename(const std::string& from, const std::string& to);
   void on_new_journal(const NewJournal& made) const { register_.list(made.entries); }
   void on_home_commit(Journal::Reach reach) { register_.note_reach(reach); }
@@ -89,7 +96,8 @@ class OutputStates {
   }
   [[nodiscard]] bool knows(const std::string& path) const { return known_.contains(path); }
   // For a checkpoint. `open_files` has the flags of each file that is open.
-  [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files);
+  [[nodiscard]] Bytes save(const std::map<std::string, int>& open_files,
+                           const std::vector<FamilyNode>& families);
   // The entries of the journals that the job has begun to use since `save` gave this. Throws Error.
   [[nodiscard]] static std::vector<ListEntry> journals_since(const Bytes& saved);
   // The job is about to run, afresh or from a checkpoint that it has accepted.

@@ -32,6 +32,7 @@ std::optional<FileId> id_if_last_name(const std::string& path) {
 }  // namespace
 
 void Outputs::before_recording(const change::Change& change) {
+  changed_.clear();
   if (const auto* open = std::get_if<change::Open>(&change)) states_.before_open(*open);
   if (const auto* write = std::get_if<change::Write>(&change)) states_.before_write(write->file);
   const auto* map = std::get_if<change::Map>(&change);
@@ -67,14 +68,20 @@ void Outputs::on_moved(const std::string& from, const std::string& to) {
   unsynced_.add_moved_in(to);
 }
 
-void Outputs::after_recording(const change::Change& change) {
+void Outputs::after_recording(const change::Change& change,
+                              const std::function<pid_t()>& find_family) {
   doomed_.reset();
   if (const auto* remove = std::get_if<change::Remove>(&change); remove != nullptr && durable_) {
     doomed_ = id_if_last_name(remove->path);
   }
   const auto* open = std::get_if<change::Open>(&change);
-  if (open != nullptr && (open->flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY)
+  if (open != nullptr && (open->flags & (O_ACCMODE | O_CREAT | O_TRUNC)) != O_RDONLY) {
     sync_if_ignored(open->file);
+    // Its writes may fall within another family's burst.
+    if (states_.knows(open->file)) changed_.push_back(open->file);
+  }
+  const pid_t family = changed_.empty() ? 0 : find_family();
+  for (const std::string& path : changed_) states_.on_used(path, family);
   if (const auto* create = std::get_if<change::Create>(&change)) sync_if_ignored(create->path);
   const auto* rename = std::get_if<change::Rename>(&change);
   if (rename == nullptr) return;
@@ -107,6 +114,7 @@ void Outputs::on_rename(const std::string& from, const std::string& to) {
 
 void Outputs::on_change(const Journal& journal, const std::string& path) {
   if (durable_) states_.on_change(journal, path);
+  if (durable_) changed_.push_back(path);
   if (durable_ && !journal.is_networked()) unsynced_.add(path);
   add_sample(journal.folder(), path);
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <map>
 #include <set>
 
@@ -19,7 +20,7 @@ class Outputs {
   // must not.
   void before_recording(const change::Change& change);
   void on_change(const Journal& journal, const std::string& path);
-  void after_recording(const change::Change& change);
+  void after_recording(const change::Change& change, const std::function<pid_t()>& find_family);
   // For a call by path.
   void on_call_succeeded();
   // Files that are not rolled back must outlast a loss of power all the same.
@@ -48,7 +49,8 @@ class Outputs {
   const Journals& journals_;
   bool durable_;
   Unsynced unsynced_;
-  std::optional<FileId> doomed_;  // By the call that is under way, if it succeeds.
+  std::optional<FileId> doomed_;      // By the call that is under way, if it succeeds.
+  std::vector<std::string> changed_;  // By the call that is being recorded.
   OutputStates states_;
   std::map<std::string, Samples> samples_;  // By journal.
 };

@@ -283,7 +283,7 @@ void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
     write->pushed_by = offsets_.begin_write(thread, write->size);
   handlers_.before_recording(change);
   Recorder::Call call = recorder_.before(change);
-  handlers_.after_recording(change);
+  handlers_.after_recording(change, thread);
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {
     handlers_.on_opened(open->file);
   }

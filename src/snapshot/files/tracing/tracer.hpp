@@ -36,7 +36,7 @@ class Tracer {
     std::function<void(const std::string& path)> on_opened;
     // For each call that is to run. The first may throw Error.
     std::function<void(const change::Change&)> before_recording;
-    std::function<void(const change::Change&)> after_recording;
+    std::function<void(const change::Change&, pid_t thread)> after_recording;
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
     std::function<image::InputDigest(const std::string& link)> digest_of;
@@ -79,6 +79,7 @@ class Tracer {
   // No recorded change is under way.
   [[nodiscard]] bool is_idle() const { return calls_.empty(); }
   [[nodiscard]] const std::set<pid_t>& processes() const { return processes_; }
+  [[nodiscard]] const family::Families& families() const { return families_; }
 
  private:
   void begin_round();
