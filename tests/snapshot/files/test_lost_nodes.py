@@ -42,6 +42,48 @@ def test_a_lost_nodes_changes_are_undone_by_another(new_cluster, folder):
     assert tree(folder, times=True) == before
 
 
+STALLS_IN_SECOND_MARK = """
+#include <stdio.h>
+#include <string.h>
+#include <unistd.h>
+int fsync(int file) {
+  static int count;
+  char link[64], path[4096] = "";
+  sprintf(link, "/proc/self/fd/%d", file);
+  if (readlink(link, path, sizeof path - 1) > 0 && strstr(path, "/marks.") && ++count == 2 && unlink("../armed") == 0)
+    for (;;) pause();
+  return 0;
+}
+"""
+
+
+@pytest.mark.parametrize("then", ["true", "echo three >> log"], ids=["last", "followed"])
+def test_a_tracer_that_dies_as_it_records_one_write_has_not_forgotten_another(new_node, folder, tmp_path, then):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", tmp_path / "stalls.so"], input=STALLS_IN_SECOND_MARK,
+                   text=True, check=True)
+    stalls = ["env", f"ASAN_OPTIONS={os.environ.get('ASAN_OPTIONS', '')}:verify_asan_link_order=0",
+              f"LD_PRELOAD={tmp_path}/stalls.so"]
+    (folder / "log").write_text("old\n")
+    os.utime(folder / "log", (0, 0))
+    (tmp_path / "armed").touch()
+    cluster = Cluster([new_node(folder, 0, durable=True), new_node(folder, 1, durable=True, enter=stalls)])
+    workers = [cluster[1].worker() for _ in range(2)]
+    for worker in workers:
+        worker("log = os.open('log', os.O_WRONLY | os.O_APPEND)")
+    # The tracer then finds both calls at once, and so comes to the second before the first has returned.
+    os.kill(cluster[1].tracer, signal.SIGSTOP)
+    wait_until(lambda: processes.state(cluster[1].tracer) == "T")
+    for worker in workers:
+        worker.send("os.write(log, b'new')")
+        wait_until(lambda: processes.state(worker.pid) == "t")
+    os.kill(cluster[1].tracer, signal.SIGCONT)
+    wait_until(lambda: not (tmp_path / "armed").exists() and (folder / "log").read_text() == "old\nnew")
+    crash(cluster, cluster[1])
+    cluster[0].shell(then)
+    cluster.roll_back(0)
+    assert (folder / "log").read_text() == "old\n"
+
+
 def test_a_file_on_a_lost_nodes_own_disk_is_named(new_node, folder, tmp_path):
     (tmp_path / "disk").mkdir()
     cluster = Cluster([new_node(folder, 0), new_node(tmp_path / "disk", 1)])

@@ -45,6 +45,7 @@ void MarkWriter::set(Mark mark) {
     renew(slot, mark);
   }
   mark.is_last = synchronous_ && slot.syncs_each_write;
+  slot.may_change = mark.may_change;
   write(slot, mark);
 }
 
@@ -56,6 +57,7 @@ void MarkWriter::renew(Slot& slot, Mark mark) {
   slot.granted =
       slot.syncs_each_write ? needed : Growth{with_slack(needed.appended), with_slack(needed.end)};
   mark.may_change = mark.is_mapped;  // It may still be on the disk long after this write.
+  mark.omits_write = slot.may_change;
   write(slot, mark);
   sync_file(file_.get(), path_);
   synced_at_ = Clock::now();

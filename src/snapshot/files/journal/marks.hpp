@@ -23,11 +23,13 @@ struct Mark {
   bool is_networked = false;
   Growth granted;
   bool is_last = false;  // No further write starts until a newer mark is on the disk.
+  // It is being synced, and so lacks `may_change`, though an earlier write is still under way.
+  bool omits_write = false;
 
   friend bool operator==(const Mark&, const Mark&) = default;
   static auto fields(auto& self) {
     return std::tie(self.start_time, self.so_far, self.may_change, self.is_mapped,
-                    self.is_networked, self.granted, self.is_last);
+                    self.is_networked, self.granted, self.is_last, self.omits_write);
   }
 };
 
@@ -49,6 +51,7 @@ class MarkWriter {
     std::uint64_t offset = 0;
     Growth granted;
     bool syncs_each_write = true;
+    bool may_change = false;  // As the last mark said.
   };
 
   void renew(Slot& slot, Mark mark);

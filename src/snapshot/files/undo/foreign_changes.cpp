@@ -284,10 +284,15 @@ class Audit {
            (step.mark->is_last || !history_.is_of_earlier_job(step));
   }
 
+  // For a burst that has a mark. One that is not the last may be older than the end of that write.
+  [[nodiscard]] bool was_writing(const Step& step) const {
+    return step.mark->may_change || (step.mark->omits_write && has_last_mark(step));
+  }
+
   // Null if it is not known exactly how the burst has left the file.
   [[nodiscard]] const BurstEnd* end_of(const Step& step) const {
     if (step.outcome == Outcome::succeeded) return &step.end;
-    return has_last_mark(step) && !step.mark->may_change ? &step.mark->so_far : nullptr;
+    return has_last_mark(step) && !was_writing(step) ? &step.mark->so_far : nullptr;
   }
 
   // For a burst with no known end. Its growth is counted in `size_max`.
@@ -298,8 +303,8 @@ class Audit {
       return is_within(stamp.modified_ns, step.marked_ns,
                        mapping_slack + (mark->is_networked ? networked_slack : 0s));
     }
-    return mark->may_change || is_within(stamp.modified_ns, step.marked_ns,
-                                         mark->is_networked ? networked_slack : burst_slack);
+    return was_writing(step) || is_within(stamp.modified_ns, step.marked_ns,
+                                          mark->is_networked ? networked_slack : burst_slack);
   }
 
   [[nodiscard]] std::uint64_t size_max(const File& file) const {
