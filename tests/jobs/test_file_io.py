@@ -47,6 +47,12 @@ def test_a_death_ends_a_collective_write_and_what_was_synced_stays(run, victim):
     assert job.status == 0 and len(job.records("passed")) == 3
 
 
+def test_the_shared_pointer_outlasts_a_close_that_a_death_has_failed(run):
+    job = run(program("file_io"), "shared_write_after_a_failed_close", ranks=3, nodes=3)
+    assert job.status == 0 and (job.folder / "data").read_text() == "ab"
+    assert not list(job.folder.glob(".tocsin-*"))
+
+
 ATOMIC_MODE, SHARED_POINTER = range(2)
 
 

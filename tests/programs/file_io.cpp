@@ -394,6 +394,20 @@ void death_while_writing() {
   }
 }
 
+// Rank 1 first uses the pointer when rank 0 has closed the file.
+void shared_write_after_a_failed_close() {
+  MPI_File file = open_file("data");
+  if (world_rank != 2) signal_file("opened" + std::to_string(world_rank));
+  await_file("opened0");
+  await_file("opened1");
+  die_if(world_rank == 2);
+  if (world_rank == 1) await_file("closed");
+  CHECK_OK(MPI_File_write_shared(file, &"ab"[world_rank], 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  await_deaths(MPI_COMM_WORLD, 1);
+  CHECK(is_fault(MPI_File_close(&file)));
+  signal_file("closed");
+}
+
 void revoke_ends_a_collective() {
   MPI_File file = open_file("data");
   synchronize();
@@ -628,6 +642,7 @@ int main(int argc, char** argv) {
                        SCENARIO(representations),
                        SCENARIO(errors),
                        SCENARIO(death_while_writing),
+                       SCENARIO(shared_write_after_a_failed_close),
                        SCENARIO(revoke_ends_a_collective),
                        SCENARIO(large_etype),
                        SCENARIO(writes_after_a_restart),

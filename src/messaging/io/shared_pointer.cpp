@@ -42,4 +42,9 @@ void SharedPointer::close(bool removes_file) {
   if (has_told_agent_) agent_->send(board::TemporaryFile{path_, false});
 }
 
+void SharedPointer::abandon() {
+  file_.reset();
+  agent_->send(board::TemporaryFile{path_});
+}
+
 }  // namespace tocsin::io

@@ -26,6 +26,9 @@ class SharedPointer {
   void on_restored();
   // Once all ranks are done with the pointer. At least one has to remove its file.
   void close(bool removes_file);
+  // Other ranks may still move the pointer, and would begin anew if its file were gone. So this
+  // leaves that for the agent to remove when the job ends.
+  void abandon();
 
  private:
   // A record from before the last `reset` is void, which spares `reset` any access to the file.

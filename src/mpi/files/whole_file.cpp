@@ -172,8 +172,8 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   return {};
 }
 
-// The file is synced and closed even if a member has died. Then every survivor removes the files
-// that are to go, since rank 0 may be the dead one.
+// The file is synced and closed even if a member has died. Then every survivor removes it, if it
+// is to go, since rank 0 may be the dead one.
 Result file_close(MPI_File& fh) {
   const std::unique_ptr<File> file = remove_file(fh);
   const bool is_deleted = (file->amode & MPI_MODE_DELETE_ON_CLOSE) != 0;
@@ -183,7 +183,11 @@ Result file_close(MPI_File& fh) {
   note_closed_by_all(*file);
   file->comm->engine().agent_client().await_lease();
   const bool removes = file->comm->rank() == 0 || !result.status.ok();
-  file->shared_pointer.close(removes);
+  if (result.status.ok()) {
+    file->shared_pointer.close(removes);
+  } else {
+    file->shared_pointer.abandon();
+  }
   if (removes && is_deleted) ::unlink(file->path.c_str());
   if (is_deleted && result.status.ok()) result.status = synchronize(*file->comm);
   return outcome(*file, result);
