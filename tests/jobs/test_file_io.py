@@ -41,6 +41,16 @@ def test_the_shared_pointer_orders_writes_and_leaves_no_file(run):
     assert job.status == 0 and not list(job.folder.glob(".tocsin-*"))
 
 
+@pytest.mark.parametrize("link", [os.symlink, os.link])
+def test_links_in_different_folders_share_one_pointer(job, link):
+    (job.folder / "data").touch()
+    for rank in range(4):
+        (job.folder / f"member{rank}").mkdir()
+        link(job.folder / "data", job.folder / f"member{rank}/data")
+    assert job.start(program("file_io"), "appends_by_a_name_of_its_own", ranks=4, nodes=2).wait() == 0
+    assert sorted((job.folder / "data").read_text()) == list("abcd") and not list(job.folder.rglob(".tocsin-*"))
+
+
 @pytest.mark.parametrize("victim", range(4))
 def test_a_death_ends_a_collective_write_and_what_was_synced_stays(run, victim):
     job = run(program("file_io"), "death_while_writing", victim, victim, ranks=4, nodes=2)

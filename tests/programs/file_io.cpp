@@ -394,6 +394,12 @@ void death_while_writing() {
   }
 }
 
+void appends_by_a_name_of_its_own() {
+  MPI_File file = open_file(("member" + std::to_string(world_rank) + "/data").c_str());
+  CHECK_OK(MPI_File_write_shared(file, &"abcd"[world_rank], 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_close(&file));
+}
+
 // Rank 1 first uses the pointer when rank 0 has closed the file.
 void shared_write_after_a_failed_close() {
   MPI_File file = open_file("data");
@@ -643,6 +649,7 @@ int main(int argc, char** argv) {
                        SCENARIO(errors),
                        SCENARIO(death_while_writing),
                        SCENARIO(shared_write_after_a_failed_close),
+                       SCENARIO(appends_by_a_name_of_its_own),
                        SCENARIO(revoke_ends_a_collective),
                        SCENARIO(large_etype),
                        SCENARIO(writes_after_a_restart),

@@ -84,6 +84,25 @@ messaging::Status examine_file_system(File& file, std::uint64_t restores, std::u
   return status;
 }
 
+// The name beside which the shared pointer is kept. A link may lie in a folder that only one node
+// has, so it is followed, unless it leads to a device or to a folder that we may not write to.
+std::string home_of_pointer(const std::string& path) {
+  std::error_code error;
+  if (!fs::is_symlink(path, error) || !fs::is_regular_file(path, error)) return path;
+  const fs::path target = fs::canonical(path, error);
+  return !error && ::access(target.parent_path().c_str(), W_OK) == 0 ? target.string() : path;
+}
+
+// Collective. The ranks may know the file by names in different folders, so rank 0's counts
+// wherever it leads to the same file.
+messaging::Status agree_on_home_of_pointer(File& file, std::string& home) {
+  const std::string own = home_of_pointer(file.path);
+  home = own;
+  const messaging::Status status = broadcast_value(*file.comm, 0, home);
+  if (std::error_code ignored; home != own && !fs::equivalent(home, own, ignored)) home = own;
+  return status;
+}
+
 // What rank 0 tells the others, once it has opened the file.
 struct Opening {
   int amode = 0;
@@ -159,12 +178,14 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
       io::share_error(*file->comm, opening.amode == amode ? opening.error : other_mode);
   if (opened.error == other_mode) reject(MPI_ERR_NOT_SAME, "the ranks gave different amodes");
   if (!opened.ok()) return outcome(*file, opened);
-  status = examine_file_system(*file, restores, opening.deaths);
+  std::string home;
+  status = agree_on_home_of_pointer(*file, home);
+  if (status.ok()) status = examine_file_system(*file, restores, opening.deaths);
   if (!status.ok()) return outcome(*file->comm, status);
 
   file->shared_pointer = io::SharedPointer(
       file->comm->engine().agent_client(), *file->locks,
-      fs::path(file->path).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
+      fs::path(home).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
   apply_hints(*file, info);
