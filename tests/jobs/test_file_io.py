@@ -63,6 +63,13 @@ def test_the_shared_pointer_outlasts_a_close_that_a_death_has_failed(run):
     assert not list(job.folder.glob(".tocsin-*"))
 
 
+@pytest.mark.parametrize("nodes", [1, 3])
+def test_an_atomic_read_does_not_give_half_of_a_dead_ranks_write(job, nodes):
+    (job.folder / "data").write_text("aa")
+    assert job.start(program("file_io"), "writer_dies_in_atomic_mode", ranks=3, nodes=nodes).wait() == 0
+    assert len(job.records("passed")) == 2 and (job.folder / "data").read_text() == "ba"
+
+
 ATOMIC_MODE, SHARED_POINTER = range(2)
 
 

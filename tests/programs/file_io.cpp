@@ -478,6 +478,30 @@ void holder_of_a_lock_is_lost_before_a_restart() {
   MPI_File_close(&file);
 }
 
+// Rank 1 dies when it has written one byte of two, as it meets the limit on file sizes.
+void writer_dies_in_atomic_mode() {
+  MPI_File file = open_file("data");
+  CHECK_OK(MPI_File_set_atomicity(file, 1));
+  if (world_rank == 1) {
+    await_file("atomic0");
+    await_file("atomic2");
+    const rlimit one_byte{1, 1};
+    CHECK(setrlimit(RLIMIT_FSIZE, &one_byte) == 0);
+    std::signal(SIGXFSZ, [](int) { raise(SIGKILL); });
+    MPI_File_write_at(file, 0, "bb", 2, MPI_CHAR, MPI_STATUS_IGNORE);
+  }
+  signal_file("atomic" + std::to_string(world_rank));
+  std::string found = "aa";
+  int error = MPI_SUCCESS;
+  while (error == MPI_SUCCESS) {
+    CHECK(found == "aa");
+    error = MPI_File_read_at(file, 0, found.data(), 2, MPI_CHAR, MPI_STATUS_IGNORE);
+    usleep(1000);
+  }
+  CHECK_EQ(error, MPIX_ERR_PROC_FAILED);
+  CHECK(is_fault(MPI_File_close(&file)));
+}
+
 // The offset of the last block, times the etype's size, is over 2^63. The file is sparse.
 void large_etype() {
   constexpr int block = 8 << 20;
@@ -662,6 +686,7 @@ int main(int argc, char** argv) {
                        SCENARIO(holder_of_a_lock_is_lost),
                        SCENARIO(holder_of_a_lock_is_lost_before_a_shrink),
                        SCENARIO(holder_of_a_lock_is_lost_before_a_restart),
+                       SCENARIO(writer_dies_in_atomic_mode),
                        SCENARIO(ranks_share_a_region),
                        SCENARIO(external32_displacements),
                        SCENARIO(file_ends_within_an_item)});

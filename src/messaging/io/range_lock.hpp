@@ -8,9 +8,9 @@
 
 namespace tocsin::io {
 
-// How the ranks that have opened a file exclude each other: by fcntl, or, where its locks may not
-// reach other nodes, by one lock that rank 0 serves for the whole file. A window's rule then holds,
-// that any member's death fails it.
+// How the ranks that have opened a file exclude each other: by fcntl, or by one lock that rank 0
+// serves for the whole file, where fcntl may not reach other nodes or a dead holder's lock must not
+// come free. A window's rule then holds, that any member's death fails it.
 class Locks {
  public:
   // `deaths` is the same at every member: how many one of them knew of when they opened the file.

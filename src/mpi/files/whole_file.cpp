@@ -251,8 +251,12 @@ Result file_sync(File& fh) {
   return outcome(fh, synced);
 }
 
+// The kernel frees a dead writer's fcntl lock before anybody has heard of the death, and the next
+// reader would succeed with half of its write. In a protected job the rollback makes up for that.
 Result file_set_atomicity(File& fh, int flag) {
   fh.is_atomic = flag != 0;
+  const bool is_protected = fh.comm->engine().agent_client().startup_info().is_protected;
+  if (fh.is_atomic && fh.comm->size() > 1 && !is_protected) fh.locks->go_by_messages();
   return outcome(fh, io::share_error(*fh.comm, 0));
 }
 
