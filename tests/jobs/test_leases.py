@@ -123,3 +123,19 @@ def test_a_rank_that_thaws_first_does_not_go_on_with_its_write_to_a_file(job):
     assert (job.folder / "field").read_bytes() == b"a"
     (job.folder / "stop").touch()
     job.wait()
+
+
+@pytest.mark.parametrize("call", ["delete", "preallocate"])
+def test_a_rank_that_thaws_first_neither_deletes_nor_extends_a_file(job, call):
+    job.start_nodes(program("paused_change"), call, ranks=3, nodes=3, flags=["--stall-timeout", "5s"])
+    job.wait_for_output("^paused")
+    rank = job.rank_pid(2)
+    with held_by_debugger(job.launchers[2].pid), held_by_debugger(job.agent_pid(2)), held_by_debugger(rank, but=rank):
+        job.wait_until(lambda: job.events("eviction"), "the eviction")
+        (job.folder / "go").touch()
+        job.wait_until(lambda: not (job.folder / "go").exists(), "the rank to go on")
+        time.sleep(0.5)
+    assert job.wait_for_exit(job.launchers[2]) == FENCED_STATUS
+    assert (job.folder / "field").read_bytes() == b""
+    (job.folder / "stop").touch()
+    job.wait()

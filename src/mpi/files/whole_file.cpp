@@ -12,6 +12,7 @@
 #include "messaging/groups/plain_collectives.hpp"
 #include "messaging/io/client_cache.hpp"
 #include "mpi/calls/files.hpp"
+#include "mpi/environment/process.hpp"
 #include "mpi/errors/outcome.hpp"
 #include "mpi/files/access.hpp"
 
@@ -216,6 +217,7 @@ Result file_close(MPI_File& fh) {
 
 Result file_delete(std::string_view filename, const Info& /*info*/) {
   const std::string path = path_of(filename);
+  engine().agent_client().await_lease();
   if (::unlink(path.c_str()) < 0) return file_system_failure(errno, path);
   return {};
 }
@@ -234,6 +236,7 @@ Result file_preallocate(File& fh, MPI_Offset size) {
   io::Outcome kept = begin_resizing(fh, size);
   if (kept.ok() && fh.is_cached_anywhere) kept = size_at_any_rank(fh);
   if (!kept.ok()) return outcome(fh, kept);
+  fh.comm->engine().agent_client().await_lease();
   const int error = fh.comm->rank() == 0 ? allocate(fh.descriptor.get(), size, kept.size) : 0;
   return outcome(fh, io::share_error(*fh.comm, error));
 }
