@@ -29,6 +29,21 @@ namespace {
 constexpr Duration replacement_grace = 3s;
 constexpr Duration tick_interval = 1s;
 
+// Some programs call MPI_Init only if they find what the launcher of Open MPI or of MPICH sets, and
+// would otherwise run as jobs of one rank. Neither of those MPIs goes by these variables itself, so
+// a tool that uses one still runs alone.
+void add_variables_of_other_launchers(std::vector<std::string>& variables, std::uint32_t rank,
+                                      std::uint32_t size, const protocol::Placement::Block& block) {
+  const auto add = [&](std::uint32_t value, std::initializer_list<const char*> names) {
+    for (const char* name : names) variables.push_back(fmt::format("{}={}", name, value));
+  };
+  add(rank, {"OMPI_COMM_WORLD_RANK", "PMI_RANK"});
+  add(size, {"OMPI_COMM_WORLD_SIZE", "PMI_SIZE"});
+  add(rank - block.first_rank,
+      {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"});
+  add(block.count, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"});
+}
+
 void check_descriptor_limit(std::size_t rank_count) {
   const std::size_t needed = descriptors_needed(rank_count);
   if (descriptor_limit() >= needed) return;
@@ -271,6 +286,9 @@ std::vector<std::string> LocalProcesses::variables_of(const Start& start) const 
       fmt::format("TOCSIN_ATTEMPT={}", attempt_),
       "TOCSIN_RANK=" + (rank ? std::to_string(*rank) : ""),
   };
+  if (block != nullptr) {
+    add_variables_of_other_launchers(variables, *rank, context_.settings.rank_count, *block);
+  }
   if (context_.settings.rank_count > 1) {
     for (const MpiBlocker& blocker : mpi_blockers) variables.emplace_back(blocker.entry);
   }

@@ -1,0 +1,27 @@
+"""Ranks find the variables that the launchers of Open MPI and of MPICH set."""
+
+import shutil
+import subprocess
+
+import pytest
+from harness import SANITIZED
+
+PRINTS_ITS_SIZE = b"""#include <mpi.h>
+#include <stdio.h>
+int main(void) { int size; MPI_Init(0, 0), MPI_Comm_size(MPI_COMM_WORLD, &size), printf("%d\\n", size); return MPI_Finalize(); }"""
+
+
+@pytest.mark.parametrize("names", [
+    "$OMPI_COMM_WORLD_RANK $OMPI_COMM_WORLD_SIZE $OMPI_COMM_WORLD_LOCAL_RANK $OMPI_COMM_WORLD_LOCAL_SIZE",
+    "$PMI_RANK $PMI_SIZE $MPI_LOCALRANKID $MPI_LOCALNRANKS"], ids=["Open MPI", "MPICH"])
+def test_a_rank_is_told_its_place(run, names):
+    job = run("sh", "-c", f"echo $TOCSIN_RANK {names}", ranks=4, nodes=2)
+    assert (job.status, sorted(job.stdout.splitlines())) == (0, [f"{rank} {rank} 4 {rank % 2} 2" for rank in range(4)])
+
+
+@pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.mpich"), reason="needs MPICH, and no sanitizer")
+def test_a_tool_on_another_mpi_still_runs_alone(run, tmp_path):
+    subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "tool"], input=PRINTS_ITS_SIZE, check=True)
+    script = 'unset TOCSIN_CHANNEL LD_PRELOAD LD_LIBRARY_PATH; exec "$0"'
+    job = run("sh", "-c", script, tmp_path / "tool", ranks=2)
+    assert (job.status, job.stdout) == (0, "1\n1\n")
