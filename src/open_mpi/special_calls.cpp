@@ -4,8 +4,12 @@
 
 #include "open_mpi/hand_written.hpp"
 
+extern "C" void tocsin_round_every_extent();
+
 namespace tocsin::open_mpi {
 namespace {
+
+[[gnu::constructor]] void lay_out_types_as_open_mpi_does() { tocsin_round_every_extent(); }
 
 struct GeneralizedRequest {
   int (*on_query)(void* state, Status::Theirs* status);

@@ -72,6 +72,14 @@ def test_attributes_addresses_split_types_and_handlers_are_as_in_open_mpi(run, t
     assert (job.status, job.stdout) == (0, "")
 
 
+@pytest.mark.parametrize("compiler, extents", [("mpicc.openmpi", "24 48 24 24 36"), (BUILD / "bin/mpicc", "20 40 20 20 36")],
+                         ids=["Open MPI", "MPICH"])
+def test_an_unaligned_type_has_the_extent_of_the_interface_in_use(run, tmp_path, compiler, extents):
+    subprocess.run([compiler, PROGRAMS / "third_party/unaligned_types.c", "-o", tmp_path / "program"], check=True)
+    job = run(tmp_path / "program", ranks=1)
+    assert (job.status, job.stdout.split()) == (0, extents.split())
+
+
 @pytest.mark.parametrize("name", ["include_file.f", "module.f90"])
 def test_a_fortran_binary_runs(run, tmp_path, name):
     subprocess.run(["mpifort.openmpi", ROOT / "tests/fortran" / name, "-o", "program"], cwd=tmp_path, check=True)

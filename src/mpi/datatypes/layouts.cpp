@@ -21,7 +21,11 @@ Integers take(Integers& rest, std::size_t count) {
   return std::exchange(rest, rest.subspan(count)).first(count);
 }
 
-DatatypeRef joined(std::vector<TypeRun> runs, Datatype::Padding padding = Datatype::Padding::none) {
+// MPI rounds every extent up to its alignment, and so does Open MPI. MPICH rounds only a struct's,
+// and programs that were built for it count on that.
+Datatype::Padding usual_padding = Datatype::Padding::none;
+
+DatatypeRef joined(std::vector<TypeRun> runs, Datatype::Padding padding = usual_padding) {
   return std::make_shared<Datatype>(std::move(runs), padding);
 }
 
@@ -46,8 +50,7 @@ DatatypeRef listed(const TypeContents& type, std::span<const DatatypeRef> items)
     runs.push_back({item, rest.empty() ? type.addresses[index] : rest[index] * item->extent(),
                     natural(lengths[has_one_length ? 0 : index])});
   }
-  return joined(std::move(runs),
-                is_struct ? Datatype::Padding::to_alignment : Datatype::Padding::none);
+  return joined(std::move(runs), is_struct ? Datatype::Padding::to_alignment : usual_padding);
 }
 
 // The dimensions of an array, the one that varies fastest in memory first.
@@ -131,6 +134,11 @@ DatatypeRef distributed_array(Integers rest, DatatypeRef rows) {
 }
 
 }  // namespace
+
+// libmpi.so.40 calls this as it is loaded.
+extern "C" [[gnu::visibility("default")]] void tocsin_round_every_extent() {
+  usual_padding = Datatype::Padding::to_alignment;
+}
 
 DatatypeRef lay_out(const TypeContents& type, std::span<const DatatypeRef> items) {
   switch (type.combiner) {
