@@ -603,3 +603,6 @@ These either failed then, or were found by reading. No assertion and no limit ha
 | `test_a_signal_from_the_job_does_not_vouch_for_the_schedulers`, `test_a_rollback_does_not_splice_two_editions_of_an_input`, `test_nodes_that_come_apart_do_not_overwrite_each_other`, `test_a_node_that_stops_alone_leaves_the_undo_records_to_the_others` | The same, of a rank or an agent | They wait for it |
 | `test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked` | If no eviction is logged, the tracer was stopped in time | It was in time if it has stopped and the old rank still lives |
 | `Job.rank_pid` | A rank's lowest pid is its oldest process, though pids wrap around | It goes by the times of birth |
+
+`test_a_new_child_may_get_the_old_pid_of_the_program`, **after it failed once with pauses in the tracer**: a checkpoint fell between its script's decision to kill the program and the kill,
+so every rollback rightly repeated the kill. It now asks for its two checkpoints, before and after that, and also checks that the rollback went to the first.

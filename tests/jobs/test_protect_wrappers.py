@@ -188,9 +188,10 @@ def test_a_script_may_kill_what_it_has_started(job):
 @pytest.mark.skipif(os.geteuid() != 0, reason="choosing a pid needs root")
 @pytest.mark.parametrize("shell", ["sh", "bash"])
 def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
+    """No checkpoint may fall between the script's decision to kill and the kill, or each rollback would repeat that."""
     script = '''"$@" >log & child=$!
         until [ -e killed ]; do
-            [ ! -e go ] || { echo >killed; kill -9 $child; wait; }
+            [ ! -e go ] || [ -e killed ] || { echo >killed; kill -9 $child; wait; }
             sleep 0.02
         done
         until [ -e again ]; do sleep 0.02; done
@@ -198,11 +199,11 @@ def test_a_new_child_may_get_the_old_pid_of_the_program(job, shell):
             echo $((child - 1)) >/proc/sys/kernel/ns_last_pid; sh -c 'echo $$ >new; exit 3'; echo $? >statuses
         done
         echo >stop; wait $child; echo $? >>statuses'''
-    job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=[*PROTECT, "--protect-ignore", "killed"],
+    job.start(shell, "-c", script, "wrapper", *PROGRAM, flags=[*ON_DEMAND, "--protect-ignore", "killed"],
               under=["unshare", "--pid", "--fork", "--kill-child", "--mount-proc"])
-    await_checkpoint(job)
-    await_rollback(job, (job.folder / "go").touch)
-    await_checkpoint(job)  # The agent has then started its threads, none of which can keep that pid.
+    assert tocsin(job, "checkpoint").returncode == 0
+    assert await_rollback(job, (job.folder / "go").touch)["version"] > 0
+    assert tocsin(job, "checkpoint").returncode == 0  # The agent has then started its threads, none of which can keep that pid.
     assert end(job, "again") == 0 and text(job, "statuses") == "3\n0\n"
 
 
