@@ -20,6 +20,6 @@ parity that the restored version had before the drain. Another found that a spil
 **Cost.** Reports and watermarks have a field more. The estimate counts the heir's share of parity, so it may refuse a drain that
 would just have fitted. A node whose checkpoints take more than 1/32 of the memory that they may have calls `statvfs` once for each.
 
-**Left.** The memory of the ranks that move is not counted, nor is a quota on the spill folder ([test](../../tests/known_bugs/store/drain-onto-spill-quota-ends-job)).
+**Left.** The memory of the ranks that move is not counted. A quota on the spill folder was [mended later](drain-onto-spill-quota-ends-job.md).
 
 Reproducers: drain-without-room-ends-job, drain-underestimates-room, drain-onto-full-spill-ends-job

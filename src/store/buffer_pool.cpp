@@ -68,6 +68,8 @@ struct BufferPool::State {
   }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
+  [[nodiscard]] std::uint64_t obtainable_on_disk(std::uint64_t wanted);
+  [[nodiscard]] std::uint64_t memory_limit() const;
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
 
@@ -77,6 +79,7 @@ struct BufferPool::State {
   std::atomic<std::uint64_t> memory_used = 0;
   std::atomic<std::uint64_t> disk_used = 0;
   std::string spill_folder;
+  std::optional<std::uint64_t> disk_max;  // Set if the disk gave less than was tried.
 };
 
 BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
@@ -109,15 +112,28 @@ std::string BufferPool::spill_folder() const {
 std::optional<std::uint64_t> BufferPool::tight_limit() const {
   // A spare holds only parity, and needs about twenty times as much once it has ranks.
   constexpr std::uint64_t ample = 32;
-  const RoomSettings& settings = state_->settings;
   const std::uint64_t used = state_->memory_used;
-  std::uint64_t limit = settings.memory_max;
-  if (is_large()) limit = std::min(limit, used + std::max<std::int64_t>(spare_memory(), 0));
+  const std::uint64_t limit = state_->memory_limit();
+  if (const std::lock_guard lock(state_->mutex); state_->disk_max) return limit + *state_->disk_max;
   if (limit / ample > used) return std::nullopt;
   const std::optional<std::uint64_t> free = state_->free_on_disk();
   const std::uint64_t spilled = state_->disk_used;
   if (!free || (limit + *free) / ample > used + spilled) return std::nullopt;
   return limit + spilled + *free;
+}
+
+void BufferPool::try_room(std::uint64_t total) const {
+  const std::uint64_t spilled = state_->disk_used;
+  const std::uint64_t beyond_memory = total - std::min(total, state_->memory_limit());
+  std::optional<std::uint64_t> disk_max;
+  if (beyond_memory > spilled) {
+    const std::uint64_t wanted =
+        std::min(beyond_memory - spilled, state_->free_on_disk().value_or(size_max));
+    const std::uint64_t obtained = state_->obtainable_on_disk(wanted);
+    if (obtained < wanted) disk_max = spilled + obtained;
+  }
+  const std::lock_guard lock(state_->mutex);
+  state_->disk_max = disk_max;
 }
 
 bool BufferPool::is_large() const { return state_->memory_used > allocation_step; }
@@ -233,6 +249,31 @@ std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
   if (disk_used == 0) spill_folder = std::move(in_use);
   if (is_there && disk.f_blocks == 0) return std::nullopt;
   return disk.f_frsize * disk.f_bavail;
+}
+
+// In pieces, to learn how much does fit, and since `ulimit -f` is for each file.
+std::uint64_t BufferPool::State::obtainable_on_disk(std::uint64_t wanted) {
+  constexpr std::uint64_t piece_count = 32;
+  const std::uint64_t piece = capacity_for(wanted / piece_count);
+  std::unique_lock lock(mutex);
+  std::string in_use = spill_folder;
+  lock.unlock();
+  std::uint64_t obtained = 0;
+  try {
+    for (std::vector<Descriptor> files; obtained < wanted; obtained += piece)
+      files.push_back(make_spill_file(std::min(piece, wanted - obtained)));
+  } catch (const NoRoom&) {
+    wanted = obtained;
+  }
+  lock.lock();
+  if (disk_used == 0) spill_folder = std::move(in_use);
+  return wanted;
+}
+
+std::uint64_t BufferPool::State::memory_limit() const {
+  const std::uint64_t used = memory_used;
+  if (used <= allocation_step) return settings.memory_max;
+  return std::min(settings.memory_max, used + std::max<std::int64_t>(spare_memory(), 0));
 }
 
 // Returns whether any memory was freed.

@@ -90,6 +90,9 @@ class ServerInterface {
   [[nodiscard]] virtual bool is_fully_redundant() const = 0;
   // Whether the other nodes would have no room for checkpoints without this one.
   [[nodiscard]] virtual bool is_indispensable() const = 0;
+  // Has later answers to that rest on a trial of whether this node could hold `total` bytes. The
+  // trial may fill a disk for a moment. `done` is called on the server's thread.
+  virtual void try_room(std::uint64_t total, std::function<void()> done) = 0;
   // Empty until the server has used one. Its thread then stops whenever that disk does.
   [[nodiscard]] virtual std::string spill_folder() const = 0;
   // Whether the program has ever looked for a checkpoint to restore.

@@ -51,6 +51,7 @@ class CheckpointServer final : public ServerInterface {
   [[nodiscard]] bool would_lose_version(std::span<const NodeId> lost) const override;
   [[nodiscard]] bool is_fully_redundant() const override;
   [[nodiscard]] bool is_indispensable() const override { return is_indispensable_; }
+  void try_room(std::uint64_t total, std::function<void()> done) override;
   [[nodiscard]] std::string spill_folder() const override { return buffers_.spill_folder(); }
   [[nodiscard]] bool is_relied_on() const override { return requests_.is_relied_on(); }
 
@@ -153,6 +154,13 @@ void CheckpointServer::submit(Operation operation, std::function<void(Reply)> on
 void CheckpointServer::use_folder(const std::string& name) {
   loop_.post([this] { disk_warnings_.emplace(); });
   submit(UseFolder{resolve_folder(name), name}, [](const Reply&) {});
+}
+
+void CheckpointServer::try_room(std::uint64_t total, std::function<void()> done) {
+  loop_.post([this, total, done = std::move(done)] {
+    buffers_.try_room(total);
+    done();
+  });
 }
 
 void CheckpointServer::adopt_connection(NodeId peer, Descriptor socket, bool dialled) {

@@ -262,6 +262,32 @@ def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
     finish_with_no_step_twice(job, 4)
 
 
+HIDES_THE_LIMIT = """#include <sys/statvfs.h>
+int statvfs(const char* path, struct statvfs* disk) {
+  *disk = (struct statvfs){.f_frsize = 4096, .f_blocks = 1 << 30, .f_bfree = 1 << 30, .f_bavail = 1 << 30};
+  return 0;
+}"""
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="mounting a file system needs root")
+def test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised(job):
+    subprocess.run(["cc", "-shared", "-fPIC", "-xc", "-", "-o", job.folder / "quota.so"], input=HIDES_THE_LIMIT, text=True, check=True)
+    mounted = ('mkdir spill && mount -t tmpfs -o size=1m none spill && echo $$ >namespace && '
+               'LD_PRELOAD="$PWD/quota.so $LD_PRELOAD" exec "$@"')
+    job.start(ORDINARY, "holds_much", ranks=4, nodes=4, under=["unshare", "--mount", "sh", "-c", mounted, "sh"],
+              flags=[*ON_DEMAND, "--checkpoint-memory", "110M", "--checkpoint-spill", job.folder / "spill"])
+    await_steps(job)
+    drain = tocsin(job, "drain", 1)
+    assert drain.returncode == 1 and "no room" in drain.stderr
+    assert tocsin(job, "checkpoint").returncode == 0
+    subprocess.run(["nsenter", "--mount", "--target", (job.folder / "namespace").read_text().strip(),
+                    "mount", "-o", "remount,size=1g", job.folder / "spill"], check=True)
+    assert tocsin(job, "drain", 1).returncode == 0
+    for _ in range(3):
+        assert tocsin(job, "checkpoint").returncode == 0
+    finish_with_no_step_twice(job, 4)
+
+
 def test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on(job):
     """The limit has room for eight images, but not for the buffers that hold them."""
     job.start(ORDINARY, "holds_much", ranks=4, nodes=4,

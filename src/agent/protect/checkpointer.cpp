@@ -8,6 +8,7 @@
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/shared_nameless_file.hpp"
 #include "agent/protect/stamps.hpp"
+#include "protocol/checkpoints/crowding.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -33,9 +34,12 @@ struct Population {
   std::vector<ProcessId> spawned;
   std::vector<ProcessId> departed;
   std::vector<ProcessId> last_spawned;
+  std::uint64_t image_bytes = 0;  // As predicted.
+  std::uint64_t image_count = 0;
 
   static auto fields(auto& self) {
-    return std::tie(self.spawned, self.departed, self.last_spawned);
+    return std::tie(self.spawned, self.departed, self.last_spawned, self.image_bytes,
+                    self.image_count);
   }
 };
 
@@ -43,6 +47,13 @@ Duration processor_time() {
   timespec time{};
   ::clock_gettime(CLOCK_PROCESS_CPUTIME_ID, &time);
   return std::chrono::seconds(time.tv_sec) + std::chrono::nanoseconds(time.tv_nsec);
+}
+
+std::size_t live_count(const AgentContext& context) {
+  std::size_t count = 0;
+  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index)
+    count += context.node.is_evicted(node_at(index)) ? 0 : 1;
+  return count;
 }
 
 }  // namespace
@@ -148,7 +159,8 @@ void Checkpointer::on_reserved(const std::optional<Obstacle>& obstacle) {
   if (obstacle) return note(*obstacle);
   Attempt& attempt = services_.attempt;
   const Population population{snapshot_->spawned(), attempt.early_exits().take_recent(),
-                              attempt.local_processes().last_spawned()};
+                              attempt.local_processes().last_spawned(),
+                              snapshot_->predicted_bytes(), snapshot_->image_count()};
   vote({.notes = {wire::encode(population)}});
 }
 
@@ -179,9 +191,13 @@ void Checkpointer::on_all_ready(const Decision& decision) {
   parked_at_ = Clock::now();
   roster_ = {.rank_count = context_.settings.rank_count,
              .nodes_per_mpiexec = services_.first_nodes_per_mpiexec};
+  heirs_room_ = 0;
+  const std::size_t host_count = live_count(context_);
   for (const Bytes& note : decision.notes) {
     const auto host = wire::decode<Population>(note);
     if (!host) continue;
+    heirs_room_ = std::max(heirs_room_, checkpoints::room_needed_max(
+                                            host->image_bytes, host->image_count + 1, host_count));
     roster_.spawned.insert(roster_.spawned.end(), host->spawned.begin(), host->spawned.end());
     std::ranges::copy(host->last_spawned, std::back_inserter(roster_.last_spawned));
     for (const ProcessId process : host->departed) services_.attempt.early_exits().post(process);
@@ -259,11 +275,14 @@ bool Checkpointer::is_leaving() const {
 
 void Checkpointer::check_departure(const HostFiles& leaver) {
   question_ = Question::movable;
-  services_.files.check_departure(
-      {is_leaving(), leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>())},
-      lifetime_, [this](const std::string& error) {
-        vote({.notes = std::vector<Bytes>(error.empty() ? 0 : 1, wire::encode(error))});
-      });
+  const snapshot::files::CheckDeparture check{
+      is_leaving(), leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>())};
+  // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
+  services_.store.try_room(check.is_leaving ? 0 : heirs_room_, lifetime_, [this, check] {
+    services_.files.check_departure(check, lifetime_, [this](const std::string& error) {
+      vote({.notes = std::vector<Bytes>(error.empty() ? 0 : 1, wire::encode(error))});
+    });
+  });
 }
 
 void Checkpointer::on_moving_decided(const Decision& decision) {

@@ -93,6 +93,7 @@ class Checkpointer {
   bool precedes_departure_ = false;  // As was known at the cut.
   bool halts_ = false;
   std::string stranded_;
+  std::uint64_t heirs_room_ = 0;  // The most that a host could need, if one left now.
   std::uint64_t refusals_at_halt_ = 0;
   std::optional<store::Version> halted_at_;
   std::optional<store::Stamp> parked_since_;

@@ -240,4 +240,11 @@ std::uint64_t HostSnapshot::bytes() const {
   return bytes;
 }
 
+std::uint64_t HostSnapshot::predicted_bytes() const {
+  std::uint64_t bytes = 0;
+  for (const auto& [id, part] : parts_)
+    bytes += services_.sizes.predict(placement().logical(id), part.memory);
+  return bytes;
+}
+
 }  // namespace tocsin::agent

@@ -42,6 +42,9 @@ class HostSnapshot {
   // False if a process has been spawned, here or from here, since this object was made.
   [[nodiscard]] bool is_complete() const;
   [[nodiscard]] std::uint64_t bytes() const;
+  // What `bytes` is expected to be, before the images are written.
+  [[nodiscard]] std::uint64_t predicted_bytes() const;
+  [[nodiscard]] std::size_t image_count() const { return parts_.size(); }
   // Once it has saved: a HostFiles for the roster, or nothing.
   [[nodiscard]] std::vector<Bytes> notes() const;
 

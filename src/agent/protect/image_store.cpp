@@ -49,6 +49,11 @@ void ImageStore::record_history(const Lifetime& caller, Handler done) {
   });
 }
 
+void ImageStore::try_room(std::uint64_t total, const Lifetime& caller, std::function<void()> done) {
+  host_.server().try_room(
+      total, [&loop = loop_, done = caller.guard(std::move(done))] { loop.post(done); });
+}
+
 void ImageStore::fetch(const store::ShardKey& key, bool recheck, const Lifetime& caller,
                        std::function<void(Shard, const std::string&)> done) {
   submit(store::Fetch{key, recheck}, [done = caller.guard(std::move(done))](Reply& reply) {

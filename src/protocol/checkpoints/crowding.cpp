@@ -58,4 +58,8 @@ std::vector<NodeId> find_indispensable(const RootStep& step, const Version& vers
   return indispensable;
 }
 
+std::uint64_t room_needed_max(std::uint64_t bytes, std::uint64_t shards, std::size_t node_count) {
+  return node_count < 2 ? 0 : room_needed(2 * bytes, 2 * shards, bytes, node_count - 1);
+}
+
 }  // namespace tocsin::checkpoints
