@@ -12,6 +12,6 @@ member makes the group anew with a child that exits at once.
 
 **Test.** `test_a_group_whose_leader_has_gone_comes_back` in `tests/jobs/test_protect_wrappers.py`, which fails on the old code.
 
-**Cost.** None. A session whose leader has gone is still not made anew: its processes come back in the rank's session ([test](../../tests/known_bugs/parking/session-without-leader-is-lost)).
+**Cost.** None. A session whose leader has gone was [mended later](session-without-leader-is-lost.md).
 
 Reproducers: group-without-leader-is-lost

@@ -171,6 +171,37 @@ def test_a_group_whose_leader_has_gone_comes_back(job):
     assert end(job) == 0
 
 
+LEAVES_A_SESSION = """
+import os, subprocess, sys, time
+reading, writing = os.pipe()
+leader = os.fork()
+if leader == 0:
+    os.setsid()
+    if os.fork() == 0:
+        if os.fork() != 0:
+            os.setpgid(0, 0)  # So only its child is left in the leader's group.
+        os.write(writing, b"%9d" % os.getpid())
+        time.sleep(1000)
+    os._exit(0)
+members = [int(os.read(reading, 9)) for _ in range(2)]
+os.waitid(os.P_PID, leader, os.WEXITED | (os.WNOWAIT if sys.argv[1] == "zombie" else 0))
+look = lambda: [subprocess.check_output(["cut", "-d ", "-f5,6", f"/proc/{member}/stat"]).split() for member in members]
+before = look()
+subprocess.run(sys.argv[2:], stdout=open("log", "w"), close_fds=False, check=True)
+after = look()
+for member in members:
+    os.kill(member, 9)
+assert after == before and {int(session) for _, session in after} == {leader}, (before, after)
+"""
+
+
+@pytest.mark.parametrize("leader", ["reaped", "zombie"])
+def test_a_session_whose_leader_has_ended_comes_back(job, leader):
+    job.start(sys.executable, "-c", LEAVES_A_SESSION, leader, *PROGRAM, flags=PROTECT)
+    kill_twice(job)
+    assert end(job) == 0 and generation(job) == 2
+
+
 def test_a_checkpoint_takes_nothing_of_a_wrappers_stack(job):
     job.start(program("fiber_wrapper"), *PROGRAM, flags=ON_DEMAND)
     for _ in range(3):

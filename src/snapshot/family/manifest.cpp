@@ -71,4 +71,11 @@ std::uint64_t Manifest::write(int shard, std::uint64_t offset) const {
   return image::round_up_to_page(offset + bytes.size());
 }
 
+bool can_remake_session(const std::vector<Member>& members, int session) {
+  return members[0].session != session && std::ranges::all_of(members, [&](const Member& member) {
+           return member.session != session || member.wait_status || !member.parent ||
+                  members[*member.parent].session == session;
+         });
+}
+
 }  // namespace tocsin::snapshot::family

@@ -27,7 +27,8 @@ struct Member {
   std::uint64_t stack_limit = 0;
   std::uint64_t offset = 0;  // Of its image, unless it is the rank.
 
-  // It has ended and been reaped, but is listed because its pid still names a group.
+  // It has ended and been reaped, but is listed because its pid still names a group or a
+  // session. `session` is set only in the second case.
   [[nodiscard]] bool is_former_leader() const { return !parent && wait_status; }
 
   static auto fields(auto& self) {
@@ -35,6 +36,10 @@ struct Member {
                     self.executable, self.stack_limit, self.offset);
   }
 };
+
+// Whether a process that stands in for the session's leader, which has ended, could start all that
+// are in the session. One whose parent is outside it would have to be forked by both.
+[[nodiscard]] bool can_remake_session(const std::vector<Member>& members, int session);
 
 // A member's descriptor of a file that another member has open too.
 struct SharedDescriptor {

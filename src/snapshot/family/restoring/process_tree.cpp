@@ -32,13 +32,14 @@ void await_end(pid_t child, int options) {
 
 // True in the new process.
 bool fork_as(const Member& member) {
+  const bool is_orphan = !member.parent && !member.wait_status;
   const pid_t child = checked(::fork(), action);
   if (child == 0) {
     // The agent adopts a process whose parent has ended.
-    if (!member.parent && checked(::fork(), action) != 0) ::_exit(EXIT_SUCCESS);
+    if (is_orphan && checked(::fork(), action) != 0) ::_exit(EXIT_SUCCESS);
     return true;
   }
-  if (!member.parent) await_end(child, 0);
+  if (is_orphan) await_end(child, 0);
   if (member.wait_status) await_end(child, WNOWAIT);
   return false;
 }
@@ -57,13 +58,20 @@ std::size_t leader_of(const std::vector<Member>& members, const Member& member) 
   return std::ranges::find(members, member.group, &Member::pid) - members.begin();
 }
 
-// The first living member of a group makes it, if its leader has gone.
+// One that has ended does so too, and ends again once it has forked the session's orphans.
+bool founds_session(const std::vector<Member>& members, const Member& member) {
+  return member.session == member.pid &&
+         (!member.wait_status || can_remake_session(members, member.pid));
+}
+
+// The first living member of a group makes it, if its leader has gone and makes no session.
 bool founds_group(const std::vector<Member>& members, const Member& member) {
   const std::size_t leader = leader_of(members, member);
   const auto is_in_group = [&](const Member& other) {
     return other.group == member.group && !other.wait_status;
   };
   return leader < members.size() && members[leader].is_former_leader() &&
+         !founds_session(members, members[leader]) &&
          &*std::ranges::find_if(members, is_in_group) == &member;
 }
 
@@ -71,7 +79,8 @@ bool founds_group(const std::vector<Member>& members, const Member& member) {
 std::uint32_t forker_of(const std::vector<Member>& members, const Member& member) {
   if (member.parent) return *member.parent;
   const auto leader = std::ranges::find(members, member.session, &Member::pid);
-  const bool has_leader = leader != members.end() && !leader->wait_status && &*leader != &member;
+  const bool has_leader =
+      leader != members.end() && founds_session(members, *leader) && &*leader != &member;
   return has_leader ? leader - members.begin() : 0;
 }
 
@@ -89,20 +98,28 @@ Place grow_process_tree(const std::vector<Member>& members) {
   pids[own] = ::getpid();
   for (std::uint32_t index = 1; index < members.size(); ++index) {
     const Member& member = members[index];
-    if (member.is_former_leader() || forker_of(members, member) != own || !fork_as(member))
-      continue;
+    if (member.is_former_leader() && !founds_session(members, member)) continue;
+    if (forker_of(members, member) != own || !fork_as(member)) continue;
     own = std::exchange(index, 0);
     pids[own] = ::getpid();
-    if (member.session == member.pid && !member.wait_status) ::setsid();
+    if (founds_session(members, member)) ::setsid();
     if (member.group == member.pid) ::setpgid(0, 0);
-    if (member.wait_status) end_with(*member.wait_status);
+    // A former leader keeps its group in being only until the barrier.
+    const std::size_t leader = leader_of(members, member);
+    if (leader < members.size() && members[leader].is_former_leader() && pids[leader] != 0)
+      ::setpgid(0, pids[leader]);
     if (founds_group(members, member)) pids[leader_of(members, member)] = found_leaderless_group();
   }
+  if (const std::optional<int> status = members[own].wait_status) end_with(*status);
   barrier.writing.reset();
   char byte = 0;
   TEMP_FAILURE_RETRY(::read(barrier.reading.get(), &byte, 1));
   if (std::ranges::count(pids, 0) > 0) ::raise(SIGKILL);  // Its parent was killed, or has failed.
 
+  for (std::size_t index = 0; own == 0 && index < members.size(); ++index) {
+    if (members[index].is_former_leader() && founds_session(members, members[index]))
+      await_end(pids[index], 0);
+  }
   const std::size_t leader = leader_of(members, members[own]);
   if (leader < members.size()) ::setpgid(0, pids[leader]);
   return {own, {pids.begin(), pids.end()}};

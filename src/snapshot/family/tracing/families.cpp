@@ -303,10 +303,14 @@ pid_t Families::real_id(Family& asker, pid_t known) const {
 }
 
 pid_t Families::known_pid(pid_t real) const {
-  Family* family = find(real);
-  return family != nullptr && family->known_ids()
-             ? family->known_ids()->known_pid(real).value_or(real)
-             : real;
+  if (Family* family = find(real))
+    return family->known_ids() ? family->known_ids()->known_pid(real).value_or(real) : real;
+  // The pid of a leader that has ended still names its group or its session.
+  for (const auto& family : restored_) {
+    const std::optional<pid_t> known = family->known_ids()->known_pid(real);
+    if (known && has_exited(real)) return *known;
+  }
+  return real;
 }
 
 void Families::answer_id_query(pid_t thread, std::uint64_t address) const {

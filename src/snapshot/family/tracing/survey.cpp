@@ -97,12 +97,22 @@ Member describe(pid_t process, std::optional<std::uint32_t> parent, bool has_end
           .stack_limit = stack.rlim_cur};
 }
 
-// The first member's group is the agent's to make.
+bool is_gone(pid_t process) { return ::getpgid(process) < 0 && errno == ESRCH; }
+
+// The first member's group and session are the agent's to make.
 void add_former_leaders(std::vector<Member>& members) {
+  const auto is_listed = [&](int pid) {
+    return std::ranges::count(members, pid, &Member::pid) > 0;
+  };
+  for (std::size_t index = 1; index < members.size(); ++index) {
+    const int session = members[index].session;
+    if (members[index].wait_status || is_listed(session) || !is_gone(session)) continue;
+    if (can_remake_session(members, session))
+      members.push_back({.pid = session, .group = session, .session = session, .wait_status = 0});
+  }
   for (std::size_t index = 1; index < members.size(); ++index) {
     const int group = members[index].group;
-    if (members[index].wait_status || group == members[0].group) continue;
-    if (std::ranges::count(members, group, &Member::pid) > 0) continue;
+    if (members[index].wait_status || group == members[0].group || is_listed(group)) continue;
     members.push_back({.pid = group, .group = group, .wait_status = 0});
   }
 }
