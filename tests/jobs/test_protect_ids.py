@@ -93,6 +93,15 @@ def test_it_does_in_proc_too(new_job):
     assert (job.folder / "name").read_text() == "first\n"
 
 
+@needs_root
+def test_files_of_proc_that_show_old_names_can_be_copied(new_job):
+    script = 'echo $$ >pid; "$@" && cp /proc/sys/kernel/hostname name && cp /proc/$$/stat stat'
+    job = stop_and_resume(new_job, "sh", "-c", script, "sh", ORDINARY, "counts_aloud", ranks=1, hosts=NAMED_HOSTS)
+    finish(job, 1)
+    assert (job.folder / "name").read_text() == "first\n"
+    assert (job.folder / "stat").read_text().split()[0] == (job.folder / "pid").read_text().strip()
+
+
 SPAWNS_AT_THE_END = """
 #include <mpi.h>
 #include <stdio.h>

@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/ptrace.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -134,9 +135,7 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
         path.starts_with("/proc/self/task/") ? opens : path.starts_with("/proc/self");
     const std::optional<IdView> view = path.empty() || is_own ? std::nullopt : get_view();
     if (!view) return;
-    const auto flags = is_at ? registers.rdx : registers.rsi;
-    const bool only_reads = opens && (flags & (O_ACCMODE | O_NOFOLLOW | O_PATH)) == O_RDONLY;
-    const std::string real = real_path(thread, path, only_reads, *view);
+    const std::string real = real_path(thread, path, use_of(registers), *view);
     const std::uint64_t place = registers.rsp - stack_in_use - real.size() - 1;
     if (real == path || !write_remote(thread, place, real.c_str(), real.size() + 1)) return;
     address = place;
@@ -146,12 +145,25 @@ void NamedPids::translate(pid_t thread, user_regs_struct& registers,
   ::ptrace(PTRACE_SETREGS, thread, nullptr, &registers);
 }
 
+// The path to a copy is a link, so it is of no use to a call that does not follow one.
+NamedPids::Use NamedPids::use_of(const user_regs_struct& registers) {
+  const auto number = static_cast<long>(registers.orig_rax);
+  if (number == SYS_open || number == SYS_openat) {
+    const auto flags = number == SYS_openat ? registers.rdx : registers.rsi;
+    return (flags & (O_ACCMODE | O_NOFOLLOW | O_PATH)) == O_RDONLY ? Use::reading : Use::other;
+  }
+  if (number == SYS_newfstatat || number == SYS_statx) {
+    const auto flags = number == SYS_statx ? registers.rdx : registers.r10;
+    return (flags & AT_SYMLINK_NOFOLLOW) == 0 ? Use::status : Use::other;
+  }
+  return number == SYS_stat ? Use::status : Use::other;
+}
+
 // Ids after "/proc/./" are real, so a call that is made again is not translated twice.
-std::string NamedPids::real_path(pid_t thread, std::string_view path, bool only_reads,
-                                 const IdView& view) {
-  if (only_reads && path == "/proc/sys/kernel/hostname") {
+std::string NamedPids::real_path(pid_t thread, std::string_view path, Use use, const IdView& view) {
+  if (use != Use::other && path == "/proc/sys/kernel/hostname") {
     const std::string name = view.old_host_name();
-    return path_to_copy(thread, name.empty() ? "" : name + '\n').value_or(std::string(path));
+    return path_to_copy(thread, std::string(path), use, name.empty() ? "" : name + '\n');
   }
   std::string_view rest = path;
   take_prefix(rest, "/proc/");
@@ -168,16 +180,26 @@ std::string NamedPids::real_path(pid_t thread, std::string_view path, bool only_
     real += task != 0 ? fmt::format("/task/{}", task) : "/task/";
   }
   real += rest;
-  if (!only_reads || !take_prefix(rest, "/") || !shows_pids(rest) || !view.is_of_job(process))
+  if (use == Use::other || !take_prefix(rest, "/") || !shows_pids(rest) || !view.is_of_job(process))
     return real;
-  return path_to_copy(thread, read_with_known_pids(real, view.known_pid)).value_or(real);
+  return path_to_copy(thread, real, use, read_with_known_pids(real, view.known_pid));
 }
 
-std::optional<std::string> NamedPids::path_to_copy(pid_t thread, const std::string& text) {
-  Descriptor copy(::memfd_create("proc", MFD_CLOEXEC));
-  if (text.empty() || ::write(copy.get(), text.data(), text.size()) != std::ssize(text))
-    return std::nullopt;
-  return fmt::format("/proc/./{}/fd/{}", ::getpid(), (copies_[thread] = std::move(copy)).get());
+std::string NamedPids::path_to_copy(pid_t thread, const std::string& original, Use use,
+                                    const std::string& text) {
+  struct stat status {};
+  if (text.empty() || ::stat(original.c_str(), &status) != 0) return original;
+  Copy& copy = copies_[thread];
+  // `cp` fails unless it opens the very file that `stat` has shown it.
+  if (copy.unopened != original) copy.file = Descriptor(::memfd_create("proc", MFD_CLOEXEC));
+  copy.unopened.clear();
+  const int file = copy.file.get();
+  if (::pwrite(file, text.data(), text.size(), 0) != std::ssize(text) ||
+      ::ftruncate(file, std::ssize(text)) != 0)
+    return original;
+  ::fchmod(file, status.st_mode & ACCESSPERMS);
+  if (use == Use::status) copy.unopened = original;
+  return fmt::format("/proc/./{}/fd/{}", ::getpid(), file);
 }
 
 }  // namespace tocsin::snapshot::family

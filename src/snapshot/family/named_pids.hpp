@@ -38,14 +38,23 @@ class NamedPids {
   void on_gone(pid_t thread) { copies_.erase(thread); }
 
  private:
-  [[nodiscard]] std::string real_path(pid_t thread, std::string_view path, bool only_reads,
+  enum class Use : std::uint8_t { reading, status, other };
+  struct Copy {
+    Descriptor file;
+    std::string unopened;  // The original's path, if the copy has only been given to `stat`.
+  };
+
+  [[nodiscard]] static Use use_of(const user_regs_struct& registers);
+  [[nodiscard]] std::string real_path(pid_t thread, std::string_view path, Use use,
                                       const IdView& view);
-  // A path that leads to a file with this text. Empty if the text is, or the file cannot be made.
-  [[nodiscard]] std::optional<std::string> path_to_copy(pid_t thread, const std::string& text);
+  // A path that leads to a file with this text. It is `original` if the text is empty, or the file
+  // cannot be made.
+  [[nodiscard]] std::string path_to_copy(pid_t thread, const std::string& original, Use use,
+                                         const std::string& text);
 
   // A file of /proc that shows pids or the host's name is opened as a copy with the old ones. Each
   // thread's newest.
-  std::map<pid_t, Descriptor> copies_;
+  std::map<pid_t, Copy> copies_;
 };
 
 // Of a descriptor that `thread` has.
