@@ -8,7 +8,7 @@
 namespace tocsin::snapshot::files {
 namespace {
 
-constexpr std::size_t samples_max = 64;
+constexpr std::size_t samples_max = 8192;
 
 struct ManifestEntry {
   std::string writer;
@@ -21,6 +21,12 @@ struct ManifestEntry {
 bool is_no_file(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
   return !status || !status->is_regular();
+}
+
+std::string folder_above_both(std::string folder, const std::string& path) {
+  if (folder.empty()) return parent_of(path);
+  while (folder != "/" && !is_at_or_under(path, folder)) folder = parent_of(folder);
+  return folder;
 }
 
 std::optional<FileId> id_if_last_name(const std::string& path) {
@@ -102,11 +108,16 @@ void Outputs::on_call_succeeded() {
 void Outputs::on_rename(const std::string& from, const std::string& to) {
   states_.on_rename(from, to);
   on_moved(from, to);
-  for (auto& [named, others] : samples_ | std::views::values) {
+  for (Samples& samples : samples_ | std::views::values) {
+    std::string& crowded = samples.crowded;
+    if (!crowded.empty() && (is_at_or_under(crowded, from) || is_at_or_under(from, crowded)))
+      crowded = folder_above_both(crowded, to);
+    std::set<std::string>& others = samples.others;
     std::vector<std::string> moved;
-    if (is_at_or_under(named, from)) moved.push_back(named);
-    for (const std::string& path : others) {
-      if (is_at_or_under(path, from)) moved.push_back(path);
+    if (is_at_or_under(samples.named, from)) moved.push_back(samples.named);
+    for (auto path = others.lower_bound(from); path != others.end() && path->starts_with(from);
+         ++path) {
+      if (is_at_or_under(*path, from)) moved.push_back(*path);
     }
     for (std::string& path : moved) others.insert(path.replace(0, from.size(), to));
   }
@@ -128,21 +139,29 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& jour
 }
 
 void Outputs::add_sample(const std::string& journal, const std::string& path) {
-  std::set<std::string>& samples = samples_[journal].others;
-  if (samples.size() >= samples_max) {
-    std::erase_if(samples, is_no_file);
-    while (samples.size() > samples_max / 2) samples.erase(std::prev(samples.end()));
+  Samples& samples = samples_[journal];
+  std::set<std::string>& others = samples.others;
+  if (others.size() >= samples.room) {
+    std::erase_if(others, is_no_file);
+    while (others.size() > samples_max / 2) {
+      samples.crowded = folder_above_both(samples.crowded, *others.rbegin());
+      others.erase(std::prev(others.end()));
+    }
+    samples.room = std::max(samples.room, 2 * others.size());
   }
-  samples.insert(path);
+  others.insert(path);
+}
+
+std::string Outputs::Samples::find_file() {
+  while (is_no_file(named) && !others.empty()) named = others.extract(others.begin()).value();
+  if (!is_no_file(named)) return named;
+  return !crowded.empty() && cached_status_of(crowded) ? crowded : "";
 }
 
 Bytes Outputs::manifest(const std::string& writer) {
   std::vector<ManifestEntry> entries;
-  for (auto& [journal, samples] : samples_) {
-    auto& [named, others] = samples;
-    while (is_no_file(named) && !others.empty()) named = others.extract(others.begin()).value();
-    entries.push_back({writer, journal, is_no_file(named) ? "" : named});
-  }
+  for (auto& [journal, samples] : samples_)
+    entries.push_back({writer, journal, samples.find_file()});
   return wire::encode(entries);
 }
 

@@ -40,6 +40,11 @@ class Outputs {
   struct Samples {
     std::string named;  // In the last manifest, which so changes seldom.
     std::set<std::string> others;
+    std::size_t room = 64;  // For those, before the ones that have gone are taken out.
+    std::string crowded;    // The folder above all files that there was no room for.
+
+    // Empty if nothing is left.
+    [[nodiscard]] std::string find_file();
   };
 
   void add_sample(const std::string& journal, const std::string& path);

@@ -1,0 +1,30 @@
+"""What a job has on a host's own disk does not go missing unseen when its ranks move."""
+
+import pytest
+from protecting import await_rollback, needs_images, tocsin
+from test_protect_resuming import ON_DEMAND, OWN_DISK, go_on, needs_root, next_run, save_at, start_hosts, stop_at  # noqa: F401
+
+pytestmark = [needs_images, needs_root]
+
+
+def make_parts(count):
+    return f"mkdir own/parts; seq {count} | split -a 4 -l 1 - own/parts/"
+
+
+@pytest.mark.parametrize("count, named", [(100, "own/table"), (8300, "own")])
+def test_a_file_among_many_that_have_gone_keeps_its_host(job, count, named):
+    start_hosts(job, f"2:echo one > own/table; {make_parts(count)}; rm -r own/parts", "@a", "2:cp own/table result",
+                flags=ON_DEMAND, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    assert f"only copy of {job.folder}/{named}\n" in tocsin(job, "drain", 2).stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
+
+
+@pytest.mark.parametrize("count", [100, 8300])
+def test_many_files_that_have_all_gone_do_not(job, count):
+    start_hosts(job, f"2:{make_parts(count)}; rm -r own/parts", "@a", flags=ON_DEMAND, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    assert tocsin(job, "drain", 2).returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 0
