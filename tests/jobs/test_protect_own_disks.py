@@ -28,3 +28,17 @@ def test_many_files_that_have_all_gone_do_not(job, count):
     assert tocsin(job, "drain", 2).returncode == 0
     (job.folder / "a").touch()
     assert job.wait() == 0
+
+
+@pytest.mark.parametrize("newer", ["true", "echo two > own/newer"], ids=["alone", "behind one that goes"])
+def test_a_job_does_not_resume_without_an_older_file_on_a_hosts_own_disk(next_run, newer):
+    def start():
+        return start_hosts(next_run(), f"2:echo one > own/table; {newer}; seq 200 | split -l 1 - frame.", "@a",
+                           "2:rm -f own/newer", "@b", prefix=OWN_DISK)
+
+    job = start()
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    stop_at(job, "b")
+    refused = start()
+    assert refused.wait() == 1 and f"{job.folder}/own/table has gone" in refused.stderr

@@ -216,6 +216,15 @@ void OutputStates::on_used(const std::string& path, pid_t family) {
     known->second.families.insert(family);
 }
 
+void OutputStates::recall(const std::string& journal, const std::string& path) {
+  const auto is_there = [&](const auto& each) {
+    const OutputState& state = each.second.state;
+    return state.journal == journal && status_of(state.path).value_or(Status{}).is_regular();
+  };
+  if (is_unlisted(path) && std::ranges::none_of(known_, is_there))
+    known_[path] = {.state = {path, journal, writer_}};
+}
+
 // The call may yet fail, so the old names stay until `save` finds them gone.
 void OutputStates::on_rename(const std::string& from, const std::string& to) {
   std::vector<Known> moved;
@@ -329,13 +338,17 @@ Bytes OutputStates::save(const std::map<std::string, int>& open_files,
   std::vector<OutputState> states;
   std::size_t open_count = 0;
   std::size_t closed_count = 0;
+  // Each gets a state, since nothing else tells a new run that it lacks a host's own disk.
+  std::set<std::string> journals;
   for (Known& known : newest_first) {
     const auto open = open_files.find(known.state.path);
     const bool is_open = open != open_files.end();
     std::size_t& count = is_open ? open_count : closed_count;
-    if (count == (is_open ? open_max_ : closed_max_) || !bring_up_to_date(known)) continue;
+    const bool has_room = count < (is_open ? open_max_ : closed_max_);
+    if ((!has_room && journals.contains(known.state.journal)) || !bring_up_to_date(known)) continue;
     ++count;
     add_nodes(known.state, std::exchange(known.families, {}), families);
+    journals.insert(known.state.journal);
     known.state.use = !is_open                         ? Use::closed
                       : (open->second & O_APPEND) != 0 ? Use::appending
                                                        : Use::writing;

@@ -39,8 +39,9 @@ struct OutputState {
 // Keeps a job from resuming over files that are not the ones that its checkpoint stands on. The
 // journal cannot tell, since it knows only what was changed after the checkpoint.
 //
-// A checkpoint holds the state of the outputs that are open, and of those written last. A job that
-// resumes compares them as the undo will leave them, and again once that is done:
+// A checkpoint holds the state of the outputs that are open, of those written last, and of one
+// on each disk. A job that resumes compares them as the undo will leave them, and again once that
+// is done:
 //
 //   changed or gone, and open or its journal is gone    the job ends
 //   changed or gone, and closed                         the job ends only if it opens the file to
@@ -78,6 +79,8 @@ class OutputStates {
   void on_change(const Journal& journal, const std::string& path);
   // `family` is its first process.
   void on_used(const std::string& path, pid_t family);
+  // For an older output, which stands for its disk if all the newer ones there have gone.
+  void recall(const std::string& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
   void on_new_journal(const NewJournal& made) const { register_.list(made.entries); }
   void on_home_commit(Journal::Reach reach) { register_.note_reach(reach); }

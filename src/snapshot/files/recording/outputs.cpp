@@ -160,8 +160,10 @@ std::string Outputs::Samples::find_file() {
 
 Bytes Outputs::manifest(const std::string& writer) {
   std::vector<ManifestEntry> entries;
-  for (auto& [journal, samples] : samples_)
+  for (auto& [journal, samples] : samples_) {
     entries.push_back({writer, journal, samples.find_file()});
+    if (durable_ && entries.back().file == samples.named) states_.recall(journal, samples.named);
+  }
   return wire::encode(entries);
 }
 
