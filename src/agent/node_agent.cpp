@@ -349,8 +349,6 @@ void NodeAgent::on_announced(const protocol::Announcement& announcement) {
     checkpoint_server_.on_held_lock(announcement);
   } else if (topic_of(announcement) == Topic::demand) {
     if (protection_) protection_->demands().on_announced(announcement);
-  } else if (topic_of(announcement) == Topic::file_manifest) {
-    if (protection_) protection_->files().on_announced(announcement);
   } else if (topic_of(announcement) == Topic::journal) {
     if (protection_) protection_->files().journals().on_announced(announcement);
   } else {

@@ -35,7 +35,6 @@ enum class Topic : std::uint8_t {
   rank_programs,       // code/rank_programs.hpp
   files_visible,       // code/spare_check.hpp
   demand,              // protect/demands.hpp
-  file_manifest,       // protect/file_rollback.hpp
   journal,             // protect/journal_exchange.hpp
   held_lock,           // checkpoint_server_host.hpp
 };

@@ -1,6 +1,9 @@
 """What a job has on a host's own disk does not go missing unseen when its ranks move."""
 
+import subprocess
+
 import pytest
+from harness import tool
 from protecting import await_rollback, needs_images, tocsin
 from test_protect_resuming import ON_DEMAND, OWN_DISK, go_on, needs_root, next_run, save_at, start_hosts, stop_at  # noqa: F401
 
@@ -42,3 +45,20 @@ def test_a_job_does_not_resume_without_an_older_file_on_a_hosts_own_disk(next_ru
     stop_at(job, "b")
     refused = start()
     assert refused.wait() == 1 and f"{job.folder}/own/table has gone" in refused.stderr
+
+
+def test_a_file_counts_as_the_checkpoint_has_it_and_not_as_a_later_try(job):
+    """The try fails only after its cut, at the socket. That does not count as lasting while its rank calls no MPI."""
+    start_hosts(job, "2:echo one > own/part", "@a", "0~", "2:cat own/part > result; rm own/part", "@b",
+                flags=ON_DEMAND, prefix=OWN_DISK)
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    with subprocess.Popen([tool("tocsin"), "checkpoint", "--job", job.events("agent_start")[0]["job"]]) as asking:
+        try:
+            job.wait_until(lambda: "socket" in tocsin(job, "status").stdout, "a try that fails")
+        finally:
+            asking.kill()
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "b").touch()
+    assert job.wait() == 1 and f"only copy of {job.folder}/own/part" in job.stderr

@@ -5,9 +5,11 @@
 //   R>PATH       Rank R opens a file for writing, and keeps it open. R+PATH opens it to append.
 //   R*PATH       Rank R maps a file of one page, and closes it. R! adds 1 to its first byte.
 //   R=TEXT       Rank R writes a line to that file.
+//   R~           Rank R opens a socket, which no checkpoint can hold.
 #include <fcntl.h>
 #include <mpi.h>
 #include <sys/mman.h>
+#include <sys/socket.h>
 #include <unistd.h>
 
 #include <cstdio>
@@ -34,6 +36,7 @@ int main(int count, char** arguments) {
           static_cast<char*>(mmap(nullptr, 4096, PROT_READ | PROT_WRITE, MAP_SHARED, opened, 0));
       close(opened);
     }
+    if (kind == '~') socket(AF_INET, SOCK_STREAM, 0);
     if (kind == '!' && mapped != nullptr) ++*mapped;
     if ((kind == ':' && std::system(step + 2) != 0) ||
         (kind == '=' && dprintf(file, "%s\n", step + 2) < 0)) {

@@ -3,7 +3,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "agent/topics.hpp"
 #include "base/error.hpp"
 #include "snapshot/files/journal/journals.hpp"
 #include "snapshot/files/journal/names.hpp"
@@ -72,28 +71,7 @@ void FileRollback::on_new_journal(const files::NewJournal& made) {
 
 void FileRollback::cut(const files::Cut& cut, const Lifetime& caller,
                        std::function<void(const files::Answer&)> done) {
-  ask(cut, [this, version = cut.version,
-            done = caller.guard(std::move(done))](const files::Answer& answer) {
-    if (answer.error.empty()) announce_manifest(version, answer.manifest);
-    done(answer);
-  });
-}
-
-// Every host learns where this one writes, since any may have to take over its ranks.
-void FileRollback::announce_manifest(std::uint64_t version, const Bytes& manifest) {
-  const NodeId self = context_.settings.self;
-  if (manifests_[self] == manifest) return;
-  Bytes payload = wire::encode(big_endian(~version));  // The least payload wins.
-  payload.insert(payload.end(), manifest.begin(), manifest.end());
-  context_.node.announce(
-      {{static_cast<std::uint8_t>(Topic::file_manifest), index_of(self)}, std::move(payload)});
-}
-
-void FileRollback::on_announced(const protocol::Announcement& announcement) {
-  const Bytes& payload = announcement.payload;
-  if (payload.size() < sizeof(BigEndian)) return;
-  manifests_[node_at(announcement.key.subject)].assign(payload.begin() + sizeof(BigEndian),
-                                                       payload.end());
+  ask(cut, caller.guard(std::move(done)));
 }
 
 void FileRollback::sync(const Lifetime& caller, Handler done) {
@@ -131,8 +109,10 @@ void FileRollback::expect(const std::vector<HostFiles>& outputs,
     if (block.host == context_.settings.self) refresh_.nodes.push_back(block.node);
   }
   for (const HostFiles& host : outputs) {
-    if (host.states.empty()) continue;
     const bool runs_here = refresh_.runs_any_of(host.logical_nodes);
+    if (runs_here && host.job == context_.settings.job && !host.manifest.empty())
+      refresh_.manifests.push_back(host.manifest);
+    if (host.states.empty()) continue;
     (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
     refresh_.resumes = host.job != context_.settings.job;
   }
@@ -159,16 +139,7 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
-  // A program that starts afresh needs nothing that it wrote before.
-  if (plan.version == 0) hosts_.clear();
-  for (const protocol::Placement::Block& block : plan.placement.blocks()) {
-    hosts_[block.node].insert(block.host);
-    if (block.host != context_.settings.self) continue;
-    for (const NodeId host : hosts_[block.node]) {
-      if (host != block.host && !manifests_[host].empty())
-        undo.manifests.push_back(manifests_[host]);
-    }
-  }
+  if (plan.version != 0) undo.manifests = refresh_.manifests;
   return undo;
 }
 

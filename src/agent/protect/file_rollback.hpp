@@ -1,8 +1,6 @@
 #pragma once
 
-#include <map>
 #include <memory>
-#include <set>
 
 #include "agent/context.hpp"
 #include "agent/protect/journal_exchange.hpp"
@@ -56,19 +54,15 @@ class FileRollback {
   // This host is leaving, so the errors that are still to come must not end the job.
   void ignore_answers() { ignores_answers_ = true; }
   void on_eviction(const protocol::Eviction& eviction);
-  void on_announced(const protocol::Announcement& announcement);
 
  private:
   [[nodiscard]] snapshot::files::Undo describe_undo(const protocol::Plan& plan, JobId saver);
   void ask(const snapshot::files::Request& request, const Lifetime& caller, Handler done);
   void ask(const snapshot::files::Request& request,
            std::function<void(const snapshot::files::Answer&)> done);
-  void announce_manifest(std::uint64_t version, const Bytes& manifest);
 
   const AgentContext& context_;
   std::vector<snapshot::files::LostHost> lost_;
-  std::map<NodeId, Bytes> manifests_;         // The newest of each host.
-  std::map<NodeId, std::set<NodeId>> hosts_;  // That have run each logical node.
   JournalExchange journals_;
   snapshot::files::Refresh refresh_;
   std::uint64_t forgotten_before_ = 0;

@@ -112,6 +112,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
   services_.files.cut(cut, lifetime_, [this, cut](const snapshot::files::Answer& answer) {
     files_ = {.job = services_.context.settings.job,
               .states = answer.outputs,
+              .manifest = answer.manifest,
               .nameless = answer.nameless,
               .held_paths = cut.is_leaving ? std::optional(answer.held_paths) : std::nullopt};
     count_down_or_fail(answer.error);
@@ -228,9 +229,7 @@ std::vector<Bytes> HostSnapshot::notes() const {
   for (const protocol::Placement::Block& block : placement().blocks()) {
     if (block.host == settings.self) outputs.logical_nodes.push_back(block.node);
   }
-  if ((outputs.states.empty() && outputs.nameless.empty() && !outputs.held_paths) ||
-      outputs.logical_nodes.empty())
-    return {};
+  if (outputs.logical_nodes.empty()) return {};
   return {wire::encode(outputs)};
 }
 

@@ -17,12 +17,14 @@ struct HostFiles {
   JobId job{};
   std::vector<NodeId> logical_nodes;  // Those that it ran.
   Bytes states;                       // See snapshot/files/recording/output_states.hpp.
+  Bytes manifest;                     // See snapshot/files/recording/outputs.hpp.
   std::vector<snapshot::files::NamelessFile> nameless;
   // Only of a host that is about to leave.
   std::optional<std::vector<snapshot::files::HeldPath>> held_paths;
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.logical_nodes, self.states, self.nameless, self.held_paths);
+    return std::tie(self.job, self.logical_nodes, self.states, self.manifest, self.nameless,
+                    self.held_paths);
   }
 };
 
@@ -31,7 +33,7 @@ struct HostFiles {
 struct Roster {
   std::uint32_t rank_count = 0;
   std::vector<ProcessId> spawned;  // Logical ids, sorted.
-  std::vector<HostFiles> outputs;  // Of the hosts that have anything to say.
+  std::vector<HostFiles> outputs;  // Of the hosts that ran any logical node.
   // Of each logical node that has had one, the last id that a spawned process got. The images may
   // remember a process that is long gone, and hold context ids that were made from its id.
   std::vector<ProcessId> last_spawned;

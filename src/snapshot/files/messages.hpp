@@ -131,9 +131,10 @@ struct Refresh {
   // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
-  bool resumes = false;       // The version is an earlier job's, so its files are checked.
-  bool lacks_disks = false;   // Of the hosts that had saved the version that the job began from.
-  std::vector<NodeId> nodes;  // The logical ones that now run here.
+  std::vector<Bytes> manifests;  // Of the first, if the version is this job's.
+  bool resumes = false;          // The version is an earlier job's, so its files are checked.
+  bool lacks_disks = false;      // Of the hosts that had saved the version that the job began from.
+  std::vector<NodeId> nodes;     // The logical ones that now run here.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
   [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
@@ -145,7 +146,8 @@ struct Refresh {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.resumes, self.lacks_disks, self.nodes);
+    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes,
+                    self.lacks_disks, self.nodes);
   }
 };
 

@@ -23,6 +23,12 @@ bool is_no_file(const std::string& path) {
   return !status || !status->is_regular();
 }
 
+std::vector<ManifestEntry> entries_of(ByteView manifest) {
+  auto entries = wire::decode<std::vector<ManifestEntry>>(manifest);
+  if (!entries) throw Error("a checkpoint's list of files is damaged");
+  return std::move(*entries);
+}
+
 std::string folder_above_both(std::string folder, const std::string& path) {
   if (folder.empty()) return parent_of(path);
   while (folder != "/" && !is_at_or_under(path, folder)) folder = parent_of(folder);
@@ -135,6 +141,13 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& jour
   for (const OutputState& state : states_.all()) {
     if (journals.opened().contains(state.journal)) add_sample(state.journal, state.path);
   }
+  for (const Bytes& manifest : refresh.manifests) {
+    for (const auto& [writer, journal, file] : entries_of(manifest)) {
+      if (file.empty()) continue;
+      add_sample(journal, file);  // The undo may have brought it back.
+      if (writer != journals.home().writer()) samples_[journal].inherited = file;
+    }
+  }
   return warnings;
 }
 
@@ -155,7 +168,7 @@ void Outputs::add_sample(const std::string& journal, const std::string& path) {
 std::string Outputs::Samples::find_file() {
   while (is_no_file(named) && !others.empty()) named = others.extract(others.begin()).value();
   if (!is_no_file(named)) return named;
-  return !crowded.empty() && cached_status_of(crowded) ? crowded : "";
+  return !crowded.empty() && cached_status_of(crowded) ? crowded : inherited;
 }
 
 Bytes Outputs::manifest(const std::string& writer) {
@@ -168,9 +181,8 @@ Bytes Outputs::manifest(const std::string& writer) {
 }
 
 void take_over(ByteView manifest, Journals& journals) {
-  const auto entries = wire::decode<std::vector<ManifestEntry>>(manifest);
-  if (!entries) throw Error("a checkpoint's list of files is damaged");
-  for (const auto& [writer, journal, file] : *entries) {
+  for (const auto& [writer, journal, file] : entries_of(manifest)) {
+    if (writer == journals.home().writer()) continue;
     const bool is_reached =
         Journal::has_writer(journal, writer) && journals.open(journal) != nullptr;
     if (!is_reached && !file.empty()) {
@@ -183,8 +195,7 @@ void take_over(ByteView manifest, Journals& journals) {
 }
 
 void check_others_reach(ByteView manifest, Journals& journals, JobId job) {
-  const auto entries = wire::decode<std::vector<ManifestEntry>>(manifest).value();
-  for (const ManifestEntry& entry : entries) {
+  for (const ManifestEntry& entry : entries_of(manifest)) {
     const Journal* journal = entry.file.empty() ? nullptr : journals.open(entry.journal);
     const auto is_other_node = [&](const std::string& writer) {
       return writer != entry.writer && writer.starts_with(job_name(job)) &&

@@ -42,6 +42,8 @@ class Outputs {
     std::set<std::string> others;
     std::size_t room = 64;  // For those, before the ones that have gone are taken out.
     std::string crowded;    // The folder above all files that there was no room for.
+    // Stands for all that other hosts wrote there, before their ranks came here.
+    std::string inherited;
 
     // Empty if nothing is left.
     [[nodiscard]] std::string find_file();
