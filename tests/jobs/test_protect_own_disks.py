@@ -62,3 +62,21 @@ def test_a_file_counts_as_the_checkpoint_has_it_and_not_as_a_later_try(job):
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "b").touch()
     assert job.wait() == 1 and f"only copy of {job.folder}/own/part" in job.stderr
+
+
+@pytest.mark.parametrize("is_saved", [True, False], ids=["in the checkpoint", "made since"])
+def test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last(job, is_saved):
+    """No other host has used the shared folder's journal, since each has a checkpoint folder of its own."""
+    write = "2:echo one > own/part"
+    start_hosts(job, "2:echo one > shared", write if is_saved else "2:true", "@a", "2:true" if is_saved else write,
+                "0:touch busy; until test -e idle; do sleep 0.1; done", "2:cp own/part result",
+                flags=ON_DEMAND, own_flags=own_folder, prefix=OWN_DISK)
+    save_at(job, "a")
+    (job.folder / "a").touch()
+    job.wait_until((job.folder / "busy").exists, "the long command")
+    drain = tocsin(job, "drain", 2)
+    assert f"only copy of {job.folder}/own/part" in drain.stderr if is_saved else drain.returncode == 0
+    if not is_saved:
+        job.wait_until(lambda: job.events("checkpoint", state="restored"), "a rollback")
+    (job.folder / "idle").touch()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"

@@ -13,6 +13,8 @@ constexpr Duration departure_grace = 500ms;
 constexpr Duration departure_patience = 30s;
 // The same for a job that has got SIGTERM, while every try at a checkpoint meets an obstacle.
 constexpr Duration termination_patience = 40s;
+// A disk that hangs may be the very reason for a departure.
+constexpr Duration file_check_patience = 10s;
 constexpr Duration poll_interval = 20ms;
 
 // Writing a large job's checkpoint to a busy file server takes minutes.
@@ -20,10 +22,11 @@ Duration margin_before(Duration time_limit) { return std::min<Duration>(time_lim
 
 }  // namespace
 
-PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, Handlers handlers,
-                           const std::function<void()>& on_change)
+PlannedExits::PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
+                           Handlers handlers, const std::function<void()>& on_change)
     : context_(context),
       store_(store),
+      files_(files),
       handlers_(std::move(handlers)),
       demands_(context, on_change),
       time_limit_(context.loop, [this] { demands_.ask_to_stop("its time limit is near"); }),
@@ -39,7 +42,19 @@ void PlannedExits::advance(const protocol::Placement* placement, const Checkpoin
     return stop(checkpointer);
   }
   stop_wait_.reset();
+  sign_journals();
   if (demands_.has_turn(context_.settings.self)) leave_in_turn(placement, checkpointer);
+}
+
+// The host that is to leave learns from that which disks are its own, even if no checkpoint comes.
+void PlannedExits::sign_journals() {
+  for (std::size_t index = 0; index < context_.settings.nodes.size(); ++index) {
+    const NodeId host = node_at(index);
+    if (host == context_.settings.self || !demands_.has_turn(host)) continue;
+    const std::uint64_t attempt = demands_.departure_of(host).attempt;
+    if (std::exchange(signed_for_[host], attempt) != attempt)
+      files_.check_departure({}, lifetime_, [](const std::string&) {});
+  }
 }
 
 void PlannedExits::leave_in_turn(const protocol::Placement* placement,
@@ -62,8 +77,12 @@ void PlannedExits::leave_in_turn(const protocol::Placement* placement,
   const Duration waited = Clock::now() - turn_->began;
   const bool is_saved = checkpointer != nullptr && has_last_checkpoint(*placement, *checkpointer);
   if (waited < (is_saved ? departure_grace : departure_patience)) return;
-  if (is_saved && placement->has_ranks(self) && !checkpointer->stranded().empty())
-    return refuse_to_leave(checkpointer->stranded());
+  if (placement != nullptr && placement->has_ranks(self)) {
+    const bool is_halted = checkpointer != nullptr && checkpointer->halted_at();
+    const auto stranded = is_halted ? checkpointer->stranded() : find_stranded();
+    if (!stranded) return;
+    if (!stranded->empty()) return refuse_to_leave(*stranded);
+  }
   if (store_.is_indispensable()) {
     return refuse_to_leave(
         "the others would have no room for checkpoints (see --checkpoint-memory and "
@@ -93,6 +112,19 @@ bool PlannedExits::has_last_checkpoint(const protocol::Placement& placement,
   const store::Confirmed confirmed = store_.confirmed();
   return (uses_disk ? confirmed.newest_flushed_or_failed() : confirmed.in_memory.version).stamp >=
          *turn_->wanted;
+}
+
+std::optional<std::string> PlannedExits::find_stranded() {
+  const store::Stamp stamp = store_.confirmed().in_memory.version.stamp;
+  if (stamp == 0) return "";  // The program will start afresh.
+  std::shared_ptr<FileCheck>& check = turn_->check;
+  if (!check || check->stamp != stamp) {
+    check = std::make_shared<FileCheck>(FileCheck{stamp, Clock::now()});
+    files_.check_departure({.is_leaving = true, .version = stamp}, lifetime_,
+                           [check](const std::string& error) { check->stranded = error; });
+  }
+  if (!check->stranded && Clock::now() - check->began > file_check_patience) return "";
+  return check->stranded;
 }
 
 void PlannedExits::refuse_to_leave(const std::string& reason) {

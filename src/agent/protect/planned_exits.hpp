@@ -1,6 +1,8 @@
 #pragma once
 
 #include <functional>
+#include <map>
+#include <memory>
 #include <optional>
 #include <string>
 
@@ -18,8 +20,8 @@ class PlannedExits {
   };
 
   // `on_change` is to call `advance`.
-  PlannedExits(const AgentContext& context, ImageStore& store, Handlers handlers,
-               const std::function<void()>& on_change);
+  PlannedExits(const AgentContext& context, ImageStore& store, FileRollback& files,
+               Handlers handlers, const std::function<void()>& on_change);
 
   [[nodiscard]] Demands& demands() { return demands_; }
   void fail(const std::string& text) const { handlers_.stop_job(1, text); }
@@ -27,16 +29,27 @@ class PlannedExits {
   void advance(const protocol::Placement* placement, const Checkpointer* checkpointer);
 
  private:
+  // Whether the other hosts can reach the files that this one has in a version.
+  struct FileCheck {
+    store::Stamp stamp = 0;
+    Instant began;
+    std::optional<std::string> stranded;  // The answer.
+  };
+
   // This host's turn to leave.
   struct Turn {
     std::uint64_t attempt = 0;
     Instant began;
     std::optional<store::Stamp> wanted;  // The checkpoint that a spare has asked for.
+    std::shared_ptr<FileCheck> check;
   };
 
+  void sign_journals();
   void leave_in_turn(const protocol::Placement* placement, const Checkpointer* checkpointer);
   [[nodiscard]] bool has_last_checkpoint(const protocol::Placement& placement,
                                          const Checkpointer& checkpointer);
+  // As Checkpointer::stranded, for the newest confirmed checkpoint. Null until it is known.
+  [[nodiscard]] std::optional<std::string> find_stranded();
   void refuse_to_leave(const std::string& reason);
   void stop(const Checkpointer* checkpointer);
   void on_unsaved(std::uint64_t attempt, const std::string& error);
@@ -44,6 +57,7 @@ class PlannedExits {
 
   const AgentContext& context_;
   ImageStore& store_;
+  FileRollback& files_;
   Handlers handlers_;
   Demands demands_;
   Timer time_limit_;
@@ -51,6 +65,7 @@ class PlannedExits {
 
   std::optional<Turn> turn_;
   std::uint64_t refused_attempt_ = 0;
+  std::map<NodeId, std::uint64_t> signed_for_;  // The last attempt of each host to leave.
   WaitRegistry::Registration turn_wait_;
 
   WaitRegistry::Registration stop_wait_;

@@ -44,7 +44,7 @@ Protection::Protection(const AgentContext& context, CheckpointServerHost& checkp
       store_(context.loop, checkpoint_server),
       files_(context),
       interval_(context.settings.protect->interval),
-      exits_(context, store_, std::move(exits), [this] { on_demand(); }) {}
+      exits_(context, store_, files_, std::move(exits), [this] { on_demand(); }) {}
 
 void Protection::freeze(Generation ended, std::function<void(std::uint64_t)> done) {
   if (!run_) return begin_run(done);

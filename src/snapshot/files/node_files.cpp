@@ -176,7 +176,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   inputs_.start_version(cut.version);
   digests_.start_version();
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
-  return {.answer = {.manifest = outputs_.manifest(journals_.home().writer()),
+  return {.answer = {.manifest = note_manifest(cut.version),
                      .outputs = save_outputs(cut),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>(),
@@ -184,9 +184,21 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
                                                   : std::vector<HeldPath>()}};
 }
 
+Bytes NodeFiles::note_manifest(std::uint64_t version) {
+  Bytes manifest = outputs_.manifest(journals_.home().writer());
+  manifests_.erase(manifests_.lower_bound(version), manifests_.end());
+  if (manifests_.empty() || manifests_.rbegin()->second != manifest) manifests_[version] = manifest;
+  return manifest;
+}
+
 NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
-  if (check.is_leaving)
+  if (!check.is_leaving) {
+    journals_.open_listed();
+  } else if (!check.version) {
     check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
+  } else if (const auto next = manifests_.upper_bound(*check.version); next != manifests_.begin()) {
+    check_others_reach(std::prev(next)->second, journals_, job_);
+  }
   for (const auto& [path, sample] : check.held_paths) {
     if (!reachable_status_of(path))
       throw Error(fmt::format("its ranks use {}, which another node lacks", path));
@@ -315,6 +327,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   tracer_.set_renewals(std::move(renewals));
   Work work{.answer = {.warnings = outputs_.restore(refresh, journals_),
                        .shows_old_change_times = tracer_.shows_old_change_times()}};
+  note_manifest(quiesced_version_);
   name_locks_.suspend(false);
   return work;
 }
@@ -332,6 +345,8 @@ NodeFiles::Work NodeFiles::on(const UseJournal& use) {
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   inputs_.forget_before(forget.version);
+  while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
+    manifests_.erase(manifests_.begin());
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;
   for (const Journal& journal : journals_.opened() | std::views::values) {
     journals.emplace_back(&journal, journal.time());

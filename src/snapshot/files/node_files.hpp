@@ -54,6 +54,8 @@ class NodeFiles {
   Work on(const Finish& finish);
 
   void for_each_to_undo(const Undo& request, decltype(undo)& action);
+  // Returns it. The files are now as that version has them.
+  Bytes note_manifest(std::uint64_t version);
   [[nodiscard]] Bytes save_outputs(const Cut& cut);
   void carry_over(pid_t process, const std::multimap<std::uint64_t, Contents::Mapped>& mapped,
                   const std::set<FileId>& locked);
@@ -70,6 +72,7 @@ class NodeFiles {
   NameLocks name_locks_;
   Tracer tracer_;
   std::optional<Forecast> forecast_;
+  std::map<std::uint64_t, Bytes> manifests_;  // Each from that version on.
   bool has_quiesced_ = false;
   std::uint64_t quiesced_version_ = 0;
   Unsynced unsynced_;                                        // Changed before the last cut.
