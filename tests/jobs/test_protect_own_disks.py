@@ -5,7 +5,8 @@ import subprocess
 import pytest
 from harness import tool
 from protecting import await_rollback, needs_images, tocsin
-from test_protect_resuming import ON_DEMAND, OWN_DISK, go_on, needs_root, next_run, save_at, start_hosts, stop_at  # noqa: F401
+from test_protect_resuming import ON_DEMAND, OWN_DISK, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
+from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = [needs_images, needs_root]
 
@@ -77,6 +78,41 @@ def test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last(job, is_s
     drain = tocsin(job, "drain", 2)
     assert f"only copy of {job.folder}/own/part" in drain.stderr if is_saved else drain.returncode == 0
     if not is_saved:
-        job.wait_until(lambda: job.events("checkpoint", state="restored"), "a rollback")
+        job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "idle").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
+
+
+MAKE_BARE = "2:mkdir -p own/new/inner; chmod 750 own/new; ln -s inner own/new/link; mkfifo own/new/pipe; mv own/new own/scratch"
+USE_BARE = "2:cd own/scratch; test -p pipe && stat -c %a . > link/mode && cp inner/mode ../../result"
+
+
+def test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks(job):
+    """The second heir has a folder of its own on its disk, and so a journal of the same name."""
+    start_hosts(job, MAKE_BARE, *(f"{rank}:mkdir own/{rank}" for rank in (1, 3, 4)), "@a", USE_BARE, count=5, flags=ON_DEMAND, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    await_rollback(job, lambda: tocsin(job, "drain", 2))
+    save_at(job, "a")
+    heir = [event["node"] for event in job.events("start") if event.get("rank") == 2][-1]
+    await_rollback(job, lambda: job.kill_nodes(heir))
+    (job.folder / "a").touch()
+    job.wait()
+    assert sum(launcher.returncode == 0 for launcher in job.launchers) == 3 and (job.folder / "result").read_text() == "750\n"
+
+
+def test_so_they_do_when_it_resumes_on_other_disks(next_run):
+    def start():
+        return start_hosts(next_run(), MAKE_BARE, "@a", USE_BARE, prefix=OWN_DISK)
+
+    stop_at(start(), "a")
+    job = start()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "750\n"
+
+
+def test_a_rank_that_has_moved_does_not_follow_another_hosts_link(job):
+    start_hosts(job, *(f"{rank}:ln -s part.{rank} own/link" for rank in range(3)), "@a", flags=ON_DEMAND, prefix=OWN_DISK)
+    save_at(job, "a")
+    job.kill_nodes(2)
+    job.wait_until(lambda: job.events("rollback"), "a rollback")
+    (job.folder / "a").touch()
+    assert job.wait() == 1 and "own/link on another node's disk, and here that is something else" in job.stderr

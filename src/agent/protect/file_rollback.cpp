@@ -112,6 +112,7 @@ void FileRollback::expect(const std::vector<HostFiles>& outputs,
     const bool runs_here = refresh_.runs_any_of(host.logical_nodes);
     if (runs_here && host.job == context_.settings.job && !host.manifest.empty())
       refresh_.manifests.push_back(host.manifest);
+    if (runs_here) std::ranges::copy(host.bare_entries, std::back_inserter(refresh_.bare_entries));
     if (host.states.empty()) continue;
     (runs_here ? refresh_.outputs : refresh_.other_outputs).push_back(host.states);
     refresh_.resumes = host.job != context_.settings.job;
@@ -139,7 +140,9 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
-  if (plan.version != 0) undo.manifests = refresh_.manifests;
+  if (plan.version == 0) return undo;
+  undo.manifests = refresh_.manifests;
+  undo.bare_entries = refresh_.bare_entries;
   return undo;
 }
 

@@ -113,6 +113,7 @@ void HostSnapshot::save(snapshot::files::Cut cut, Handler done) {
     files_ = {.job = services_.context.settings.job,
               .states = answer.outputs,
               .manifest = answer.manifest,
+              .bare_entries = answer.bare_entries,
               .nameless = answer.nameless,
               .held_paths = cut.is_leaving ? std::optional(answer.held_paths) : std::nullopt};
     count_down_or_fail(answer.error);

@@ -18,13 +18,14 @@ struct HostFiles {
   std::vector<NodeId> logical_nodes;  // Those that it ran.
   Bytes states;                       // See snapshot/files/recording/output_states.hpp.
   Bytes manifest;                     // See snapshot/files/recording/outputs.hpp.
+  std::vector<snapshot::files::BareEntry> bare_entries;
   std::vector<snapshot::files::NamelessFile> nameless;
   // Only of a host that is about to leave.
   std::optional<std::vector<snapshot::files::HeldPath>> held_paths;
 
   static auto fields(auto& self) {
-    return std::tie(self.job, self.logical_nodes, self.states, self.manifest, self.nameless,
-                    self.held_paths);
+    return std::tie(self.job, self.logical_nodes, self.states, self.manifest, self.bare_entries,
+                    self.nameless, self.held_paths);
   }
 };
 

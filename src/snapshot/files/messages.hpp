@@ -113,6 +113,19 @@ struct Quiesce {
   static auto fields(auto& self) { return std::tie(self.version); }
 };
 
+// A folder, a symbolic link or a named pipe (recording/bare_entries.hpp).
+struct BareEntry {
+  std::string journal;
+  std::string writer;
+  std::string path;
+  std::uint32_t mode = 0;  // With the type.
+  std::string target;
+
+  static auto fields(auto& self) {
+    return std::tie(self.journal, self.writer, self.path, self.mode, self.target);
+  }
+};
+
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the
 // files are right once all have answered. An undo that was interrupted is continued by the next.
 struct Undo {
@@ -123,10 +136,11 @@ struct Undo {
   JobId saver{};                 // Of the version.
   bool only_checks = false;      // That the journals reach back to it. No file changes.
   Bytes outputs;  // If the version is an earlier job's: `first_outputs` of the Refresh to come.
+  std::vector<BareEntry> bare_entries;  // As in that Refresh.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
-                    self.only_checks, self.outputs);
+                    self.only_checks, self.outputs, self.bare_entries);
   }
 };
 
@@ -136,10 +150,11 @@ struct Refresh {
   // From the answers to the version's cut: of the hosts whose ranks now run here, and of the rest.
   std::vector<Bytes> outputs;
   std::vector<Bytes> other_outputs;
-  std::vector<Bytes> manifests;  // Of the first, if the version is this job's.
-  bool resumes = false;          // The version is an earlier job's, so its files are checked.
-  bool lacks_disks = false;      // Of the hosts that had saved the version that the job began from.
-  std::vector<NodeId> nodes;     // The logical ones that now run here.
+  std::vector<Bytes> manifests;         // Of the first, if the version is this job's.
+  std::vector<BareEntry> bare_entries;  // Of the first.
+  bool resumes = false;       // The version is an earlier job's, so its files are checked.
+  bool lacks_disks = false;   // Of the hosts that had saved the version that the job began from.
+  std::vector<NodeId> nodes;  // The logical ones that now run here.
 
   [[nodiscard]] bool has_outputs() const { return !outputs.empty() || !other_outputs.empty(); }
   [[nodiscard]] bool runs_any_of(const std::vector<NodeId>& some) const {
@@ -151,8 +166,8 @@ struct Refresh {
   }
 
   static auto fields(auto& self) {
-    return std::tie(self.outputs, self.other_outputs, self.manifests, self.resumes,
-                    self.lacks_disks, self.nodes);
+    return std::tie(self.outputs, self.other_outputs, self.manifests, self.bare_entries,
+                    self.resumes, self.lacks_disks, self.nodes);
   }
 };
 
@@ -209,6 +224,7 @@ struct Answer {
   std::vector<std::string> warnings;
   Bytes manifest;  // Where this node has written.
   Bytes outputs;   // For the checkpoint to keep (recording/output_states.hpp).
+  std::vector<BareEntry> bare_entries;
   std::vector<ListEntry> entries;
   std::vector<NamelessFile> nameless;  // At a cut, if there are other hosts.
   std::vector<HeldPath> held_paths;
@@ -216,8 +232,9 @@ struct Answer {
   std::optional<bool> shows_old_change_times;  // To a Refresh. See tracing/change_times.hpp.
 
   static auto fields(auto& self) {
-    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.entries,
-                    self.nameless, self.held_paths, self.is_to_forget, self.shows_old_change_times);
+    return std::tie(self.error, self.warnings, self.manifest, self.outputs, self.bare_entries,
+                    self.entries, self.nameless, self.held_paths, self.is_to_forget,
+                    self.shows_old_change_times);
   }
 };
 

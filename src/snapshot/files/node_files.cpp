@@ -178,6 +178,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = note_manifest(cut.version),
                      .outputs = save_outputs(cut),
+                     .bare_entries = outputs_.bare_entries(journals_.home().writer()),
                      .nameless = has_other_hosts_ ? nameless_.list(tracer_.processes(), journals_)
                                                   : std::vector<NamelessFile>(),
                      .held_paths = cut.is_leaving ? paths_held_by(tracer_.processes(), digests_)
@@ -307,6 +308,7 @@ void NodeFiles::for_each_to_undo(const Undo& request, decltype(undo)& action) {
     outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));
   }
+  outputs_.note_unreached(request.bare_entries);
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {

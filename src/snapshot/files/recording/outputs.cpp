@@ -5,10 +5,14 @@
 
 #include <ranges>
 
+#include "snapshot/files/recording/bare_entries.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::size_t samples_max = 8192;
+// They pass through an agreement while the ranks are parked. More count as a file.
+constexpr std::size_t bare_entries_max = 256;
 
 struct ManifestEntry {
   std::string writer;
@@ -22,6 +26,8 @@ bool is_no_file(const std::string& path) {
   const std::optional<Status> status = cached_status_of(path);
   return !status || !status->is_regular();
 }
+
+bool has_gone(const std::string& path) { return !cached_status_of(path) && !read_link(path); }
 
 std::vector<ManifestEntry> entries_of(ByteView manifest) {
   auto entries = wire::decode<std::vector<ManifestEntry>>(manifest);
@@ -136,6 +142,13 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
   add_sample(journal.folder(), path);
 }
 
+void Outputs::note_unreached(const std::vector<BareEntry>& entries) {
+  for (const BareEntry& entry : entries) {
+    if (!Journal::has_writer(entry.journal, entry.writer))
+      unreached_.emplace(entry.journal, entry.writer);
+  }
+}
+
 std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& journals) {
   std::vector<std::string> warnings = states_.restore(refresh);
   for (const OutputState& state : states_.all()) {
@@ -148,6 +161,16 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& jour
       if (writer != journals.home().writer()) samples_[journal].inherited = file;
     }
   }
+  for (const BareEntry& entry : refresh.bare_entries) {
+    if (journals.is_ignored(entry.path)) continue;
+    if (entry.writer != journals.home().writer()) {
+      const int error = make_again(entry);
+      // On a disk that this host shares, a difference is the user's own doing.
+      if (error != 0 && unreached_.contains({entry.journal, entry.writer}))
+        warnings.push_back(warn_or_refuse(entry, error));
+    }
+    add_sample(entry.journal, entry.path);
+  }
   return warnings;
 }
 
@@ -155,7 +178,7 @@ void Outputs::add_sample(const std::string& journal, const std::string& path) {
   Samples& samples = samples_[journal];
   std::set<std::string>& others = samples.others;
   if (others.size() >= samples.room) {
-    std::erase_if(others, is_no_file);
+    std::erase_if(others, has_gone);
     while (others.size() > samples_max / 2) {
       samples.crowded = folder_above_both(samples.crowded, *others.rbegin());
       others.erase(std::prev(others.end()));
@@ -166,9 +189,17 @@ void Outputs::add_sample(const std::string& journal, const std::string& path) {
 }
 
 std::string Outputs::Samples::find_file() {
-  while (is_no_file(named) && !others.empty()) named = others.extract(others.begin()).value();
+  is_bare = false;
   if (!is_no_file(named)) return named;
-  return !crowded.empty() && cached_status_of(crowded) ? crowded : inherited;
+  if (!named.empty()) others.insert(std::exchange(named, {}));
+  for (auto path = others.begin(); path != others.end();) {
+    if (!is_no_file(*path)) return named = others.extract(path).value();
+    path = bare_entry_at(*path) ? std::next(path) : others.erase(path);
+  }
+  if (!crowded.empty() && cached_status_of(crowded)) return crowded;
+  if (others.size() > bare_entries_max) return *others.begin();
+  is_bare = inherited.empty();
+  return inherited;
 }
 
 Bytes Outputs::manifest(const std::string& writer) {
@@ -178,6 +209,21 @@ Bytes Outputs::manifest(const std::string& writer) {
     if (durable_ && entries.back().file == samples.named) states_.recall(journal, samples.named);
   }
   return wire::encode(entries);
+}
+
+std::vector<BareEntry> Outputs::bare_entries(const std::string& writer) const {
+  std::vector<BareEntry> entries;
+  for (const auto& [journal, samples] : samples_) {
+    if (!samples.is_bare) continue;
+    for (const std::string& path : samples.others) {  // A folder comes before what is in it.
+      std::optional<BareEntry> entry = bare_entry_at(path);
+      if (!entry) continue;
+      entry->journal = journal;
+      entry->writer = writer;
+      entries.push_back(std::move(*entry));
+    }
+  }
+  return entries;
 }
 
 void take_over(ByteView manifest, Journals& journals) {

@@ -31,10 +31,14 @@ class Outputs {
   // Only a durable journal needs these two. The first is what has changed since the last call.
   [[nodiscard]] Unsynced take_unsynced() { return std::exchange(unsynced_, {}); }
   [[nodiscard]] OutputStates& states() { return states_; }
+  // Before an undo, whose fences look like the signatures of the hosts that were lost.
+  void note_unreached(const std::vector<BareEntry>& entries);
   // As OutputStates::restore. Those files would be lost with this node's disk too.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, Journals& journals);
   // Names each journal that this node has used, and a file that it has written there.
   [[nodiscard]] Bytes manifest(const std::string& writer);
+  // What it has made in the journals for which the last manifest has named no file.
+  [[nodiscard]] std::vector<BareEntry> bare_entries(const std::string& writer) const;
 
  private:
   struct Samples {
@@ -44,6 +48,7 @@ class Outputs {
     std::string crowded;    // The folder above all files that there was no room for.
     // Stands for all that other hosts wrote there, before their ranks came here.
     std::string inherited;
+    bool is_bare = false;  // At the last manifest, the others were all that was left, and no files.
 
     // Empty if nothing is left.
     [[nodiscard]] std::string find_file();
@@ -59,7 +64,8 @@ class Outputs {
   std::optional<FileId> doomed_;      // By the call that is under way, if it succeeds.
   std::vector<std::string> changed_;  // By the call that is being recorded.
   OutputStates states_;
-  std::map<std::string, Samples> samples_;  // By journal.
+  std::set<std::pair<std::string, std::string>> unreached_;  // Journals, each with a writer.
+  std::map<std::string, Samples> samples_;                   // By journal.
 };
 
 // Opens the journals that another node's manifest names. Throws Error, naming a file, if one cannot

@@ -1,0 +1,51 @@
+#include "snapshot/files/recording/bare_entries.hpp"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <system_error>
+
+#include "snapshot/files/file_system.hpp"
+
+namespace tocsin::snapshot::files {
+
+std::optional<BareEntry> bare_entry_at(const std::string& path) {
+  const std::optional<Status> status = status_of(path);
+  if (!status || status->attributes.owner != ::geteuid() ||
+      !(status->is_folder() || status->is_symbolic_link() || status->is_pipe())) {
+    return std::nullopt;
+  }
+  return BareEntry{.path = path,
+                   .mode = status->attributes.mode,
+                   .target = status->is_symbolic_link() ? read_link(path).value_or("") : ""};
+}
+
+int make_again(const BareEntry& entry) {
+  const ShortPath path(entry.path);
+  const int result = S_ISDIR(entry.mode)   ? ::mkdir(path.c_str(), S_IRWXU)
+                     : S_ISLNK(entry.mode) ? ::symlink(entry.target.c_str(), path.c_str())
+                                           : ::mkfifo(path.c_str(), S_IRUSR | S_IWUSR);
+  if (result == 0) {
+    if (!S_ISLNK(entry.mode)) ::chmod(path.c_str(), entry.mode & ALLPERMS);
+    return 0;
+  }
+  const int error = errno;
+  const Status found = cached_status_of(entry.path).value_or(Status{});
+  const bool will_do = S_ISDIR(entry.mode)   ? found.is_folder()
+                       : S_ISLNK(entry.mode) ? read_link(entry.path) == entry.target
+                                             : found.is_pipe();
+  return will_do ? 0 : error;
+}
+
+std::string warn_or_refuse(const BareEntry& entry, int error) {
+  if (error != EEXIST) {
+    return fmt::format("the job had made {} on another node's disk, and it cannot be made here: {}",
+                       entry.path, std::generic_category().message(error));
+  }
+  throw Error(fmt::format(
+      "the job had made {} on another node's disk, and here that is something else\n"
+      "  Write to a file system that all nodes share, or name it with --protect-ignore.",
+      entry.path));
+}
+
+}  // namespace tocsin::snapshot::files
