@@ -606,3 +606,5 @@ These either failed then, or were found by reading. No assertion and no limit ha
 
 `test_a_new_child_may_get_the_old_pid_of_the_program`, **after it failed once with pauses in the tracer**: a checkpoint fell between its script's decision to kill the program and the kill,
 so every rollback rightly repeated the kill. It now asks for its two checkpoints, before and after that, and also checks that the rollback went to the first.
+
+`test_a_real_job_that_loses_a_rank_and_then_a_node`, **after it failed once with a slow log**: it killed a node that had yet to write down the first death, and then expected that in the report. It now waits for the line.

@@ -90,6 +90,7 @@ def test_a_real_job_that_loses_a_rank_and_then_a_node(job, show, browser):
     wait_for("in_memory", 1)
     job.kill_rank(3)
     wait_for("restored", 1)
+    job.wait_until(lambda: 4 in {event["node"] for event in job.events("death_notice")}, "node 4 to log that death")
     job.kill_nodes(4)
     wait_for("restored", 2)
     job.launchers[0].send_signal(signal.SIGINT)
