@@ -77,3 +77,17 @@ b32fbab against 22be57d0, in the same way.
 | … under `--protect` | 47 (46 to 55) | **120** (113 to 120) |
 
 The allreduce was not slower in the earlier series, and no fix since then is on its path. Why it was here is not known.
+
+## At the release
+
+b32fbab against 5f2b0037, in the same way. Latency and the allreduce were not measured again.
+
+| | Before | After |
+|---|--:|--:|
+| A checkpoint's pause, 8 ranks of 16 MiB on 4 nodes, ms | 23 (21 to 24) | **29** (29 to 31) |
+| A rollback of that job, ms | 46 (43 to 52) | **94** (94 to 95) |
+| Under `--protect`: an append, µs | 188 (176 to 204) | **225** (216 to 229) |
+| … reopening and appending | 305 (303 to 307) | **381** (356 to 390) |
+| … creating and renaming | 951 (880 to 977) | **1,409** (1,388 to 1,444) |
+| A whole short job, 16 ranks on 4 nodes, ms | 23 (22 to 25) | **29** (28 to 31) |
+| … under `--protect` | 41 (40 to 48) | **106** (102 to 107) |
