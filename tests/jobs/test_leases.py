@@ -97,6 +97,23 @@ def test_a_stop_is_not_seen_though_mpiexec_is_stopped_with_its_agents(job):
     assert job.stdout == "running\n" * 3 and job.events("eviction") == []
 
 
+@pytest.mark.parametrize("number", [signal.SIGCONT, signal.SIGWINCH], ids=["trap", "ignored signal"])
+def test_what_only_a_tracer_hears_of_cuts_no_write_short(job, number):
+    """A blocked SIGCONT leaves each held thread with a trap to take, as does a second search that comes before its stop is collected."""
+    job.start("env", "--block-signal=CONT", program("ticker"), ranks=3, nodes=3)
+    job.wait_for_output("^running", count=3)
+    threads = [(pid, int(name)) for pid in map(job.rank_pid, range(3)) for name in os.listdir(f"/proc/{pid}/task")]
+    agents = [*map(job.agent_pid, range(3))]
+    processes.send(agents, signal.SIGSTOP)
+    job.wait_until(lambda: all(processes.state(thread) == "t" for _, thread in threads), "the ranks to be held")
+    for pid, thread in threads:
+        assert ctypes.CDLL(None).tgkill(pid, thread, number) == 0
+    processes.send(agents, signal.SIGCONT)
+    job.wait_until(lambda: not any(stays_still(job, f"{rank}.0") for rank in range(3)), "the ranks to go on")
+    (job.folder / "stop").touch()
+    assert job.wait() == 0 and job.stdout == "running\n" * 3
+
+
 def test_a_rank_that_has_stopped_itself_goes_on_when_its_agent_thaws(job):
     job.start_nodes("sh", "-c", '"$0"; exit $?', program("ticker"), ranks=3, nodes=3)
     job.wait_for_output("^running", count=3)

@@ -42,6 +42,8 @@ struct ProcStatus {
   bool has_memory = false;
   bool is_dumping_core = false;
   std::uint64_t pending_signals = 0;  // Those sent to the whole process.
+  std::uint64_t ignored_signals = 0;
+  std::uint64_t caught_signals = 0;
   std::uint64_t context_switches = 0;
   std::uint64_t private_kib = 0;
 };
@@ -56,6 +58,8 @@ ProcStatus read_status(pid_t pid) {
     if (name == "NSpid:") status.inner_id = std::atoi(&value[value.rfind('\t') + 1]);
     if (name == "VmSize:") status.has_memory = true;
     if (name == "ShdPnd:") status.pending_signals = std::strtoull(value.c_str(), nullptr, 16);
+    if (name == "SigIgn:") status.ignored_signals = std::strtoull(value.c_str(), nullptr, 16);
+    if (name == "SigCgt:") status.caught_signals = std::strtoull(value.c_str(), nullptr, 16);
     if (name == "CoreDumping:") status.is_dumping_core = value == "1";
     if (name == "RssAnon:" || name == "VmSwap:") status.private_kib += std::atoll(value.c_str());
     if (name.ends_with("ctxt_switches:")) status.context_switches += std::atoll(value.c_str());
@@ -164,6 +168,13 @@ std::vector<pid_t> end_children() {
 bool is_uninterruptible(pid_t pid) {
   return std::ranges::any_of(threads_of(pid),
                              [](pid_t thread) { return read_status(thread).state == 'D'; });
+}
+
+bool ignores(pid_t pid, int signal) {
+  const ProcStatus status = read_status(pid);
+  const bool by_default =
+      signal == SIGCHLD || signal == SIGWINCH || signal == SIGURG || signal == SIGCONT;
+  return ((by_default ? ~status.caught_signals : status.ignored_signals) >> (signal - 1) & 1) != 0;
 }
 
 bool has_other_threads() { return list_ids("/proc/self/task").size() > 1; }

@@ -133,14 +133,19 @@ void LeaseEnforcer::collect_stops() {
 
 void LeaseEnforcer::on_stop(pid_t thread, int status) {
   const bool is_at_call = WSTOPSIG(status) == stopped_at_call;
-  const int signal = is_at_call || status >> 16 != 0 ? 0 : WSTOPSIG(status);
+  const bool is_event = status >> 16 != 0;
+  // The program would have known nothing of these, had it not been traced. A thread has such a trap
+  // still to take if it was interrupted again before its stop was collected.
+  const bool is_idle = !is_at_call && (is_event ? WSTOPSIG(status) == SIGTRAP
+                                                : agent::ignores(thread, WSTOPSIG(status)));
+  const int signal = is_at_call || is_event || is_idle ? 0 : WSTOPSIG(status);
   const bool is_held =
       std::ranges::any_of(holds_, [=](const Hold& hold) { return hold.traced.contains(thread); });
   if (const auto found = completions_.find(thread); found != completions_.end()) {
     const WriteCompletion::Step step = found->second.on_stop(is_at_call);
     if (step == WriteCompletion::Step::running) return;
     completions_.erase(found);
-    if (step == WriteCompletion::Step::cut_short && !is_held) {
+    if (step == WriteCompletion::Step::cut_short && !is_held && !is_idle) {
       ::ptrace(PTRACE_DETACH, thread, nullptr, signal);
       return;
     }
