@@ -4,7 +4,7 @@ import shutil
 import subprocess
 
 import pytest
-from harness import SANITIZED
+from harness import SANITIZED, program
 
 PRINTS_ITS_SIZE = b"""#include <mpi.h>
 #include <stdio.h>
@@ -25,3 +25,12 @@ def test_a_tool_on_another_mpi_still_runs_alone(run, tmp_path):
     script = 'unset TOCSIN_CHANNEL LD_PRELOAD LD_LIBRARY_PATH; exec "$0"'
     job = run("sh", "-c", script, tmp_path / "tool", ranks=2)
     assert (job.status, job.stdout) == (0, "1\n1\n")
+
+
+@pytest.mark.parametrize("variables, is_refused", [
+    ("PMI_FD=9 PMI_SIZE=4", True), ("PMIX_RANK=0 SLURM_STEP_NUM_TASKS=4", True), ("PMIX_RANK=0 OMPI_COMM_WORLD_SIZE=4", True),
+    ("PMI_FD=9 PMI_SIZE=1", False), ("SLURM_STEP_NUM_TASKS=4", False), ("PMI_FD=9 PMI_SIZE=4 TOCSIN_SIZE=4", False)])
+def test_the_ranks_of_another_launcher_do_not_run_as_jobs_of_one(job, variables, is_refused):
+    job.launch("env", *variables.split(), program("file_steps"))
+    status = job.wait_for_exit(job.launchers[0])
+    assert (status != 0, "Start it with Tocsin's mpiexec" in job.stderr) == (is_refused, is_refused)
