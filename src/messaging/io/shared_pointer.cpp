@@ -1,22 +1,71 @@
 #include "messaging/io/shared_pointer.hpp"
 
 #include <fcntl.h>
+#include <fmt/format.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cerrno>
+#include <filesystem>
 
+#include "base/shared_pointer_file.hpp"
 #include "messaging/io/client_cache.hpp"
 
 namespace tocsin::io {
+namespace {
+
+namespace fs = std::filesystem;
+
+std::optional<ino_t> inode_of(const fs::path& path) {
+  struct stat status {};
+  return ::stat(path.c_str(), &status) == 0 ? std::optional(status.st_ino) : std::nullopt;
+}
+
+}  // namespace
+
+SharedPointer::SharedPointer(board::AgentClient& agent, Locks& locks, int data, std::string home,
+                             std::uint64_t nonce)
+    : agent_(&agent),
+      locks_(&locks),
+      data_(data),
+      home_(std::move(home)),
+      folder_(inode_of(fs::path(home_).parent_path())),
+      nonce_(nonce) {}
+
+std::string SharedPointer::path() const {
+  return fs::path(home_).replace_filename(fmt::format("{}{:016x}", shared_pointer_prefix, nonce_));
+}
+
+bool SharedPointer::follow_folder() {
+  if (inode_of(fs::path(home_).parent_path()) == folder_) return true;
+  std::error_code unknown;
+  const fs::path now = fs::read_symlink(fmt::format("/proc/self/fd/{}", data_), unknown);
+  if (!unknown && inode_of(now.parent_path()) == folder_) {
+    home_ = now;
+    return true;
+  }
+  // A folder may have another number on another host, or on FUSE after a while.
+  struct stat data {};
+  return ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino;
+}
+
+void SharedPointer::tell_agent() {
+  if (told_agent_ == path()) return;
+  told_agent_ = path();
+  agent_->send(board::TemporaryFile{told_agent_});
+}
 
 Outcome SharedPointer::fetch_add(std::int64_t amount) {
   if (!file_) {
-    if (!std::exchange(has_told_agent_, true)) agent_->send(board::TemporaryFile{path_});
-    is_cached_ = may_cache_old_bytes(path_);
+    // A second hidden file would begin anew, and the ranks would overwrite each other.
+    if (!follow_folder()) return {.error = ESTALE};
+    tell_agent();
+    const std::string hidden = path();
+    is_cached_ = may_cache_old_bytes(hidden);
     const int flags = O_RDWR | O_CLOEXEC | (is_cached_ ? O_DSYNC : 0);
     // A node may also have cached that the name was missing, which only a creation looks past.
-    file_.reset(::open(path_.c_str(), flags | (amount != 0 || is_cached_ ? O_CREAT : 0), 0600));
-    if (!file_ && amount == 0) file_.reset(::open(path_.c_str(), flags));
+    file_.reset(::open(hidden.c_str(), flags | (amount != 0 || is_cached_ ? O_CREAT : 0), 0600));
+    if (!file_ && amount == 0) file_.reset(::open(hidden.c_str(), flags));
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }
@@ -38,13 +87,13 @@ void SharedPointer::on_restored() {
 
 void SharedPointer::close(bool removes_file) {
   file_.reset();
-  if (removes_file) ::unlink(path_.c_str());
-  if (has_told_agent_) agent_->send(board::TemporaryFile{path_, false});
+  if (removes_file) ::unlink(path().c_str());
+  if (!told_agent_.empty()) agent_->send(board::TemporaryFile{told_agent_, false});
 }
 
 void SharedPointer::abandon() {
   file_.reset();
-  agent_->send(board::TemporaryFile{path_});
+  tell_agent();
 }
 
 }  // namespace tocsin::io

@@ -1,6 +1,9 @@
 #pragma once
 
+#include <sys/types.h>
+
 #include <cstdint>
+#include <optional>
 #include <string>
 
 #include "base/descriptor.hpp"
@@ -15,8 +18,9 @@ namespace tocsin::io {
 class SharedPointer {
  public:
   SharedPointer() = default;
-  SharedPointer(board::AgentClient& agent, Locks& locks, std::string path)
-      : agent_(&agent), locks_(&locks), path_(std::move(path)) {}
+  // `data` is the open file, and `home` the name of it beside which the hidden one lies.
+  SharedPointer(board::AgentClient& agent, Locks& locks, int data, std::string home,
+                std::uint64_t nonce);
 
   // Every rank calls this with the same value, once all have ended their earlier moves.
   void reset(std::int64_t value) { initial_ = {initial_.epoch + 1, value}; }
@@ -24,6 +28,8 @@ class SharedPointer {
   [[nodiscard]] Outcome fetch_add(std::int64_t amount);
   // This process may be on another host now.
   void on_restored();
+  // Somebody may rename the folder while the file is open. Returns whether it was found.
+  bool follow_folder();
   // Once all ranks are done with the pointer. At least one has to remove its file.
   void close(bool removes_file);
   // Other ranks may still move the pointer, and would begin anew if its file were gone. So this
@@ -37,12 +43,18 @@ class SharedPointer {
     std::int64_t value = 0;
   };
 
+  [[nodiscard]] std::string path() const;
+  void tell_agent();
+
   board::AgentClient* agent_ = nullptr;  // It removes the file if the job ends first.
   Locks* locks_ = nullptr;
-  std::string path_;
+  int data_ = -1;
+  std::string home_;
+  std::optional<ino_t> folder_;
+  std::uint64_t nonce_ = 0;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.
-  bool has_told_agent_ = false;
+  std::string told_agent_;
   Record initial_;
 };
 

@@ -184,9 +184,8 @@ Result file_open(messaging::Communicator& comm, std::string_view filename, int a
   if (status.ok()) status = examine_file_system(*file, restores, opening.deaths);
   if (!status.ok()) return outcome(*file->comm, status);
 
-  file->shared_pointer = io::SharedPointer(
-      file->comm->engine().agent_client(), *file->locks,
-      fs::path(home).replace_filename(fmt::format(".tocsin-pointer-{:016x}", opening.nonce)));
+  file->shared_pointer = io::SharedPointer(file->comm->engine().agent_client(), *file->locks,
+                                           file->descriptor.get(), home, opening.nonce);
   file->individual_pointer = (amode & MPI_MODE_APPEND) != 0 ? opening.size : 0;
   file->shared_pointer.reset(file->individual_pointer);
   apply_hints(*file, info);
@@ -200,6 +199,7 @@ Result file_close(MPI_File& fh) {
   const std::unique_ptr<File> file = remove_file(fh);
   const bool is_deleted = (file->amode & MPI_MODE_DELETE_ON_CLOSE) != 0;
   const int sync_error = is_deleted ? 0 : sync_here(*file);
+  file->shared_pointer.follow_folder();
   const int close_error = error_of(::close(file->descriptor.release()));
   io::Outcome result = io::share_error(*file->comm, std::max(sync_error, close_error));
   note_closed_by_all(*file);

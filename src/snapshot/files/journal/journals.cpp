@@ -9,6 +9,7 @@
 #include <ranges>
 
 #include "base/mark_file.hpp"
+#include "base/shared_pointer_file.hpp"
 #include "snapshot/files/journal/run_register.hpp"
 
 namespace tocsin::snapshot::files {
@@ -22,6 +23,12 @@ constexpr std::uint32_t naming_attempts_max = 16;
 // process. They do not miss it later.
 bool is_openmp_marker(const std::string& path) {
   return std::string_view(path).substr(path.rfind('/')).starts_with("/__KMP_REGISTERED_LIB_");
+}
+
+// It is part of MPI's state, so it goes back even in an ignored folder, unless that has gone.
+bool is_shared_pointer(const std::string& path) {
+  return std::string_view(path).substr(path.rfind('/') + 1).starts_with(shared_pointer_prefix) &&
+         status_of(parent_of(path));
 }
 
 // Absolute, with no link in the part that exists, and no slash at its end.
@@ -156,7 +163,7 @@ Journal& Journals::make_in(const std::string& parent) {
 bool Journals::is_ignored(const std::string& path) const {
   const auto covers = [&](const std::string& folder) { return is_at_or_under(path, folder); };
   return !path.starts_with('/') || is_kernel_interface(path) || is_openmp_marker(path) ||
-         std::ranges::any_of(ignored_, covers);
+         (std::ranges::any_of(ignored_, covers) && !is_shared_pointer(path));
 }
 
 Journal* Journals::journal_for(const std::string& path) {

@@ -1,0 +1,18 @@
+# A renamed folder split the shared pointer
+
+**Showed.** While a file was open, its folder was renamed and a new one made. A rank that then used the shared pointer for the first time began at 0, and overwrote records that had been synced.
+
+**Found by.** An independent tester of the clients and connectors.
+
+**Cause.** Each rank opens the pointer's hidden file at its first use, by the path that it had noted in `MPI_File_open`.
+
+**Fix.** A rank notes the folder's inode too. If the path no longer leads there, it looks where the kernel now has the open file. If it cannot find the folder, the call fails.
+To hold the folder open would take a descriptor for every file, and a protected job could not be saved once it had removed that folder.
+
+**Test.** `test_the_pointer_is_found_after_a_rename` in `tests/jobs/test_shared_pointer.py`.
+
+**Cost.** One `stat` in `MPI_File_open`, one in `MPI_File_close`, and one at the pointer's first use.
+
+**Left.** That call fails after a rename on another host of a file server, which the kernel does not follow. A rename in the instant between the look and the open is missed.
+
+Reproducers: renamed-folder-splits-shared-pointer

@@ -1,0 +1,37 @@
+"""The shared file pointer is one value, whatever happens to the folder of its hidden file."""
+
+import pytest
+from harness import program
+from protecting import kill_rank, needs_images, tocsin
+
+PROGRAM = program("shared_pointer")
+
+
+@pytest.mark.parametrize("moved, log", [("results", "old/log"), ("results/log", "old")])
+def test_the_pointer_is_found_after_a_rename(job, moved, log):
+    (job.folder / "results").mkdir()
+    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2)
+    job.wait_for_output("^at moved", count=3)
+    (job.folder / moved).rename(job.folder / "old")
+    (job.folder / "results").mkdir(exist_ok=True)
+    (job.folder / "moved").touch()
+    assert job.wait() == 0
+    assert (job.folder / log).read_text() == "ab" and not list(job.folder.rglob(".tocsin-*"))
+
+
+@needs_images
+@pytest.mark.parametrize("scenario", ["reads_letters", "uses_a_scratch_folder"])
+@pytest.mark.parametrize("gates", [["saved", "read"], ["saved", "read", "closed"]], ids=["open", "closed"])
+def test_the_pointer_goes_back_in_an_ignored_folder(job, scenario, gates):
+    (job.folder / "ignored").mkdir()
+    (job.folder / "ignored/letters").write_text("abcdef")
+    job.start(PROGRAM, scenario, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "1h", "--protect-ignore", "ignored"])
+    job.wait_for_output("^at saved", count=2)
+    assert tocsin(job, "checkpoint").returncode == 0
+    for gate, following in zip(gates, gates[1:]):
+        (job.folder / gate).touch()
+        job.wait_for_output(f"^at {following}", count=2)
+    kill_rank(job, 1)
+    for gate in ("read", "closed"):
+        (job.folder / gate).touch()
+    assert job.wait() == 0 and not list(job.folder.rglob(".tocsin-*"))
