@@ -1,14 +1,12 @@
 #pragma once
 
 #include <elf.h>
-#include <fcntl.h>
-#include <sys/mman.h>
-#include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
 #include <span>
+
+#include "preload/kernel_calls.hpp"
 
 namespace tocsin::preload {
 
@@ -16,8 +14,7 @@ namespace tocsin::preload {
 // program for this machine, however damaged that is.
 class DynamicSection {
  public:
-  explicit DynamicSection(const char* path) {
-    map(path);
+  explicit DynamicSection(const char* path) : file_(kernel::map(path)) {
     const std::span<const Elf64_Ehdr> header = at<Elf64_Ehdr>(0, 1);
     if (header.empty() || std::memcmp(header[0].e_ident, ELFMAG, SELFMAG) != 0 ||
         header[0].e_machine != EM_X86_64) {
@@ -39,9 +36,7 @@ class DynamicSection {
   }
   DynamicSection(const DynamicSection&) = delete;
   DynamicSection& operator=(const DynamicSection&) = delete;
-  ~DynamicSection() {
-    if (!file_.empty()) ::munmap(file_.data(), file_.size());
-  }
+  ~DynamicSection() { kernel::unmap(file_); }
 
   [[nodiscard]] std::span<const Elf64_Dyn> entries() const { return entries_; }
 
@@ -58,18 +53,6 @@ class DynamicSection {
   }
 
  private:
-  void map(const char* path) {
-    struct stat status {};
-    // To open a FIFO or a device could have an effect.
-    if (::stat(path, &status) < 0 || !S_ISREG(status.st_mode)) return;
-    const int file = ::open(path, O_RDONLY | O_CLOEXEC);
-    if (file < 0) return;
-    const std::size_t size = ::fstat(file, &status) == 0 ? status.st_size : 0;
-    void* const start = ::mmap(nullptr, size, PROT_READ, MAP_PRIVATE, file, 0);
-    if (start != MAP_FAILED) file_ = {static_cast<char*>(start), size};
-    ::close(file);
-  }
-
   template <typename Item>
   [[nodiscard]] std::span<const Item> at(std::size_t offset, std::size_t count) const {
     if (offset > file_.size() || count > (file_.size() - offset) / sizeof(Item)) return {};

@@ -52,7 +52,7 @@ Text find_in(const char* list, std::string_view origin, const char* name) {
                    static_cast<int>(folder.size()), folder.data(), name) < 0) {
       return {};
     }
-    if (Text found(path); ::access(path, F_OK) == 0) return found;
+    if (Text found(path); kernel::exists(path)) return found;
   }
   return {};
 }
@@ -88,11 +88,15 @@ bool is_loaded(const char* name) {
   return ::dl_iterate_phdr(has_name, const_cast<char*>(name)) != 0;
 }
 
-int is_of_other_mpi(dl_phdr_info* object, std::size_t /*size*/, void* /*data*/) {
-  const char* name = name_in_mpi(object->dlpi_name);
-  if (name == nullptr) return 0;
-  const Text ours = find_in("$ORIGIN", own_folder(), name);
-  return ours && !is_same_file(ours.get(), object->dlpi_name) ? 1 : 0;
+bool is_of_other_mpi(const char* path) {
+  const Text ours = find_in("$ORIGIN", own_folder(), name_in_mpi(path));
+  return ours && !is_same_file(ours.get(), path);
+}
+
+Text path_of_program() {
+  Text path(static_cast<char*>(std::calloc(PATH_MAX, 1)));
+  if (path) kernel::read_link("/proc/self/exe", {path.get(), PATH_MAX - 1});
+  return path;
 }
 
 // The only rank of a job is right on any MPI, and the other may have calls that ours lacks. A
@@ -120,7 +124,7 @@ class Walk {
     if (ours) {
       // Half of each MPI would be worse than all of the other, for which the rank fails at exit.
       if ((path && is_same_file(path.get(), ours.get())) ||
-          ::dl_iterate_phdr(is_of_other_mpi, nullptr) != 0) {
+          any_loaded_mpi_library(is_of_other_mpi)) {
         return;
       }
       // By name, since ours may be a link with another soname. This library's own DT_RUNPATH keeps
@@ -154,7 +158,7 @@ extern "C" [[gnu::used, gnu::visibility("hidden")]] auto* tocsin_prepare_dlopen(
     const char* name, int flags, const void* return_address) {
   if (name == nullptr || (flags & RTLD_NOLOAD) != 0 || may_run_alone() || is_loaded(name))
     return next_dlopen();
-  const Text program_path(::realpath("/proc/self/exe", nullptr));
+  const Text program_path = path_of_program();
   const Object program{program_path ? program_path.get() : "", nullptr};
   Dl_info info{};
   const bool is_sought = std::strchr(name, '/') == nullptr && ::dladdr(return_address, &info) != 0;

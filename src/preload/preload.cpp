@@ -95,31 +95,29 @@ int preload_ours_if_other(dl_phdr_info* object, std::size_t /*size*/, void* /*da
     ::execv(running.data(), arguments);
 }
 
-int find_other_in_use(dl_phdr_info* object, std::size_t /*size*/, void* found) {
-  const char* name = name_in_mpi(object->dlpi_name);
-  if (name == nullptr || is_same_file(path_in(own_folder(), name).data(), object->dlpi_name))
-    return 0;
-  void* library = ::dlopen(object->dlpi_name, RTLD_LAZY | RTLD_NOLOAD);
-  if (library == nullptr || ::dlsym(library, "tocsin_start") != nullptr) return 0;
+bool is_other_in_use(const char* path) {
+  if (is_same_file(path_in(own_folder(), name_in_mpi(path)).data(), path)) return false;
+  void* library = ::dlopen(path, RTLD_LAZY | RTLD_NOLOAD);
+  if (library == nullptr || ::dlsym(library, "tocsin_start") != nullptr) return false;
   const auto initialized = reinterpret_cast<int (*)(int*)>(::dlsym(library, "PMPI_Initialized"));
   int flag = 0;
   if (initialized != nullptr) initialized(&flag);
-  *static_cast<const char**>(found) = object->dlpi_name;
-  return flag;
+  return flag != 0;
 }
 
 // What is left: a library that we have none like, or one that was opened by its own path.
 [[gnu::destructor]] void fail_if_other_was_used() {
   const char* size = std::getenv("TOCSIN_SIZE");
-  const char* other = nullptr;
-  if (size == nullptr || std::strcmp(size, "1") == 0 ||
-      ::dl_iterate_phdr(find_other_in_use, &other) == 0) {
-    return;
-  }
-  std::fprintf(stderr,
-               "tocsin: this rank has run alone, on another MPI: %s\n"
-               "  Build the program with Tocsin's mpicc, or for MPICH or Open MPI.\n",
-               other);
+  if (size == nullptr || std::strcmp(size, "1") == 0) return;
+  const auto report = [](const char* path) {
+    if (!is_other_in_use(path)) return false;
+    std::fprintf(stderr,
+                 "tocsin: this rank has run alone, on another MPI: %s\n"
+                 "  Build the program with Tocsin's mpicc, or for MPICH or Open MPI.\n",
+                 path);
+    return true;
+  };
+  if (!any_loaded_mpi_library(report)) return;
   std::fflush(nullptr);
   ::_exit(127);
 }

@@ -103,6 +103,58 @@ def test_a_preloaded_tool_may_stand_in_for_dlsym(run, tmp_path):
     assert (job.status, job.stdout) == (0, "2\n2\n")
 
 
+def test_a_preloaded_tool_may_open_a_library_amid_its_first_call(run, tmp_path):
+    """As a tracer of I/O does, which is not ready for another call until then."""
+    tool = build(tmp_path / "tool.so", """#define _GNU_SOURCE
+        #include <dlfcn.h>
+        extern void _exit(int);
+        static int is_starting;
+        static void* real(const char* name) {
+          if (is_starting++) _exit(9);
+          if (!dlopen("backend.so", RTLD_NOW)) _exit(8);
+          return is_starting = 0, dlsym(RTLD_NEXT, name);
+        }
+        #define WRAP(name) long name(long a, long b, long c, long d, long e, long f) { \\
+          return ((long (*)(long, long, long, long, long, long))real(#name))(a, b, c, d, e, f); }
+        WRAP(open) WRAP(close) WRAP(stat) WRAP(fstat) WRAP(access) WRAP(mmap) WRAP(munmap) WRAP(realpath) WRAP(readlink)""",
+                 "-ldl", rpath("$ORIGIN"))
+    build(tmp_path / "backend.so", "")
+    reader = build(tmp_path / "reader", '#include <fcntl.h>\nint main(void) { return open("/dev/null", O_RDONLY) < 0; }')
+    assert run("sh", "-c", f'LD_PRELOAD=$LD_PRELOAD:{tool} exec "$0"', reader, ranks=2).status == 0
+
+
+def test_another_thread_may_open_libraries_meanwhile(run, tmp_path):
+    """The program slows each walk over the loaded objects, so that the other thread's dlopen begins within one."""
+    program = build(tmp_path / "program", """#define _GNU_SOURCE
+        #include <dlfcn.h>
+        #include <link.h>
+        #include <pthread.h>
+        #include <unistd.h>
+        typedef int Visit(struct dl_phdr_info*, size_t, void*);
+        static __thread Visit* visit;
+        static __thread int is_slow;
+        static _Atomic int is_done;
+        static int slowly(struct dl_phdr_info* object, size_t size, void* data) { return usleep(2000), visit(object, size, data); }
+        int dl_iterate_phdr(Visit* given, void* data) {
+          visit = given;
+          return ((int (*)(Visit*, void*))dlsym(RTLD_NEXT, "dl_iterate_phdr"))(is_slow ? slowly : given, data);
+        }
+        static void* churn(void* path) {
+          while (!is_done) dlclose(dlmopen(LM_ID_BASE, path, RTLD_NOW)), usleep(100);
+          return 0;
+        }
+        int main(int count, char** words) {
+          pthread_t other;
+          if (!dlopen("libmpi.so.12", RTLD_NOW) || pthread_create(&other, 0, churn, words[1])) return 2;
+          is_slow = 1;
+          void* extension = dlopen(words[2], RTLD_NOW);
+          is_done = 1;
+          return pthread_join(other, 0) || !extension;
+        }""", "-ldl", "-pthread", "-rdynamic")
+    extension = build(tmp_path / "model.so", IN_FORTRAN, rpath(SYSTEM), compiler="mpifort.mpich")
+    assert run(program, build(tmp_path / "plain.so", ""), extension, ranks=2).status == 0
+
+
 def test_the_only_rank_of_a_job_keeps_the_mpi_that_its_extension_asks_for(run, tmp_path):
     with_a_call_that_we_lack = IN_C + "\nvoid MPIR_Err_create_code(void); void* address = MPIR_Err_create_code;"
     job = run(*PYTHON, build(tmp_path / "model.so", with_a_call_that_we_lack, rpath(SYSTEM), compiler="mpicc.mpich"), ranks=1)
