@@ -45,9 +45,11 @@ int is_caller_with_text(dl_phdr_info* object, std::size_t /*size*/, void* data) 
            search.caller - object->dlpi_addr - segment.p_vaddr < segment.p_memsz;
   };
   const auto holds_text = [&](const Elf64_Phdr& segment) {
-    return segment.p_type == PT_LOAD && (segment.p_flags & (PF_R | PF_W)) == PF_R &&
-           ::memmem(reinterpret_cast<const void*>(object->dlpi_addr + segment.p_vaddr),
-                    segment.p_filesz, search.text.data(), search.text.size()) != nullptr;
+    if (segment.p_type != PT_LOAD || (segment.p_flags & (PF_R | PF_W)) != PF_R) return false;
+    const std::span bytes(reinterpret_cast<const char*>(object->dlpi_addr + segment.p_vaddr),
+                          segment.p_filesz);
+    // Not by memmem or memchr, where AddressSanitizer would object to the gaps between constants.
+    return !std::ranges::search(bytes, search.text).empty();
   };
   // An MPI that is a library of its own is reported at exit.
   return static_cast<int>(name_in_mpi(object->dlpi_name) == nullptr &&

@@ -49,6 +49,12 @@ def test_another_program_may_ask_what_launched_it(run, tmp_path):
     assert run(tmp_path / "asks", ranks=2).status == 0
 
 
+def test_so_may_one_that_is_built_with_addresssanitizer(run, tmp_path):
+    subprocess.run(["cc", "-fsanitize=address", "-x", "c", "-", "-o", tmp_path / "asks"], check=True,
+                   input=b'#include <stdlib.h>\nint main() { return getenv("PMI_FD") != NULL; }')
+    assert run("env", "ASAN_OPTIONS=detect_leaks=0", tmp_path / "asks", ranks=2).status == 0
+
+
 def test_a_library_may_read_a_variable_as_it_is_relocated(run, tmp_path):
     library = b"""#include <stdlib.h>
         static int zero(void) { return 0; }
