@@ -13,6 +13,6 @@ Neither MPI goes by them, so a tool that uses one still runs alone. The comparis
 
 **Cost.** As under those launchers, a rank's tools inherit the variables, and one that divides its work by them now does so here too.
 
-**Left.** A child of `MPI_Comm_spawn` gets none of them, and they are not put back behind a wrapper that clears the environment.
+**Left.** A child of `MPI_Comm_spawn` gets none of them. Behind a wrapper that clears the environment they are [now put back](cleared-environment-hides-the-launcher.md).
 
 Reproducers: program-that-looks-for-launcher-runs-copies

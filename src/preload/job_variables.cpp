@@ -44,9 +44,8 @@ struct Listed {
 // for.
 std::array<Listed, 2> way_to_library{{{preload_prefix, {}}, {search_prefix, {}}}};
 std::atomic<bool> awaits_init = false;  // This process is part of a rank that has yet to attach.
-// Copies of the TOCSIN_ variables with which it began, since setting a title for ps overwrites
-// those.
-std::array<char*, 32> job_entries{};
+// Copies of the job's variables with which it began, since setting a title for ps overwrites those.
+std::array<char*, 48> job_entries{};
 std::size_t job_entry_count = 0;
 
 std::span<char* const> entries_of(char* const* environment) {
@@ -59,6 +58,15 @@ char* find_entry(std::span<char* const> entries, std::string_view prefix) {
   const auto found = std::ranges::find_if(
       entries, [&](std::string_view entry) { return entry.starts_with(prefix); });
   return found != entries.end() ? *found : nullptr;
+}
+
+// The agent also sets those by which programs know of the launchers of Open MPI and MPICH.
+bool is_job_variable(std::string_view entry) {
+  constexpr auto prefixes = std::to_array<std::string_view>(
+      {"TOCSIN_", "OMPI_COMM_WORLD_",
+       "PMI_RANK=", "PMI_SIZE=", "MPI_LOCALRANKID=", "MPI_LOCALNRANKS="});
+  return std::ranges::any_of(prefixes,
+                             [&](std::string_view each) { return entry.starts_with(each); });
 }
 
 // Calls `start` with the environment, or with a mended copy.
@@ -80,7 +88,10 @@ auto with_job_variables(char* const* environment, Start start) {
   auto** const mended = static_cast<char**>(
       alloca((entries.size() + job_entry_count + way_to_library.size() + 1) * sizeof(char*)));
   char** end = std::ranges::copy(entries, mended).out;
-  if (!has_variables) end = std::copy_n(job_entries.begin(), job_entry_count, end);
+  for (char* const entry : std::span(job_entries).first(has_variables ? 0 : job_entry_count)) {
+    const std::string_view prefix(entry, std::strcspn(entry, "=") + 1);
+    if (find_entry(entries, prefix) == nullptr) *end++ = entry;
+  }
   for (const Listed& listed : way_to_library) {
     char* const old = find_entry(entries, listed.prefix);
     if (listed.is_in(old)) continue;
@@ -192,8 +203,7 @@ void hide_blockers(std::span<char*> entries) {
   if (has_blank) way_to_library[1].entry = {own.dli_fname, slash};
   if (size == nullptr || channel == nullptr) return;
   for (char* entry : entries) {
-    if (!std::string_view(entry).starts_with("TOCSIN_") || job_entry_count == job_entries.size())
-      continue;
+    if (!is_job_variable(entry) || job_entry_count == job_entries.size()) continue;
     if (char* copy = ::strdup(entry)) job_entries[job_entry_count++] = copy;
   }
   awaits_init = true;

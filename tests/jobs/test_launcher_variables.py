@@ -19,6 +19,15 @@ def test_a_rank_is_told_its_place(run, names):
     assert (job.status, sorted(job.stdout.splitlines())) == (0, [f"{rank} {rank} 4 {rank % 2} 2" for rank in range(4)])
 
 
+def test_they_are_put_back_behind_a_wrapper_that_clears_the_environment(run):
+    def seen_behind(*wrapper):
+        job = run(*wrapper, shutil.which("env"), ranks=2)
+        return sorted(line for line in job.stdout.splitlines() if line.startswith(("OMPI_COMM_WORLD_", "PMI_RANK", "PMI_SIZE", "MPI_LOCAL")))
+
+    assert seen_behind("env", "-i") == seen_behind() != []
+    assert [line for line in seen_behind("env", "-i", "PMI_RANK=7") if "PMI_RANK" in line] == ["PMI_RANK=7"] * 2
+
+
 @pytest.mark.skipif(SANITIZED or not shutil.which("mpicc.mpich"), reason="needs MPICH, and no sanitizer")
 def test_a_tool_on_another_mpi_still_runs_alone(run, tmp_path):
     subprocess.run(["mpicc.mpich", "-x", "c", "-", "-o", tmp_path / "tool"], input=PRINTS_ITS_SIZE, check=True)
