@@ -10,8 +10,9 @@
 
 **Test.** `test_an_atomic_read_does_not_give_half_of_a_dead_ranks_write` in `tests/jobs/test_file_io.py`.
 
-**Cost.** Atomic accesses go one at a time, even to different bytes, and rank 0 has a thread for them. On a busy host, a write of 1 KiB by one of four ranks on two nodes took 70 µs where it had taken 6, and up to 320 while rank 0 was outside MPI. After any member's death they fail, and so does the shared pointer of that opening.
-They no longer exclude another opening of the file, which MPI does not ask for.
+**Cost.** Atomic accesses go one at a time, even to different bytes, and rank 0 has a thread for them. On a busy host, a write of 1 KiB by one of four ranks on two nodes took 70 µs where it had taken 6, and up to 320 while rank 0 was outside MPI. After any member's death they fail.
+
+**Then.** To give up the `fcntl` locks for it [lost data](atomic-mode-drops-fcntl-locks.md), so both are now taken.
 
 **Left.** The half-written record stays in the file, for those who open it again. Under `--protect` it can be [read until the rollback](survivors-see-half-written-file.md).
 

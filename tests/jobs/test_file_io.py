@@ -70,6 +70,19 @@ def test_an_atomic_read_does_not_give_half_of_a_dead_ranks_write(job, nodes):
     assert len(job.records("passed")) == 2 and (job.folder / "data").read_text() == "ba"
 
 
+def test_atomic_mode_excludes_another_opening_of_the_file(run_scenario):
+    run_scenario("file_io", "atomic_mode_in_two_openings", ranks=4, nodes=2)
+
+
+def test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread(run_scenario):
+    run_scenario("file_io", "appends_while_the_mode_changes", ranks=3, nodes=1)
+
+
+def test_the_shared_pointer_outlasts_a_death_once_atomic_mode_is_off(run):
+    job = run(program("file_io"), "appends_after_atomic_mode_and_a_death", ranks=3, nodes=3)
+    assert job.status == 0 and (job.folder / "data").read_text() == "xx"
+
+
 ATOMIC_MODE, SHARED_POINTER = range(2)
 
 

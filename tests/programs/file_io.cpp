@@ -200,8 +200,7 @@ void nonblocking_collectives_do_not_wait() {
   CHECK(file == MPI_FILE_NULL && access("data", F_OK) != 0);
 }
 
-void atomic_mode() {
-  MPI_File file = open_file("data");
+void overwrite_and_read_atomically(MPI_File file) {
   MPI_Datatype spaced = MPI_DATATYPE_NULL;
   MPI_Type_create_resized(MPI_INT, 0, 8192, &spaced);
   CHECK_OK(MPI_File_set_view(file, 0, MPI_INT, committed(spaced), "native", MPI_INFO_NULL));
@@ -214,6 +213,19 @@ void atomic_mode() {
   }
   MPI_Type_free(&spaced);
   CHECK_OK(MPI_File_close(&file));
+}
+
+void atomic_mode() { overwrite_and_read_atomically(open_file("data")); }
+
+void atomic_mode_in_two_openings() {
+  MPI_Comm half = split(MPI_COMM_WORLD, world_rank % 2);
+  for (int round = 0; round < 10; ++round) {
+    MPI_File file = MPI_FILE_NULL;
+    CHECK_OK(MPI_File_open(half, "data", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file));
+    synchronize();
+    overwrite_and_read_atomically(file);
+  }
+  CHECK_OK(MPI_Comm_free(&half));
 }
 
 template <typename From, typename To, bool is_write>
@@ -653,6 +665,38 @@ void threads_append_at_once() {
   CHECK_EQ(std::ranges::count(contents_of("data"), letter), 50);
 }
 
+// Rank 0 is in MPI_File_set_atomicity all the while, and the others have yet to call it.
+void appends_while_the_mode_changes() {
+  constexpr int appends = 3000;
+  MPI_File file = open_file("data");
+  const auto make_atomic = [&] { CHECK_OK(MPI_File_set_atomicity(file, 1)); };
+  std::thread early([&] {
+    if (world_rank == 0) make_atomic();
+  });
+  for (int is_atomic = 0; world_rank == 0 && is_atomic == 0; usleep(1000))
+    CHECK_OK(MPI_File_get_atomicity(file, &is_atomic));
+  synchronize();
+  for (int count = 0; count < appends; ++count)
+    CHECK_OK(MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  if (world_rank != 0) make_atomic();
+  early.join();
+  CHECK_OK(MPI_File_close(&file));
+  CHECK_EQ(std::ssize(contents_of("data")), appends * world_size);
+}
+
+void appends_after_atomic_mode_and_a_death() {
+  MPI_File file = open_file("data");
+  CHECK_OK(MPI_File_set_atomicity(file, 1));
+  CHECK_OK(MPI_File_set_atomicity(file, 0));
+  if (world_rank != 0) signal_file("ready" + std::to_string(world_rank));
+  await_file("ready1");
+  await_file("ready2");
+  die_if(world_rank == 0);
+  await_deaths(MPI_COMM_WORLD, 1);
+  CHECK_OK(MPI_File_write_shared(file, "x", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK(is_fault(MPI_File_close(&file)));
+}
+
 void appends_while_rank_0_computes() {
   MPI_File file = open_file("data");
   if (world_rank == 0) await_file("../appended");
@@ -669,6 +713,9 @@ int main(int argc, char** argv) {
                        SCENARIO(shared_pointer),
                        SCENARIO(nonblocking_collectives_do_not_wait),
                        SCENARIO(atomic_mode),
+                       SCENARIO(atomic_mode_in_two_openings),
+                       SCENARIO(appends_while_the_mode_changes),
+                       SCENARIO(appends_after_atomic_mode_and_a_death),
                        SCENARIO(representations),
                        SCENARIO(errors),
                        SCENARIO(death_while_writing),

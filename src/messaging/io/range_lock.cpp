@@ -41,6 +41,11 @@ Locks::Locks(messaging::Communicator& comm, bool by_messages, std::uint64_t deat
 }
 
 void Locks::go_by_messages() {
+  goes_by_fcntl_ = false;
+  guard_data_against_deaths();
+}
+
+void Locks::guard_data_against_deaths() {
   if (!window_) window_.emplace(comm_, /*is_target=*/comm_.rank() == server);
 }
 
@@ -59,22 +64,25 @@ void Locks::unlock_at_server() {
   is_busy_ = false;
 }
 
-RangeLock::RangeLock(Locks& locks, int file, Extent range, bool is_exclusive)
+RangeLock::RangeLock(Locks& locks, int file, Extent range, Use use)
     : locks_(locks),
       file_(file),
       range_(shifted_for(locks.comm_.engine().self().attempt, locks.deaths_, range)) {
   if (range_.size == 0) return;
-  outcome_ = locks.window_ ? Outcome{.status = locks.lock_at_server()}
-                           : take(is_exclusive ? F_WRLCK : F_RDLCK);
+  if (locks.window_ && (use != Use::shared_pointer || !locks.goes_by_fcntl_)) {
+    outcome_ = {.status = locks.lock_at_server()};
+    is_held_at_server_ = outcome_.ok();
+  }
+  if (outcome_.ok() && locks.goes_by_fcntl_) {
+    outcome_ = take(use == Use::read ? F_RDLCK : F_WRLCK);
+    is_held_by_fcntl_ = outcome_.ok();
+  }
 }
 
+// In this order, since the server may itself be waiting for an fcntl lock.
 RangeLock::~RangeLock() {
-  if (range_.size == 0 || !outcome_.ok()) return;
-  if (locks_.window_) {
-    locks_.unlock_at_server();
-  } else {
-    static_cast<void>(set(F_UNLCK));
-  }
+  if (is_held_by_fcntl_) static_cast<void>(set(F_UNLCK));
+  if (is_held_at_server_) locks_.unlock_at_server();
 }
 
 // Only a signal could end a wait in the kernel, and the signals are the program's. So this polls.

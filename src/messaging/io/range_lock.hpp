@@ -8,9 +8,9 @@
 
 namespace tocsin::io {
 
-// How the ranks that have opened a file exclude each other: by fcntl, or by one lock that rank 0
-// serves for the whole file, where fcntl may not reach other nodes or a dead holder's lock must not
-// come free. A window's rule then holds, that any member's death fails it.
+// How the ranks that have opened a file exclude each other: by fcntl, or, where its locks may not
+// reach other nodes, by one lock that rank 0 serves for the whole file. A window's rule holds for
+// that, that any member's death fails it.
 class Locks {
  public:
   // `deaths` is the same at every member: how many one of them knew of when they opened the file.
@@ -18,6 +18,9 @@ class Locks {
 
   // Every member has to call this at once, while none of them holds an fcntl lock.
   void go_by_messages();
+  // From now on an access to the data takes rank 0's lock as well, which a dead holder keeps. Locks
+  // may be held meanwhile, since those that were taken by fcntl still are.
+  void guard_data_against_deaths();
 
  private:
   friend class RangeLock;
@@ -28,6 +31,7 @@ class Locks {
   messaging::Communicator& comm_;
   std::uint64_t deaths_;
   std::optional<messaging::one_sided::MessageWindow> window_;
+  bool goes_by_fcntl_ = true;
   bool is_busy_ = false;  // Some thread of this process holds the window's lock, or waits for it.
 };
 
@@ -39,7 +43,9 @@ class Locks {
 // a death, locks other bytes than before.
 class RangeLock {
  public:
-  RangeLock(Locks& locks, int file, Extent range, bool is_exclusive);
+  enum class Use : std::uint8_t { read, write, shared_pointer };
+
+  RangeLock(Locks& locks, int file, Extent range, Use use);
   RangeLock(const RangeLock&) = delete;
   RangeLock& operator=(const RangeLock&) = delete;
   ~RangeLock();
@@ -56,6 +62,8 @@ class RangeLock {
   int file_;
   Extent range_;
   Outcome outcome_;
+  bool is_held_at_server_ = false;
+  bool is_held_by_fcntl_ = false;
 };
 
 }  // namespace tocsin::io

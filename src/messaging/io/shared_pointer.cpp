@@ -69,7 +69,7 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
     if (!file_ && amount == 0 && errno == ENOENT) return {.size = initial_.value};
     if (!file_) return {.error = errno};
   }
-  const RangeLock lock(*locks_, file_.get(), {0, sizeof(Record)}, true);
+  const RangeLock lock(*locks_, file_.get(), {0, sizeof(Record)}, RangeLock::Use::shared_pointer);
   if (!lock.outcome().ok()) return lock.outcome();
 
   if (is_cached_) drop_client_cache(file_.get());

@@ -78,7 +78,8 @@ io::Outcome transfer(File& file, StartOrOffset start, Access access, Direction<B
   io::Outcome result;
   {
     const io::RangeLock lock(*file.locks, descriptor,
-                             file.is_atomic ? io::span_of(extents) : io::Extent(), !is_read);
+                             file.is_atomic ? io::span_of(extents) : io::Extent(),
+                             is_read ? io::RangeLock::Use::read : io::RangeLock::Use::write);
     if (is_read) see_others_writes(file);
     result = lock.outcome();
     if (result.ok()) result = direction.independent(file, extents, data);

@@ -259,7 +259,7 @@ Result file_sync(File& fh) {
 Result file_set_atomicity(File& fh, int flag) {
   fh.is_atomic = flag != 0;
   const bool is_protected = fh.comm->engine().agent_client().startup_info().is_protected;
-  if (fh.is_atomic && fh.comm->size() > 1 && !is_protected) fh.locks->go_by_messages();
+  if (fh.is_atomic && fh.comm->size() > 1 && !is_protected) fh.locks->guard_data_against_deaths();
   return outcome(fh, io::share_error(*fh.comm, 0));
 }
 
