@@ -608,3 +608,5 @@ These either failed then, or were found by reading. No assertion and no limit ha
 so every rollback rightly repeated the kill. It now asks for its two checkpoints, before and after that, and also checks that the rollback went to the first.
 
 `test_a_real_job_that_loses_a_rank_and_then_a_node`, **after it failed once with a slow log**: it killed a node that had yet to write down the first death, and then expected that in the report. It now waits for the line.
+
+`test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised`, **after it failed with sanitized agents**, which refused to start behind its preloaded library. It now tells the sanitizer to allow that.
