@@ -93,7 +93,7 @@ def test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks(job):
     job.wait_for_output("^at a")
     await_rollback(job, lambda: tocsin(job, "drain", 2))
     save_at(job, "a")
-    heir = [event["node"] for event in job.events("start") if event.get("rank") == 2][-1]
+    (heir,) = job.wait_until(lambda: {event["node"] for event in job.events("start") if event.get("rank") == 2} - {2}, "the heir's log")
     await_rollback(job, lambda: job.kill_nodes(heir))
     (job.folder / "a").touch()
     job.wait()
