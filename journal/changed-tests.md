@@ -610,3 +610,19 @@ so every rollback rightly repeated the kill. It now asks for its two checkpoints
 `test_a_real_job_that_loses_a_rank_and_then_a_node`, **after it failed once with a slow log**: it killed a node that had yet to write down the first death, and then expected that in the report. It now waits for the line.
 
 `test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised`, **after it failed with sanitized agents**, which refused to start behind its preloaded library. It now tells the sanitizer to allow that.
+
+`test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks`, found by reading: it took the heir from a log that might not name it yet. It now waits for that.
+
+## The review from 377c3a70 on
+
+A second reader read every line that 377c3a70 to 5f2b0037 changed in or removed from a test. The twelve cases that left `known_bugs` or were narrowed there were each run once more, unchanged, on 5f2b0037, and held.
+Their successors have the same faults, and check as much or more. Only that of `rollback-removes-siblings-working-folder` differs: its sibling is a shell, not a second job.
+
+| Change | As strict? |
+|---|---|
+| The waits for the event log, `test_a_real_job_that_loses_a_rank_and_then_a_node`, `test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means` | Yes: the faults and the assertions are the same |
+| `test_a_refusal_between_a_departure_and_its_rollback_leaves_the_ranks_parked` | Yes. It skips the refusal if it comes too late, as before, and was in time in 30 runs of 30 |
+| `Job.rank_pid` | Yes: it gives the same process unless pids have wrapped around |
+| `test_a_new_child_may_get_the_old_pid_of_the_program` | Yes, and it was wrong. It gains a check of the version. No checkpoint can now fall by chance while the pid is taken again, but none was ever required to |
+| `test_a_rollback_does_not_use_a_newer_installation`, `cached_folder.py`, `ends_late.c`, `file_steps.cpp` | Stricter, or the same for their old callers |
+| The tests of an evicted node's file lock, whose text did not change | **They were not**, from 3affff58 on: atomic mode took no `fcntl` lock, and they passed with no shift of the locked bytes. Since a12f1302 it takes one again, and without the shift the shrunken and the restarted job both fail |
