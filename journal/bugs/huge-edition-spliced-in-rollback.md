@@ -11,7 +11,7 @@
 
 **Test.** `test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet`, in `tests/jobs/test_protect_resuming.py`.
 
-**Cost.** Up to 64 descriptors in each tracer. Such a file keeps its space for up to two checkpoints after it has been closed and removed. Each process that finds a copy in its place reads both.
+**Cost.** Up to 64 descriptors in each tracer. Such a file keeps its space [until the next checkpoint is confirmed](removed-huge-input-keeps-its-space.md), whoever removes it. Each process that finds a copy in its place reads both.
 
 **Left.** In a later job, on another host or on a file server, nobody has the old edition ([test](../../tests/known_bugs/undo/huge-edition-with-old-time-is-spliced)). Its unread bytes are then recorded nowhere, so nothing can tell
 a copy from an edition. To refuse both would stop every job whose large input is staged anew for each run, and to read all of it first could outlast the scheduler's warning.

@@ -917,6 +917,28 @@ def test_a_rollback_compares_the_part_of_a_huge_input_that_has_no_checksum_yet(j
             (job.folder / name).unlink(missing_ok=True)
 
 
+def test_a_huge_input_that_the_job_has_removed_is_let_go_with_the_next_checkpoint(job):
+    """Its space may be needed for the results."""
+    with (job.folder / "forcing").open("wb") as file:
+        file.truncate(1 << 40)
+    job.start(STEPS, "0:sleep 1000 <forcing & echo $! >reader", "@a", "0:rm forcing; kill $(cat reader)", "@b", flags=ON_DEMAND)
+
+    def holders():
+        found = subprocess.run(["find", *(f"/proc/{pid}/fd" for pid in job.pids()), "-lname", "*/forcing*"],
+                               capture_output=True, text=True)
+        return len(found.stdout.split())
+
+    job.wait_until(lambda: holders() == 1, "the reader")
+    save_at(job, "a")
+    job.wait_until(lambda: holders() == 2, "the tracer to hold it too")
+    go_on(job, "a", to="b")
+    job.wait_until(lambda: holders() == 1, "the reader to end")
+    save_at(job, "b")
+    job.wait_until(lambda: holders() == 0, "the tracer to let go")
+    (job.folder / "b").touch()
+    assert job.wait() == 0
+
+
 @pytest.mark.parametrize("name", ["job.sh", "job"])
 def test_a_resumed_wrapper_does_not_read_on_in_a_script_that_was_edited_in_place(next_run, name):
     job, body = next_run(), '"$@"\ntouch copied\ntouch removed\n'

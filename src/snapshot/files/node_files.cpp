@@ -174,7 +174,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   journals_.start_logs(cut.version);
   if (cut.precedes_departure) journals_.open_listed();
   inputs_.start_version(cut.version);
-  digests_.start_version();
+  digests_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = note_manifest(cut.version),
                      .outputs = save_outputs(cut),
@@ -347,6 +347,7 @@ NodeFiles::Work NodeFiles::on(const UseJournal& use) {
 
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   inputs_.forget_before(forget.version);
+  digests_.forget_before(forget.version);
   while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
     manifests_.erase(manifests_.begin());
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;

@@ -17,7 +17,8 @@ constexpr std::ptrdiff_t handles_max = 64;
 
 }  // namespace
 
-void InputDigests::start_version() {
+void InputDigests::start_version(std::uint64_t version) {
+  version_ = version;
   changed_before_ = std::exchange(changed_now_, {});
   std::erase_if(files_, [](const auto& entry) { return !entry.second.is_open; });
   for (File& file : files_ | std::views::values) {
@@ -25,6 +26,12 @@ void InputDigests::start_version() {
     if (file.covered == file.stamp.size) file.handle.reset();
   }
   time_left_ = time_per_checkpoint;
+}
+
+void InputDigests::forget_before(std::uint64_t version) {
+  for (File& file : files_ | std::views::values) {
+    if (file.version < version) file.handle.reset();
+  }
 }
 
 image::InputDigest InputDigests::of(const std::string& link) {
@@ -38,6 +45,7 @@ image::InputDigest InputDigests::of(const std::string& link) {
   if (file.stamp != status->stamp || file.changed_ns != status->changed_ns)
     file = {.stamp = status->stamp, .changed_ns = status->changed_ns};
   file.is_open = true;
+  file.version = version_;
   file.is_output |= changed_before_.contains(*path);
   if (file.is_output) return {};
   if (file.covered < file.stamp.size) read_on(link, file);

@@ -21,7 +21,9 @@ class InputDigests {
 
   void on_changed_by_job(const std::string& path) { changed_now_.insert(path); }
   // Call it at each checkpoint, before `of`.
-  void start_version();
+  void start_version(std::uint64_t version);
+  // Frees the space of removed files that only earlier versions had open.
+  void forget_before(std::uint64_t version);
   // `link` is a descriptor's path in /proc.
   [[nodiscard]] image::InputDigest of(const std::string& link);
   // A descriptor of an input that had not been read to its end at the last checkpoint, or -1.
@@ -34,8 +36,9 @@ class InputDigests {
     std::uint64_t covered = 0;
     RunningChecksum sum;
     bool is_output = false;
-    bool is_open = true;  // In this checkpoint.
-    Descriptor handle;    // It keeps the file, if a new edition takes its name.
+    bool is_open = true;        // In this checkpoint.
+    std::uint64_t version = 0;  // The last that had it open.
+    Descriptor handle;          // It keeps the file, if a new edition takes its name.
   };
 
   void read_on(const std::string& link, File& file);
@@ -45,6 +48,7 @@ class InputDigests {
   std::set<std::string> changed_now_;
   std::set<std::string> changed_before_;  // In the version that this checkpoint ends.
   std::map<FileId, File> files_;
+  std::uint64_t version_ = 0;
   Duration time_left_{};
 };
 
