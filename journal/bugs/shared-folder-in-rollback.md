@@ -22,6 +22,7 @@ To end the job would do so for every user who watches from a shell.
 Only this user's processes on the host that undoes are seen ([test](../../tests/known_bugs/undo/distant-siblings-working-folder-is-removed)).
 A folder that already holds somebody else's files still ends the job ([test](../../tests/known_bugs/undo/sibling-in-shared-folder-ends-job)), and a resume is refused before it has undone anything.
 To set that aside too was tried. The case then passed, but the other task failed and lost its result if it wrote before the repeated `mkdir`, since its path was gone. That is worse, and was dropped.
-The right cure for both leaves the folder in place, and hides it from this job alone, which needs every look-up to be traced.
+If the job has made, removed and made the folder since its checkpoint, it repeats that removal on the one in which the other works ([test](../../tests/known_bugs/undo/twice-made-folder-is-removed-under-sibling)).
+The other may be [a protected job too](sibling-in-aside-folder-appends-twice.md). The right cure for all of these leaves the folder in place, and hides it from this job alone, which needs every look-up to be traced.
 
 Reproducers: `sibling-job-in-shared-mkdir-ends-job`, `rollback-removes-siblings-working-folder`.

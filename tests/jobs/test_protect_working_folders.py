@@ -5,7 +5,7 @@ import os
 import subprocess
 
 import pytest
-from protecting import kill_rank, needs_images
+from protecting import kill_rank, needs_images, tocsin
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, kill_all, save_at
 from test_protect_resuming import next_run  # noqa: F401
 
@@ -111,3 +111,37 @@ def test_such_a_folder_does_not_keep_the_job_from_removing_the_one_above(job):
         kill_rank(job, 0)
         (job.folder / "b").touch()
         assert job.wait() == 0
+
+
+@pytest.mark.parametrize("is_saved_meanwhile", [False, True])
+@pytest.mark.parametrize("fault", ["rank", "all"])
+def test_a_protected_sibling_takes_back_what_it_wrote_under_the_hidden_name(new_job, fault, is_saved_meanwhile):
+    job, sibling = new_job(), new_job()
+    c, d, e = (sibling.folder / gate for gate in "cde")
+
+    def start(run):
+        run.folder = sibling.folder
+        (run.folder / "events.jsonl").unlink(missing_ok=True)
+        return run.start("sh", "-c", f'cd {job.folder}/results; exec "$@"', "sh", STEPS, f"@{c}", "0+log", "0=one",
+                         "0:echo one >> dump", f"@{d}", "0=two", "0:echo two >> dump", f"@{e}", flags=ON_DISK)
+
+    job.start(STEPS, "@a", "0:mkdir results", "@b", flags=ON_DEMAND)
+    save_at(job, "a")
+    go_on(job, "a", to="b")
+    save_at(start(sibling), c)
+    go_back(job)
+    go_on(sibling, c, to=d)
+    if is_saved_meanwhile:
+        assert tocsin(sibling, "checkpoint").returncode == 0
+    for gate in "a", "b":
+        (job.folder / gate).touch()
+    assert job.wait() == 0
+    go_on(sibling, d, to=e)
+    if fault == "rank":
+        kill_rank(sibling, 0)
+    else:
+        kill_all(sibling)
+        sibling = start(new_job())
+    e.touch()
+    assert sibling.wait() == 0
+    assert [(job.folder / "results" / name).read_text() for name in ("log", "dump")] == ["one\ntwo\n"] * 2

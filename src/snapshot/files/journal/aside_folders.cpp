@@ -5,13 +5,12 @@
 
 #include <cstdio>
 
+#include "base/aside_name.hpp"
 #include "base/checksum.hpp"
 #include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
-
-constexpr std::string_view aside_prefix = ".tocsin-aside-";
 
 // It depends on nothing else, so any host finds it, and so does a job that resumes.
 std::string aside_of(std::string folder) {

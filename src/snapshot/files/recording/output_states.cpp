@@ -6,6 +6,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "base/aside_name.hpp"
 #include "base/checksum.hpp"
 #include "base/mark_file.hpp"
 #include "base/time.hpp"
@@ -142,6 +143,8 @@ struct HostOutputs {
 HostOutputs decode_host(const Bytes& part) {
   auto decoded = wire::decode<HostOutputs>(part);
   if (!decoded) throw Error("a checkpoint's list of files is damaged");
+  for (OutputState& state : decoded->states)
+    state.path = follow_brought_back(std::move(state.path));
   return std::move(*decoded);
 }
 

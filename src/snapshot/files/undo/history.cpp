@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/aside_name.hpp"
+
 namespace tocsin::snapshot::files {
 namespace {
 
@@ -13,14 +15,17 @@ using Remainders = std::map<std::string, std::uint64_t>;
 // A log's version and name, which do not depend on where the journal is.
 std::string key_of(const std::string& log) { return log.substr(parent_of(parent_of(log)).size()); }
 
-// Records name the files that the journal keeps by the place that it had then.
+// Records name the files that the journal keeps by the place that it had then, and a folder that
+// another job had set aside by the name that it had then.
 void follow_move(Entry& entry, const std::string& from, const std::string& to) {
   const auto follow = [&](std::string& path) {
-    if (is_at_or_under(path, from)) path.replace(0, from.size(), to);
+    if (from != to && is_at_or_under(path, from)) path.replace(0, from.size(), to);
+    path = follow_brought_back(std::move(path));
   };
   std::visit(
       [&](auto& kind) {
         if constexpr (requires { kind.path; }) follow(kind.path);
+        if constexpr (requires { kind.to; }) follow(kind.to);
       },
       entry);
   auto* removed = std::get_if<Removed>(&entry);
@@ -155,7 +160,6 @@ History read_history(const Journal& journal, std::uint64_t version) {
       const std::size_t first = history.steps.size();
       read_log(log, found == remainders.end() ? UINT64_MAX : found->second, history);
       const std::string place = journal.folder_as_named_by(Journal::writer_of(log));
-      if (place == journal.folder()) continue;
       for (std::size_t index = first; index < history.steps.size(); ++index) {
         follow_move(history.steps[index].entry, place, journal.folder());
       }
