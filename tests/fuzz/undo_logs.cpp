@@ -90,7 +90,8 @@ void read_list_of_paths(const Journal& journal, const std::string& folder, ByteV
   write_at(open_file(list, O_WRONLY | O_CREAT).get(), 0, bytes, list);
   std::set<std::string> seen;
   try {
-    refresh_paths(journal, seen);
+    MissingNames missing;
+    refresh_paths(journal, seen, missing);
     TOCSIN_ASSERT(seen.contains(list));
   } catch (const Error&) {
     TOCSIN_ASSERT(seen.empty());

@@ -321,7 +321,8 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   std::vector<image::Renewal> renewals;
   FolderOrders orders;
   for (const auto& [folder, journal] : journals_.opened()) {
-    if (journal.is_networked()) refresh_paths(journal, lists_seen_[folder]);
+    if (journal.is_networked())
+      refresh_paths(journal, lists_seen_[folder], tracer_.missing_names());
     std::ranges::copy(read_renewals(journal, quiesced_version_), std::back_inserter(renewals));
     orders.add_those_of(journal);
   }

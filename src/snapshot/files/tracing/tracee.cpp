@@ -117,13 +117,19 @@ bool Tracee::resolves_as_we_do(int folder, const std::string& path) const {
          is_same_file(fmt::format("/proc/{}/ns/mnt", thread_), "/proc/self/ns/mnt");
 }
 
+bool Tracee::is_worth_retrying(const std::string& path) const {
+  return errno == ENOENT && missing_ != nullptr && missing_->look_again(path);
+}
+
 std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLink last) const {
   for (int link_count = 0; link_count <= links_max && !path.empty(); ++link_count) {
     std::string outside = from_outside(folder, path);
     while (outside.ends_with('/')) outside.pop_back();
     const std::string name = outside.substr(outside.rfind('/') + 1);
     if (name == "." || name == ".." || path == "/") return real_folder(thread_, outside);
-    const std::optional<std::string> parent = real_folder(thread_, parent_of(outside));
+    const std::string above = parent_of(outside);
+    std::optional<std::string> parent = real_folder(thread_, above);
+    if (!parent && is_worth_retrying(above)) parent = real_folder(thread_, above);
     if (!parent) {
       // Another process may make the folder before the call runs.
       const int error = errno;
@@ -134,7 +140,8 @@ std::optional<std::string> Tracee::resolve(int folder, std::string path, LastLin
     std::string entry = join(*parent, name);
     // A link in /proc leads to an open file, and not to the name that it shows.
     if (last == LastLink::keep || entry.starts_with("/proc/")) return entry;
-    const std::optional<std::string> target = read_link(entry);
+    std::optional<std::string> target = read_link(entry);
+    if (!target && is_worth_retrying(entry)) target = read_link(entry);
     if (!target && !is_lasting(errno)) throw LookupError(entry, errno);
     if (!target) return entry;
     path = target->starts_with('/') ? *target : join(*parent, *target);

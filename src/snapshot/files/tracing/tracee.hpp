@@ -9,6 +9,8 @@
 #include <string>
 #include <vector>
 
+#include "snapshot/files/missing_names.hpp"
+
 namespace tocsin::snapshot::files {
 
 // A thread that is stopped at the start of a system call. Where a result is empty, the call will
@@ -22,8 +24,9 @@ class Tracee {
     int flags = 0;
   };
 
-  Tracee(pid_t thread, const std::array<std::uint64_t, 6>& arguments)
-      : thread_(thread), arguments_(arguments) {}
+  Tracee(pid_t thread, const std::array<std::uint64_t, 6>& arguments,
+         const MissingNames* missing = nullptr)
+      : thread_(thread), arguments_(arguments), missing_(missing) {}
 
   [[nodiscard]] std::uint64_t argument(std::size_t index) const { return arguments_.at(index); }
   [[nodiscard]] int integer(std::size_t index) const { return static_cast<int>(argument(index)); }
@@ -47,10 +50,13 @@ class Tracee {
 
  private:
   [[nodiscard]] std::string from_outside(int folder, const std::string& path) const;
+  // Whether a look-up of `path` that has just failed may succeed now.
+  [[nodiscard]] bool is_worth_retrying(const std::string& path) const;
   [[nodiscard]] bool resolves_as_we_do(int folder, const std::string& path) const;
 
   pid_t thread_;
   std::array<std::uint64_t, 6> arguments_;
+  const MissingNames* missing_;
 };
 
 // The value of the line `name:` of /proc/THREAD/FILE, or empty.

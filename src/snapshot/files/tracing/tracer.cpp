@@ -205,7 +205,7 @@ void Tracer::on_trap(pid_t thread) {
       return resume(thread);
     }
 
-    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9});
+    const Tracee tracee(thread, {r.rdi, r.rsi, r.rdx, r.r10, r.r8, r.r9}, &missing_names_);
     try {
       if (watched->number == SYS_copy_file_range) cut_transfers_.on_copy(thread, tracee);
       on_watched_call(thread, [&] { return watched->decode(tracee); });

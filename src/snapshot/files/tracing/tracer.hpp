@@ -5,6 +5,7 @@
 #include <set>
 
 #include "snapshot/family/tracing/families.hpp"
+#include "snapshot/files/missing_names.hpp"
 #include "snapshot/files/recording/recorder.hpp"
 #include "snapshot/files/tracing/change_times.hpp"
 #include "snapshot/files/tracing/inherited_offsets.hpp"
@@ -74,6 +75,7 @@ class Tracer {
     change_times_ = ChangeTimes(renewals);
     renewals_ = std::move(renewals);
   }
+  [[nodiscard]] MissingNames& missing_names() { return missing_names_; }
   [[nodiscard]] bool shows_old_change_times() const { return !change_times_.is_empty(); }
 
   // No recorded change is under way.
@@ -126,6 +128,7 @@ class Tracer {
   std::set<pid_t> stopped_;
   std::vector<image::Renewal> renewals_;
   ChangeTimes change_times_;
+  MissingNames missing_names_;
   LinkCounts link_counts_{recorder_.journals()};
   OrderedListings ordered_listings_{recorder_.orders(), processes_};
   std::map<pid_t, Recorder::Call> calls_;  // Under way, by thread.

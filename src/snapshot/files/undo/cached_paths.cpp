@@ -18,7 +18,8 @@ void publish_paths(const Journal& journal, const History& history, const Undo& r
   if (journal.is_networked()) sync_file(file.get(), list);
 }
 
-void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen) {
+void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen,
+                   MissingNames& missing) {
   std::set<std::string> lists;
   for (const std::string& folder : journal.versions(0)) {
     for (const std::string& list : Journal::files_in(folder, "undone.")) {
@@ -30,7 +31,7 @@ void refresh_paths(const Journal& journal, std::set<std::string>& lists_seen) {
       // A list that is torn is from an undo that changed nothing.
       const auto paths = wire::decode<std::vector<std::string>>(bytes);
       for (const std::string& path : paths.value_or(std::vector<std::string>())) {
-        std::ignore = status_of(path);
+        if (!status_of(path)) missing.add(path);
       }
     }
   }

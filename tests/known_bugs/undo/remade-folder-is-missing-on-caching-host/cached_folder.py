@@ -1,0 +1,1 @@
+../../../jobs/harness/cached_folder.py
