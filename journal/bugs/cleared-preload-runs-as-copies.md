@@ -15,7 +15,6 @@ environment that it is given. Unsetting `TOCSIN_CHANNEL` alone still starts a jo
 
 **Cost.** A wrapper's commands cannot be rid of the library. An MPI tool that a wrapper runs under `env -i` now joins the job, as it does without.
 
-**Left.** A wrapper that is linked statically, or that calls the kernel itself, as a container's runtime does, runs none of our code ([test](../../tests/known_bugs/launching/static-wrapper-runs-copies)).
-Its program would have to find the agent without the environment, and a tool that is meant to run alone could not be told from it. That was not tried.
+**Left.** A wrapper that is linked statically, or that calls the kernel itself, has [its own page](static-wrapper-runs-copies.md).
 
 Reproducers: cleared-preload-runs-as-copies, execle-wrapper-runs-copies

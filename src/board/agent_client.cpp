@@ -51,7 +51,12 @@ ChannelMessage<AgentReply> receive_startup_info(Channel& channel) {
 
 Descriptor find_channel() {
   const char* variable = std::getenv(channel_variable);
-  if (variable == nullptr) return start_singleton_agent();
+  if (variable == nullptr) {
+    // A wrapper that drops the channel alone wants a job of one.
+    Descriptor inherited =
+        std::getenv("TOCSIN_SIZE") == nullptr ? claim_inherited_channel() : Descriptor();
+    return inherited ? std::move(inherited) : start_singleton_agent();
+  }
   const std::string locator = variable;
   // A program that this one runs is not a member of the job, so the preloaded library must not put
   // the variable back.
@@ -71,8 +76,14 @@ Descriptor find_channel() {
 
 AgentClient& AgentClient::attach() {
   static AgentClient* const agent_client = [] {
+    const bool has_variables = std::getenv(channel_variable) != nullptr;
     Channel channel(find_channel());
     ChannelMessage<AgentReply> first = receive_startup_info(channel);
+    if (!has_variables && std::get<StartupInfo>(first.message).is_protected) {
+      throw Error(
+          "a wrapper has cleared this rank's environment, so --protect cannot save it\n"
+          "  Have the wrapper pass on LD_PRELOAD and the variables that begin with TOCSIN_.");
+    }
     auto* client = new AgentClient(std::move(channel), std::move(first));
     LivenessLock& lock = client->slot_->liveness_lock;
     std::getenv(protect_variable) != nullptr ? lock.hold_in_new_thread() : lock.hold_until_exit();

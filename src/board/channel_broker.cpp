@@ -10,10 +10,13 @@
 #include <array>
 #include <cerrno>
 #include <cstddef>
+#include <cstdlib>
+#include <filesystem>
 #include <sstream>
 
 #include "base/error.hpp"
 #include "base/same_user_peer.hpp"
+#include "base/unclaimed_channel.hpp"
 #include "board/channel.hpp"
 
 namespace tocsin::board {
@@ -84,6 +87,17 @@ void ChannelBroker::serve() {
   if (channel >= 0) Channel(std::move(caller)).send({}, std::array{channel});
 }
 
+Descriptor claim_inherited_channel() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator entry("/proc/self/fd", error), end;
+       !error && entry != end; entry.increment(error)) {
+    const int number = std::atoi(entry->path().filename().c_str());
+    if (passes_on_unclaimed_channel(number) && inode_of_socket(number) != 0)
+      return claim_channel(fmt::format("{} {}", number, inode_of_socket(number)));
+  }
+  return {};
+}
+
 Descriptor claim_channel(const std::string& locator) {
   int number = -1;
   ino_t inode = 0;
@@ -94,10 +108,14 @@ Descriptor claim_channel(const std::string& locator) {
   // files.
   if (inode != 0 && inode_of_socket(number) == inode) {
     ::fcntl(number, F_SETFD, FD_CLOEXEC);
+    mark_channel(number, false);
     return Descriptor(number);
   }
   Descriptor channel = ask_broker(name);
-  if (channel && inode_of_socket(channel.get()) == inode) return channel;
+  if (channel && inode_of_socket(channel.get()) == inode) {
+    mark_channel(channel.get(), false);
+    return channel;
+  }
   throw Error(
       "this process did not inherit its connection to mpiexec, and was refused a copy\n"
       "  Only one process of each rank may call MPI_Init. If a wrapper closes descriptors, the\n"

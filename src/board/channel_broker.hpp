@@ -39,5 +39,7 @@ class ChannelBroker {
 
 // The process's side. The result is closed on exec. Throws Error.
 [[nodiscard]] Descriptor claim_channel(const std::string& locator);
+// The same for a process whose environment was cleared. Empty if it has inherited no channel.
+[[nodiscard]] Descriptor claim_inherited_channel();
 
 }  // namespace tocsin::board

@@ -21,6 +21,7 @@
 #include <utility>
 
 #include "base/mpi_blockers.hpp"
+#include "base/unclaimed_channel.hpp"
 
 namespace {
 
@@ -47,6 +48,7 @@ std::atomic<bool> awaits_init = false;  // This process is part of a rank that h
 // Copies of the job's variables with which it began, since setting a title for ps overwrites those.
 std::array<char*, 48> job_entries{};
 std::size_t job_entry_count = 0;
+int channel_number = -1;
 
 std::span<char* const> entries_of(char* const* environment) {
   std::size_t count = 0;
@@ -71,7 +73,7 @@ bool is_job_variable(std::string_view entry) {
 
 // Calls `start` with the environment, or with a mended copy.
 template <typename Start>
-auto with_job_variables(char* const* environment, Start start) {
+auto with_mended(char* const* environment, Start start) {
   const auto& [preloaded, searched] = way_to_library;
   if (!awaits_init && searched.entry.empty()) return start(environment);
   const std::span<char* const> entries = entries_of(environment);
@@ -104,6 +106,22 @@ auto with_job_variables(char* const* environment, Start start) {
   }
   *end = nullptr;
   return start(mended);
+}
+
+// A program that is to run alone does not inherit the channel either. It would find that, if its
+// environment were cleared later.
+template <typename Start>
+auto with_job_variables(char* const* environment, Start start) {
+  return with_mended(environment, [&](char* const* mended) {
+    if (!awaits_init || find_entry(entries_of(mended), channel_prefix) != nullptr ||
+        !tocsin::passes_on_unclaimed_channel(channel_number)) {
+      return start(mended);
+    }
+    ::fcntl(channel_number, F_SETFD, FD_CLOEXEC);
+    const auto result = start(mended);
+    ::fcntl(channel_number, F_SETFD, 0);
+    return result;
+  });
 }
 
 // The same for a program that may not load this library.
@@ -206,6 +224,7 @@ void hide_blockers(std::span<char*> entries) {
     if (!is_job_variable(entry) || job_entry_count == job_entries.size()) continue;
     if (char* copy = ::strdup(entry)) job_entries[job_entry_count++] = copy;
   }
+  channel_number = std::atoi(channel + channel_prefix.size());
   awaits_init = true;
 }
 

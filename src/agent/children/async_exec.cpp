@@ -18,6 +18,7 @@
 #include "base/mapping.hpp"
 #include "base/pipe.hpp"
 #include "base/raw_system_call.hpp"
+#include "base/unclaimed_channel.hpp"
 
 namespace tocsin::agent {
 namespace {
@@ -176,6 +177,8 @@ std::vector<int> inheritable_descriptors() {
   std::error_code ignored;
   for (const auto& entry : std::filesystem::directory_iterator("/proc/self/fd", ignored)) {
     const int number = std::atoi(entry.path().filename().c_str());
+    // Under another job's wrapper, our ranks' tools must not take this for their own.
+    if (passes_on_unclaimed_channel(number)) continue;
     if (number > STDERR_FILENO && ::fcntl(number, F_GETFD) == 0) numbers.push_back(number);
   }
   return numbers;

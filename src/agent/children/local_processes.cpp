@@ -16,6 +16,7 @@
 #include "base/mpi_blockers.hpp"
 #include "base/pipe.hpp"
 #include "base/signal_name.hpp"
+#include "base/unclaimed_channel.hpp"
 #include "board/checkpoint_channel.hpp"
 #include "board/wakeups.hpp"
 #include "snapshot/family/restoring/restorer.hpp"
@@ -344,6 +345,7 @@ void LocalProcesses::execute(Start& start) {
                                    .errors = errors.writing.get(),
                                    .channel = start.channel.get()};
   process.channel_locator = channel_broker_.locator_for(streams.channel);
+  mark_channel(streams.channel, true);
   AsyncExec::Request request =
       program_.make_request(*start.plan, std::move(start.command), variables_of(start));
   if (process.is_restoring()) {

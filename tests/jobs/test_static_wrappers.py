@@ -1,0 +1,58 @@
+"""A program finds its job behind a wrapper that loads no library of ours, and clears the environment."""
+
+import subprocess
+
+import pytest
+from harness import tool
+from protecting import needs_images
+from test_other_libraries import IN_C
+
+WRAPPER = """#include <sys/wait.h>
+#include <unistd.h>
+int main(int count, char** words) {
+  char* environment[] = {"ASAN_OPTIONS=detect_leaks=0", 0};
+  int status = 0;
+  if (words[1][0] == 'f' && fork() != 0) return wait(&status), status != 0;
+  return execve(words[2], words + 2, environment);
+}"""
+
+
+@pytest.fixture(scope="module")
+def built(tmp_path_factory):
+    folder = tmp_path_factory.mktemp("static")
+    for name, text, compiler in [("wrapper", WRAPPER, ["cc", "-static"]), ("program", IN_C, [tool("mpicc")])]:
+        (folder / f"{name}.c").write_text(text)
+        subprocess.run([*compiler, f"{name}.c", "-o", name], cwd=folder, check=True)
+    return folder / "wrapper", folder / "program"
+
+
+@pytest.mark.parametrize("before", [[], ["sh", "-c", '"$@"; exit', "sh"]], ids=["first", "after a shell"])
+@pytest.mark.parametrize("way", ["exec", "fork"])
+def test_the_ranks_make_one_job(run, built, way, before):
+    wrapper, program = built
+    job = run(*before, wrapper, way, program, ranks=4, nodes=2)
+    assert (job.status, job.stdout) == (0, "4\n" * 4)
+
+
+def test_a_tool_that_follows_the_program_runs_alone(run, built):
+    job = run("sh", "-c", '"$1" && "$0" exec "$1"', *built, ranks=2)
+    assert (job.status, sorted(job.stdout.split())) == (0, ["1", "1", "2", "2"])
+
+
+@pytest.mark.parametrize("alone", ['env -u TOCSIN_CHANNEL "$0" exec', '(unset TOCSIN_CHANNEL; exec "$0" fork "$1") #',
+                                   "env -u TOCSIN_CHANNEL env -i ASAN_OPTIONS=detect_leaks=0"], ids=["env", "unset", "cleared"])
+def test_a_script_may_still_ask_that_a_tool_run_alone(run, built, alone):
+    job = run("sh", "-ec", f'{alone} "$1"\n"$1"', *built, ranks=2)
+    assert (job.status, sorted(job.stdout.split())) == (0, ["1", "1", "2", "2"])
+
+
+@needs_images
+def test_a_protected_job_ends_since_its_settings_are_lost(run, built):
+    wrapper, program = built
+    job = run(wrapper, "exec", program, ranks=2, flags=["--protect"])
+    assert job.status != 0 and "has cleared" in job.stderr
+
+
+def test_the_tool_of_a_nested_job_does_not_join_the_outer_one(run, built):
+    job = run("sh", "-ec", f'{tool("mpiexec")} -n 1 sh -ec \'"$1"; "$0" exec "$1"\' "$0" "$1" </dev/null; "$1"', *built, ranks=2)
+    assert (job.status, sorted(job.stdout.split())) == (0, ["1"] * 4 + ["2"] * 2)
