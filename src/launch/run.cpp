@@ -188,6 +188,8 @@ void prepare_to_run(RunOptions& options, std::size_t first) {
     options.output_folder = prepare_output_folder(options.output_folder);
   if (!options.working_folder.empty()) {
     checked(::chdir(options.working_folder.c_str()), "enter " + options.working_folder);
+    // Only shells check the inherited one. It comes first, so that `-x PWD=...` still counts.
+    job.environment.insert(job.environment.begin(), "PWD=" + working_folder());
   }
   job.command.front() = find_program(job.command.front());
   put_our_library_first(job.environment);

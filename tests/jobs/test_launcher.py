@@ -77,6 +77,12 @@ def test_ranks_get_the_environment_and_the_folder(job):
     assert job.stdout == "a b c /usr\n"
 
 
+@pytest.mark.parametrize("flags, folder", [([], "/usr"), (["-x", "PWD=/given"], "/given")], ids=["inherited", "-x"])
+def test_pwd_names_the_folder_of_wdir_for_a_program_that_is_no_shell(job, flags, folder):
+    job.start("printenv", "PWD", flags=[*flags, "--wdir", "/usr"], env={"PWD": str(job.folder)})
+    assert (job.wait(), job.stdout) == (0, folder + "\n")
+
+
 @SHAPES
 @pytest.mark.parametrize("ending, status", [("exit 7", 7), ("kill -SEGV $$", 128 + signal.SIGSEGV)])
 def test_the_status_is_that_of_the_failure(run, nodes, ending, status):
