@@ -842,6 +842,20 @@ def test_a_host_whose_ranks_hold_a_named_pipe_on_its_own_disk_is_not_drained(job
     assert job.wait() == 0
 
 
+@pytest.mark.parametrize("editing", ["echo true >>job.sh", "sed -i '$atrue' job.sh"], ids=["in place", "replaced"])
+def test_no_host_is_drained_while_the_jobs_script_is_edited(job, editing):
+    script, text = job.folder / "job.sh", 'exec "$@"\n'
+    script.write_text(text)
+    job.start("sh", "job.sh", STEPS, "@a", ranks=3, nodes=3, flags=ON_DEMAND).wait_for_output("^at a")
+    subprocess.run(editing, shell=True, cwd=job.folder, check=True)
+    refused = tocsin(job, "drain", 2)
+    assert refused.returncode != 0 and f"{script} is not what it was" in refused.stderr
+    script.write_text(text)
+    assert tocsin(job, "drain", 2).returncode == 0
+    (job.folder / "a").touch()
+    assert job.wait() == 0
+
+
 READS_ON = ["sh", "-c", 'exec 5<forcing; read first <&5; "$@"; echo $first $(cat <&5) >result', "sh", STEPS, "@a"]
 
 

@@ -23,6 +23,9 @@ constexpr Duration retry_delay_max = 2s;
 constexpr Duration departure_hold_max = 5s;
 constexpr Duration departure_hold_period = 1min;
 
+// A host whose file server has stalled must not keep the job parked, since it may be only a spare.
+constexpr Duration code_check_patience = 10s;
+
 // The flags of the votes. Each holds for the job if it holds on every host.
 constexpr std::uint64_t has_saved = 1;
 constexpr std::uint64_t knows_why_to_halt = 2;
@@ -279,10 +282,26 @@ void Checkpointer::check_departure(const HostFiles& leaver) {
       is_leaving(), leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>())};
   // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
   services_.store.try_room(check.is_leaving ? 0 : heirs_room_, lifetime_, [this, check] {
-    services_.files.check_departure(check, lifetime_, [this](const std::string& error) {
-      vote({.notes = std::vector<Bytes>(error.empty() ? 0 : 1, wire::encode(error))});
+    services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
+      error.empty() && !check.is_leaving ? check_code() : vote_on_moving(error);
     });
   });
+}
+
+// After a departure all ranks start again, which none does where the job's code has changed.
+void Checkpointer::check_code() {
+  code_check_timer_.start(code_check_patience);
+  services_.attempt.local_processes().program().plan_start(
+      lifetime_.guard([this, round = round_](const StartPlan& plan) {
+        if (round != round_ || !code_check_timer_.running()) return;
+        code_check_timer_.stop();
+        vote_on_moving(plan.refusal.empty() ? ""
+                                            : "no rank could start again, since " + plan.refusal);
+      }));
+}
+
+void Checkpointer::vote_on_moving(const std::string& objection) {
+  vote({.notes = std::vector<Bytes>(objection.empty() ? 0 : 1, wire::encode(objection))});
 }
 
 void Checkpointer::on_moving_decided(const Decision& decision) {

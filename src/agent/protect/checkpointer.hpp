@@ -71,6 +71,8 @@ class Checkpointer {
   void on_saving_decided(const Decision& decision);
   [[nodiscard]] bool is_leaving() const;
   void check_departure(const HostFiles& leaver);
+  void check_code();
+  void vote_on_moving(const std::string& objection);
   void on_moving_decided(const Decision& decision);
   void on_all_saved();
   void on_confirmed(const store::Version& version, const std::string& error);
@@ -101,6 +103,7 @@ class Checkpointer {
   Roster roster_;
   bool shares_nameless_file_ = false;  // At the last try. Only all hosts together can tell.
   Timer timer_;
+  Timer code_check_timer_{context_.loop, [this] { vote_on_moving(""); }};
 
   Instant parked_at_;
   Duration pause_{};
