@@ -590,6 +590,11 @@ Eight more cases came and went in this range. Their bugs' pages name the success
 `test_a_program_without_a_launcher_decides_what_a_signal_to_its_group_means`, **after it failed under ASan**: it meant to wait for the program and its agent to end, but the wait that it used fails as soon as
 the program has. The agent can only end after that. It now waits for each in turn, with the same limit.
 
+## A resume refuses an overwritten input
+
+`test_a_namesake_is_noticed_between_clones_of_one_disk[edit-after-reboot]` showed that an edit on the same disk is not taken for a namesake, by resuming in an open input that had been overwritten.
+That resume [is now refused](bugs/input-copied-over-is-spliced-on-resume.md). The case still demands that no namesake be named, and a new one, `addition-after-reboot`, demands that the job go on.
+
 ## Tests that read the event log too early
 
 An agent writes its events 20 ms late, and later on a busy disk. The job tests were run with that delay raised to as much as 400 ms, and with pauses in the agents' loops and in the tests.

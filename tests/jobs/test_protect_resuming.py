@@ -744,23 +744,25 @@ def test_a_namesake_is_noticed_between_hosts_of_one_name_and_one_device(job, ope
 
 
 @needs_root
-@pytest.mark.parametrize("is_clone", [True, False], ids=["clone", "edit-after-reboot"])
-def test_a_namesake_is_noticed_between_clones_of_one_disk(job, is_clone):
+@pytest.mark.parametrize("change, refusal", [("cp clone $device", "own/part here is another file"), ("stage edited", "has overwritten"),
+                                             ("stage 'own\nmore'", None)], ids=["clone", "edit-after-reboot", "addition-after-reboot"])
+def test_a_namesake_is_noticed_between_clones_of_one_disk(job, change, refusal):
     """Both runs have one host name and one device, and kernels that seem to differ."""
     script = f"""
         truncate -s 16M disk; mkfs.ext4 -q -I 256 disk; mkdir own
         device=$(losetup --find --show disk); exec 9<$device; losetup --detach $device  # Once it is closed.
-        stage() {{ mount $device own; echo $1 > own/part; umount own; sleep 0.05; }}
+        stage() {{ mount $device own; echo "$1" > own/part; umount own; sleep 0.05; }}
         boot() {{ cat /proc/sys/kernel/random/uuid > $1; mount --bind $1 /proc/sys/kernel/random/boot_id; mount $device own; }}
         run() {{ "$@" sh -c 'exec 7<own/part; exec {STEPS} @a' 9<&-; }}
         stage first; cp $device image; stage other; cp $device clone; cp image $device; stage own
         boot once; run "$@"; umount own; touch a
-        {"cp clone $device" if is_clone else "stage edited"}
+        {change}
         boot again; run "$@"
     """
     job.launch("unshare", "--mount", "sh", "-c", script, "sh", tool("mpiexec"), "--events", "events.jsonl", *ON_DISK)
     save_at(job, "a", "--stop")
-    assert (job.wait() != 0) == is_clone and ("own/part here is another file" in job.stderr) == is_clone
+    assert (job.wait() != 0) == bool(refusal) and (refusal or "") in job.stderr
+    assert ("own/part here is another file" in job.stderr) == ("clone" in change)
 
 
 @needs_root
@@ -901,6 +903,44 @@ def test_an_input_on_a_file_server_may_be_staged_again(next_run, tmp_path, editi
         subprocess.run(f"{editing} forcing >new; mv new forcing", shell=True, cwd=server, check=True)
         resumed = next_run().start(*command, flags=ON_DISK, under=mount.enter(job.folder))
         assert (resumed.wait() == 0) == is_same and ("has replaced" in resumed.stderr) != is_same
+
+
+@pytest.mark.parametrize("opening, editing", [("5<", "s/1/5/"), ("5<", "9000s/1/5/"), ("5<", "9000q"), ("5<>", "9000s/1/5/")],
+                         ids=["all values", "one value", "shorter", "open for writing too"])
+def test_a_resume_does_not_read_on_in_an_input_that_was_overwritten(next_run, opening, editing):
+    job, text = next_run(), "1\n" * 50000
+    command = [str(word).replace("5<forcing", opening + "forcing") for word in READS_ON]
+    replace_forcing(job, text)
+    stop_at(job.start(*command, flags=ON_DISK), "a")
+    subprocess.run(f"sed {editing} forcing >new; cp new forcing", shell=True, cwd=job.folder, check=True)
+    refused = next_run().start(*command, flags=ON_DISK)
+    assert refused.wait() != 0 and f"has overwritten {job.folder}/forcing" in refused.stderr
+    (job.folder / "forcing").write_text(text + "2\n")
+    assert next_run().start(*command, flags=ON_DISK).wait() == 0
+    assert (job.folder / "result").read_text().split() == [*text.split(), "2"]
+
+
+def test_a_resume_reads_on_in_an_overwritten_input_that_is_ignored(next_run):
+    job = next_run()
+    replace_forcing(job, "10\n11\n")
+    stop_at(job.start(*READS_ON, flags=ON_DISK), "a")
+    (job.folder / "forcing").write_text("20\n21\n")
+    assert next_run().start(*READS_ON, flags=[*ON_DISK, "--protect-ignore", "forcing"]).wait() == 0
+    assert (job.folder / "result").read_text() == "10 21\n"
+
+
+@pytest.mark.parametrize("before, after", [([], "1:echo 20 >forcing"), ([], "1:echo 20 >link"), (["1*forcing", "1!", "1!"], "1!")],
+                         ids=["written", "by a link", "mapped"])
+def test_a_resume_goes_on_in_an_input_that_the_job_itself_has_overwritten(next_run, before, after):
+    job, command = next_run(), ["sh", "-c", 'exec "$@" 5<forcing', "sh", STEPS, *before, "@a", "0:tail -1 <&5 >last", after, "@b"]
+    replace_forcing(job, "10\n11\n")
+    os.link(job.folder / "forcing", job.folder / "link")
+    save_at(job.start(*command, ranks=2, nodes=2, flags=ON_DISK), "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "b").touch()
+    assert next_run().start(*command, ranks=2, nodes=2, flags=ON_DISK).wait() == 0
+    assert (job.folder / "last").read_text() == "11\n"
 
 
 def test_a_rollback_does_not_splice_two_editions_of_an_input(job):

@@ -30,6 +30,10 @@ bool has_settled(const struct stat& status) {
   return now.tv_sec - status.st_mtim.tv_sec > settling_time;
 }
 
+std::int64_t modified_ns_of(const struct stat& status) {
+  return status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
+}
+
 std::uint64_t birth_of(int file) {
   struct statx status {};
   system_call(SYS_statx, file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_BTIME, &status);
@@ -84,13 +88,33 @@ bool differs_from_held(const InputEdition& edition, int file, const struct stat&
                                 O_RDONLY | O_NONBLOCK | O_CLOEXEC));
   struct stat held {};
   if (raw::fstat(old.get(), &held) < 0 || held.st_ino != edition.inode ||
-      held.st_mtim.tv_sec * 1'000'000'000 + held.st_mtim.tv_nsec != edition.digest.modified_ns)
+      modified_ns_of(held) != edition.digest.modified_ns)
     return false;
   // The program's own descriptor may have O_DIRECT.
   const raw::File found(
       raw::open(ShortText("/proc/self/fd/{}", file).c_str(), O_RDONLY | O_CLOEXEC));
   return differ_between(old.get(), found.get(), static_cast<off_t>(edition.digest.covered),
                         static_cast<off_t>(edition.size));
+}
+
+bool is_same_file(const InputEdition& edition, int file, const struct stat& status) {
+  const std::uint64_t born_ns = birth_of(file);
+  return status.st_ino == edition.inode &&
+         (edition.born_ns == 0 || born_ns == 0 || born_ns == edition.born_ns);
+}
+
+bool has_other_bytes(const InputEdition& edition, int file, const struct stat& status) {
+  if (checksum_of_pieces(file, edition.size) != edition.checksum) return true;
+  // An undo makes copies with the old time, of files whose digest may be stale.
+  const InputDigest& digest = edition.digest;
+  if (digest.covered > 0 &&
+      !(modified_ns_of(status) == digest.modified_ns && is_made_by_undo(status)) &&
+      !starts_with(file, digest))
+    return true;
+  if (!edition.needs_its_time) return false;
+  if (std::cmp_equal(status.st_size, edition.size) && status.st_mtim.tv_sec != edition.modified_s)
+    return true;
+  return !is_made_by_undo(status) && differs_from_held(edition, file, status);
 }
 
 }  // namespace
@@ -122,19 +146,18 @@ InputEdition InputEdition::of(int file, std::string_view path, const struct stat
 
 bool InputEdition::is_replaced_by(int file) const {
   struct stat status {};
-  if (inode == 0 || raw::fstat(file, &status) < 0) return false;
-  const std::uint64_t born_now_ns = birth_of(file);
-  if (status.st_ino == inode && (born_ns == 0 || born_now_ns == 0 || born_now_ns == born_ns))
+  return inode != 0 && raw::fstat(file, &status) >= 0 && !is_same_file(*this, file, status) &&
+         has_other_bytes(*this, file, status);
+}
+
+bool InputEdition::is_overwritten_in(int file) const {
+  struct stat status {};
+  if (inode == 0 || raw::fstat(file, &status) < 0 || !is_same_file(*this, file, status))
     return false;
-  if (checksum_of_pieces(file, size) != checksum) return true;
-  // An undo makes copies with the old time, of files whose digest may be stale.
-  const std::int64_t modified_ns = status.st_mtim.tv_sec * 1'000'000'000 + status.st_mtim.tv_nsec;
-  if (digest.covered > 0 && !(modified_ns == digest.modified_ns && is_made_by_undo(status)) &&
-      !starts_with(file, digest))
-    return true;
-  if (!needs_its_time) return false;
-  if (std::cmp_equal(status.st_size, size) && status.st_mtim.tv_sec != modified_s) return true;
-  return !is_made_by_undo(status) && differs_from_held(*this, file, status);
+  // Or every process would read all of its inputs at every resume.
+  if (modified_ns_of(status) == digest.modified_ns)
+    return checksum_of_pieces(file, size) != checksum;
+  return has_other_bytes(*this, file, status);
 }
 
 }  // namespace tocsin::image

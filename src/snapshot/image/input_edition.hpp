@@ -40,6 +40,8 @@ struct InputEdition {
                                        const LocalFileSample& local);
   // A copy will do, as from an undo or a backup, and so will an edition that has only grown.
   [[nodiscard]] bool is_replaced_by(int file) const;
+  // Whether it is still the same file, and some of the bytes that it had are now others.
+  [[nodiscard]] bool is_overwritten_in(int file) const;
 };
 
 }  // namespace tocsin::image
