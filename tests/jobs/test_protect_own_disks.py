@@ -5,7 +5,7 @@ import subprocess
 import pytest
 from harness import tool
 from protecting import await_rollback, needs_images, tocsin
-from test_protect_resuming import ON_DEMAND, OWN_DISK, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
+from test_protect_resuming import ON_DEMAND, OWN_DISK, STEPS, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = [needs_images, needs_root]
@@ -80,6 +80,18 @@ def test_a_drain_that_gets_no_checkpoint_goes_by_the_files_of_the_last(job, is_s
     if not is_saved:
         job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "idle").touch()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
+
+
+def test_a_file_that_only_a_node_of_the_same_host_can_reach_keeps_its_node(job):
+    job.plan(STEPS, "0:echo one > shared", "2:echo one > own/out", "@a", "2:cp own/out result", ranks=4, nodes=2,
+             flags=[*ON_DEMAND, "--local-nodes", 2])
+    for host in range(2):
+        job.start_node(host, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    assert f"only copy of {job.folder}/own/out" in tocsin(job, "drain", 2).stderr
+    assert tocsin(job, "drain", 0).returncode == 0
+    (job.folder / "a").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "one\n"
 
 

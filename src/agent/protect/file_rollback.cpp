@@ -78,8 +78,13 @@ void FileRollback::sync(const Lifetime& caller, Handler done) {
   ask(files::Sync{}, caller, std::move(done));
 }
 
-void FileRollback::check_departure(const files::CheckDeparture& check, const Lifetime& caller,
+void FileRollback::check_departure(files::CheckDeparture check, const Lifetime& caller,
                                    Handler done) {
+  for (std::size_t index = 0; check.is_leaving && index < context_.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    if (node != context_.settings.self && !context_.node.is_evicted(node))
+      check.staying.push_back(node);
+  }
   ask(check,
       [done = caller.guard(std::move(done))](const files::Answer& answer) { done(answer.error); });
 }

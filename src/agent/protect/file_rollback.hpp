@@ -35,8 +35,7 @@ class FileRollback {
   void sync(const Lifetime& caller, Handler done);
   // The same for all that has been written, once the processes are gone.
   void sync_last(const Lifetime& caller, Handler done);
-  void check_departure(const snapshot::files::CheckDeparture& check, const Lifetime& caller,
-                       Handler done);
+  void check_departure(snapshot::files::CheckDeparture check, const Lifetime& caller, Handler done);
   void forget_before(std::uint64_t version);
 
   void quiesce(const snapshot::files::Quiesce& quiesce, const Lifetime& caller, Handler done);

@@ -83,16 +83,17 @@ struct HeldPath {
 };
 
 // Follows such a cut on every node. It fails, naming a file, if the one that is leaving has written
-// where no other can reach, or holds a path that this one lacks. A node that is not leaving also
+// where another cannot reach, or holds a path that this one lacks. A node that is not leaving also
 // signs each journal that it can reach.
 struct CheckDeparture {
   bool is_leaving = false;
   std::vector<HeldPath> held_paths;
   // If set, the one that is leaving goes by its files as this older version has them.
   std::optional<std::uint64_t> version;
+  std::vector<NodeId> staying;  // For the one that is leaving: any of these may get its ranks.
 
   static auto fields(auto& self) {
-    return std::tie(self.is_leaving, self.held_paths, self.version);
+    return std::tie(self.is_leaving, self.held_paths, self.version, self.staying);
   }
 };
 

@@ -196,9 +196,10 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
   if (!check.is_leaving) {
     journals_.open_listed();
   } else if (!check.version) {
-    check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_);
+    check_others_reach(outputs_.manifest(journals_.home().writer()), journals_, job_,
+                       check.staying);
   } else if (const auto next = manifests_.upper_bound(*check.version); next != manifests_.begin()) {
-    check_others_reach(std::prev(next)->second, journals_, job_);
+    check_others_reach(std::prev(next)->second, journals_, job_, check.staying);
   }
   for (const auto& [path, sample] : check.held_paths) {
     if (!reachable_status_of(path))

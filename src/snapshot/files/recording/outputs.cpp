@@ -240,15 +240,19 @@ void take_over(ByteView manifest, Journals& journals) {
   }
 }
 
-void check_others_reach(ByteView manifest, Journals& journals, JobId job) {
+void check_others_reach(ByteView manifest, Journals& journals, JobId job,
+                        std::span<const NodeId> others) {
   for (const ManifestEntry& entry : entries_of(manifest)) {
     const Journal* journal = entry.file.empty() ? nullptr : journals.open(entry.journal);
-    const auto is_other_node = [&](const std::string& writer) {
-      return writer != entry.writer && writer.starts_with(job_name(job)) &&
-             !journal->is_fenced(writer);
+    if (journal == nullptr) continue;
+    const std::vector<std::string> listed = journal->writers();
+    const std::set<std::string> writers(listed.begin(), listed.end());
+    const auto has_signed = [&](NodeId node) {
+      const std::string writer = writer_name(job, node);
+      return writers.contains(writer) && !journal->is_fenced(writer);
     };
-    if (journal == nullptr || std::ranges::any_of(journal->writers(), is_other_node)) continue;
-    throw Error(fmt::format("it holds the only copy of {}", entry.file));
+    if (!std::ranges::all_of(others, has_signed))
+      throw Error(fmt::format("it holds the only copy of {}", entry.file));
   }
 }
 

@@ -72,8 +72,9 @@ class Outputs {
 // be reached from this host: then it was on the other's own disk.
 void take_over(ByteView manifest, Journals& journals);
 
-// Throws Error if `take_over` would fail at every other node, given this node's own manifest. They
+// Throws Error if `take_over` would fail at any of `others`, given this node's own manifest. They
 // must have opened the journals that they can reach.
-void check_others_reach(ByteView manifest, Journals& journals, JobId job);
+void check_others_reach(ByteView manifest, Journals& journals, JobId job,
+                        std::span<const NodeId> others);
 
 }  // namespace tocsin::snapshot::files
