@@ -9,9 +9,11 @@
 
 namespace tocsin {
 
-// For work on a disk that may have stalled, just before the process exits. Returns false if `work`
-// is still under way after `limit`. It then goes on by itself, so it must own all that it uses.
-inline bool run_briefly(Duration limit, const std::function<void()>& work) {
+// For work on a disk that may have stalled. Returns false if `work` is still under way after
+// `limit`, which begins anew whenever `has_advanced` says so at its end. The work then goes on by
+// itself, so it must own all that it uses.
+inline bool run_briefly(Duration limit, const std::function<void()>& work,
+                        const std::function<bool()>& has_advanced = {}) {
   std::packaged_task<void()> task(work);
   const std::future<void> done = task.get_future();
   std::thread thread;
@@ -21,7 +23,10 @@ inline bool run_briefly(Duration limit, const std::function<void()>& work) {
     work();
     return true;
   }
-  const bool is_done = done.wait_for(limit) == std::future_status::ready;
+  bool is_done = false;
+  do {
+    is_done = done.wait_for(limit) == std::future_status::ready;
+  } while (!is_done && has_advanced && has_advanced());
   is_done ? thread.join() : thread.detach();
   return is_done;
 }

@@ -13,6 +13,7 @@
 #include <utility>
 #include <vector>
 
+#include "base/run_briefly.hpp"
 #include "store/files.hpp"
 #include "store/spare_memory.hpp"
 #include "store/spill_folder.hpp"
@@ -26,6 +27,8 @@ constexpr std::uint64_t page_size = 4096;
 // ranks and other agents allocate at the same time. A pool of this size is always allowed.
 constexpr std::uint64_t allocation_step = 16 << 20;
 constexpr int age_max = 2;
+// For each piece of a trial of the disk. The store does nothing else meanwhile.
+constexpr Duration trial_patience = 3s;
 constexpr std::uint64_t size_max = std::uint64_t{1} << 47;  // The address space of a process.
 
 // The slack lets a buffer be reused for a shard that has grown a little.
@@ -52,6 +55,13 @@ std::unique_ptr<Buffer> make_buffer(Descriptor file, bool is_on_disk) {
   return buffer;
 }
 
+// Shared with the thread that tries the disk.
+struct Trial {
+  std::atomic<std::uint64_t> obtained = 0;
+  std::atomic<bool> is_enough = false;
+  std::atomic<bool> is_abandoned = false;
+};
+
 }  // namespace
 
 struct BufferPool::State {
@@ -68,7 +78,7 @@ struct BufferPool::State {
   }
   [[nodiscard]] Descriptor make_spill_file(std::uint64_t capacity);
   [[nodiscard]] std::optional<std::uint64_t> free_on_disk();
-  [[nodiscard]] std::uint64_t obtainable_on_disk(std::uint64_t wanted);
+  void try_disk(std::uint64_t wanted, Trial& trial);
   [[nodiscard]] std::uint64_t memory_limit() const;
   bool free_older_than(int age);
   void give_back(std::unique_ptr<Buffer> buffer);
@@ -80,6 +90,7 @@ struct BufferPool::State {
   std::atomic<std::uint64_t> disk_used = 0;
   std::string spill_folder;
   std::optional<std::uint64_t> disk_max;  // Set if the disk gave less than was tried.
+  std::atomic<bool> is_trying_disk = false;
 };
 
 BufferPool::BufferPool(RoomSettings settings) : state_(new State{std::move(settings)}) {}
@@ -127,10 +138,23 @@ void BufferPool::try_room(std::uint64_t total) const {
   const std::uint64_t beyond_memory = total - std::min(total, state_->memory_limit());
   std::optional<std::uint64_t> disk_max;
   if (beyond_memory > spilled) {
-    const std::uint64_t wanted =
-        std::min(beyond_memory - spilled, state_->free_on_disk().value_or(size_max));
-    const std::uint64_t obtained = state_->obtainable_on_disk(wanted);
-    if (obtained < wanted) disk_max = spilled + obtained;
+    // The job may well do without this disk, so one that has stalled only counts as full.
+    const auto trial = std::make_shared<Trial>();
+    const auto work = [state = state_, trial, wanted = beyond_memory - spilled] {
+      state->try_disk(wanted, *trial);
+      state->is_trying_disk = false;
+    };
+    std::uint64_t seen = 0;
+    const auto has_advanced = [&] {
+      const std::uint64_t before = std::exchange(seen, trial->obtained.load());
+      return seen > before;
+    };
+    if (state_->is_trying_disk.exchange(true) || !run_briefly(trial_patience, work, has_advanced)) {
+      trial->is_abandoned = true;
+      disk_max = spilled;
+    } else if (!trial->is_enough) {
+      disk_max = spilled + trial->obtained;
+    }
   }
   const std::lock_guard lock(state_->mutex);
   state_->disk_max = disk_max;
@@ -252,22 +276,23 @@ std::optional<std::uint64_t> BufferPool::State::free_on_disk() {
 }
 
 // In pieces, to learn how much does fit, and since `ulimit -f` is for each file.
-std::uint64_t BufferPool::State::obtainable_on_disk(std::uint64_t wanted) {
+void BufferPool::State::try_disk(std::uint64_t wanted, Trial& trial) {
   constexpr std::uint64_t piece_count = 32;
+  wanted = std::min(wanted, free_on_disk().value_or(size_max));
   const std::uint64_t piece = capacity_for(wanted / piece_count);
   std::unique_lock lock(mutex);
   std::string in_use = spill_folder;
   lock.unlock();
-  std::uint64_t obtained = 0;
   try {
-    for (std::vector<Descriptor> files; obtained < wanted; obtained += piece)
-      files.push_back(make_spill_file(std::min(piece, wanted - obtained)));
+    for (std::vector<Descriptor> files; trial.obtained < wanted && !trial.is_abandoned;
+         trial.obtained += piece)
+      files.push_back(make_spill_file(std::min(piece, wanted - trial.obtained)));
+    trial.is_enough = true;
   } catch (const NoRoom&) {
-    wanted = obtained;
+    // `obtained` says how far it has come.
   }
   lock.lock();
   if (disk_used == 0) spill_folder = std::move(in_use);
-  return wanted;
 }
 
 std::uint64_t BufferPool::State::memory_limit() const {

@@ -10,6 +10,7 @@ from pathlib import Path
 
 import pytest
 from harness import processes, program, tool
+from harness.disks import LoopDisk
 from protecting import ORDINARY, finish, generation, needs_images, pid_of, tocsin
 
 pytestmark = needs_images
@@ -286,6 +287,22 @@ def test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised(job):
     for _ in range(3):
         assert tocsin(job, "checkpoint").returncode == 0
     finish_with_no_step_twice(job, 4)
+
+
+@pytest.mark.parametrize("spares, status", [(0, 1), (1, 0)])
+def test_a_spill_disk_that_has_stalled_counts_as_full_for_a_drain(job, tmp_path, spares, status):
+    with LoopDisk(tmp_path / "loop") as disk:
+        if not disk.is_mounted:
+            pytest.skip("a loop mount needs root")
+        job.start(ORDINARY, "holds_much", ranks=4, nodes=4 + spares,
+                  flags=[*ON_DEMAND, "--spare-nodes", spares, "--checkpoint-memory", "110M", "--checkpoint-spill", disk.path])
+        await_steps(job)
+        disk.freeze()
+        drain = tocsin(job, "drain", 1)
+        assert drain.returncode == status and ("no room" in drain.stderr) == bool(status)
+        assert tocsin(job, "checkpoint").returncode == 0
+        disk.thaw()
+        finish_with_no_step_twice(job, 4)
 
 
 def test_a_drain_that_would_only_just_fit_leaves_a_job_that_goes_on(job):
