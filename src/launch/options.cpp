@@ -349,6 +349,9 @@ RunOptions parse_run_options(std::string_view command, Words words, const ParseC
   check_hosts(given.options);
   given.options.job.rank_count = count_ranks(given);
   given.options.job.protect = protection_of(given);
+  // A stop that is no longer than a pause is harmless too.
+  if (std::optional<Duration>& stall_timeout = given.options.job.stall_timeout)
+    stall_timeout = std::max(*stall_timeout, given.options.job.pause_tolerance);
   given.options.job.command.assign(program.begin(), program.end());
   return given.options;
 }

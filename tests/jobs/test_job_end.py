@@ -128,6 +128,12 @@ def test_a_rank_that_stays_stopped_is_killed(run, wrapper):
     assert ["--stall-timeout" in event["cause"] for event in job.events("death")] == [True]
 
 
+def test_a_rank_may_stay_stopped_for_the_pause_tolerance(run):
+    job = run("sh", "-c", "(sleep 3; while kill -CONT $$ && ! test -e awake; do sleep 0.1; done) & kill -STOP $$; touch awake; wait",
+              flags=["--pause-tolerance", "5m", "--stall-timeout", "1s"])
+    assert job.status == 0
+
+
 @pytest.mark.parametrize("wrapper", [(), WRAPPER], ids=["bare", "wrapped"])
 @pytest.mark.parametrize("survivors, status", [("wait", 137), ("recover", 0)])
 def test_a_rank_that_is_declared_dead_but_runs_on_is_killed(run, wrapper, survivors, status):
