@@ -166,6 +166,25 @@ def test_of_several_jobs_one_must_be_chosen(new_job, tmp_path):
     assert json.loads(chosen.stdout)["job"] == ids[1]
 
 
+@pytest.mark.skipif(os.geteuid() != 0, reason="a network namespace needs root")
+def test_another_job_is_not_taken_for_one_that_pauses(new_job):
+    """The namespace hides the jobs of other tests."""
+    paused, other = new_job(), new_job()
+    paused.start(HANGS, "idle", -1, paused.folder, under=["unshare", "--net", "sh", "-c", 'ip link set lo up && exec "$@"', "sh"],
+                 flags=["--pause-tolerance", "5m", *NO_STALL_TIMEOUT]).wait_for_output("^running")
+    beside = ["nsenter", "--net", "--target", str(paused.agent_pid(0))]
+    other.start(HANGS, "idle", -1, other.folder, under=beside).wait_for_output("^running")
+
+    def ask_in(job):
+        return subprocess.run([*beside, tool("tocsin"), "status"], cwd=job.folder, capture_output=True, text=True, timeout=HANG_LIMIT)
+
+    paused.freeze_nodes(0)
+    other.wait_until(lambda: str(other.folder) in ask_in(other).stdout, "an answer in its own folder")
+    answer = ask_in(paused)
+    paused.thaw_nodes(0)
+    assert (answer.returncode, answer.stdout) == (1, "")
+
+
 def test_the_key_opens_it_from_anywhere_and_another_key_does_not(job):
     start_on_hosts(job)
     status_when(job, all_healthy)

@@ -162,7 +162,9 @@ StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
     if (wanted.key && wanted.key != found.key) continue;
     jobs.try_emplace(id, std::move(found));
   }
-  if (jobs.size() == 1) return *jobs.begin()->second.client;
+  // A job that is pausing may be the one that was meant.
+  const bool may_mean_other = any_unresponsive && wanted.id.empty() && !wanted.port && !wanted.key;
+  if (jobs.size() == 1 && !may_mean_other) return *jobs.begin()->second.client;
   if (jobs.empty()) {
     throw NoJobHere(
         fmt::format("no job of yours{} {} on this machine\n"
@@ -181,8 +183,9 @@ StatusClient find_job_here(const JobFilter& wanted, Duration timeout) {
   for (const auto& [id, found] : jobs) {
     list += fmt::format("\n  {}  in {}", found.client->summary(), found.folder);
   }
-  throw Error(fmt::format("you have {} jobs on this machine; choose one with --job ID{}",
-                          jobs.size(), list));
+  if (may_mean_other) list += "\n  and at least one that does not answer now";
+  throw Error(
+      fmt::format("you have several jobs on this machine; choose one with --job ID{}", list));
 }
 
 std::string in_hex(JobId job) { return fmt::format("{:016x}", static_cast<std::uint64_t>(job)); }
