@@ -80,9 +80,13 @@ void Engine::on_reply(board::ChannelMessage<board::AgentReply>& reply) {
 }
 
 void Engine::allow_library_threads() {
+  thread_gate_.enable();
+  spare_children_the_lock();
+}
+
+// The program may fork while a thread of the library holds it.
+void Engine::spare_children_the_lock() {
   static ThreadGate* const gate = &thread_gate_;
-  gate->enable();
-  // The program may fork while such a thread holds the lock.
   ::pthread_atfork(nullptr, nullptr, [] { gate->disable(); });
 }
 

@@ -169,6 +169,7 @@ class Engine {
 
   // engine.cpp
   [[nodiscard]] Peer* add_peer(ProcessId process);
+  void spare_children_the_lock();
   bool finish_round();
   bool read_replies();  // Returns whether there were any.
   void on_reply(board::ChannelMessage<board::AgentReply>& reply);

@@ -34,6 +34,7 @@ ProgressThread& ProgressThread::instance(Engine& engine) {
 
 ProgressThread::ProgressThread(Engine& engine) : engine_(engine) {
   engine.thread_gate_.enable_and_hold();
+  engine.spare_children_the_lock();
   start_library_thread("tocsin-progress", [this] { run(); });
 }
 
