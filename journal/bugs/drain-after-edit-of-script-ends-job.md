@@ -1,6 +1,6 @@
 # A drain ended a job whose script had been edited
 
-**Showed.** The script on a protected job's command line was edited while the job ran, which did that job no harm. `tocsin drain` then reported success, and the job ended, since no rank could start again.
+**Showed.** The script on a protected job's command line was edited while the job ran, which did that job no harm. `tocsin drain` then reported success, and the job ended, since no rank could start again. So it did after a plugin had been rebuilt.
 
 **Found by.** A tester of the operator's tools.
 
@@ -14,4 +14,4 @@
 
 **Left.** A node that does not answer by then counts as content. One that leaves without a checkpoint, after 30 s, asks nobody.
 
-Reproducers: drain-after-edit-of-script-ends-job
+Reproducers: drain-after-edit-of-script-ends-job, drain-ends-job-with-rebuilt-plugin

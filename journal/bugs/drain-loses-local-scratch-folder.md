@@ -12,7 +12,7 @@ and cannot reach that disk makes them again. To refuse instead would have ended 
 
 **Test.** `test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks` and the two after it, in `tests/jobs/test_protect_own_disks.py`.
 
-**Cost.** The roster has one more field. The job ends if the new host has something else under such a name, and a drain does not foresee that.
+**Cost.** The roster has one more field. The job ends if the new host has something else under such a name, which a drain [has since come to foresee](drain-ends-job-with-local-link.md).
 Over 256 of them count as a file.
 
 **Left.** One that cannot be made, as when the folder above it is missing, only gets a warning. Their times are new. A resume on other disks does not

@@ -263,6 +263,17 @@ def test_a_spill_folder_counts_for_the_room_that_it_has(job, size, status):
     finish_with_no_step_twice(job, 4)
 
 
+@pytest.mark.parametrize("spares, status", [(0, 1), (1, 0)])
+def test_a_node_leaves_only_if_its_heir_has_the_descriptors(job, spares, status):
+    """The limit will do for 12 ranks with their checkpoints, but not for 24."""
+    job.start(ORDINARY, "counts_aloud", ranks=24, nodes=2 + spares, flags=[*ON_DEMAND, "--spare-nodes", spares],
+              under=["prlimit", "--nofile=256"])
+    await_steps(job)
+    drain = tocsin(job, "drain", 1)
+    assert drain.returncode == status and ("too few file descriptors" in drain.stderr) == bool(status)
+    finish_with_no_step_twice(job, 24)
+
+
 HIDES_THE_LIMIT = """#include <sys/statvfs.h>
 int statvfs(const char* path, struct statvfs* disk) {
   *disk = (struct statvfs){.f_frsize = 4096, .f_blocks = 1 << 30, .f_bfree = 1 << 30, .f_bavail = 1 << 30};

@@ -128,3 +128,11 @@ def test_a_rank_that_has_moved_does_not_follow_another_hosts_link(job):
     job.wait_until(lambda: job.events("rollback"), "a rollback")
     (job.folder / "a").touch()
     assert job.wait() == 1 and "own/link on another node's disk, and here that is something else" in job.stderr
+
+
+def test_a_host_whose_link_another_has_too_is_not_drained(job):
+    start_hosts(job, *(f"{rank}:ln -s part.{rank} own/link" for rank in range(3)), "@a", flags=ON_DEMAND, prefix=OWN_DISK)
+    job.wait_for_output("^at a")
+    assert "own/link, which is something else on another node" in tocsin(job, "drain", 2).stderr
+    (job.folder / "a").touch()
+    assert job.wait() == 0

@@ -5,6 +5,7 @@
 #include <iterator>
 #include <ranges>
 
+#include "agent/limits.hpp"
 #include "agent/protect/host_vote.hpp"
 #include "agent/protect/shared_nameless_file.hpp"
 #include "agent/protect/stamps.hpp"
@@ -57,6 +58,24 @@ std::size_t live_count(const AgentContext& context) {
   for (std::size_t index = 0; index < context.settings.nodes.size(); ++index)
     count += context.node.is_evicted(node_at(index)) ? 0 : 1;
   return count;
+}
+
+// The estimate is generous, so it is not held against as many ranks as some host runs already.
+bool lacks_descriptors_as_heir(const ProtectServices& services) {
+  const AgentContext& context = services.context;
+  const protocol::Placement& placement = services.attempt.placement();
+  std::set<NodeId> unavailable;
+  std::size_t most_now = 0;
+  for (std::size_t index = 0; index < context.settings.nodes.size(); ++index) {
+    const NodeId node = node_at(index);
+    most_now = std::max(most_now, placement.ranks_on(node).size());
+    if (node != context.settings.self &&
+        (context.node.is_evicted(node) || services.demands.has_turn(node)))
+      unavailable.insert(node);
+  }
+  const std::size_t ranks = placement.without(unavailable).ranks_on(context.settings.self).size();
+  return ranks > most_now &&
+         descriptor_limit() < descriptors_needed(ranks) + descriptors_for_checkpoints(ranks);
 }
 
 }  // namespace
@@ -279,17 +298,22 @@ bool Checkpointer::is_leaving() const {
 void Checkpointer::check_departure(const HostFiles& leaver) {
   question_ = Question::movable;
   const snapshot::files::CheckDeparture check{
-      is_leaving(), leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>())};
+      .is_leaving = is_leaving(),
+      .held_paths = leaver.held_paths.value_or(std::vector<snapshot::files::HeldPath>()),
+      .bare_entries = leaver.bare_entries};
   // Only now can a full disk do no harm: all ranks are parked, and no parity is being made.
   services_.store.try_room(check.is_leaving ? 0 : heirs_room_, lifetime_, [this, check] {
     services_.files.check_departure(check, lifetime_, [this, check](const std::string& error) {
-      error.empty() && !check.is_leaving ? check_code() : vote_on_moving(error);
+      error.empty() && !check.is_leaving ? check_start() : vote_on_moving(error);
     });
   });
 }
 
 // After a departure all ranks start again, which none does where the job's code has changed.
-void Checkpointer::check_code() {
+void Checkpointer::check_start() {
+  if (lacks_descriptors_as_heir(services_))
+    return vote_on_moving(
+        "the node that would take over its ranks has too few file descriptors (see `ulimit -n`)");
   code_check_timer_.start(code_check_patience);
   services_.attempt.local_processes().program().plan_start(
       lifetime_.guard([this, round = round_](const StartPlan& plan) {

@@ -71,7 +71,7 @@ class Checkpointer {
   void on_saving_decided(const Decision& decision);
   [[nodiscard]] bool is_leaving() const;
   void check_departure(const HostFiles& leaver);
-  void check_code();
+  void check_start();
   void vote_on_moving(const std::string& objection);
   void on_moving_decided(const Decision& decision);
   void on_all_saved();

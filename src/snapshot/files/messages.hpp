@@ -82,6 +82,19 @@ struct HeldPath {
   static auto fields(auto& self) { return std::tie(self.path, self.sample); }
 };
 
+// A folder, a symbolic link or a named pipe (recording/bare_entries.hpp).
+struct BareEntry {
+  std::string journal;
+  std::string writer;
+  std::string path;
+  std::uint32_t mode = 0;  // With the type.
+  std::string target;
+
+  static auto fields(auto& self) {
+    return std::tie(self.journal, self.writer, self.path, self.mode, self.target);
+  }
+};
+
 // Follows such a cut on every node. It fails, naming a file, if the one that is leaving has written
 // where another cannot reach, or holds a path that this one lacks. A node that is not leaving also
 // signs each journal that it can reach.
@@ -91,9 +104,11 @@ struct CheckDeparture {
   // If set, the one that is leaving goes by its files as this older version has them.
   std::optional<std::uint64_t> version;
   std::vector<NodeId> staying;  // For the one that is leaving: any of these may get its ranks.
+  std::vector<BareEntry> bare_entries;  // Its own, which the others may have to make again.
 
   static auto fields(auto& self) {
-    return std::tie(self.is_leaving, self.held_paths, self.version, self.staying);
+    return std::tie(self.is_leaving, self.held_paths, self.version, self.staying,
+                    self.bare_entries);
   }
 };
 
@@ -112,19 +127,6 @@ struct Quiesce {
   std::uint64_t version = 0;
 
   static auto fields(auto& self) { return std::tie(self.version); }
-};
-
-// A folder, a symbolic link or a named pipe (recording/bare_entries.hpp).
-struct BareEntry {
-  std::string journal;
-  std::string writer;
-  std::string path;
-  std::uint32_t mode = 0;  // With the type.
-  std::string target;
-
-  static auto fields(auto& self) {
-    return std::tie(self.journal, self.writer, self.path, self.mode, self.target);
-  }
 };
 
 // Takes the files back to `version`. Every live node sends this once all have quiesced, and the

@@ -10,6 +10,7 @@
 #include <ranges>
 #include <sstream>
 
+#include "snapshot/files/recording/bare_entries.hpp"
 #include "snapshot/files/tracing/tracee.hpp"
 #include "snapshot/files/undo/cached_paths.hpp"
 #include "snapshot/files/undo/place.hpp"
@@ -207,6 +208,11 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
     if (!image::is_system_file(path) && !journals_.is_ignored(path) &&
         sample.is_namesake(open_to_sample(path).get()))
       throw Error(fmt::format("its ranks use {}, which is another file on another node", path));
+  }
+  for (const BareEntry& entry : check.bare_entries) {
+    if (!Journal::has_writer(entry.journal, entry.writer) && is_something_else_at(entry))
+      throw Error(fmt::format("its ranks have made {}, which is something else on another node",
+                              entry.path));
   }
   return {};
 }

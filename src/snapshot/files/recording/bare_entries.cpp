@@ -8,6 +8,16 @@
 #include "snapshot/files/file_system.hpp"
 
 namespace tocsin::snapshot::files {
+namespace {
+
+bool is_there(const BareEntry& entry) {
+  const Status found = cached_status_of(entry.path).value_or(Status{});
+  return S_ISDIR(entry.mode)   ? found.is_folder()
+         : S_ISLNK(entry.mode) ? read_link(entry.path) == entry.target
+                               : found.is_pipe();
+}
+
+}  // namespace
 
 std::optional<BareEntry> bare_entry_at(const std::string& path) {
   const std::optional<Status> status = status_of(path);
@@ -30,11 +40,11 @@ int make_again(const BareEntry& entry) {
     return 0;
   }
   const int error = errno;
-  const Status found = cached_status_of(entry.path).value_or(Status{});
-  const bool will_do = S_ISDIR(entry.mode)   ? found.is_folder()
-                       : S_ISLNK(entry.mode) ? read_link(entry.path) == entry.target
-                                             : found.is_pipe();
-  return will_do ? 0 : error;
+  return is_there(entry) ? 0 : error;
+}
+
+bool is_something_else_at(const BareEntry& entry) {
+  return status_of(entry.path) && !is_there(entry);
 }
 
 std::string warn_or_refuse(const BareEntry& entry, int error) {

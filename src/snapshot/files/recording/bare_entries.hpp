@@ -11,6 +11,7 @@ namespace tocsin::snapshot::files {
 
 // Empty if there is no such thing at `path`. The journal and the writer are left empty.
 [[nodiscard]] std::optional<BareEntry> bare_entry_at(const std::string& path);
+[[nodiscard]] bool is_something_else_at(const BareEntry& entry);
 // Returns zero if it is there now, and otherwise an errno.
 [[nodiscard]] int make_again(const BareEntry& entry);
 // For such an errno. The job may never use the entry, so this throws Error only if the job would
