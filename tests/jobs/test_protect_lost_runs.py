@@ -6,7 +6,7 @@ import pytest
 from harness import tool
 from protecting import needs_images
 from test_protect_resuming import ON_DEMAND, ON_DISK, STEPS, go_on, insist, kill_all, needs_root, save_at, stop_at
-from test_protect_resuming import next_run  # noqa: F401
+from test_protect_resuming import disk, next_run  # noqa: F401
 
 pytestmark = needs_images
 
@@ -236,3 +236,27 @@ def test_all_of_a_crashed_jobs_files_may_come_back_from_an_archive(next_run, cop
     else:
         assert start().wait() == 0
         assert (work / "log").read_text() == "one\ntwo\n" and (work / "table").read_bytes()[0] == 1
+
+
+@needs_root
+def test_a_file_from_an_archive_may_get_its_old_inode_number(next_run, disk):
+    def start():
+        return next_run().start(STEPS, "0+log", "0=one", f"@{outside}/a", "0=two", "0:sleep 0.5", f"@{outside}/b",
+                                flags=[*ON_DEMAND, "--wdir", work, "--checkpoint-dir", work / "saved"], under=disk.enter(outside))
+
+    outside, work = next_run().folder, disk.folder / "work"
+    (disk.view / "work").mkdir()
+    job = start()
+    save_at(job, f"{outside}/a")
+    go_on(job, f"{outside}/a", to=f"{outside}/b")
+    kill_all(job)
+    inode = (disk.view / "work/log").stat().st_ino
+    # The file that has the number keeps it while tar unpacks the rest, and gives it up to the new log.
+    subprocess.run([*disk.enter(disk.folder), "sh", "-ec", f"""sleep 0.1; tar -H posix -cf {outside}/work.tar work
+        mv work/log old; rm -r work/* work/.tocsin*; tar -xf {outside}/work.tar --exclude work/log
+        for filler in $(seq 100); do touch work/filler$filler; done; rm old; tar -xf {outside}/work.tar work/log; rm work/filler*"""], check=True)
+    if (disk.view / "work/log").stat().st_ino != inode:
+        pytest.skip("the number was not used again")
+    (outside / "b").touch()
+    insist(start(), under=disk.enter("/"))
+    assert start().wait() == 0 and (disk.view / "work/log").read_text() == "one\ntwo\n"

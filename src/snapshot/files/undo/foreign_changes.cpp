@@ -176,7 +176,9 @@ class Audit {
       checksum = end->checksum;
     }
     const InodeState now = inode_state_of(status);
-    return is_written && now.hides_change_since(*latest) &&
+    // A copy may have got the number of the inode that it was made from.
+    const bool is_copy = is_written && history_.is_copy && status.born_ns > latest->changed_ns;
+    return is_written && !is_copy && now.hides_change_since(*latest) &&
            !(checksum &&
              checksum_of_file(Place(journal_.reach(path)).handle().get(), now) == checksum);
   }
