@@ -1,5 +1,7 @@
 """The shared file pointer is one value, whatever happens to the folder of its hidden file."""
 
+import subprocess
+
 import pytest
 from harness import program
 from protecting import kill_rank, needs_images, tocsin
@@ -17,6 +19,15 @@ def test_the_pointer_is_found_after_a_rename(job, moved, log):
     (job.folder / "moved").touch()
     assert job.wait() == 0
     assert (job.folder / log).read_text() == "ab" and not list(job.folder.rglob(".tocsin-*"))
+
+
+def test_a_pointer_that_cannot_be_found_does_not_begin_anew(job):
+    (job.folder / "results").mkdir()
+    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2)
+    job.wait_for_output("^at moved", count=3)
+    subprocess.run("mv results old; mkdir results; mv old/log results; touch moved", shell=True, cwd=job.folder, check=True)
+    assert job.wait() == 0
+    assert (job.folder / "results/log").read_text() == "a" and "refused" in job.stdout
 
 
 @needs_images

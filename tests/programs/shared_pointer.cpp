@@ -26,7 +26,10 @@ void appends_in_turn() {
   MPI_File file = open_file("results/log", MPI_MODE_CREATE | MPI_MODE_WRONLY);
   if (world_rank == 1) CHECK_OK(MPI_File_write_shared(file, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE));
   stop_at("moved");
-  if (world_rank == 2) CHECK_OK(MPI_File_write_shared(file, "b", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  if (world_rank == 2 &&
+      MPI_File_write_shared(file, "b", 1, MPI_CHAR, MPI_STATUS_IGNORE) != MPI_SUCCESS) {
+    std::puts("refused");
+  }
   CHECK_OK(MPI_File_close(&file));
 }
 

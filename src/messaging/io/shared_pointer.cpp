@@ -44,9 +44,9 @@ bool SharedPointer::follow_folder() {
     home_ = now;
     return true;
   }
-  // A folder may have another number on another host, or on FUSE after a while.
+  // On another host, the folder may have another number.
   struct stat data {};
-  return ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino;
+  return has_been_restored_ && ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino;
 }
 
 void SharedPointer::tell_agent() {
@@ -82,6 +82,7 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
 }
 
 void SharedPointer::on_restored() {
+  has_been_restored_ = true;
   if (file_) is_cached_ |= write_through_if_cached(file_.get());
 }
 
