@@ -631,3 +631,6 @@ Their successors have the same faults, and check as much or more. Only that of `
 | `test_a_new_child_may_get_the_old_pid_of_the_program` | Yes, and it was wrong. It gains a check of the version. No checkpoint can now fall by chance while the pid is taken again, but none was ever required to |
 | `test_a_rollback_does_not_use_a_newer_installation`, `cached_folder.py`, `ends_late.c`, `file_steps.cpp` | Stricter, or the same for their old callers |
 | The tests of an evicted node's file lock, whose text did not change | **They were not**, from 3affff58 on: atomic mode took no `fcntl` lock, and they passed with no shift of the locked bytes. Since a12f1302 it takes one again, and without the shift the shrunken and the restarted job both fail |
+
+`test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread`, **after it failed under ThreadSanitizer**: its two threads called MPI under `MPI_THREAD_SINGLE`, since only a scenario with `thread` in its name
+gets `MPI_THREAD_MULTIPLE`. The scenario is renamed, and otherwise the same. It then showed [a race in the library](bugs/progress-thread-races-with-callers.md).

@@ -75,7 +75,7 @@ def test_atomic_mode_excludes_another_opening_of_the_file(run_scenario):
 
 
 def test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread(run_scenario):
-    run_scenario("file_io", "appends_while_the_mode_changes", ranks=3, nodes=1)
+    run_scenario("file_io", "appends_while_a_thread_changes_the_mode", ranks=3, nodes=1)
 
 
 def test_the_shared_pointer_outlasts_a_death_once_atomic_mode_is_off(run):

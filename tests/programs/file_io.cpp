@@ -666,7 +666,7 @@ void threads_append_at_once() {
 }
 
 // Rank 0 is in MPI_File_set_atomicity all the while, and the others have yet to call it.
-void appends_while_the_mode_changes() {
+void appends_while_a_thread_changes_the_mode() {
   constexpr int appends = 3000;
   MPI_File file = open_file("data");
   const auto make_atomic = [&] { CHECK_OK(MPI_File_set_atomicity(file, 1)); };
@@ -714,7 +714,7 @@ int main(int argc, char** argv) {
                        SCENARIO(nonblocking_collectives_do_not_wait),
                        SCENARIO(atomic_mode),
                        SCENARIO(atomic_mode_in_two_openings),
-                       SCENARIO(appends_while_the_mode_changes),
+                       SCENARIO(appends_while_a_thread_changes_the_mode),
                        SCENARIO(appends_after_atomic_mode_and_a_death),
                        SCENARIO(representations),
                        SCENARIO(errors),

@@ -22,7 +22,9 @@ void ThreadGate::leave() {
 }
 
 void ThreadGate::enable_and_hold() {
-  if (!std::exchange(enabled_, true)) enter();
+  if (enabled_) return;  // Other threads then read it without the lock.
+  enabled_ = true;
+  enter();
 }
 
 bool ThreadGate::lock_if_unattended() { return keep_if_unattended(std::unique_lock(mutex_)); }
