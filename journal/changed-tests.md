@@ -634,3 +634,6 @@ Their successors have the same faults, and check as much or more. Only that of `
 
 `test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread`, **after it failed under ThreadSanitizer**: its two threads called MPI under `MPI_THREAD_SINGLE`, since only a scenario with `thread` in its name
 gets `MPI_THREAD_MULTIPLE`. The scenario is renamed, and otherwise the same. It then showed [a race in the library](bugs/progress-thread-races-with-callers.md).
+
+The same reader checked two later changes. `test_a_namesake_is_noticed_between_clones_of_one_disk` is as strict for the new refusal: an edit is still not called a namesake, and a new case must go on.
+`appends_in_turn` now prints a failed write in place of aborting, and `test_the_pointer_is_found_after_a_rename` still demands both letters.

@@ -50,6 +50,12 @@ def test_random_file_operations_come_out_as_without_faults(job, run):
     check_against_a_run_without_faults(job, run, OPERATIONS, ranks=4)
 
 
+def test_they_do_for_many_more_steps_than_those_faults_leave_time_for(run):
+    """Among them, rank 2 renames a folder to a file inside it."""
+    watched, plain = (run(OPERATIONS, 2000, ranks=4, flags=flags) for flags in (["--protect", "--checkpoint-every", "1h"], []))
+    assert (watched.status, plain.status) == (0, 0) and sorted(watched.stdout.splitlines()) == sorted(plain.stdout.splitlines())
+
+
 def test_what_a_wrapper_writes_comes_out_once(job, run):
     wrapper = ["sh", "-c", 'r=$TOCSIN_RANK; echo started >> starts.$r; exec > log.$r; echo first; "$@" && echo last',
                "wrapper", OPERATIONS]

@@ -64,7 +64,9 @@ Claim claim_renamed(const change::Rename& rename, Journals& journals) {
   const std::optional<Status> replaced = look_up(rename.to);
   if (replaced && !replaced->is_folder() && replaced->id.device == moved.id.device) {
     if (!rename.may_replace) throw LookupError(rename.to, EEXIST);
-    if (moved.is_folder() && !rename.exchanges) throw LookupError(rename.to, ENOTDIR);
+    // The kernel first refuses to move a folder into itself.
+    if (moved.is_folder() && !rename.exchanges)
+      throw LookupError(rename.to, rename.to.starts_with(rename.path + '/') ? EINVAL : ENOTDIR);
   }
   const Journal* journal = journals.journal_for(rename.to);
   return {journal != nullptr ? journal : journals.journal_for(rename.path),
