@@ -1,11 +1,12 @@
 """What a job has on a host's own disk does not go missing unseen when its ranks move."""
 
+import contextlib
 import subprocess
 
 import pytest
 from harness import tool
 from protecting import await_rollback, needs_images, tocsin
-from test_protect_resuming import ON_DEMAND, OWN_DISK, STEPS, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
+from test_protect_resuming import ON_DEMAND, ON_DISK, OWN_DISK, STEPS, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
 pytestmark = [needs_images, needs_root]
@@ -136,3 +137,33 @@ def test_a_host_whose_link_another_has_too_is_not_drained(job):
     assert "own/link, which is something else on another node" in tocsin(job, "drain", 2).stderr
     (job.folder / "a").touch()
     assert job.wait() == 0
+
+
+@contextlib.contextmanager
+def lasting_disks(folder, count):
+    """Yields prefixes like OWN_DISK, which several nodes may use."""
+    with contextlib.ExitStack() as stack:
+        holders = [stack.enter_context(subprocess.Popen([*OWN_DISK, "sh", "-c", "echo; read _"], cwd=folder,
+                                                        stdin=subprocess.PIPE, stdout=subprocess.PIPE)) for _ in range(count)]
+        assert all(holder.stdout.readline() for holder in holders)
+        yield [["nsenter", "--mount", f"--target={holder.pid}", "env", "-C", folder] for holder in holders]
+
+
+def test_a_host_that_has_fenced_a_lost_one_does_not_pass_for_it_at_a_resume(next_run):
+    """The hosts' disks outlast the first run. In the second, rank 2 gets that of host 1, which has a journal of the same name."""
+    def start(*disks):
+        job = next_run()
+        job.plan(STEPS, "1:echo x > own/x; rm own/x", "2:echo one > own/table", "@a", "2:cp own/table result; true",
+                 ranks=3, nodes=3, flags=ON_DISK)
+        for node, disk in enumerate(disks):
+            job.start_node(node, [], disk)
+        return job
+
+    with lasting_disks(next_run().folder, 4) as disks:
+        job = start(*disks[:3])
+        save_at(job, "a")
+        job.kill_nodes(2)
+        assert job.wait() == 1 and "only copy of" in job.stderr
+        (job.folder / "a").touch()
+        refused = start(disks[0], disks[3], disks[1])
+        assert refused.wait() == 1 and f"{job.folder}/own/table has gone" in refused.stderr

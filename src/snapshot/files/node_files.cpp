@@ -210,7 +210,7 @@ NodeFiles::Work NodeFiles::on(const CheckDeparture& check) {
       throw Error(fmt::format("its ranks use {}, which is another file on another node", path));
   }
   for (const BareEntry& entry : check.bare_entries) {
-    if (!Journal::has_writer(entry.journal, entry.writer) && is_something_else_at(entry))
+    if (!Journal::is_signed_by(entry.journal, entry.writer) && is_something_else_at(entry))
       throw Error(fmt::format("its ranks have made {}, which is something else on another node",
                               entry.path));
   }

@@ -9,12 +9,14 @@
 #include <cstdio>
 
 #include "base/checksum.hpp"
+#include "base/mark_file.hpp"
 
 namespace tocsin::snapshot::files {
 namespace {
 
 constexpr std::array one_byte{std::byte{1}};
 constexpr std::string_view writer_prefix = "writer.";
+constexpr std::string_view absent_prefix = "absent.";
 constexpr std::string_view oldest_prefix = "oldest.";
 constexpr std::int64_t time_slack_ns = 20'000'000;
 
@@ -176,6 +178,9 @@ bool Journal::is_fenced(const std::string& writer) const {
 
 void Journal::fence(const std::string& writer) const {
   const std::string path = fence_path(writer);
+  // Each host's own disk has a journal of this name, and there a fence would pass for a signature.
+  if (!networked_ && !status_of(path) && errno == ENOENT)
+    std::ignore = leave_mark(this->path(), std::string(absent_prefix) + writer);
   const Descriptor file = open_file(path, O_WRONLY | O_CREAT);
   checked(::ftruncate(file.get(), 1), "write " + name_of(path));  // A full disk still takes a hole.
   if (networked_) sync_file(file.get(), path);
@@ -318,6 +323,12 @@ bool Journal::is_original(const std::string& writer, std::uint64_t earlier_ident
 
 bool Journal::has_writer(const std::string& folder, const std::string& writer) {
   return status_of(join(folder, fmt::format("{}{}", writer_prefix, writer))).has_value();
+}
+
+// In this order, since another node may be setting the fence.
+bool Journal::is_signed_by(const std::string& folder, const std::string& writer) {
+  return has_writer(folder, writer) &&
+         !status_of(join(folder, std::string(absent_prefix) + writer));
 }
 
 }  // namespace tocsin::snapshot::files

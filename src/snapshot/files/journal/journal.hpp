@@ -39,6 +39,7 @@ namespace tocsin::snapshot::files {
 //   aside.KEY                Leads to a folder that an undo has set aside (aside_folders.hpp).
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
+//   absent.WRITER            That writer has been fenced here without having opened this journal.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo. Another is for its
 //   rehearsal. progress.WRITER.ROUND    How far an undo has come. locks.JOB/               See
 //   recording/name_locks.hpp.
@@ -134,7 +135,10 @@ class Journal {
   // For one that `is_copy` doubts: whether its files are still the ones that had that identity.
   // They may have been touched, or overwritten in place.
   [[nodiscard]] bool is_original(const std::string& writer, std::uint64_t earlier_identity) const;
+  // Whether that writer has opened the journal at `folder`, or has been fenced in it.
   [[nodiscard]] static bool has_writer(const std::string& folder, const std::string& writer);
+  // Only the first, which shows that its host and this one share that disk.
+  [[nodiscard]] static bool is_signed_by(const std::string& folder, const std::string& writer);
 
  private:
   [[nodiscard]] std::string fence_path(const std::string& writer) const;

@@ -100,7 +100,7 @@ bool is_as_left(const StatesByPath& by_path, const std::string& path, const Prev
 bool may_go_on(const OutputState& state, Difference difference) {
   return (state.use == Use::closed ||
           (state.use == Use::appending && difference == Difference::longer)) &&
-         Journal::has_writer(state.journal, state.writer);
+         Journal::is_signed_by(state.journal, state.writer);
 }
 
 [[noreturn]] void refuse(const OutputState& state, Difference difference) {
@@ -469,7 +469,7 @@ std::vector<std::string> OutputStates::restore(const Refresh& refresh) {
     const bool needs_look = refresh.resumes || state.use == Use::changed;
     if (journals_.is_ignored(state.path)) continue;
     // Another host's file matters only if this one shares its disk.
-    if (!is_own && (is_open || !needs_look || !Journal::has_writer(state.journal, state.writer)))
+    if (!is_own && (is_open || !needs_look || !Journal::is_signed_by(state.journal, state.writer)))
       continue;
     const bool differs = needs_look && !is_as_left(by_path, state.path, Preview(state.path));
     if (differs && is_own && state.use != Use::changed) check(state, warnings);

@@ -230,7 +230,7 @@ void take_over(ByteView manifest, Journals& journals) {
   for (const auto& [writer, journal, file] : entries_of(manifest)) {
     if (writer == journals.home().writer()) continue;
     const bool is_reached =
-        Journal::has_writer(journal, writer) && journals.open(journal) != nullptr;
+        Journal::is_signed_by(journal, writer) && journals.open(journal) != nullptr;
     if (!is_reached && !file.empty()) {
       throw Error(fmt::format(
           "a lost node held the only copy of {}\n"
