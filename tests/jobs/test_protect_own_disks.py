@@ -1,6 +1,7 @@
 """What a job has on a host's own disk does not go missing unseen when its ranks move."""
 
 import contextlib
+import os
 import subprocess
 
 import pytest
@@ -167,3 +168,20 @@ def test_a_host_that_has_fenced_a_lost_one_does_not_pass_for_it_at_a_resume(next
         (job.folder / "a").touch()
         refused = start(disks[0], disks[3], disks[1])
         assert refused.wait() == 1 and f"{job.folder}/own/table has gone" in refused.stderr
+
+
+@pytest.mark.parametrize("resumes", [False, True], ids=["rollback", "resume"])
+def test_what_somebody_has_removed_from_a_shared_disk_is_not_made_again(next_run, resumes):
+    def start():
+        return start_hosts(next_run(), "2:mkdir ready; ln -s ready todo", "@a")
+
+    job = start()
+    (stop_at if resumes else save_at)(job, "a")
+    (job.folder / "todo").unlink()
+    (job.folder / "ready").rmdir()
+    if resumes:
+        job = start()
+    else:
+        await_rollback(job, lambda: job.kill_nodes(2))
+        (job.folder / "a").touch()
+    assert job.wait() == 0 and not {"ready", "todo"} & set(os.listdir(job.folder))

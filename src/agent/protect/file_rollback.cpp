@@ -145,9 +145,7 @@ files::Undo FileRollback::describe_undo(const protocol::Plan& plan, JobId saver)
   files::Undo undo{
       .version = plan.version, .round = plan.generation, .lost = lost_, .saver = saver};
   if (refresh_.resumes && plan.version != 0) undo.outputs = refresh_.first_outputs();
-  if (plan.version == 0) return undo;
-  undo.manifests = refresh_.manifests;
-  undo.bare_entries = refresh_.bare_entries;
+  if (plan.version != 0) undo.manifests = refresh_.manifests;
   return undo;
 }
 

@@ -139,11 +139,10 @@ struct Undo {
   JobId saver{};                 // Of the version.
   bool only_checks = false;      // That the journals reach back to it. No file changes.
   Bytes outputs;  // If the version is an earlier job's: `first_outputs` of the Refresh to come.
-  std::vector<BareEntry> bare_entries;  // As in that Refresh.
 
   static auto fields(auto& self) {
     return std::tie(self.version, self.round, self.lost, self.manifests, self.saver,
-                    self.only_checks, self.outputs, self.bare_entries);
+                    self.only_checks, self.outputs);
   }
 };
 

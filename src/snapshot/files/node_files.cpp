@@ -315,7 +315,6 @@ void NodeFiles::for_each_to_undo(const Undo& request, decltype(undo)& action) {
     outputs_.states().check_no_lost_run(request.outputs, request.version);
     journals_.listing().add(OutputStates::journals_since(request.outputs));
   }
-  outputs_.note_unreached(request.bare_entries);
   for (const Bytes& manifest : request.manifests) take_over(manifest, journals_);
   journals_.open_for_undo(request.saver, request.version);
   for (Journal& journal : journals_.opened() | std::views::values) {

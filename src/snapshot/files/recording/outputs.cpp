@@ -35,6 +35,12 @@ std::vector<ManifestEntry> entries_of(ByteView manifest) {
   return std::move(*entries);
 }
 
+// On a disk that this host shares, a difference is somebody else's doing.
+bool is_to_be_made(const BareEntry& entry, const Journals& journals) {
+  return entry.writer != journals.home().writer() &&
+         !Journal::is_signed_by(entry.journal, entry.writer);
+}
+
 std::string folder_above_both(std::string folder, const std::string& path) {
   if (folder.empty()) return parent_of(path);
   while (folder != "/" && !is_at_or_under(path, folder)) folder = parent_of(folder);
@@ -142,13 +148,6 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
   add_sample(journal.folder(), path);
 }
 
-void Outputs::note_unreached(const std::vector<BareEntry>& entries) {
-  for (const BareEntry& entry : entries) {
-    if (!Journal::has_writer(entry.journal, entry.writer))
-      unreached_.emplace(entry.journal, entry.writer);
-  }
-}
-
 std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& journals) {
   std::vector<std::string> warnings = states_.restore(refresh);
   for (const OutputState& state : states_.all()) {
@@ -163,10 +162,8 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& jour
   }
   for (const BareEntry& entry : refresh.bare_entries) {
     if (journals.is_ignored(entry.path)) continue;
-    if (entry.writer != journals.home().writer()) {
-      const int error = make_again(entry);
-      // On a disk that this host shares, a difference is the user's own doing.
-      if (error != 0 && unreached_.contains({entry.journal, entry.writer}))
+    if (is_to_be_made(entry, journals)) {
+      if (const int error = make_again(entry); error != 0)
         warnings.push_back(warn_or_refuse(entry, error));
     }
     add_sample(entry.journal, entry.path);

@@ -31,8 +31,6 @@ class Outputs {
   // Only a durable journal needs these two. The first is what has changed since the last call.
   [[nodiscard]] Unsynced take_unsynced() { return std::exchange(unsynced_, {}); }
   [[nodiscard]] OutputStates& states() { return states_; }
-  // Before an undo, whose fences look like the signatures of the hosts that were lost.
-  void note_unreached(const std::vector<BareEntry>& entries);
   // As OutputStates::restore. Those files would be lost with this node's disk too.
   [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, Journals& journals);
   // Names each journal that this node has used, and a file that it has written there.
@@ -64,8 +62,7 @@ class Outputs {
   std::optional<FileId> doomed_;      // By the call that is under way, if it succeeds.
   std::vector<std::string> changed_;  // By the call that is being recorded.
   OutputStates states_;
-  std::set<std::pair<std::string, std::string>> unreached_;  // Journals, each with a writer.
-  std::map<std::string, Samples> samples_;                   // By journal.
+  std::map<std::string, Samples> samples_;  // By journal.
 };
 
 // Opens the journals that another node's manifest names. Throws Error, naming a file, if one cannot
