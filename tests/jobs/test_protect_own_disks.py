@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 from harness import tool
-from protecting import await_rollback, needs_images, tocsin
+from protecting import await_rollback, kill_rank, needs_images, tocsin
 from test_protect_resuming import ON_DEMAND, ON_DISK, OWN_DISK, STEPS, go_on, needs_root, own_folder, save_at, start_hosts, stop_at
 from test_protect_resuming import next_run  # noqa: F401
 
@@ -185,3 +185,18 @@ def test_what_somebody_has_removed_from_a_shared_disk_is_not_made_again(next_run
         await_rollback(job, lambda: job.kill_nodes(2))
         (job.folder / "a").touch()
     assert job.wait() == 0 and not {"ready", "todo"} & set(os.listdir(job.folder))
+
+
+def test_a_file_that_a_rollback_has_brought_back_keeps_its_host(job):
+    start_hosts(job, "2:echo one > own/first; echo two > own/second", "@a", "2:rm own/first", "@b",
+                f"2:mv own/second result; {make_parts(100)}; rm -r own/parts", "@c", flags=ON_DEMAND, prefix=OWN_DISK)
+    save_at(job, "a")
+    go_on(job, "a", "b")
+    go_on(job, "b", "c")
+    (job.folder / "b").unlink()
+    kill_rank(job, 0)
+    job.wait_until(lambda: job.stdout.count("at b") == 2, "the first file to go again")
+    assert f"only copy of {job.folder}/own/second" in tocsin(job, "drain", 2).stderr
+    (job.folder / "b").touch()
+    (job.folder / "c").touch()
+    assert job.wait() == 0 and (job.folder / "result").read_text() == "two\n"

@@ -188,6 +188,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
 
 Bytes NodeFiles::note_manifest(std::uint64_t version) {
   Bytes manifest = outputs_.manifest(journals_.home().writer());
+  outputs_.note_version(version);
   manifests_.erase(manifests_.lower_bound(version), manifests_.end());
   if (manifests_.empty() || manifests_.rbegin()->second != manifest) manifests_[version] = manifest;
   return manifest;
@@ -334,7 +335,7 @@ NodeFiles::Work NodeFiles::on(const Refresh& refresh) {
   }
   recorder_.orders() = std::move(orders);
   tracer_.set_renewals(std::move(renewals));
-  Work work{.answer = {.warnings = outputs_.restore(refresh, journals_),
+  Work work{.answer = {.warnings = outputs_.restore(refresh, quiesced_version_, journals_),
                        .shows_old_change_times = tracer_.shows_old_change_times()}};
   note_manifest(quiesced_version_);
   name_locks_.suspend(false);
@@ -355,6 +356,7 @@ NodeFiles::Work NodeFiles::on(const UseJournal& use) {
 NodeFiles::Work NodeFiles::on(const Forget& forget) {
   inputs_.forget_before(forget.version);
   digests_.forget_before(forget.version);
+  outputs_.forget_before(forget.version);
   while (manifests_.size() > 1 && std::next(manifests_.begin())->first <= forget.version)
     manifests_.erase(manifests_.begin());
   std::vector<std::pair<const Journal*, std::uint64_t>> journals;

@@ -148,8 +148,14 @@ void Outputs::on_change(const Journal& journal, const std::string& path) {
   add_sample(journal.folder(), path);
 }
 
-std::vector<std::string> Outputs::restore(const Refresh& refresh, Journals& journals) {
+std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t version,
+                                          Journals& journals) {
   std::vector<std::string> warnings = states_.restore(refresh);
+  for (const auto& [journal, samples] : samples_) {
+    for (const auto& [path, last] : samples.in_versions) {
+      if (last >= version) add_sample(journal, path);
+    }
+  }
   for (const OutputState& state : states_.all()) {
     if (journals.opened().contains(state.journal)) add_sample(state.journal, state.path);
   }
@@ -206,6 +212,23 @@ Bytes Outputs::manifest(const std::string& writer) {
     if (durable_ && entries.back().file == samples.named) states_.recall(journal, samples.named);
   }
   return wire::encode(entries);
+}
+
+void Outputs::note_version(std::uint64_t version) {
+  for (Samples& samples : samples_ | std::views::values) {
+    const auto note = [&](const std::string& path) {
+      // If tries keep failing, the version that the job will go back to is among the first.
+      if (samples.in_versions.size() < 4 * samples_max || samples.in_versions.contains(path))
+        samples.in_versions[path] = version;
+    };
+    if (!samples.named.empty()) note(samples.named);
+    std::ranges::for_each(samples.others, note);
+  }
+}
+
+void Outputs::forget_before(std::uint64_t version) {
+  for (Samples& samples : samples_ | std::views::values)
+    std::erase_if(samples.in_versions, [&](const auto& entry) { return entry.second < version; });
 }
 
 std::vector<BareEntry> Outputs::bare_entries(const std::string& writer) const {

@@ -32,9 +32,13 @@ class Outputs {
   [[nodiscard]] Unsynced take_unsynced() { return std::exchange(unsynced_, {}); }
   [[nodiscard]] OutputStates& states() { return states_; }
   // As OutputStates::restore. Those files would be lost with this node's disk too.
-  [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, Journals& journals);
+  [[nodiscard]] std::vector<std::string> restore(const Refresh& refresh, std::uint64_t version,
+                                                 Journals& journals);
   // Names each journal that this node has used, and a file that it has written there.
   [[nodiscard]] Bytes manifest(const std::string& writer);
+  // Follows the manifest of a version. A rollback to that may bring back what has gone by then.
+  void note_version(std::uint64_t version);
+  void forget_before(std::uint64_t version);
   // What it has made in the journals for which the last manifest has named no file.
   [[nodiscard]] std::vector<BareEntry> bare_entries(const std::string& writer) const;
 
@@ -44,6 +48,8 @@ class Outputs {
     std::set<std::string> others;
     std::size_t room = 64;  // For those, before the ones that have gone are taken out.
     std::string crowded;    // The folder above all files that there was no room for.
+    // Those that any recent version had, each with the last such version.
+    std::map<std::string, std::uint64_t> in_versions;
     // Stands for all that other hosts wrote there, before their ranks came here.
     std::string inherited;
     bool is_bare = false;  // At the last manifest, the others were all that was left, and no files.
