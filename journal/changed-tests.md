@@ -637,3 +637,7 @@ gets `MPI_THREAD_MULTIPLE`. The scenario is renamed, and otherwise the same. It 
 
 The same reader checked two later changes. `test_a_namesake_is_noticed_between_clones_of_one_disk` is as strict for the new refusal: an edit is still not called a namesake, and a new case must go on.
 `appends_in_turn` now prints a failed write in place of aborting, and `test_the_pointer_is_found_after_a_rename` still demands both letters.
+## The case of the shared scratch file
+
+`tests/known_bugs/undo/moved-rank-shares-heirs-scratch-file` closed its file and opened it again, which now ends the job. It keeps the file open instead, which still gives the wrong sum.
+The old way is tested by `test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own`.

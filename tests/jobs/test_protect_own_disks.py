@@ -200,3 +200,34 @@ def test_a_file_that_a_rollback_has_brought_back_keeps_its_host(job):
     (job.folder / "b").touch()
     (job.folder / "c").touch()
     assert job.wait() == 0 and (job.folder / "result").read_text() == "two\n"
+
+
+NAMED_HOST = ["unshare", "--uts", "sh", "-c", 'hostname "host-$$" && exec "$@"', "host", *OWN_DISK]
+
+
+def run_on_one_host(job, before, after):
+    """Rank 2 joins rank 0 between the two lists of steps."""
+    start_hosts(job, *before, "@a", *after, flags=ON_DEMAND, prefix=NAMED_HOST)
+    job.wait_for_output("^at a")
+    await_rollback(job, lambda: tocsin(job, "drain", 2))
+    (job.folder / "a").touch()
+    return job.wait()
+
+
+@pytest.mark.parametrize("before, after", [
+    ([], ["2:echo 2 > own/block", "0:echo 0 > own/block", "2:cp own/block result"]),
+    (["0:echo 0 > own/block"], ["2:rm -f own/block; echo 2 > own/block", "0:cp own/block result"]),
+], ids=["the newcomer's", "the heir's"])
+def test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own(job, before, after):
+    assert run_on_one_host(job, before, after) == 1
+    assert f"opening {job.folder}/own/block again" in job.stderr and not (job.folder / "result").exists()
+
+
+def test_ranks_of_two_hosts_may_share_a_name_where_that_does_no_harm(job):
+    def both(*commands):
+        return [f"{rank}:{command.format(rank=rank)}" for command in commands for rank in (0, 2)]
+
+    steps = both("echo {rank} > own/turns; grep -q {rank} own/turns", "echo {rank} >> own/log", "cat own/log",
+                 "echo same > own/copy", "cat own/copy", "echo {rank} > own/new; mv own/new own/cache", "cat own/cache",
+                 "(flock 3; echo {rank} >&3) 3<> own/lock", "cat own/lock", "echo {rank} > shared", "cat shared")
+    assert run_on_one_host(job, [], steps) == 0

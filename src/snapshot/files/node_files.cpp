@@ -115,6 +115,7 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
       code_(settings, report),
       digests_(journals_),
       outputs_(journals_, settings),
+      scratch_files_(journals_, settings.job),
       recorder_(journals_,
                 [this](const Journal& journal, const std::string& path) {
                   inputs_.on_changed_by_job(path);
@@ -134,7 +135,12 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      inputs_.on_opened(path);
                      code_.on_opened(path);
                    },
-               .before_recording = std::bind_front(&Outputs::before_recording, &outputs_),
+               .before_recording =
+                   [this](const change::Change& change, pid_t thread) {
+                     outputs_.before_recording(change);
+                     if (has_other_hosts_)
+                       scratch_files_.before(change, [&] { return origin_of(thread); });
+                   },
                .after_recording =
                    [this](const change::Change& change, pid_t thread) {
                      outputs_.after_recording(change,
@@ -148,6 +154,11 @@ NodeFiles::NodeFiles(const Settings& settings, OffsetTable offsets,
                      return !forecast_ || forecast_->may_change(path);
                    }}) {
   journals_.home().on_commit(std::bind_front(&OutputStates::on_home_commit, &outputs_.states()));
+}
+
+// A family that is being restored opens its files before it has told where it is from.
+std::string NodeFiles::origin_of(pid_t thread) const {
+  return tracer_.families().first_host_of(thread, quiesced_version_ == 0);
 }
 
 bool NodeFiles::can_serve(const Request& request) const {
@@ -274,6 +285,7 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   tracer_.on_ranks_gone();
+  scratch_files_.on_rollback();
   contents().end_all();
   recorder_.end_version();
   journals_.start_logs(quiesce.version);

@@ -4,6 +4,7 @@
 #include "snapshot/files/recording/input_digests.hpp"
 #include "snapshot/files/recording/inputs.hpp"
 #include "snapshot/files/recording/outputs.hpp"
+#include "snapshot/files/recording/scratch_files.hpp"
 #include "snapshot/files/tracing/nameless_files.hpp"
 #include "snapshot/files/tracing/tracer.hpp"
 #include "snapshot/files/undo/forecast.hpp"
@@ -53,6 +54,8 @@ class NodeFiles {
   Work on(const Leave& leave);
   Work on(const Finish& finish);
 
+  // See ScratchFiles::FindOrigin.
+  [[nodiscard]] std::string origin_of(pid_t thread) const;
   void for_each_to_undo(const Undo& request, decltype(undo)& action);
   // Returns it. The files are now as that version has them.
   Bytes note_manifest(std::uint64_t version);
@@ -68,6 +71,7 @@ class NodeFiles {
   CodeInUse code_;
   InputDigests digests_;
   Outputs outputs_;
+  ScratchFiles scratch_files_;
   Recorder recorder_;
   NameLocks name_locks_;
   Tracer tracer_;

@@ -334,6 +334,11 @@ pid_t Families::first_of(pid_t thread) const {
   return family != nullptr ? family->first() : 0;
 }
 
+std::string Families::first_host_of(pid_t thread, bool may_be_new) const {
+  const Family* family = find(processes_.contains(thread) ? thread : status_field(thread, "Tgid:"));
+  return family != nullptr ? family->first_host(may_be_new) : "";
+}
+
 Family* Families::find(pid_t process) const {
   const auto found = processes_.find(process);
   return found != processes_.end() ? found->second.family.get() : nullptr;

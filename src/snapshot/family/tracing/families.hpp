@@ -65,6 +65,8 @@ class Families {
   void on_changed_by_job(const std::string& path) { samples_.on_changed_by_job(path); }
   // Of the family that `thread` is in. Zero if it has gone.
   [[nodiscard]] pid_t first_of(pid_t thread) const;
+  // See Family::first_host. Empty also if it has gone.
+  [[nodiscard]] std::string first_host_of(pid_t thread, bool may_be_new) const;
 
   // For a seccomp stop, whose arguments it may change. True if the call is an exchange. The thread
   // is then continued from here.

@@ -75,6 +75,11 @@ void Family::on_asked_to_end(pid_t process, int signal) {
 }
 
 // A process that has given itself another name, in a namespace of its own, keeps that.
+std::string Family::first_host(bool may_be_new) const {
+  if (old_host_name_) return old_host_name_->data();
+  return may_be_new ? real_host_name().data() : "";
+}
+
 void Family::show_old_host_name(pid_t thread, std::uint64_t address) const {
   address += offsetof(utsname, nodename);
   if (old_host_name_ && read_remote<HostName>(thread, address) == real_host_name()) {

@@ -46,6 +46,8 @@ class Family {
   void before_open(pid_t process, const std::string& path);
 
   void take_host_name_of(const Family& neighbor) { old_host_name_ = neighbor.old_host_name_; }
+  // The name of the host on which it began. Empty if it has no old one, and cannot be new.
+  [[nodiscard]] std::string first_host(bool may_be_new) const;
   // For a call of uname that has filled the struct at `address`.
   void show_old_host_name(pid_t thread, std::uint64_t address) const;
   // Empty if the host has that name still, or the thread has a namespace of its own.

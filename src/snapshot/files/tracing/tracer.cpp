@@ -281,7 +281,7 @@ void Tracer::start_change(pid_t thread, change::Change change, bool has_locks) {
     families_.before_open(thread, open->file);
   if (auto* write = std::get_if<change::Write>(&change))
     write->pushed_by = offsets_.begin_write(thread, write->size);
-  handlers_.before_recording(change);
+  handlers_.before_recording(change, thread);
   Recorder::Call call = recorder_.before(change);
   handlers_.after_recording(change, thread);
   if (open != nullptr && (call.is_empty() || (call.found && !call.written))) {

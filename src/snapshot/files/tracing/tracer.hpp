@@ -36,7 +36,7 @@ class Tracer {
     // For a file that is opened with no change to it.
     std::function<void(const std::string& path)> on_opened;
     // For each call that is to run. The first may throw Error.
-    std::function<void(const change::Change&)> before_recording;
+    std::function<void(const change::Change&, pid_t thread)> before_recording;
     std::function<void(const change::Change&, pid_t thread)> after_recording;
     // For a recorded call by path.
     std::function<void()> on_call_succeeded;
