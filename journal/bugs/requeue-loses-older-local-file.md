@@ -13,6 +13,6 @@ other disks. It went on without the table, and exited with 0.
 
 **Cost.** One more state for each file system. Such a job is now refused on other hosts even if it would not have used the file again, as one with fewer outputs always was.
 
-**Left.** A run that has resumed knows only the files that its checkpoint names. If it removes all those of one disk, older ones there are forgotten.
+**Left.** A run that had resumed knew only the files that its checkpoint named, which was [mended later](resumed-run-forgets-local-files.md).
 
 Reproducers: requeue-loses-older-local-file

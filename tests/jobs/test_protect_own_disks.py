@@ -231,3 +231,34 @@ def test_ranks_of_two_hosts_may_share_a_name_where_that_does_no_harm(job):
                  "echo same > own/copy", "cat own/copy", "echo {rank} > own/new; mv own/new own/cache", "cat own/cache",
                  "(flock 3; echo {rank} >&3) 3<> own/lock", "cat own/lock", "echo {rank} > shared", "cat shared")
     assert run_on_one_host(job, [], steps) == 0
+
+
+@pytest.mark.parametrize("older", ["mkdir own/older", "echo one > own/older"], ids=["folder", "file"])
+def test_a_run_that_has_resumed_knows_what_the_last_left_on_a_hosts_own_disk(next_run, older):
+    def start():
+        job = next_run()
+        job.plan(STEPS, f"2:{older}; {make_parts(200)}", "@a", "2:rm -r own/parts", "@b", "2:test -e own/older",
+                 ranks=3, nodes=3, flags=ON_DISK)
+        for node, disk in enumerate(disks):
+            job.start_node(node, [], disk)
+        return job
+
+    with lasting_disks(next_run().folder, 3) as disks:
+        stop_at(start(), "a")
+        job = start()
+        job.wait_for_output("^at b")
+        drain = tocsin(job, "drain", 2)
+        assert drain.returncode == 0 if "mkdir" in older else f"only copy of {job.folder}/own/older" in drain.stderr
+        (job.folder / "b").touch()
+        assert job.wait() == 0
+
+
+def test_the_journal_on_a_hosts_own_disk_goes_with_all_its_marks_and_lists(job):
+    with lasting_disks(job.folder, 3) as disks:
+        job.plan(STEPS, "1:echo one > own/table", "@a", ranks=3, nodes=3, flags=ON_DISK)
+        for node, disk in enumerate(disks):
+            job.start_node(node, [], disk)
+        save_at(job, "a")
+        await_rollback(job, lambda: job.kill_nodes(2))
+        (job.folder / "a").touch()
+        assert job.wait() == 0 and subprocess.check_output([*disks[1], "ls", "-A", "own"]) == b"table\n"

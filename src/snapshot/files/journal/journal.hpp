@@ -40,6 +40,8 @@ namespace tocsin::snapshot::files {
 //   oldest.VERSION           The records before that version are gone.
 //   waived.VERSION           The user has put the files back to that version (undo/undo.hpp).
 //   absent.WRITER            That writer has been fenced here without having opened this journal.
+//   paths.WRITER             What it has written on this disk (recording/outputs.hpp). It is
+//                            written as draft.WRITER.
 //   claim.JOB.ROUND          Whoever creates it does that round's undo. Another is for its
 //   rehearsal. progress.WRITER.ROUND    How far an undo has come. locks.JOB/               See
 //   recording/name_locks.hpp.

@@ -42,6 +42,11 @@ class Journals {
   // As far as can be told now: a host that has yet to start does not count as sharing it.
   [[nodiscard]] bool is_home_shared() const;
   [[nodiscard]] std::map<std::string, Journal>& opened() { return by_folder_; }
+  // Among those.
+  [[nodiscard]] const Journal* find(const std::string& folder) const {
+    const auto found = by_folder_.find(folder);
+    return found != by_folder_.end() ? &found->second : nullptr;
+  }
 
   // Null if this host sees no journal of this user there.
   Journal* open(const std::string& folder);

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <fmt/format.h>
+#include <unistd.h>
 
 #include <ranges>
 
@@ -13,6 +14,7 @@ namespace {
 constexpr std::size_t samples_max = 8192;
 // They pass through an agreement while the ranks are parked. More count as a file.
 constexpr std::size_t bare_entries_max = 256;
+constexpr const char* list_prefix = "paths.";
 
 struct ManifestEntry {
   std::string writer;
@@ -159,6 +161,9 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t 
   for (const OutputState& state : states_.all()) {
     if (journals.opened().contains(state.journal)) add_sample(state.journal, state.path);
   }
+  if (refresh.resumes) {
+    for (const Journal& journal : journals.opened() | std::views::values) take_up_lists(journal);
+  }
   for (const Bytes& manifest : refresh.manifests) {
     for (const auto& [writer, journal, file] : entries_of(manifest)) {
       if (file.empty()) continue;
@@ -175,6 +180,34 @@ std::vector<std::string> Outputs::restore(const Refresh& refresh, std::uint64_t 
     add_sample(entry.journal, entry.path);
   }
   return warnings;
+}
+
+// It only makes a later run wiser, so a full disk or a loss of power may spoil it.
+void Outputs::leave_list(const std::string& journal, const Samples& samples) const {
+  const Journal* opened = journals_.find(journal);
+  if (opened == nullptr || opened == &journals_.home() || opened->is_networked()) return;
+  const auto paths = samples.in_versions | std::views::keys;
+  const Bytes list = wire::encode(std::vector<std::string>(paths.begin(), paths.end()));
+  const std::string draft = opened->path("draft." + opened->writer());
+  const Descriptor file(::open(draft.c_str(), O_WRONLY | O_CREAT | O_TRUNC | O_CLOEXEC, 0600));
+  const std::string name = opened->path(list_prefix + opened->writer());
+  if (::write(file.get(), list.data(), list.size()) != std::ssize(list) ||
+      ::rename(draft.c_str(), name.c_str()) != 0)
+    ::unlink(draft.c_str());
+}
+
+void Outputs::take_up_lists(const Journal& journal) {
+  if (journal.is_networked()) return;
+  for (const std::string& name : Journal::files_in(journal.path(), list_prefix)) {
+    const Descriptor file(::open(name.c_str(), O_RDONLY | O_CLOEXEC));
+    const std::optional<Status> status = status_of(file.get());
+    if (!status) continue;
+    const auto paths =
+        wire::decode<std::vector<std::string>>(read_at(file.get(), 0, status->stamp.size, name));
+    for (const std::string& path : paths.value_or(std::vector<std::string>())) {
+      if (!journals_.is_ignored(path) && !has_gone(path)) add_sample(journal.folder(), path);
+    }
+  }
 }
 
 void Outputs::add_sample(const std::string& journal, const std::string& path) {
@@ -215,7 +248,9 @@ Bytes Outputs::manifest(const std::string& writer) {
 }
 
 void Outputs::note_version(std::uint64_t version) {
-  for (Samples& samples : samples_ | std::views::values) {
+  for (auto& [journal, each] : samples_) {
+    Samples& samples = each;
+    const std::size_t known_count = samples.in_versions.size();
     const auto note = [&](const std::string& path) {
       // If tries keep failing, the version that the job will go back to is among the first.
       if (samples.in_versions.size() < 4 * samples_max || samples.in_versions.contains(path))
@@ -223,6 +258,7 @@ void Outputs::note_version(std::uint64_t version) {
     };
     if (!samples.named.empty()) note(samples.named);
     std::ranges::for_each(samples.others, note);
+    if (lists_paths_ && samples.in_versions.size() > known_count) leave_list(journal, samples);
   }
 }
 

@@ -14,7 +14,10 @@ namespace tocsin::snapshot::files {
 class Outputs {
  public:
   Outputs(const Journals& journals, const Settings& settings)
-      : journals_(journals), durable_(settings.durable), states_(journals, settings) {}
+      : journals_(journals),
+        durable_(settings.durable),
+        lists_paths_(durable_ && settings.host_count > 1),
+        states_(journals, settings) {}
 
   // These three come in this order for a call that has yet to run. The first throws Error if it
   // must not.
@@ -58,12 +61,16 @@ class Outputs {
     [[nodiscard]] std::string find_file();
   };
 
+  // A checkpoint names only the newest outputs, so a host's own disk keeps a list for later runs.
+  void leave_list(const std::string& journal, const Samples& samples) const;
+  void take_up_lists(const Journal& journal);
   void add_sample(const std::string& journal, const std::string& path);
   void on_rename(const std::string& from, const std::string& to);
   void on_moved(const std::string& from, const std::string& to);
 
   const Journals& journals_;
   bool durable_;
+  bool lists_paths_;
   Unsynced unsynced_;
   std::optional<FileId> doomed_;      // By the call that is under way, if it succeeds.
   std::vector<std::string> changed_;  // By the call that is being recorded.
