@@ -1,0 +1,1 @@
+../../support/printed_steps.c
