@@ -637,7 +637,19 @@ gets `MPI_THREAD_MULTIPLE`. The scenario is renamed, and otherwise the same. It 
 
 The same reader checked two later changes. `test_a_namesake_is_noticed_between_clones_of_one_disk` is as strict for the new refusal: an edit is still not called a namesake, and a new case must go on.
 `appends_in_turn` now prints a failed write in place of aborting, and `test_the_pointer_is_found_after_a_rename` still demands both letters.
+
 ## The case of the shared scratch file
 
 `tests/known_bugs/undo/moved-rank-shares-heirs-scratch-file` closed its file and opened it again, which now ends the job. It keeps the file open instead, which still gives the wrong sum.
 The old way is tested by `test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own`.
+
+## The review of the last four changes
+
+A reader who wrote none of them compared each with what it replaced. The tests were run once, in a build without sanitizers.
+
+| Change | As strict? |
+|---|---|
+| `moved-rank-shares-heirs-scratch-file` | Yes. Its old text, run unchanged, now holds, since the job ends. The new one has the same fault and verdict, and the successor of the old demands status 1, the file's name and no result |
+| `test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised` | Yes. Only the sanitizer's check of the order of libraries is off, and its other options stay |
+| `test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks` | Stricter: it can no longer kill the node that has left, and demands exactly one heir |
+| `test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread` | Yes, and it was wrong. The new name gets it `MPI_THREAD_MULTIPLE`, and its work and checks are the same |
