@@ -12,6 +12,7 @@
 
 **Cost.** Elsewhere a frozen job makes `--job` necessary. So does another user's socket that is named like a job's.
 
-**Left.** If both jobs began in the current folder, the one that answers is taken: the other's folder is known only from its answer.
+**Left.** If both jobs began in the current folder, the one that answers is taken ([test](../../tests/known_bugs/supervision/tool-takes-other-job-of-same-folder)): the other's folder is known only from its answer.
+The check of the promises showed that with `tocsin status`. No fix has been tried.
 
 Reproducers: tool-takes-other-job-while-own-pauses
