@@ -1,0 +1,11 @@
+# A resume reads on in an overwritten input that the job has opened with `O_CREAT`
+
+**Showed.** A job was half way through an open input. After its checkpoint it opened that file once more with `O_RDWR | O_CREAT`, as a plain `OPEN` does under gfortran, and wrote nothing.
+It crashed, and `cp` put a new edition there. The resumed rank read the rest from that, with status 0 and no warning. So it did if the job had only run `chmod` on the file.
+
+**Found by.** A tester of [the fix for overwritten inputs](input-copied-over-is-spliced-on-resume.md).
+
+**Cause**, by reading. That check is waived for a file that the undo may change (`snapshot/image/inspection.cpp`), which is any file with an undo record (`is_changed_by_job`).
+These records hold no contents, so the undo neither puts the old bytes back nor objects to the new ones.
+
+**Open** ([test](../../tests/known_bugs/undo/input-opened-for-writing-is-spliced)). No fix was tried. One would waive the check only for records that can bring back contents or another file.
