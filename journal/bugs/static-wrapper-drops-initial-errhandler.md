@@ -1,0 +1,9 @@
+# Behind a static wrapper that clears the environment, `--initial-errhandler` is lost
+
+**Showed.** A job with `--initial-errhandler mpi_errors_return` ended at its first error, and the message named `MPI_ERRORS_ARE_FATAL`. Without the wrapper the call returned.
+
+**Found by.** A tester of [the fix that lets such a rank join its job](static-wrapper-runs-copies.md).
+
+**Cause.** The setting travels only in a variable (`mpi/environment/lifetime.cpp`), and that fix finds just the channel.
+
+**Open** ([test](../../tests/known_bugs/launching/static-wrapper-drops-initial-errhandler)). No fix was tried. One would send the setting over the channel, and so change the protocol.

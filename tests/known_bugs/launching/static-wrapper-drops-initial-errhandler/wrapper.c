@@ -1,0 +1,1 @@
+../static-wrapper-runs-other-mpi/wrapper.c
