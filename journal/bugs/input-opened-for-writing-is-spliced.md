@@ -8,4 +8,13 @@ It crashed, and `cp` put a new edition there. The resumed rank read the rest fro
 **Cause**, by reading. That check is waived for a file that the undo may change (`snapshot/image/inspection.cpp`), which is any file with an undo record (`is_changed_by_job`).
 These records hold no contents, so the undo neither puts the old bytes back nor objects to the new ones.
 
-**Open** ([test](../../tests/known_bugs/undo/input-opened-for-writing-is-spliced)). No fix was tried. One would waive the check only for records that can bring back contents or another file.
+**Fix.** The record that a call has begun no longer counts as a change, since what a call changes has a record of its own.
+
+**Test.** `test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwritten` in `tests/jobs/test_protect_resuming.py`.
+
+**Cost.** None.
+
+**Left.** A new mode, time or extended attribute still waives the check ([test](../../tests/known_bugs/undo/chmod-hides-overwritten-input)). The same answer tells whether the undo may make the file readable again,
+or give it its old time, so those records have to count. A cure needs a second question, which was not tried.
+
+Reproducers: input-opened-for-writing-is-spliced, chmod-hides-overwritten-input

@@ -1016,3 +1016,15 @@ def test_a_library_is_not_known_by_its_build_id_alone(next_run, value):
     os.utime(library, ns=(modified, modified))
     resumed = next_run().start(*command, flags=ON_DISK)
     assert (resumed.wait() == 0) == (value == b"@old") == ("libtable.so" not in resumed.stderr)
+
+
+def test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwritten(next_run):
+    job, command = next_run(), [*READS_ON, "0:true <>forcing", "@b"]
+    replace_forcing(job, "10\n11\n")
+    save_at(job.start(*command, flags=ON_DISK), "a")
+    go_on(job, "a", "b")
+    kill_all(job)
+    (job.folder / "forcing").write_text("20\n21\n")
+    (job.folder / "b").touch()
+    refused = next_run().start(*command, flags=ON_DISK)
+    assert refused.wait() != 0 and f"has overwritten {job.folder}/forcing" in refused.stderr

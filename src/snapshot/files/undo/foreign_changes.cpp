@@ -353,8 +353,10 @@ bool is_changed_by_job(const History& history, const std::string& path) {
     const auto* burst = std::get_if<BurstStart>(&step.entry);
     if (burst != nullptr && status && burst->inode == status->id.inode) return true;
     const auto* renamed = std::get_if<Renamed>(&step.entry);
+    // What a call changes has a record of its own, and an open with O_CREAT may change nothing.
     if (renamed == nullptr)
       return path_of(step.entry) == path && !std::holds_alternative<Locked>(step.entry) &&
+             !std::holds_alternative<CallStart>(step.entry) &&
              !std::holds_alternative<OldOrder>(step.entry);
     return is_at_or_under(path, renamed->path) || is_at_or_under(path, renamed->to);
   });
