@@ -223,6 +223,23 @@ def test_a_rank_does_not_read_another_hosts_scratch_file_for_its_own(job, before
     assert f"opening {job.folder}/own/block again" in job.stderr and not (job.folder / "result").exists()
 
 
+@pytest.mark.parametrize("is_saved", [False, True])
+def test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that(job, is_saved):
+    start_hosts(job, "@a", "2:echo 2 > own/block", "@b", "2:cp own/block result", "0:echo 0 > own/block", "@c",
+                *["2:cp own/block result"] * is_saved, flags=ON_DEMAND, prefix=NAMED_HOST)
+    job.wait_for_output("^at a")
+    await_rollback(job, lambda: tocsin(job, "drain", 2))
+    go_on(job, "a", "b")
+    save_at(job, "b")
+    go_on(job, "b", "c")
+    if is_saved:
+        save_at(job, "c")
+    kill_rank(job, 1)
+    (job.folder / "c").touch()
+    assert (job.wait(), f"opening {job.folder}/own/block again" in job.stderr) == (int(is_saved), is_saved)
+    assert (job.folder / "result").read_text() == "2\n"
+
+
 def test_ranks_of_two_hosts_may_share_a_name_where_that_does_no_harm(job):
     def both(*commands):
         return [f"{rank}:{command.format(rank=rank)}" for command in commands for rank in (0, 2)]

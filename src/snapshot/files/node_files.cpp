@@ -187,6 +187,7 @@ NodeFiles::Work NodeFiles::on(const Cut& cut) {
   if (cut.precedes_departure) journals_.open_listed();
   inputs_.start_version(cut.version);
   digests_.start_version(cut.version);
+  scratch_files_.start_version(cut.version);
   for (const pid_t process : tracer_.processes()) carry_over(process, mapped, locked);
   return {.answer = {.manifest = note_manifest(cut.version),
                      .outputs = save_outputs(cut),
@@ -285,7 +286,7 @@ NodeFiles::Work NodeFiles::on(const Sync& sync) {
 
 NodeFiles::Work NodeFiles::on(const Quiesce& quiesce) {
   tracer_.on_ranks_gone();
-  scratch_files_.on_rollback();
+  scratch_files_.on_rollback(quiesce.version);
   contents().end_all();
   recorder_.end_version();
   journals_.start_logs(quiesce.version);

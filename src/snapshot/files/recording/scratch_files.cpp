@@ -30,8 +30,11 @@ void ScratchFiles::before(const change::Change& change, const FindOrigin& find_o
   }
 }
 
-void ScratchFiles::on_rollback() {
-  std::erase_if(files_, [](const auto& entry) { return !entry.second.taken.empty(); });
+void ScratchFiles::on_rollback(std::uint64_t version) {
+  std::erase_if(files_, [version](const auto& entry) {
+    return !entry.second.taken.empty() && entry.second.version >= version;
+  });
+  version_ = version;
 }
 
 void ScratchFiles::before_open(const change::Open& open, const FindOrigin& find_origin) {
@@ -70,6 +73,7 @@ void ScratchFiles::before_removal(const std::string& path, const FindOrigin& fin
 }
 
 void ScratchFiles::take(const std::string& path, File& file, const std::string& origin) {
+  file.version = version_;
   file.taken.erase(origin);
   const std::string last = std::exchange(file.author, origin);
   if (last.empty() || last == origin) return;

@@ -21,7 +21,9 @@ class ScratchFiles {
 
   // For a call that has yet to run. Throws Error if it must not.
   void before(const change::Change& change, const FindOrigin& find_origin);
-  void on_rollback();
+  void start_version(std::uint64_t version) { version_ = version; }
+  // Forgets the names that have been taken since `version`, which the undo gives back.
+  void on_rollback(std::uint64_t version);
 
  private:
   // Empty if there is no such file.
@@ -31,6 +33,7 @@ class ScratchFiles {
     std::string author;                        // The origin of the last to open it for writing.
     std::map<std::string, Fingerprint> taken;  // As each other origin had left it.
     bool is_locked = false;                    // Then it is meant to be shared.
+    std::uint64_t version = 0;                 // The last checkpoint before `author` opened it.
   };
 
   void before_open(const change::Open& open, const FindOrigin& find_origin);
@@ -41,6 +44,7 @@ class ScratchFiles {
 
   Journals& journals_;
   JobId job_;
+  std::uint64_t version_ = 0;
   std::map<std::string, File> files_;
 };
 
