@@ -7,6 +7,7 @@ from harness import program
 from protecting import kill_rank, needs_images, tocsin
 
 PROGRAM = program("shared_pointer")
+ON_DEMAND = ["--protect", "--checkpoint-every", "1h"]
 
 
 @pytest.mark.parametrize("moved, log", [("results", "old/log"), ("results/log", "old")])
@@ -21,10 +22,15 @@ def test_the_pointer_is_found_after_a_rename(job, moved, log):
     assert (job.folder / log).read_text() == "ab" and not list(job.folder.rglob(".tocsin-*"))
 
 
-def test_a_pointer_that_cannot_be_found_does_not_begin_anew(job):
+@pytest.mark.parametrize("flags", [[], pytest.param(ON_DEMAND, marks=needs_images)], ids=["plain", "restored"])
+def test_a_pointer_that_cannot_be_found_does_not_begin_anew(job, flags):
     (job.folder / "results").mkdir()
-    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2)
+    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2, flags=flags)
     job.wait_for_output("^at moved", count=3)
+    if flags:
+        assert tocsin(job, "checkpoint").returncode == 0
+        kill_rank(job, 1)
+        assert tocsin(job, "checkpoint").returncode == 0
     subprocess.run("mv results old; mkdir results; mv old/log results; touch moved", shell=True, cwd=job.folder, check=True)
     assert job.wait() == 0
     assert (job.folder / "results/log").read_text() == "a" and "refused" in job.stdout
@@ -36,7 +42,7 @@ def test_a_pointer_that_cannot_be_found_does_not_begin_anew(job):
 def test_the_pointer_goes_back_in_an_ignored_folder(job, scenario, gates):
     (job.folder / "ignored").mkdir()
     (job.folder / "ignored/letters").write_text("abcdef")
-    job.start(PROGRAM, scenario, ranks=2, nodes=2, flags=["--protect", "--checkpoint-every", "1h", "--protect-ignore", "ignored"])
+    job.start(PROGRAM, scenario, ranks=2, nodes=2, flags=[*ON_DEMAND, "--protect-ignore", "ignored"])
     job.wait_for_output("^at saved", count=2)
     assert tocsin(job, "checkpoint").returncode == 0
     for gate, following in zip(gates, gates[1:]):
@@ -46,3 +52,16 @@ def test_the_pointer_goes_back_in_an_ignored_folder(job, scenario, gates):
     for gate in ("read", "closed"):
         (job.folder / gate).touch()
     assert job.wait() == 0 and not list(job.folder.rglob(".tocsin-*"))
+
+
+@needs_images
+def test_the_pointer_is_found_in_a_folder_that_a_rollback_has_made_again(job):
+    (job.folder / "results").mkdir()
+    job.start(PROGRAM, "removes_its_folder", ranks=2, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^at saved", count=2)
+    assert tocsin(job, "checkpoint").returncode == 0
+    (job.folder / "saved").touch()
+    job.wait_for_output("^at removed", count=2)
+    kill_rank(job, 1)
+    (job.folder / "removed").touch()
+    assert job.wait() == 0 and (job.folder / "log").read_text() == "aa"

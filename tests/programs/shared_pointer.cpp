@@ -2,6 +2,7 @@
 #include <sys/stat.h>
 
 #include <cstdio>
+#include <cstdlib>
 
 #include "scenario.hpp"
 
@@ -31,6 +32,17 @@ void appends_in_turn() {
     std::puts("refused");
   }
   CHECK_OK(MPI_File_close(&file));
+}
+
+void removes_its_folder() {
+  MPI_File file = open_file("results/log", MPI_MODE_CREATE | MPI_MODE_WRONLY);
+  stop_at("saved");
+  CHECK_OK(MPI_File_write_shared(file, "a", 1, MPI_CHAR, MPI_STATUS_IGNORE));
+  CHECK_OK(MPI_File_close(&file));
+  CHECK_OK(MPI_Barrier(MPI_COMM_WORLD));
+  // The last takes the number of the folder's inode.
+  if (world_rank == 0) CHECK_EQ(std::system("cp results/log . && rm -r results && mkdir other"), 0);
+  stop_at("removed");
 }
 
 void read_letter(MPI_File file, char wanted) {
@@ -65,7 +77,7 @@ void uses_a_scratch_folder() {
 }  // namespace
 
 int main(int argc, char** argv) {
-  return run_scenario(
-      argc, argv,
-      {SCENARIO(appends_in_turn), SCENARIO(reads_letters), SCENARIO(uses_a_scratch_folder)});
+  return run_scenario(argc, argv,
+                      {SCENARIO(appends_in_turn), SCENARIO(removes_its_folder),
+                       SCENARIO(reads_letters), SCENARIO(uses_a_scratch_folder)});
 }

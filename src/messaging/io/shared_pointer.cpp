@@ -40,13 +40,9 @@ bool SharedPointer::follow_folder() {
   if (inode_of(fs::path(home_).parent_path()) == folder_) return true;
   std::error_code unknown;
   const fs::path now = fs::read_symlink(fmt::format("/proc/self/fd/{}", data_), unknown);
-  if (!unknown && inode_of(now.parent_path()) == folder_) {
-    home_ = now;
-    return true;
-  }
-  // On another host, the folder may have another number.
-  struct stat data {};
-  return has_been_restored_ && ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino;
+  if (unknown || inode_of(now.parent_path()) != folder_) return false;
+  home_ = now;
+  return true;
 }
 
 void SharedPointer::tell_agent() {
@@ -82,7 +78,9 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
 }
 
 void SharedPointer::on_restored() {
-  has_been_restored_ = true;
+  // On another host, the folder may have another number.
+  if (struct stat data{}; ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino)
+    folder_ = inode_of(fs::path(home_).parent_path());
   if (file_) is_cached_ |= write_through_if_cached(file_.get());
 }
 

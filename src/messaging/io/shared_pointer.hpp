@@ -54,7 +54,6 @@ class SharedPointer {
   std::uint64_t nonce_ = 0;
   Descriptor file_;
   bool is_cached_ = false;  // See client_cache.hpp.
-  bool has_been_restored_ = false;
   std::string told_agent_;
   Record initial_;
 };
