@@ -653,3 +653,13 @@ A reader who wrote none of them compared each with what it replaced. The tests w
 | `test_a_drain_waits_for_a_quota_on_the_spill_folder_to_be_raised` | Yes. Only the sanitizer's check of the order of libraries is off, and its other options stay |
 | `test_empty_folders_and_links_on_a_hosts_own_disk_go_with_its_ranks` | Stricter: it can no longer kill the node that has left, and demands exactly one heir |
 | `test_a_change_to_atomic_mode_loses_no_shared_write_of_another_thread` | Yes, and it was wrong. The new name gets it `MPI_THREAD_MULTIPLE`, and its work and checks are the same |
+
+## Three cases that were fixed last
+
+| Case | Now |
+|---|---|
+| `rollback-hides-overwritten-scratch-file` | Held, and is replaced by `test_a_rollback_forgets_a_taken_name_only_if_it_undoes_that` |
+| `input-opened-for-writing-is-spliced` | Held, and is replaced by `test_an_open_that_could_have_made_an_input_does_not_hide_that_it_was_overwritten`. With `chmod` for the open, it is `chmod-hides-overwritten-input` |
+| `restored-rank-begins-shared-pointer-anew` | It moves the file before the rollback. The old order, in which the call now fails, is in `test_a_pointer_that_cannot_be_found_does_not_begin_anew` |
+
+`open-mpi-cxx-bound-at-once-fails` no longer prints the word by which the harness took its failure for that of the script.
