@@ -663,3 +663,9 @@ A reader who wrote none of them compared each with what it replaced. The tests w
 | `restored-rank-begins-shared-pointer-anew` | It moves the file before the rollback. The old order, in which the call now fails, is in `test_a_pointer_that_cannot_be_found_does_not_begin_anew` |
 
 `open-mpi-cxx-bound-at-once-fails` no longer prints the word by which the harness took its failure for that of the script.
+
+## A mount that hung on every host
+
+`test_a_replacement_leaves_a_host_whose_mount_has_hung`, **after it failed once under ASan**: its fault was meant for node 1, but blocked every process on the machine that opened the file.
+A spare opens that file once, in the background, when it hears of it. If the fault began first, both spares hung too, and the job rightly waited. Holding the spares up for a moment showed that at once.
+The fault now spares the other three nodes, and then passed that way too. The test waits no longer than it did, and asserts the same.

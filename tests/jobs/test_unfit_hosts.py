@@ -77,7 +77,7 @@ def test_a_spare_with_another_build_says_so_at_once_and_takes_no_ranks(model):
 def test_a_replacement_leaves_a_host_whose_mount_has_hung(model):
     library, wrapper = with_own_library(model, 1)
     ranks = model.start(*wrapper, "bin/model", nodes=4, flags=["--spare-nodes", 2, "--outage-timeout", "5m"])
-    with StalledOpens(library):
+    with StalledOpens(library, reaches=lambda pid: pid not in model.job.node_pids(0, 2, 3)):
         os.kill(ranks[3]["pid"], signal.SIGKILL)
         model.job.wait_until(lambda: exclusions(model.job), "the host to give up")
         wait_until_running_on(model, [0, 0, 1, 2])

@@ -41,21 +41,24 @@ class Server(contextlib.AbstractContextManager):
 
 
 class StalledOpens(Server):
-    """Lets `allowed` opens of one file through and blocks the rest, by fanotify. SIGKILL ends such a wait."""
+    """Lets `allowed` opens of one file through and blocks the rest, by fanotify. SIGKILL ends such a wait.
+    `reaches` tells by its pid whether a process is on a host that has this fault.
+    """
 
     CLOEXEC_NONBLOCK_CONTENT, MARK_ADD, OPEN_PERM, ALLOW, AT_FDCWD = 7, 1, 0x10000, 1, -100
 
-    def __init__(self, path, allowed=0):
-        self._allowed = allowed
+    def __init__(self, path, allowed=0, reaches=lambda pid: True):
+        self._allowed, self._reaches = allowed, reaches
         group = needed(libc.fanotify_init(self.CLOEXEC_NONBLOCK_CONTENT, os.O_CLOEXEC), "fanotify")
         needed(libc.fanotify_mark(group, self.MARK_ADD, ctypes.c_uint64(self.OPEN_PERM), self.AT_FDCWD,
                                   bytes(path)), "fanotify")
         super().__init__(group)
 
     def on_readable(self):
-        (file,) = struct.unpack("16xi4x", os.read(self.descriptor, 24))
-        if self._allowed > 0:
-            self._allowed -= 1
+        file, pid = struct.unpack("16xii", os.read(self.descriptor, 24))
+        is_reached = self._reaches(pid)
+        if not is_reached or self._allowed > 0:
+            self._allowed -= is_reached
             os.write(self.descriptor, struct.pack("iI", file, self.ALLOW))
         else:
             self.stalled += 1
