@@ -664,6 +664,16 @@ A reader who wrote none of them compared each with what it replaced. The tests w
 
 `open-mpi-cxx-bound-at-once-fails` no longer prints the word by which the harness took its failure for that of the script.
 
+A reader who wrote none of these changes ran the old cases and the new ones. The three new tests of the fixes fail at cbe9676d and pass at 19123747.
+
+| Change | As strict? |
+|---|---|
+| `rollback-hides-overwritten-scratch-file` | Yes, for its order of events, and the old script holds. But where the test does not save, it leaves out the last read, which gives a wrong answer. That is now `rollback-forgets-author-of-scratch-file` |
+| `input-opened-for-writing-is-spliced` | Yes: the test demands the refusal and its reason. The old script holds. The one with `chmod` shows its bug, and its control holds |
+| `restored-rank-begins-shared-pointer-anew` | Yes. The new order shows the bug, and its control holds. The old script still fails, now with an error and with the record kept, as `file-moved-to-new-folder-loses-shared-pointer` has it |
+| `test_a_pointer_that_cannot_be_found_does_not_begin_anew` | Stricter: the old case is unchanged, and one with a rollback is added. `test_the_pointer_goes_back_in_an_ignored_folder` has the same flags as before |
+| `open-mpi-cxx-bound-at-once-fails` | Stricter: the module's standard error now counts too. It shows its bug, and its control holds |
+
 ## A mount that hung on every host
 
 `test_a_replacement_leaves_a_host_whose_mount_has_hung`, **after it failed once under ASan**: its fault was meant for node 1, but blocked every process on the machine that opened the file.

@@ -1,0 +1,1 @@
+../restored-rank-begins-shared-pointer-anew/records.c
