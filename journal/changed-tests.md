@@ -682,3 +682,4 @@ The fault now spares the other three nodes, and then passed that way too. The te
 
 Checked by a helper who did not write it: the old test was wrong (in the failed run nodes 1, 2 and 3 all hung, which is no minority, so promise 20 does not apply), and the new one has the same limits and assertions.
 But as of 63cf63d4 the race is not gone: `StalledOpens` uses a stalled open's descriptor number again, so a spare's open that comes after node 1's releases node 1 and hangs itself, unless the harness keeps those descriptors open.
+`StalledOpens` now keeps those descriptors open, which the author of the first change has checked.

@@ -49,6 +49,7 @@ class StalledOpens(Server):
 
     def __init__(self, path, allowed=0, reaches=lambda pid: True):
         self._allowed, self._reaches = allowed, reaches
+        self._held = []  # An answer names an open by its descriptor, so a stalled one's number must not be used again.
         group = needed(libc.fanotify_init(self.CLOEXEC_NONBLOCK_CONTENT, os.O_CLOEXEC), "fanotify")
         needed(libc.fanotify_mark(group, self.MARK_ADD, ctypes.c_uint64(self.OPEN_PERM), self.AT_FDCWD,
                                   bytes(path)), "fanotify")
@@ -60,9 +61,15 @@ class StalledOpens(Server):
         if not is_reached or self._allowed > 0:
             self._allowed -= is_reached
             os.write(self.descriptor, struct.pack("iI", file, self.ALLOW))
+            os.close(file)
         else:
+            self._held.append(file)
             self.stalled += 1
-        os.close(file)
+
+    def __exit__(self, *_):
+        super().__exit__()
+        for file in self._held:
+            os.close(file)
 
 
 class StalledFileSystem(Server):
