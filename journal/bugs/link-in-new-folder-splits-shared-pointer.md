@@ -1,4 +1,4 @@
-# A link in a new folder splits a restored rank's shared pointer (open)
+# A link in a new folder splits a restored rank's shared pointer
 
 **Showed.** A user renamed the folder of an open MPI file, made a new one of the old name, and put a hard or symbolic link to the file there. A rank was then killed.
 After the rollback, its first write by the shared pointer began at 0 and overwrote a synced record. The status was 0.
@@ -7,8 +7,10 @@ After the rollback, its first write by the shared pointer began at 0 and overwro
 
 **Cause**, by reading. `SharedPointer::on_restored` takes the folder at the old path for the pointer's if the file can be reached there. It does not first look whether the folder that it knew still holds the open file.
 
-**Fix.** None has been tried. One would note another folder only if `follow_folder` fails.
+**Fix.** It notes another folder only if it cannot find the one that it knew.
 
-**Test.** [`link-in-new-folder-splits-shared-pointer`](../../tests/known_bugs/mpi/link-in-new-folder-splits-shared-pointer), which is expected to fail.
+**Test.** `test_a_link_in_a_new_folder_does_not_mislead_a_restored_rank` in `tests/jobs/test_shared_pointer.py`.
 
-Reproducers: the test.
+**Cost.** One more `stat` for each open file at a restore.
+
+Reproducers: link-in-new-folder-splits-shared-pointer

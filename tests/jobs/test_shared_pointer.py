@@ -65,3 +65,16 @@ def test_the_pointer_is_found_in_a_folder_that_a_rollback_has_made_again(job):
     kill_rank(job, 1)
     (job.folder / "removed").touch()
     assert job.wait() == 0 and (job.folder / "log").read_text() == "aa"
+
+
+@needs_images
+def test_a_link_in_a_new_folder_does_not_mislead_a_restored_rank(job):
+    (job.folder / "results").mkdir()
+    job.start(PROGRAM, "appends_in_turn", ranks=3, nodes=2, flags=ON_DEMAND)
+    job.wait_for_output("^at moved", count=3)
+    assert tocsin(job, "checkpoint").returncode == 0
+    subprocess.run("mv results old; mkdir results; ln old/log results", shell=True, cwd=job.folder, check=True)
+    assert tocsin(job, "checkpoint").returncode == 0
+    kill_rank(job, 1)
+    (job.folder / "moved").touch()
+    assert job.wait() == 0 and (job.folder / "old/log").read_text() == "ab"

@@ -79,7 +79,8 @@ Outcome SharedPointer::fetch_add(std::int64_t amount) {
 
 void SharedPointer::on_restored() {
   // On another host, the folder may have another number.
-  if (struct stat data{}; ::fstat(data_, &data) == 0 && inode_of(home_) == data.st_ino)
+  if (struct stat data{}; data_ >= 0 && !follow_folder() && ::fstat(data_, &data) == 0 &&
+                          inode_of(home_) == data.st_ino)
     folder_ = inode_of(fs::path(home_).parent_path());
   if (file_) is_cached_ |= write_through_if_cached(file_.get());
 }

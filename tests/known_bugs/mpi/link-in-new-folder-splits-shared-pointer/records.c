@@ -1,1 +1,0 @@
-../restored-rank-begins-shared-pointer-anew/records.c
